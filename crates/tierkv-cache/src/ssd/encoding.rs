@@ -51,6 +51,33 @@ pub(super) struct FileDirectory {
     /// Keyed by the block's offset in its segment.
     #[prost(btree_map = "uint64, message", tag = "6")]
     pub metadata: std::collections::BTreeMap<u64, FrameLocation>,
+    /// The frame with the [`PositionList`]. Files of version 0.1.0 have none.
+    #[prost(message, optional, tag = "7")]
+    pub positions: Option<FrameLocation>,
+}
+
+/// The positions of an extract's items, so that their heat is known without reading the rows.
+#[derive(prost::Message)]
+pub(super) struct PositionList {
+    /// For each item, the distance from the previous item's position.
+    #[prost(uint64, repeated, tag = "1")]
+    pub gaps: Vec<u64>,
+    /// The ordinals of the items that are not rows, in order.
+    #[prost(uint64, repeated, tag = "2")]
+    pub absence_ordinals: Vec<u64>,
+}
+
+impl PositionList {
+    /// Returns the ordinal and the position of each row.
+    pub fn iter_rows(&self) -> impl Iterator<Item = (usize, Position)> {
+        let positions = self.gaps.iter().scan(0, |position: &mut Position, gap| {
+            *position = position.wrapping_add(*gap);
+            Some(*position)
+        });
+        let is_row =
+            |ordinal: usize| self.absence_ordinals.binary_search(&(ordinal as u64)).is_err();
+        positions.enumerate().filter(move |(ordinal, _)| is_row(*ordinal))
+    }
 }
 
 /// Computes checksums that are valid at one offset of one file.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use prost::Message;
-use tierkv_format::Key;
+use tierkv_format::{Key, Position};
 use tokio::sync::OnceCell;
 
 use super::RowLookup;
@@ -18,7 +18,7 @@ use super::counters::{COUNTERS_PER_WORD, Counters};
 use super::device::Device;
 use super::encoding::{
     Checksummer, FIRST_EXTRACT_PAGE, FORMAT_VERSION, FileDirectory, FileHeader, FrameLocation,
-    PageDecoder,
+    PageDecoder, PositionList,
 };
 use super::item::{Item, parse_metadata};
 use super::log::{LogIndex, parse_frames};
@@ -39,6 +39,7 @@ pub(super) struct CacheFile {
     /// Whether the extract holds every row of the segment.
     pub is_complete: bool,
     metadata: BTreeMap<u64, FrameLocation>,
+    positions: Option<FrameLocation>,
     log_offset: u64,
     /// Loaded by the first lookup that the extract cannot answer.
     log: OnceCell<Mutex<LogIndex>>,
@@ -103,6 +104,7 @@ impl CacheFile {
             counters: Counters::new(&directory.counter_words, item_count),
             is_complete: directory.is_complete,
             metadata: directory.metadata,
+            positions: directory.positions,
             log_offset: directory_end.next_multiple_of(PAGE_SIZE),
             log: OnceCell::new(),
         })
@@ -281,6 +283,35 @@ impl CacheFile {
             is_intact &= device.run(read).await?;
         }
         Ok(is_intact)
+    }
+
+    /// Passes the position and the counter of each row to `visit`. It reads the rows themselves only
+    /// if the file has no intact position list.
+    pub async fn visit_counters(
+        &self,
+        device: &Device,
+        mut visit: impl FnMut(Position, u8),
+    ) -> io::Result<()> {
+        let frame = match self.positions {
+            Some(location) => device.run(self.read_frame(device, location)).await?,
+            None => None,
+        };
+        let mut visit_row = |(ordinal, position)| visit(position, self.counters.get(ordinal));
+        if let Some(list) = frame.and_then(|bytes| PositionList::decode(bytes).ok()) {
+            list.iter_rows().for_each(visit_row);
+        } else {
+            let visit_item = |ordinal, item: Item<'_>| {
+                if let Item::Row(record) = item {
+                    visit_row((ordinal, record.get_position()));
+                }
+            };
+            self.scan_items(device, 0..self.index.get_page_count(), visit_item).await?;
+        }
+        let log = device.run(self.load_log(device)).await?;
+        for entry in log.lock().get_entries().iter().filter(|entry| !entry.is_absence()) {
+            visit(entry.position, entry.get_counter());
+        }
+        Ok(())
     }
 
     async fn read_frame(

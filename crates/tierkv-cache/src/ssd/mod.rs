@@ -258,37 +258,32 @@ impl DiskCache {
         }
     }
 
-    /// Passes each cached row in `positions` and its counter to `visit`, in no order and possibly
-    /// twice. Returns whether these were all rows of the segment in that range.
+    /// Passes each cached row in `positions` to `visit`, in no order and possibly twice. Returns
+    /// whether these were all rows of the segment in that range.
     async fn visit_rows(
         &self,
         namespace: NamespaceId,
         id: SegmentId,
         positions: RangeInclusive<Position>,
-        mut visit: impl FnMut(RecordRef<'_>, u8),
+        mut visit: impl FnMut(RecordRef<'_>),
     ) -> io::Result<bool> {
         let Some((Shared { device, .. }, segment)) = self.find_segment(namespace, id) else {
             return Ok(false);
         };
-        let mut visit_item = |item: Item<'_>, counter| match item {
-            Item::Row(record) if positions.contains(&record.get_position()) => {
-                visit(record, counter)
-            }
+        let mut visit_item = |item: Item<'_>| match item {
+            Item::Row(record) if positions.contains(&record.get_position()) => visit(record),
             _ => {}
         };
-        let mut encoded_items: Vec<_> =
-            segment.list_pending().into_iter().map(|(_, body)| (body, 0)).collect();
+        let mut bodies: Vec<_> = segment.list_pending().into_iter().map(|(_, body)| body).collect();
         let mut is_complete = false;
         if let Some(file) = device.run(segment.load_file(device)).await? {
             let pages = file.index.find_pages(*positions.start(), *positions.end());
-            let visit_stored =
-                |ordinal, item: Item<'_>| visit_item(item, file.counters.get(ordinal));
+            let visit_stored = |_, item: Item<'_>| visit_item(item);
             is_complete = file.scan_items(device, pages, visit_stored).await? && file.is_complete;
-            encoded_items.extend(device.run(file.read_log_items(device)).await?);
+            let log_items = device.run(file.read_log_items(device)).await?;
+            bodies.extend(log_items.into_iter().map(|(body, _)| body));
         }
-        for (body, counter) in encoded_items {
-            Item::parse(&body).inspect(|(item, _)| visit_item(*item, counter));
-        }
+        bodies.iter().filter_map(|body| Item::parse(body)).for_each(|(item, _)| visit_item(item));
         Ok(is_complete)
     }
 
@@ -300,24 +295,33 @@ impl DiskCache {
         positions: RangeInclusive<Position>,
     ) -> (Vec<Record>, bool) {
         let mut rows = Vec::new();
-        let collect = |record: RecordRef<'_>, _| rows.push(record.to_record());
+        let collect = |record: RecordRef<'_>| rows.push(record.to_record());
         let is_complete = self.visit_rows(namespace, id, positions, collect).await.unwrap_or(false);
         rows.sort_by(|left, right| left.get_key().cmp(&right.get_key()));
         rows.dedup();
         (rows, is_complete)
     }
 
-    /// Returns the heat of the segment's cached rows. It reads the segment's whole cache file.
+    /// Returns the heat of the segment's cached rows. It reads at most 10 bytes for each.
     pub async fn get_heat(&self, namespace: NamespaceId, id: SegmentId) -> SegmentHeat {
-        let row_cache = self.get_shared().and_then(|shared| shared.row_cache.as_deref());
-        let mut rows = Vec::new();
-        let collect = |record: RecordRef<'_>, counter| {
-            let position = record.get_position();
-            rows.push((position, apply_ram_heat(row_cache, position, counter) + 1));
+        let Some((shared, segment)) = self.find_segment(namespace, id) else {
+            return SegmentHeat::default();
         };
+        let (device, mut rows) = (&shared.device, Vec::new());
+        for (_, body) in segment.list_pending() {
+            if let Some((Item::Row(record), _)) = Item::parse(&body) {
+                rows.push((record.get_position(), 0));
+            }
+        }
         // After an error, the rows that were not reached count as not cached.
-        let _ = self.visit_rows(namespace, id, 0..=Position::MAX, collect).await;
-        SegmentHeat::from_rows(rows)
+        if let Ok(Some(file)) = device.run(segment.load_file(device)).await {
+            let collect = |position, counter| rows.push((position, counter));
+            let _ = file.visit_counters(device, collect).await;
+        }
+        let row_cache = shared.row_cache.as_deref();
+        SegmentHeat::from_rows(rows.into_iter().map(|(position, counter)| {
+            (position, apply_ram_heat(row_cache, position, counter) + 1)
+        }))
     }
 
     /// Does no I/O. Until the first [`Self::flush`] returns, it may miss files of earlier processes.

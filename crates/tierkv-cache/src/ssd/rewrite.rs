@@ -14,6 +14,7 @@ use super::counters::{MAX_COUNTER, pack_counters};
 use super::device::Device;
 use super::encoding::{
     Checksummer, FIRST_EXTRACT_PAGE, FORMAT_VERSION, FileDirectory, FileHeader, PageEncoder,
+    PositionList,
 };
 use super::file::{CHUNK_PAGE_COUNT, CacheFile, split_into_chunks};
 use super::item::{Item, encode_metadata};
@@ -44,6 +45,8 @@ struct FileWriter<'a> {
     /// The one write in flight, which overlaps the encoding of the next pages.
     write: Option<BoxFuture<'a, io::Result<()>>>,
     counters: Vec<u8>,
+    positions: PositionList,
+    last_position: Position,
     remaining_eviction_bytes: usize,
     is_complete: bool,
 }
@@ -60,6 +63,11 @@ impl FileWriter<'_> {
             self.device.counts.evicted_bytes.add(length);
             self.is_complete &= matches!(item, Item::Absent(_));
         } else {
+            if let Item::Absent(_) = item {
+                self.positions.absence_ordinals.push(self.counters.len() as u64);
+            }
+            self.positions.gaps.push(item.get_position().wrapping_sub(self.last_position));
+            self.last_position = item.get_position();
             self.encoder.add_item(item);
             self.counters.push(counter);
         }
@@ -157,6 +165,8 @@ pub(super) async fn write_file(
         encoder: PageEncoder::new(checksummer),
         write: None,
         counters: Vec::new(),
+        positions: PositionList::default(),
+        last_position: 0,
         remaining_eviction_bytes: changes.eviction_bytes,
         is_complete: changes.is_complete || old_file.is_some_and(|file| file.is_complete),
     };
@@ -175,7 +185,9 @@ pub(super) async fn write_file(
             }
         }
     }
+    let positions = writer.positions.encode_to_vec();
     let directory = FileDirectory {
+        positions: Some(checksummer.append_frame(&mut frames, frames_offset, &positions)),
         is_complete: writer.is_complete,
         item_count: writer.counters.len() as u32,
         group_positions: index.group_positions.into(),

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use tierkv_format::RecordRef;
+use tierkv_format::{Position, RecordRef};
 use tierkv_runtime::instrument::record_probe;
 use tierkv_runtime::{Env, MemoryPool};
 use tokio::sync::Notify;
@@ -287,7 +287,8 @@ impl Shared {
         let is_complete = is_whole_segment && new_items.len() == rows.len();
         drop(rows);
         let item_bytes: usize = new_items.iter().map(|(item, _)| item.get_encoded_length()).sum();
-        let space = self.device.reserve_space(item_bytes + item_bytes / 128 + FILE_OVERHEAD_BYTES);
+        let overhead_bytes = item_bytes / 128 + new_items.len() * size_of::<Position>();
+        let space = self.device.reserve_space(item_bytes + overhead_bytes + FILE_OVERHEAD_BYTES);
         if new_items.is_empty() || !self.make_room(0).await {
             return Ok(());
         }

@@ -44,7 +44,8 @@ async fn malformed_content_never_panics_and_the_file_stays_removable() {
     let (_, segment) = cache.find_segment(NAMESPACE, id).unwrap();
     let page_count = segment.get_file().unwrap().index.get_page_count();
     let ranges = list_checksummed_ranges(&file, segment.get_header_checksummer(), page_count);
-    assert_eq!(ranges.len(), 1 + page_count + 2 + 3);
+    assert_eq!(ranges.len(), 1 + page_count + 3 + 3);
+    let positions: BTreeSet<_> = rows.iter().map(|row| row.get_position()).collect();
 
     let mut changed_count = 0;
     for seed in 0..1500 {
@@ -68,8 +69,10 @@ async fn malformed_content_never_panics_and_the_file_stays_removable() {
             is_changed |=
                 cache.get_row(NAMESPACE, id, row.get_key()).await != RowLookup::Hit(row.clone());
         }
+        let heat = cache.get_heat(NAMESPACE, id).await;
+        heat.to_bytes();
+        is_changed |= !heat.iter_rows().map(|(position, _)| position).eq(positions.clone());
         changed_count += usize::from(is_changed);
-        cache.get_heat(NAMESPACE, id).await.to_bytes();
         write_segment(&cache, id, &rows, 1).await;
         cache.remove_segments(NAMESPACE, &[id]).await.unwrap();
         assert_eq!(disk.get_used_bytes(), 0);

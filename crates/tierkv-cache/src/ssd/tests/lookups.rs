@@ -90,7 +90,9 @@ async fn heat_counts_reads_and_survives_serialization() {
     for row_count in [1000, 100, 10, 10] {
         count_hits(&cache, id, &rows[..row_count]).await;
     }
+    let initial_bytes = cache.get_statistics().read_bytes_total;
     let heat = cache.get_heat(NAMESPACE, id).await;
+    assert!(cache.get_statistics().read_bytes_total - initial_bytes <= 5000 * 10);
     assert_eq!([5, 50, 500, 4000].map(|index| heat.get(rows[index].get_position())), [4, 3, 2, 1]);
     assert_eq!(heat.iter_rows().filter(|(_, heat)| *heat >= 3).count(), 100);
 
