@@ -104,7 +104,7 @@ pub(crate) async fn warm_standbys(node: Arc<Node>, interval: Duration) {
         for namespace in namespaces.into_iter().filter(|&namespace| !node.routes.is_held(namespace))
         {
             if let Ok(Err(error)) =
-                timeout(STANDBY_WARM_UP_TIMEOUT, node.engine.warm_standby(namespace)).await
+                timeout(STANDBY_WARM_UP_TIMEOUT, node.engine.refresh_standby(namespace)).await
             {
                 tracing::debug!(namespace, %error, "cannot warm a standby cache");
             }

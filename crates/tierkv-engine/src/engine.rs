@@ -157,4 +157,11 @@ impl Engine {
         }
         Ok(())
     }
+
+    /// The periodic form of [`Self::warm_standby`]: see [`Tree::refresh_standby`].
+    pub async fn refresh_standby(&self, namespace: NamespaceId) -> Result<(), EngineError> {
+        let Some(tree) = self.open_foreign_tree(namespace).await? else { return Ok(()) };
+        self.retain_cached_segments(namespace, &tree).await?;
+        Ok(tree.refresh_standby().await?)
+    }
 }

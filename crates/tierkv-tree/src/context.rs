@@ -72,6 +72,8 @@ pub struct TreeContext {
     /// Serves reservations in order, so that small ones cannot starve a large one.
     memory_queue: tokio::sync::Mutex<()>,
     has_disk_cache: bool,
+    /// Has one receiver for each owner's warm-up step that is running.
+    pub(crate) owner_warm_ups: tokio::sync::watch::Sender<()>,
 }
 
 impl TreeContext {
@@ -93,6 +95,7 @@ impl TreeContext {
             config,
             counters: Counters::default(),
             memory_queue: Default::default(),
+            owner_warm_ups: Default::default(),
         })
     }
 

@@ -37,6 +37,8 @@ const MARKER_OFFSET: u64 = u64::MAX;
 pub(crate) struct WarmUpProgress {
     with_metadata: BTreeSet<SegmentId>,
     with_rows: BTreeSet<SegmentId>,
+    /// Whether the SSD held less than half of the summaries' rows at the first step.
+    has_lost_rows: Option<bool>,
     /// From now on, compaction carries the cache over, and its outputs need no warm-up.
     pub is_finished: bool,
 }
@@ -47,9 +49,10 @@ impl Source {
         self.cache_metadata(id, MARKER_OFFSET - u64::from(min_heat), &[min_heat]);
     }
 
-    async fn is_warm(&self, id: SegmentId, min_heat: u8) -> bool {
+    /// Returns whether all rows of segment `id` are cached, or it has a marker for one of `heats`.
+    async fn is_warm(&self, id: SegmentId, heats: RangeInclusive<u8>) -> bool {
         let disk_cache = &self.context.disk_cache;
-        for heat in 0..=u64::from(min_heat) {
+        for heat in heats.map(u64::from) {
             if disk_cache.get_metadata(self.namespace, id, MARKER_OFFSET - heat).await.is_some() {
                 return true;
             }
@@ -62,24 +65,60 @@ impl Tree {
     /// Warms the owner's caches for a few seconds. Returns true if more remains, which the caller
     /// continues on its latest version, so that warm-up does not delay garbage collection.
     pub async fn warm_up_step(self: &Arc<Self>) -> Result<bool, ReadError> {
-        let task = WarmUp::run(self.clone(), true);
+        let running = self.source.context.owner_warm_ups.subscribe();
+        let task = WarmUp::run(self.clone(), Role::Owner);
         let has_more = self.source.context.env.spawn(Placement::Background, task).await?;
+        drop(running);
         if !has_more {
             *self.source.warm_up.lock() =
                 WarmUpProgress { is_finished: true, ..Default::default() };
+            self.mark_segments_as_warm().await;
         }
         Ok(has_more)
+    }
+
+    /// From now on, reads keep the cached rows current, so a restart has nothing to load.
+    async fn mark_segments_as_warm(&self) {
+        if !self.source.context.has_disk_cache() {
+            return;
+        }
+        for run in &self.runs {
+            for id in run.list_loaded_segments().map(|segment| segment.id).collect::<Vec<_>>() {
+                if !self.source.is_warm(id, 0..=0).await {
+                    self.source.mark_as_warm(id, 0);
+                }
+            }
+        }
     }
 
     /// Puts the metadata and the hottest rows of another node's namespace on the SSD, within the
     /// standby budget. It fetches only what is not there yet, and may be cancelled at any time.
     pub async fn warm_standby(self: &Arc<Self>) -> Result<(), ReadError> {
+        self.warm_foreign_namespace(Role::Successor).await
+    }
+
+    /// The periodic form of [`Self::warm_standby`]. It yields to the warm-up of owned namespaces,
+    /// and loads a segment's rows only if an earlier call has seen the segment: compaction replaces
+    /// most new segments before a standby could use them.
+    pub async fn refresh_standby(self: &Arc<Self>) -> Result<(), ReadError> {
+        self.warm_foreign_namespace(Role::Standby).await
+    }
+
+    async fn warm_foreign_namespace(self: &Arc<Self>, role: Role) -> Result<(), ReadError> {
         if !self.source.context.has_disk_cache() {
             return Ok(());
         }
-        let task = WarmUp::run(self.clone(), false);
+        let task = WarmUp::run(self.clone(), role);
         self.source.context.env.spawn(Placement::Background, task).await.map(drop)
     }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Role {
+    Owner,
+    /// The node is about to receive the namespace.
+    Successor,
+    Standby,
 }
 
 /// One segment to warm.
@@ -93,7 +132,10 @@ struct Target {
 
 struct WarmUp {
     tree: Arc<Tree>,
-    /// `None` for a standby.
+    role: Role,
+    /// Markers of heat 0 are ignored, because eviction has since taken most of the rows.
+    has_lost_rows: bool,
+    /// `None` unless this node is the owner.
     step_end: Option<Instant>,
     selection: Selection,
     heat_reader: HeatReader,
@@ -101,8 +143,8 @@ struct WarmUp {
 
 impl WarmUp {
     /// Returns true if an owner's step ran out of time.
-    async fn run(tree: Arc<Tree>, is_owner: bool) -> Result<bool, ReadError> {
-        let source = tree.source.clone();
+    async fn run(tree: Arc<Tree>, role: Role) -> Result<bool, ReadError> {
+        let (source, is_owner) = (tree.source.clone(), role == Role::Owner);
         let disk_cache = &source.context.disk_cache;
         // Damage to an index is reported, and must not keep the other parts cold.
         catch_damage(tree.load_indexes(Access::WARM_UP).await)?;
@@ -132,8 +174,14 @@ impl WarmUp {
         let required_heat = if is_owner { READ_ROW_HEAT } else { MAX_HEAT };
         let selection = Selection::new(&tree, budget_bytes, required_heat);
         let step_end = is_owner.then(|| Instant::now() + STEP_DURATION);
+        let has_lost_rows = is_owner
+            && *(source.warm_up.lock().has_lost_rows)
+                .get_or_insert_with(|| cached_bytes < estimate_summarized_bytes(&tree) / 2);
+        let mut row_targets = targets.clone();
+        row_targets.retain(|target| role != Role::Standby || get_state(target).cached_bytes > 0);
+        let heat_reader = HeatReader::default();
         let warm_up =
-            Arc::new(Self { tree, step_end, selection, heat_reader: HeatReader::default() });
+            Arc::new(Self { tree, role, has_lost_rows, step_end, selection, heat_reader });
         warm_up
             .visit_targets(&targets, METADATA_CONCURRENCY, Self::load_metadata, |progress| {
                 &mut progress.with_metadata
@@ -144,7 +192,7 @@ impl WarmUp {
             let concurrency = (CONCURRENT_SEGMENT_BYTES / source.context.config.segment_bytes)
                 .clamp(2, METADATA_CONCURRENCY);
             warm_up
-                .visit_targets(&targets, concurrency, Self::load_rows, |progress| {
+                .visit_targets(&row_targets, concurrency, Self::load_rows, |progress| {
                     &mut progress.with_rows
                 })
                 .await?;
@@ -171,6 +219,9 @@ impl WarmUp {
             .map(Ok)
             .try_for_each_concurrent(concurrency, |target| async move {
                 let id = target.segment.id;
+                if self.role == Role::Standby {
+                    source.context.owner_warm_ups.closed().await;
+                }
                 // A standby also finds segments missing that the owner has replaced meanwhile.
                 catch_damage(
                     source
@@ -228,7 +279,7 @@ impl WarmUp {
         let selection = if is_recent { Selection::ALL } else { self.selection };
         let min_heat = selection.min_heat;
         let is_full = self.step_end.is_none() && disk_cache.get_warmup_bytes(source.namespace) == 0;
-        if is_full || source.is_warm(id, min_heat).await {
+        if is_full || source.is_warm(id, self.has_lost_rows.into()..=min_heat).await {
             return Ok(());
         }
         let saved_heat = match is_recent {
@@ -305,6 +356,12 @@ impl WarmUp {
         }
         Ok(ranges)
     }
+}
+
+/// Estimates the size of the rows that the heat summaries name.
+fn estimate_summarized_bytes(tree: &Tree) -> u64 {
+    let row_count: u64 = tree.heat.infos.iter().flat_map(|info| &info.row_counts).sum();
+    row_count.saturating_mul(tree.get_record_bytes() / tree.get_shape().record_count.max(1))
 }
 
 /// Returns how many of the newest runs are loaded whole. Their segments span so many positions that

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use tierkv_cache::MemoryDisk;
-use tierkv_format::Record;
+use tierkv_format::{Record, TreeManifest};
 use tierkv_store::{Latency, Method};
+use tierkv_tree::Tree;
 
 use crate::caching::*;
 use crate::harness::*;
@@ -89,6 +90,42 @@ async fn standby_keeps_the_hottest_rows_and_fetches_only_new_segments() {
     harness.tree.warm_standby().await.unwrap();
     assert!(harness.context.get_statistics().warm_up_fetched_bytes_total < 10_000);
     assert_eq!(harness.count_gets(&[hot_rows, new_rows].concat()).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn standby_loads_only_the_rows_of_segments_that_outlive_a_refresh() {
+    let (mut harness, disk) = (Harness::new(1, create_medium_config()), MemoryDisk::new(1));
+    let rows = create_rows("value");
+    harness.flush(rows.clone()).await;
+    harness.reopen_on_disk(&disk, LARGE_CAPACITY_BYTES).await;
+    harness.context.disk_cache.set_owned_epoch(NAMESPACE, None);
+    harness.tree.refresh_standby().await.unwrap();
+    assert!(harness.context.get_statistics().warm_up_fetched_bytes_total < 500_000);
+    harness.tree.refresh_standby().await.unwrap();
+    assert_eq!(harness.count_gets(&rows).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn restart_fetches_nothing_for_rows_that_were_loaded_on_demand() {
+    let (mut harness, hot_rows, disk) = create_tree_with_heat(3000).await;
+    harness.reopen_on_disk(&disk, SMALL_CAPACITY_BYTES).await;
+    harness.warm_up().await;
+    assert_eq!(harness.context.get_statistics().warm_up_fetched_bytes_total, 0);
+    assert_eq!(harness.count_gets(&hot_rows).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn former_owner_loads_the_rows_that_its_cache_lacks() {
+    let (mut harness, hot_rows, _) = create_tree_with_heat(3000).await;
+    // This disk has every marker and no row, as after eviction in favor of other namespaces.
+    let (disk, manifest) = (MemoryDisk::new(2), harness.tree.get_manifest());
+    harness.reopen_on_disk(&disk, SMALL_CAPACITY_BYTES).await;
+    let without_heat = TreeManifest { heat_summaries: Vec::new(), ..manifest };
+    let tree = Tree::open(harness.context.clone(), NAMESPACE, without_heat);
+    while tree.warm_up_step().await.unwrap() {}
+    harness.reopen_on_disk(&disk, SMALL_CAPACITY_BYTES).await;
+    harness.warm_up().await;
+    assert_eq!(harness.count_gets(&hot_rows).await, 0);
 }
 
 #[tokio::test(start_paused = true)]
