@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
-use tierkv_cache::{CacheDirectory, DiskCache, DiskCacheConfig, MemoryDisk, MetadataCache};
+use tierkv_cache::{
+    CacheDirectory, DiskCache, DiskCacheConfig, MemoryDisk, MetadataCache, RowCache,
+};
 use tierkv_format::{Record, Retention, SegmentId, SegmentKind, TreeManifest};
 use tierkv_runtime::{Env, MemoryPool};
 use tierkv_store::{Backend, MemoryBackend, Method, Store, StoreConfig};
@@ -36,6 +38,8 @@ impl SegmentAllocator for Allocator {
 
 pub struct Fixture {
     pub backend: MemoryBackend,
+    /// Empty, unless the caller raises its capacity and fills it.
+    pub row_cache: Arc<RowCache>,
     pub context: Arc<TreeContext>,
     pub allocator: Arc<dyn SegmentAllocator>,
     pub tree: Arc<Tree>,
@@ -46,15 +50,17 @@ impl Fixture {
         let (env, backend) = (Env::for_test(1), MemoryBackend::new(1));
         // MD5 would be the work of the store, not of the node.
         backend.set_digests(true, false);
-        let context = create_context(&env, Arc::new(backend.clone()), 0, config).await;
+        let row_cache = RowCache::new(&env, 1 << 20);
+        let context = create_context(&env, Arc::new(backend.clone()), &row_cache, 0, config).await;
         let tree = Tree::open(context.clone(), 0, TreeManifest::default());
-        Self { backend, context, allocator: Arc::new(Allocator(env)), tree }
+        Self { backend, row_cache, context, allocator: Arc::new(Allocator(env)), tree }
     }
 
     /// Opens the tree with empty RAM and an empty SSD of `disk_bytes`, reading through `backend`.
     pub async fn restart(&mut self, backend: Arc<dyn Backend>, disk_bytes: u64) {
         let config = self.context.config.clone();
-        self.context = create_context(&self.context.env, backend, disk_bytes, config).await;
+        self.context =
+            create_context(&self.context.env, backend, &self.row_cache, disk_bytes, config).await;
         self.tree = Tree::open(self.context.clone(), 0, self.tree.get_manifest());
     }
 
@@ -89,11 +95,14 @@ impl Fixture {
 async fn create_context(
     env: &Env,
     backend: Arc<dyn Backend>,
+    row_cache: &Arc<RowCache>,
     disk_bytes: u64,
     config: TreeConfig,
 ) -> Arc<TreeContext> {
     let directory = CacheDirectory::open(env, MemoryDisk::new(1)).await.unwrap();
-    let disk_cache = DiskCache::open(env, directory, DiskCacheConfig::new(disk_bytes, 1));
+    let row_cache = Some(row_cache.clone());
+    let disk_config = DiskCacheConfig { row_cache, ..DiskCacheConfig::new(disk_bytes, 1) };
+    let disk_cache = DiskCache::open(env, directory, disk_config);
     disk_cache.set_owned_epoch(0, Some(1));
     let store = Store::new(env.clone(), backend, StoreConfig::default());
     let (metadata_cache, memory) = (MetadataCache::new(env, 1 << 30), MemoryPool::new(512 << 20));

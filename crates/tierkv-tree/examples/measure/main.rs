@@ -4,6 +4,7 @@ mod blocks;
 mod compaction;
 mod filters;
 mod fixture;
+mod hit_ratio;
 mod policy;
 mod rows;
 mod scale;
@@ -28,6 +29,8 @@ enum Command {
         #[arg(long, default_value_t = 100_000_000)]
         key_count: u64,
     },
+    /// The SSD's miss ratio beside an ideal cache's, with writes and compaction.
+    HitRatio(hit_ratio::Arguments),
     /// Merge policies on simulated run sizes.
     Policy,
     /// The manifest and the first reads of a namespace with synthetic metadata.
@@ -42,6 +45,7 @@ async fn main() {
         Command::Blocks => blocks::compare_blocks(),
         Command::Compaction { row_count } => compaction::measure_tree(row_count).await,
         Command::Filters { key_count } => filters::measure_filters(key_count),
+        Command::HitRatio(arguments) => hit_ratio::measure_hit_ratio(arguments).await,
         Command::Policy => policy::compare_policies(),
         Command::Scale => scale::measure_scale().await,
         Command::WarmUp(arguments) => warm_up::measure_warm_up(arguments).await,
