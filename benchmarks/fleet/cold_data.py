@@ -3,10 +3,12 @@
 
 `recovery` writes a time series for each restart and for a rewrite of all data.
 `cold-reads` prints the share of fetches within 50 ms for each share of cold rows.
+`hit-ratio` prints the miss ratio beside an ideal cache's, and the bytes written to the SSD.
 """
 
 import argparse
 import json
+import math
 import os
 import shutil
 import signal
@@ -25,7 +27,8 @@ STORE = "s3://benchmark/cold-data"
 SSD_SHARE = 0.27
 VALUE_BYTES = 1000
 # With the key and field names, approximately. The SSD holds rows uncompressed, unlike the tables.
-ROW_BYTES = 1130
+HASH_BYTES = 1130
+STRING_BYTES = 1040
 HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
@@ -61,8 +64,10 @@ class Deployment:
     def start_node(self, *arguments: str) -> None:
         self.run_command(
             *("start-node", self.endpoint, STORE, self.address, "a", self.directory / "cache"),
-            *("--threads=2", "--memory-limit=4GiB", "--memory-cache=16MiB"),
-            *("--memtable-size=4MiB", "--segment-size=4MiB", "--gc-grace=5s", "--scrub-rate=0"),
+            *("--threads=2", "--memory-limit=8GiB", "--gc-grace=5s", "--scrub-rate=0"),
+            f"--memory-cache={self.options.memory_cache}",
+            f"--memtable-size={self.options.segment_size}",
+            f"--segment-size={self.options.segment_size}",
             f"--disk-cache={self.disk_cache_bytes}",
             *arguments,
         )
@@ -92,14 +97,16 @@ class Deployment:
 
     def load_data(self) -> None:
         """Loads the rows, and restarts the node with an empty SSD cache of `SSD_SHARE`."""
-        self.run_command("start-store", f"127.0.0.1:{self.options.port}", self.directory / "store")
+        address = f"127.0.0.1:{self.options.port}"
+        self.run_command("start-store", address, self.directory / "store", self.options.latency)
         time.sleep(1)
         self.run_command("init", self.endpoint, STORE, 3)
         self.start_node()
         self.run_generator("load", "--phases=load")
         time.sleep(10)
         table_bytes = self.get_metrics()["namespace_table_bytes"]
-        self.disk_cache_bytes = int(self.options.rows * ROW_BYTES * SSD_SHARE)
+        row_bytes = STRING_BYTES if "--row-type=string" in self.data_options else HASH_BYTES
+        self.disk_cache_bytes = int(self.options.rows * row_bytes * SSD_SHARE)
         print(f"{table_bytes} bytes of tables, {self.disk_cache_bytes} of SSD cache", flush=True)
         self.restart_node(is_disk_kept=False)
 
@@ -189,18 +196,73 @@ def measure_cold_reads(deployment: Deployment) -> None:
             )
 
 
+def compute_ideal_miss_ratio(row_count: int, skew: float, turnover_reads: int) -> float:
+    """Returns the miss ratio of a cache without overhead that is told each row's popularity.
+
+    It keeps the most popular rows. A rank that moves to another row misses once, if it is read.
+    """
+    weights = [rank**-skew for rank in range(1, row_count + 1)]
+    total_weight, cached_count = sum(weights), int(row_count * SSD_SHARE)
+    miss_ratio = sum(weights[cached_count:]) / total_weight
+    if turnover_reads:
+        read_counts = (weight / total_weight * turnover_reads for weight in weights[:cached_count])
+        miss_ratio += sum(-math.expm1(-count) for count in read_counts) / turnover_reads
+    return miss_ratio
+
+
+def measure_hit_ratio(deployment: Deployment) -> None:
+    """Prints each sixth of one run. SET reads nothing, so every block fetch is a read's miss."""
+    options = deployment.options
+    duration_s = options.reads // options.read_rate
+    turnover_reads = options.reads // options.turnovers if options.turnovers else 0
+    ideal_ratio = compute_ideal_miss_ratio(options.rows, options.skew, turnover_reads)
+    report, samples = deployment.run_generator(
+        "hit-ratio",
+        *("--phases=run", "--absent-share=0", f"--duration={duration_s}s", "--fetch-width=200"),
+        *(f"--read-rate={options.read_rate}", f"--skew={options.skew}"),
+        f"--write-rate={round(options.read_rate * options.write_share)}",
+        "--write-mix=updates=1,counters=0,deletes=0,backfill=0",
+        *([f"--turnover-period={duration_s // options.turnovers}s"] if turnover_reads else []),
+    )
+    print(f"ideal miss ratio {ideal_ratio:.2%}, read errors {report['run']['read_errors']}")
+    for index in range(6):
+        start, end = duration_s * index // 6, duration_s * (index + 1) // 6
+        increase, read_count = samples[end] - samples[start], (end - start) * options.read_rate
+        miss_ratio = increase["tree_block_fetches_total"] / read_count
+        print(
+            f"{end * options.read_rate / options.rows:.0f} reads per row: "
+            f"miss ratio {miss_ratio:.2%} ({miss_ratio / ideal_ratio:.2f}x), SSD "
+            f"{samples[end]['disk_cache_used_bytes'] / deployment.disk_cache_bytes:.0%} full, "
+            f"{increase['disk_cache_written_bytes_total'] / read_count:.0f} bytes written per read",
+            flush=True,
+        )
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("experiment", choices=("recovery", "cold-reads"))
+    parser.add_argument("experiment", choices=("recovery", "cold-reads", "hit-ratio"))
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--binary", default="target/release/tierkv")
     parser.add_argument("--rows", type=int, default=500_000)
     parser.add_argument(
         "--port", type=int, default=13000, help="the stand-in's; the node's is next"
     )
+    parser.add_argument("--latency", default="s3", help="the stand-in's latency profile")
+    parser.add_argument("--memory-cache", default="16MiB")
+    parser.add_argument("--segment-size", default="4MiB", help="also the memtables' size")
+    hit_ratio_options = parser.add_argument_group("hit-ratio")
+    hit_ratio_options.add_argument("--reads", type=int, default=10_000_000)
+    hit_ratio_options.add_argument("--read-rate", type=int, default=50_000)
+    hit_ratio_options.add_argument("--write-share", type=float, default=0, help="writes per read")
+    hit_ratio_options.add_argument("--skew", type=float, default=0.99)
+    hit_ratio_options.add_argument(
+        "--turnovers", type=int, default=0, help="how often each rank moves to another row"
+    )
     options = parser.parse_args()
     if options.experiment == "recovery":
         measure, data_options = measure_recovery, [f"--keys={options.rows}"]
+    elif options.experiment == "hit-ratio":
+        measure, data_options = measure_hit_ratio, [f"--keys={options.rows}", "--row-type=string"]
     else:
         measure, data_options = measure_cold_reads, ["--keys=10000", f"--cold-keys={options.rows}"]
     with tempfile.TemporaryDirectory(prefix="tierkv-cold-data-") as directory:

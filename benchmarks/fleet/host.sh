@@ -5,7 +5,7 @@ set -euo pipefail
 print_usage() {
     cat >&2 <<USAGE
 usage: host.sh BINARY OUTPUT_DIRECTORY COMMAND
-  start-store ADDRESS DATA_DIRECTORY
+  start-store ADDRESS DATA_DIRECTORY [LATENCY_PROFILE]
   init        ENDPOINT STORE NAMESPACE_COUNT
   start-node  ENDPOINT STORE HOST:PORT ZONE CACHE_DIRECTORY [SERVE_OPTION...]
   signal      store|node SIGNAL
@@ -32,8 +32,8 @@ start_process() {
 
 case $command in
 start-store)
-    (($# == 2)) || print_usage
-    start_process store s3sim --listen "$1" --dir "$2" --latency s3
+    (($# == 2 || $# == 3)) || print_usage
+    start_process store s3sim --listen "$1" --dir "$2" --latency "${3:-s3}"
     ;;
 init)
     (($# == 3)) || print_usage
