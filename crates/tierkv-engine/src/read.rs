@@ -89,6 +89,15 @@ struct View {
 }
 
 impl View {
+    fn may_have_expired_data(&self, now_ms: u64) -> bool {
+        self.sources.iter().any(|source| match (source, &self.tree) {
+            (Source::Ram(record), _) => record.view().has_expired_data(now_ms),
+            (Source::Tree(key), tree) => {
+                tree.iter().any(|tree| tree.may_have_expired_data(key.view().position, now_ms))
+            }
+        })
+    }
+
     fn get_ram_records(&self) -> impl Iterator<Item = &Record> {
         self.sources
             .iter()
@@ -120,10 +129,8 @@ impl Namespace {
     fn start_read(self: &Arc<Self>, keys: &[Key<'_>]) -> Result<Read, ReadError> {
         let now_ms = self.get_time_ms();
         let mut view = self.create_view(keys)?;
-        if view.tree.is_none()
-            && !view.get_ram_records().any(|record| record.view().has_expired_data(now_ms))
-        {
-            return Snapshot::new(view.get_ram_records(), now_ms).map(Read::Ready);
+        if !view.may_have_expired_data(now_ms) {
+            return self.read_view(view, SmallVec::new(), now_ms);
         }
 
         // A queued write that was evaluated before a record expired, such as PERSIST, can keep it alive.
@@ -140,7 +147,16 @@ impl Namespace {
         let queued: SmallVec<[_; 1]> =
             keys.iter().map(|key| writer.queue.get_version(*key)).collect();
         drop(writer);
+        self.read_view(view, queued, now_ms)
+    }
 
+    /// `queued` has the queued version of each key, and is empty if no key can be expired.
+    fn read_view(
+        self: &Arc<Self>,
+        view: View,
+        queued: SmallVec<[Option<QueuedVersion>; 1]>,
+        now_ms: u64,
+    ) -> Result<Read, ReadError> {
         if view.tree.is_none() && queued.iter().all(Option::is_none) {
             return Snapshot::new(view.get_ram_records(), now_ms).map(Read::Ready);
         }

@@ -14,6 +14,7 @@ mod context;
 mod damage;
 mod edit;
 mod error;
+mod expiry;
 mod heat;
 mod lookup;
 mod merge;

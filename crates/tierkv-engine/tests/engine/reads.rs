@@ -84,6 +84,18 @@ async fn key_is_not_reported_expired_while_a_queued_write_keeps_it_alive() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn cold_key_is_not_reported_expired_while_a_queued_write_keeps_it_alive() {
+    let cluster = Cluster::create(4).await;
+    let expiry_ms = cluster.take_over().await.namespace.get_time_ms() + 10_000;
+    let node = create_cold_key(&cluster, Some(expiry_ms)).await;
+    node.namespace.pause_commits(Duration::from_millis(11_300));
+    let overwrite = node.submit_write("key", Some("new"), None);
+    sleep_seconds(11).await;
+    assert_eq!(node.start_get("key").await.unwrap().unwrap(), "new");
+    get_reply(overwrite).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn watch_fails_on_a_write_an_expiry_and_a_new_epoch() {
     let cluster = Cluster::create(5).await;
     let node = cluster.take_over().await;
