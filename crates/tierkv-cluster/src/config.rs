@@ -10,6 +10,7 @@ use crate::witness_selection::MAX_WITNESS_COUNT;
 pub const MAX_NAME_BYTES: usize = 64;
 /// The longest advertised address: a DNS name, a colon and a port.
 pub const MAX_ADDRESS_BYTES: usize = 259;
+const MAX_CONFIRMATION_SPACING: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Debug)]
 pub struct ClusterConfig {
@@ -31,6 +32,9 @@ pub struct ClusterConfig {
     pub witness_count: usize,
     /// The time after which an unconfirmed read fails.
     pub confirmation_timeout: Duration,
+    /// The time between the rounds of a worker at which reads arrive continuously. A longer one saves
+    /// CPU time, and adds half of its length to the mean latency. See `journal/read-confirmation.md`.
+    pub confirmation_spacing: Duration,
     /// Reuses each confirmation for this long, which removes the round trip from reads. It is off
     /// because it trusts the monotonic clock: a frozen virtual machine can then serve a stale value.
     /// It also lengthens a failover by as much. Turn it on, with the same value on every node, only
@@ -63,6 +67,7 @@ impl ClusterConfig {
             missed_heartbeat_limit: 3,
             witness_count: MAX_WITNESS_COUNT,
             confirmation_timeout: Duration::from_millis(1500),
+            confirmation_spacing: Duration::from_micros(500),
             read_lease: None,
             concurrent_move_limit: 2,
             pipeline_timeout: Duration::from_secs(2),
@@ -89,6 +94,8 @@ impl ClusterConfig {
             "heartbeat_interval and missed_heartbeat_limit must be above zero".into()
         } else if !(2..=MAX_WITNESS_COUNT).contains(&self.witness_count) {
             format!("witness_count is {}, expected 2 or {MAX_WITNESS_COUNT}", self.witness_count)
+        } else if self.confirmation_spacing > MAX_CONFIRMATION_SPACING {
+            format!("confirmation_spacing must be at most {MAX_CONFIRMATION_SPACING:?}")
         } else if self.concurrent_move_limit == 0 {
             "concurrent_move_limit must be above zero".into()
         } else if self.standby_interval == Some(Duration::ZERO) {

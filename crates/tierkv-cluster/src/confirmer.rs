@@ -24,14 +24,13 @@ use crate::message::{
 use crate::network::Socket;
 use crate::node::Node;
 use crate::owned::WitnessPlan;
+use crate::pacing::{RoundPacer, RoundTripEstimate};
 
 /// While a round is in flight, the next starts no sooner than this after it.
 const ROUND_SPACING: Duration = Duration::from_micros(250);
 const ROUND_IN_FLIGHT_LIMIT: usize = 8;
 /// The timer runs at this period while rounds exist. Setting it for each round would cost a system call.
 const TIMER_PERIOD: Duration = Duration::from_millis(2);
-/// The age at which a round asks the remaining witnesses.
-const HEDGE_DELAY: Duration = Duration::from_micros(1500);
 /// The age at which a round is repeated and the store is asked. Late replies still count.
 const OVERDUE_DELAY: Duration = Duration::from_millis(20);
 /// A busy worker delays a round by at most this time and this many turns, so that more reads share it.
@@ -64,6 +63,8 @@ struct Round {
     plan: Arc<WitnessPlan>,
     entries: Vec<RoundEntry>,
     datagram: Vec<u8>,
+    /// The witnesses that were asked at `start_time`.
+    first_asked: u8,
     asked: u8,
     answered: u8,
     is_hedged: bool,
@@ -92,6 +93,8 @@ pub(crate) struct Confirmer {
     rounds: VecDeque<Round>,
     /// The latest round that each witness failed to confirm in time.
     missed_rounds: BTreeMap<NodeKey, u64>,
+    pacer: RoundPacer,
+    round_trip: RoundTripEstimate,
 }
 
 impl Drop for Confirmer {
@@ -118,6 +121,8 @@ impl Confirmer {
             round_count: 0,
             rounds: VecDeque::new(),
             missed_rounds: BTreeMap::new(),
+            pacer: RoundPacer::new(node.config.confirmation_spacing, Instant::now()),
+            round_trip: RoundTripEstimate::default(),
         };
         Ok((queue, node.env.spawn(Placement::Current, confirmer.run())))
     }
@@ -139,21 +144,24 @@ impl Confirmer {
                 }
                 () = queue.wake_confirmer.notified() => {}
             }
-            if self.rounds.is_empty() && !queue.waiting.lock().is_empty() {
-                gather_reads(&queue).await;
+            let is_waiting = !queue.waiting.lock().is_empty();
+            if is_waiting && !self.pacer.delay_round(Instant::now()) {
+                if self.rounds.is_empty() && !self.pacer.is_spacing() {
+                    gather_reads(&queue).await;
+                }
+                self.start_rounds();
             }
-            self.start_rounds();
-            if !is_timer_set && !self.rounds.is_empty() {
-                timer.as_mut().reset(Instant::now() + TIMER_PERIOD);
+            if !is_timer_set && (is_waiting || !self.rounds.is_empty()) {
+                let spacing = self.node.config.confirmation_spacing;
+                let period =
+                    if self.pacer.is_spacing() { spacing.min(TIMER_PERIOD) } else { TIMER_PERIOD };
+                timer.as_mut().reset(Instant::now() + period);
                 is_timer_set = true;
             }
         }
     }
 
     fn start_rounds(&mut self) {
-        if self.queue.waiting.lock().is_empty() {
-            return;
-        }
         let now = Instant::now();
         let mut in_flight = self.rounds.iter().rev().take_while(|round| !round.is_overdue);
         if in_flight.next().is_some_and(|latest| now < latest.start_time + ROUND_SPACING)
@@ -161,6 +169,7 @@ impl Confirmer {
         {
             return;
         }
+        self.pacer.record_start(now);
         // Namespaces have different plans only while witnesses change.
         let mut groups: Vec<(Arc<WitnessPlan>, Vec<RoundEntry>)> = Vec::new();
         let waiting = std::mem::take(&mut *self.queue.waiting.lock());
@@ -217,6 +226,7 @@ impl Confirmer {
             plan,
             entries,
             datagram,
+            first_asked: first_witnesses,
             asked: 0,
             answered: 0,
             is_hedged: false,
@@ -263,6 +273,9 @@ impl Confirmer {
         if stream != self.stream || verdicts.len() != round.entries.len() {
             return;
         }
+        if round.first_asked & !round.answered & (1 << witness_index) != 0 {
+            self.round_trip.record_sample(round.start_time.elapsed());
+        }
         if verdicts.contains(&(Verdict::Abstained as u8)) {
             self.missed_rounds.insert(sender, number);
             round.ask_witnesses(u8::MAX, node, &*self.socket);
@@ -305,9 +318,10 @@ impl Confirmer {
 
     fn advance_old_rounds(&mut self) {
         let (node, now) = (&self.node, Instant::now());
+        let hedge_delay = self.round_trip.get_hedge_delay();
         self.rounds.retain_mut(|round| {
             let age = now - round.start_time;
-            if age < HEDGE_DELAY {
+            if age < hedge_delay {
                 return true;
             }
             let is_resolved = round.entries.iter().all(RoundEntry::is_resolved);

@@ -24,6 +24,7 @@ mod message;
 mod network;
 mod node;
 mod owned;
+mod pacing;
 mod placement;
 mod purge;
 mod registry;

@@ -125,6 +125,22 @@ async fn reads_survive_a_slow_and_lossy_network_during_a_store_outage() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn rounds_on_a_slow_network_are_not_hedged() {
+    let (cluster, namespace) = start_with_data(4).await;
+    let latency = Duration::from_millis(3);
+    cluster.network.set_faults(NetworkFaults { latency, ..NetworkFaults::default() });
+    let mut hedge_counts = Vec::new();
+    for _ in 0..2 {
+        for _ in 0..100 {
+            let reply = cluster.send_request(0, namespace, Request::Get).await;
+            assert_eq!(reply, Reply::Value(Some(1)));
+        }
+        hedge_counts.push(cluster.get_node(0).cluster.get_statistics().confirmation_hedges_total);
+    }
+    assert_eq!(hedge_counts[0], hedge_counts[1]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn lease_saves_rounds_and_a_successor_waits_for_it() {
     let mut cluster = TestCluster::create(1, 9).await;
     cluster.configure_node = |_, config| config.read_lease = Some(2 * SECOND);

@@ -266,6 +266,10 @@ pub struct ServeOptions {
     #[arg(long, help_heading = "Tuning", value_name = "DURATION", value_parser = parse_duration)]
     #[arg(default_value = format_duration(get_cluster_defaults().standby_interval.unwrap_or_default()))]
     pub standby_interval: Duration,
+    /// Time between the confirmation rounds of a busy thread. A longer one saves CPU time and adds latency
+    #[arg(long, help_heading = "Tuning", value_name = "DURATION", value_parser = parse_duration)]
+    #[arg(default_value = format_duration(get_cluster_defaults().confirmation_spacing))]
+    pub confirmation_spacing: Duration,
     /// Reuse each ownership confirmation for this long. A frozen machine can then serve stale values
     #[arg(long, help_heading = "Tuning", value_name = "DURATION", value_parser = parse_duration)]
     #[arg(default_value = "0s")]

@@ -81,6 +81,7 @@ impl ServeOptions {
             zone: self.zone.clone().unwrap_or_default(),
             heartbeat_interval: self.heartbeat_interval,
             shutdown_timeout: self.shutdown_timeout,
+            confirmation_spacing: self.confirmation_spacing,
             read_lease: Some(self.read_lease).filter(|lease| !lease.is_zero()),
             witness_count: self.witness_count.into(),
             standby_interval: Some(self.standby_interval).filter(|interval| !interval.is_zero()),
