@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, Once, RwLock};
 use tierkv_format::id::get_manifest_key;
 use tierkv_format::{Manifest, NamespaceId};
 use tierkv_runtime::Placement;
@@ -69,6 +69,7 @@ pub struct Namespace {
     commit_pause_end: Mutex<Instant>,
     pub(crate) commit_wakeup: Notify,
     fenced: CancellationToken,
+    fence_once: Once,
 }
 
 impl Namespace {
@@ -93,6 +94,7 @@ impl Namespace {
             commit_pause_end: Mutex::new(Instant::now()),
             commit_wakeup: Notify::new(),
             fenced: CancellationToken::new(),
+            fence_once: Once::new(),
             engine,
         }
     }
@@ -165,8 +167,13 @@ impl Namespace {
     }
 
     /// Stops serving for good, and discards all unpublished and cached user data (W7).
+    /// A concurrent call returns only when that is done, because a cache purge relies on it.
     pub fn fence(&self) {
         self.is_serving.store(false, Ordering::SeqCst);
+        self.fence_once.call_once(|| self.discard_epoch());
+    }
+
+    fn discard_epoch(&self) {
         let mut writer = self.writer.lock();
         let Some(visible) = self.visible.write().take() else { return };
         self.progress.set_fenced(writer.queue.get_first_unsent_batch());

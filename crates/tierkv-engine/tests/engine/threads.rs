@@ -1,7 +1,9 @@
 //! Requests from a second thread while the commit task makes a batch visible, in real time.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::pin::pin;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, Barrier};
+use std::task::{Context, Wake};
 use std::time::Duration;
 
 use tierkv_engine::{Ticket, WriteRequest};
@@ -66,4 +68,34 @@ async fn watch_after_an_acknowledged_write_does_not_count_that_write() {
         let ticket = node.namespace.submit(WriteRequest { watches, ..request });
         assert_eq!(get_reply(ticket).await.unwrap(), "false");
     }
+}
+
+/// Blocks the thread that wakes it, and records when that thread continues.
+struct BlockingWaker {
+    barrier: Barrier,
+    has_resumed: AtomicBool,
+}
+
+impl Wake for BlockingWaker {
+    fn wake(self: Arc<Self>) {
+        self.barrier.wait();
+        std::thread::sleep(Duration::from_millis(300));
+        self.has_resumed.store(true, Ordering::SeqCst);
+    }
+}
+
+/// A purge relies on `fence` to have dropped the epoch's rows and its claim on the SSD cache.
+#[tokio::test]
+async fn second_fence_returns_only_after_the_first_has_finished() {
+    let node = Cluster::create(1).await.take_over().await;
+    let waker = Arc::new(BlockingWaker { barrier: Barrier::new(2), has_resumed: false.into() });
+    let fenced = pin!(node.namespace.wait_until_fenced());
+    assert!(fenced.poll(&mut Context::from_waker(&waker.clone().into())).is_pending());
+    let runtime = tokio::runtime::Handle::current();
+    std::thread::scope(|scope| {
+        scope.spawn(|| runtime.block_on(async { node.namespace.fence() }));
+        waker.barrier.wait();
+        node.namespace.fence();
+        assert!(waker.has_resumed.load(Ordering::SeqCst));
+    });
 }
