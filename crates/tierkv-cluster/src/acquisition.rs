@@ -144,7 +144,11 @@ impl Manager {
     ) -> Result<(Arc<OwnedNamespace>, Vec<Arc<Member>>), AcquireError> {
         let (node, namespace) = (&*self.node, self.namespace);
         let (_, expected_owner, is_owner_live) = describe_situation(node, namespace);
-        let is_urgent = expected_owner.is_some_and(|owner| owner == node.key || !is_owner_live);
+        let has_lost_store = |key| {
+            node.get_member(key).is_some_and(|owner| owner.state == NodeState::StoreUnreachable)
+        };
+        let is_urgent = expected_owner
+            .is_some_and(|owner| owner == node.key || !is_owner_live || has_lost_store(owner));
         if !is_urgent && node.get_layout().live_count > 1 {
             node.wait_for_stable_layout(HEAD_READ_SETTLE_TIME).await;
             if !is_responsible(node, namespace) {

@@ -7,6 +7,7 @@ use futures::FutureExt;
 use tierkv_cache::CacheDirectory;
 use tierkv_engine::{Engine, Namespace};
 use tierkv_runtime::{Placement, Task};
+use tierkv_store::Method;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
@@ -20,7 +21,7 @@ use crate::routing::LocalState;
 use crate::service::PeerService;
 use crate::status::{self, ClusterStatistics, ClusterStatus, Topology};
 use crate::worker::Worker;
-use crate::{gossip, handover, health, purge, registry, rollback};
+use crate::{gossip, handover, health, purge, registry, rollback, store_access};
 
 const DEREGISTRATION_TIMEOUT: Duration = Duration::from_secs(3);
 const START_PURGE_ATTEMPT_COUNT: usize = 3;
@@ -95,6 +96,9 @@ impl Cluster {
         running.spawn_task(controller::refresh_witnesses(node.clone()));
         running.spawn_task(health::watch_members(node.clone()));
         running.spawn_task(health::watch_clock(node.clone()));
+        for method in [Method::Get, Method::Put] {
+            running.spawn_task(store_access::watch_store_access(node.clone(), method));
+        }
         running.spawn_task(rollback::save_periodically(node.clone(), directory));
         running.spawn_task(purge::purge_periodically(node.clone(), unpurged));
         if let Some(interval) = node.config.standby_interval {

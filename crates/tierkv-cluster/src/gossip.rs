@@ -182,7 +182,7 @@ pub(crate) fn refute_failure(node: &Arc<Node>) {
         record_probe("cluster.failure_refuted");
         tracing::warn!("other nodes could not reach this node");
         node.counters.failures_refuted_total.increment();
-        node.health.lock().record_refutation();
+        node.health.lock().start_probation();
         announce_member_later(node, change_local_member(node, |_| {}));
     }
 }

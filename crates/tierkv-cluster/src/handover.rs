@@ -76,7 +76,9 @@ pub(crate) async fn request_handover(node: &Node, namespace: NamespaceId, owner:
         }
         node.wait_for_stable_layout(REBALANCE_SETTLE_TIME).await;
     };
-    let request = async {
+    let has_lost_store =
+        || get_owner().is_some_and(|owner| owner.state == NodeState::StoreUnreachable);
+    let prepare_move = async {
         tokio::select! {
             biased;
             _ = node.wait_for_layout(|_| is_evacuation()) => {
@@ -84,13 +86,22 @@ pub(crate) async fn request_handover(node: &Node, namespace: NamespaceId, owner:
             }
             () = prepare_rebalance => {}
         }
-        let _permit = node.incoming_moves.acquire(node).await;
+        let permit = node.incoming_moves.acquire(node).await;
         let limit = if is_evacuation() { EVACUATION_WARM_UP_TIMEOUT } else { Duration::MAX };
         let warm_up =
             timeout(limit.min(node.config.warm_up_timeout), node.engine.warm_standby(namespace));
         if let Ok(Err(error)) = warm_up.await {
             tracing::warn!(namespace, %error, "cannot warm the caches before a move");
         }
+        permit
+    };
+    let request = async {
+        // An owner without the store commits nothing, so this is a failover and waits for nothing.
+        let _permit = tokio::select! {
+            biased;
+            _ = node.wait_for_layout(|_| has_lost_store()) => None,
+            permit = prepare_move => Some(permit),
+        };
         node.routes.set_local(namespace, LocalState::Acquiring);
         node.rpc.get_outcome(owner, Body::Handover(namespace.into()), HANDOVER_ATTEMPTS).await
     };
@@ -103,13 +114,17 @@ pub(crate) async fn request_handover(node: &Node, namespace: NamespaceId, owner:
 
 /// The owner's side. Returns whether this node has stopped serving `namespace`.
 pub(crate) async fn hand_over(node: Arc<Node>, namespace: NamespaceId, requester: NodeKey) -> bool {
-    let _permit = node.outgoing_moves.acquire(&node).await;
+    let has_lost_store = || node.get_local_member().state == NodeState::StoreUnreachable;
+    let _permit = match has_lost_store() {
+        true => None,
+        false => Some(node.outgoing_moves.acquire(&node).await),
+    };
     let Some(owned) = node.routes.get_owned(namespace) else {
         return !node.routes.is_held(namespace);
     };
     let Some(target) = node.get_member(requester) else { return false };
     // A move that the target or the store cannot finish would leave the namespace without an owner.
-    let is_store_unreachable = node.get_local_member().state == NodeState::StoreUnreachable;
+    let is_store_unreachable = has_lost_store();
     let is_possible = node.rpc.ping(&target, get_probe_attempts(&node)).await.is_some()
         && (is_store_unreachable || owned.namespace.confirm_by_store(0).await.is_ok())
         && node.get_layout().get_target(namespace) == Some(requester);

@@ -1,4 +1,4 @@
-//! A node's checks of itself: pauses, isolation, its clock, its registration and its store access.
+//! A node's checks of itself: pauses, isolation, its clock and its registration.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -31,8 +31,6 @@ pub(crate) const REPLACEMENT_DELAY: Duration =
     PAUSE_THRESHOLD.saturating_add(SOLE_OWNER_POLL_INTERVAL);
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
-/// A node hands over its namespaces after this many polls in a row that failed for it alone.
-const STORE_FAILURE_LIMIT: u32 = 3;
 /// The error of the store's clock as a node sees it, through `Date` headers.
 const STORE_CLOCK_ERROR: Duration = Duration::from_secs(2);
 const CLOCK_PEER_COUNT: usize = 5;
@@ -70,16 +68,17 @@ impl PauseGuard {
 pub(crate) struct Health {
     pub is_draining: bool,
     is_clock_skewed: bool,
-    is_store_unreachable: bool,
-    /// The end of the period in which a node that was reported failed receives no planned move,
-    /// and the length of that period.
+    /// How many of reads and writes fail for this node alone.
+    pub unreachable_method_count: u8,
+    /// The end of the period in which a node that was reported failed, or lost the store, receives
+    /// no planned move, and the length of that period.
     probation: Option<(Instant, Duration)>,
     reconnection_end: Option<Instant>,
 }
 
 impl Health {
     /// Quadruples the probation of a node that fails repeatedly, so that namespaces stop returning to it.
-    pub fn record_refutation(&mut self) {
+    pub fn start_probation(&mut self) {
         const MIN_PROBATION: Duration = Duration::from_secs(1);
         const MAX_PROBATION: Duration = Duration::from_secs(60);
         let now = Instant::now();
@@ -106,7 +105,7 @@ impl Health {
         match self {
             Self { is_draining: true, .. } => NodeState::Draining,
             Self { is_clock_skewed: true, .. } => NodeState::ClockSkewed,
-            Self { is_store_unreachable: true, .. } => NodeState::StoreUnreachable,
+            Self { unreachable_method_count: 1.., .. } => NodeState::StoreUnreachable,
             _ => NodeState::Active,
         }
     }
@@ -166,15 +165,8 @@ pub(crate) async fn run_ticker(node: Arc<Node>) {
     }
 }
 
-/// Returns whether this node can read from the store now.
-pub(crate) async fn check_store(node: Arc<Node>) -> bool {
-    let read = registry::read_registration(&node.store, &node.config.node_id);
-    matches!(timeout(POLL_TIMEOUT / 2, read).await, Ok(Ok(_)))
-}
-
 /// Polls this node's registration, and stops the node if another process or an operator replaced it.
 pub(crate) async fn watch_registration(node: Arc<Node>) {
-    let mut failure_count = 0;
     while !node.is_stopped() {
         let start_time = Instant::now();
         match poll_registration(&node).await {
@@ -184,23 +176,12 @@ pub(crate) async fn watch_registration(node: Arc<Node>) {
                 node.stop();
                 node.fatal_error.send_replace(Some(error));
             }
-            Err(_) if are_peers_reaching_store(&node).await => failure_count += 1,
-            // If the peers fail too, it is an outage, and moving namespaces would not help.
-            Err(_) => failure_count = 0,
-            Ok(()) => {
-                node.pause_guard.renew(start_time);
-                failure_count = 0;
-                update_health(&node, |health| health.is_store_unreachable = false);
-            }
-        }
-        if failure_count >= STORE_FAILURE_LIMIT {
-            record_probe("cluster.store_unreachable");
-            update_health(&node, |health| health.is_store_unreachable = true);
+            Err(_) => {}
+            Ok(()) => node.pause_guard.renew(start_time),
         }
         while {
             sleep(SOLE_OWNER_POLL_INTERVAL).await;
-            let is_urgent = failure_count > 0
-                || !node.pause_guard.is_valid()
+            let is_urgent = !node.pause_guard.is_valid()
                 || node.reported_generation.load(Ordering::Relaxed) > 0
                 || node.list_owned().iter().any(|owned| owned.get_plan().has_empty_set());
             !is_urgent && start_time.elapsed() < POLL_INTERVAL
@@ -225,14 +206,6 @@ async fn poll_registration(node: &Node) -> Result<(), ClusterError> {
     }
     record_probe("cluster.registration_renewed");
     registry::renew_registration(node, NodeState::Active, reported_generation).await
-}
-
-async fn are_peers_reaching_store(node: &Node) -> bool {
-    let witnesses = node.get_layout().witnesses.clone();
-    let checks = (witnesses.iter())
-        .map(|witness| node.rpc.get_outcome(witness, Body::CheckStore(()), Attempts::new(3, 250)));
-    let outcomes = join_all(checks).await;
-    outcomes.contains(&Some(true)) && !outcomes.contains(&Some(false))
 }
 
 /// Finds registrations that gossip has missed: new nodes, and nodes that an operator has forgotten.

@@ -34,6 +34,7 @@ mod routing;
 mod rpc;
 mod service;
 mod status;
+mod store_access;
 mod view;
 mod witness;
 mod witness_selection;

@@ -21,7 +21,7 @@ pub(crate) struct Message {
     pub stream: u64,
     #[prost(uint64, tag = "3")]
     pub number: u64,
-    #[prost(oneof = "Body", tags = "4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18")]
+    #[prost(oneof = "Body", tags = "4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19")]
     pub body: Option<Body>,
 }
 
@@ -39,7 +39,7 @@ pub(crate) enum Body {
     /// Asks whether the node with this key answers the recipient's pings.
     #[prost(fixed64, tag = "8")]
     Probe(u64),
-    /// The reply to `Probe`, `Handover`, `Purge` and `CheckStore`.
+    /// The reply to `Probe`, `Handover`, `Purge`, `CheckStore` and `CheckUpload`.
     #[prost(bool, tag = "9")]
     Outcome(bool),
     #[prost(message, tag = "10")]
@@ -61,8 +61,12 @@ pub(crate) enum Body {
     /// Asks the recipient to drop the cached data that a namespace's head no longer names.
     #[prost(uint32, tag = "17")]
     Purge(u32),
+    /// Asks whether the store answers the recipient's reads.
     #[prost(message, tag = "18")]
     CheckStore(()),
+    /// The same for its writes.
+    #[prost(message, tag = "19")]
+    CheckUpload(()),
 }
 
 /// A confirmation round (R1).

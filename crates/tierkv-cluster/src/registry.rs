@@ -36,6 +36,10 @@ pub(crate) enum Registration {
     Intact(Member, ETag),
 }
 
+pub(crate) fn get_registration_key(node_id: &str) -> String {
+    format!("{PREFIX}{node_id}")
+}
+
 pub(crate) async fn read_registration(
     store: &Store,
     node_id: &str,
@@ -44,7 +48,8 @@ pub(crate) async fn read_registration(
         |reason: String| ClusterError::Registration { node_id: node_id.into(), reason };
     let mut previous_bytes = None;
     for _ in 0..6 {
-        let object = match store.get_object(&format!("{PREFIX}{node_id}"), Priority::Commit).await {
+        let object = match store.get_object(&get_registration_key(node_id), Priority::Commit).await
+        {
             Err(StoreError::NotFound { .. }) => return Ok(Registration::Missing),
             result => result?,
         };
@@ -92,7 +97,7 @@ async fn write_registration(
         // The wall clock keeps generations increasing when a registration was lost.
         member.generation = (old_generation.max(member.generation) + 1).max(env.get_unix_ms());
         let bytes = REGISTRATION.encode(&member.to_record());
-        match store.put_once(&format!("{PREFIX}{node_id}"), bytes, condition).await {
+        match store.put_once(&get_registration_key(node_id), bytes, condition).await {
             PutOutcome::Stored { is_proven: true, .. } => return Ok(member),
             PutOutcome::Unknown(error) => last_error = Some(error.into()),
             PutOutcome::Stored { .. } | PutOutcome::Rejected => {}

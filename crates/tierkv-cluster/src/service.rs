@@ -14,12 +14,13 @@ use futures::stream::FuturesUnordered;
 use tierkv_format::NamespaceId;
 use tierkv_runtime::instrument::is_bug_planted;
 use tierkv_runtime::{Placement, Task};
+use tierkv_store::Method;
 use tokio::sync::mpsc;
 
 use crate::message::{Body, Confirm, MAX_DATAGRAM_BYTES, Message, Pong, Verdict};
 use crate::node::Node;
 use crate::rpc::Origin;
-use crate::{detector, gossip, handover, health};
+use crate::{detector, gossip, handover, health, store_access};
 
 /// Further requests are dropped, and their senders repeat them. Probes get the upper half.
 const RUNNING_REQUEST_LIMIT: usize = 1024;
@@ -136,8 +137,11 @@ impl PeerService {
                     async move { !is_claiming && engine.purge_caches(namespace).await.is_ok() };
                 self.start_task(origin, Placement::Control, purge);
             }
-            Body::CheckStore(()) => {
-                self.start_task(origin, Placement::Control, health::check_store(node.clone()));
+            Body::CheckStore(()) | Body::CheckUpload(()) => {
+                let method =
+                    if matches!(body, Body::CheckStore(())) { Method::Get } else { Method::Put };
+                let check = store_access::answer_store_check(node.clone(), method);
+                self.start_task(origin, Placement::Control, check);
             }
             _ => {}
         }

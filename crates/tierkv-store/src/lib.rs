@@ -4,6 +4,7 @@
 //! deadlines, retries, hedging, merged fetches, a circuit breaker, rate limits and priorities.
 //! [`MemoryBackend`] is a seeded, fault-injecting backend for tests and simulation.
 
+mod access;
 mod backend;
 mod config;
 mod digest;

@@ -12,3 +12,4 @@ mod process;
 mod random_faults;
 mod reads;
 mod scale;
+mod store_access;

@@ -179,6 +179,14 @@ impl Traffic {
         self.state.lock().is_throttled(Instant::now())
     }
 
+    pub fn update_unanswered_since<T>(
+        &self,
+        method: Method,
+        update: impl FnOnce(&mut Option<Instant>) -> T,
+    ) -> T {
+        update(self.state.lock().get_unanswered_since_mut(method))
+    }
+
     pub fn update_statistics(&self, update: impl FnOnce(&mut StoreStatistics)) {
         update(&mut self.state.lock().statistics);
     }

@@ -35,6 +35,8 @@ struct Direction {
     latency: LatencyEstimator,
     hedge_budget: Budget,
     hedge_ratio: f64,
+    /// When the first request after the last answer was admitted.
+    unanswered_since: Option<Instant>,
 }
 
 impl Direction {
@@ -44,6 +46,7 @@ impl Direction {
             latency: LatencyEstimator::new(config, Duration::from_millis(initial_median_ms)),
             hedge_budget: Budget::new(100.0 * config.budget_ratio),
             hedge_ratio: config.budget_ratio,
+            unanswered_since: None,
         }
     }
 }
@@ -80,6 +83,10 @@ impl TrafficState {
 
     fn get_direction(&mut self, method: Method) -> &mut Direction {
         &mut self.directions[usize::from(method.is_read())]
+    }
+
+    pub fn get_unanswered_since_mut(&mut self, method: Method) -> &mut Option<Instant> {
+        &mut self.get_direction(method).unanswered_since
     }
 
     pub fn is_throttled(&self, now: Instant) -> bool {
@@ -153,6 +160,7 @@ impl TrafficState {
         let usage = self.in_flight.get_usage_mut(request.priority);
         usage.request_count += 1;
         usage.byte_count += request.byte_count;
+        self.get_unanswered_since_mut(request.method).get_or_insert(now);
         if request.is_paced() {
             self.get_direction(request.method).rate_limiter.record_send(&request.prefix, now);
             if request.method.is_read() && request.priority != Priority::Commit {
@@ -189,6 +197,9 @@ impl TrafficState {
             );
         }
         let direction = self.get_direction(request.method);
+        if matches!(outcome, Outcome::Answered | Outcome::Throttled) {
+            direction.unanswered_since = None;
+        }
         if request.is_paced() && matches!(outcome, Outcome::Answered | Outcome::Throttled) {
             direction.rate_limiter.record_reply(
                 &request.prefix,

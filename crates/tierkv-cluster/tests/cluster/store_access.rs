@@ -1,0 +1,122 @@
+//! Store faults under a write load, for one node and for all.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tierkv_store::{Fault, FaultRule, Method};
+use tokio::time::{Instant, sleep};
+
+use crate::client::{Reply, Request};
+use crate::harness::{SECOND, TestCluster};
+
+/// Runs `future` while each of `node_indexes` gets a write for one of its namespaces every 50 ms.
+async fn run_with_writes<T>(
+    cluster: &TestCluster,
+    node_indexes: std::ops::Range<usize>,
+    future: impl Future<Output = T>,
+) -> T {
+    let write_continuously = async {
+        loop {
+            let send_write = |index| {
+                let namespace = *cluster.list_owned_namespaces(index).first()?;
+                Some(cluster.send_request(index, namespace, Request::Increment))
+            };
+            let _writes: Vec<_> = node_indexes.clone().filter_map(send_write).collect();
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        output = future => output,
+        () = write_continuously => unreachable!(),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_that_alone_cannot_write_to_the_store_fails_over_within_two_seconds() {
+    let rules = [Fault::Unavailable, Fault::Timeout, Fault::Denied]
+        .into_iter()
+        .flat_map(|fault| [FaultRule::new(fault), FaultRule::new(fault).with_method(Method::Put)]);
+    let cases = rules.flat_map(|rule| [2, 3, 5, 10].map(|node_count| (rule.clone(), node_count)));
+    let mut durations = Vec::new();
+    for (seed, (rule, node_count)) in cases.enumerate() {
+        let cluster = TestCluster::create(seed as u64, 8 * node_count as u16).await;
+        cluster.start_nodes(0..node_count).await;
+        let (namespaces, takeover_count) =
+            (cluster.list_owned_namespaces(0), cluster.count_takeovers());
+        cluster.get_node(0).store_client.set_client_faults([rule.clone()]);
+        let start_time = Instant::now();
+        let write_to_successor = async |&namespace| loop {
+            let is_owner =
+                |index: &usize| cluster.list_owned_namespaces(*index).contains(&namespace);
+            if let Some(index) = (1..node_count).find(is_owner) {
+                return cluster.send_request(index, namespace, Request::Increment).await;
+            }
+            assert!(start_time.elapsed() < 10 * SECOND, "no failover under {rule:?}");
+            sleep(Duration::from_millis(10)).await;
+        };
+        let writes = join_all(namespaces.iter().map(write_to_successor));
+        let replies = run_with_writes(&cluster, 0..1, writes).await;
+        durations.push(start_time.elapsed());
+        assert!(replies.iter().all(|reply| matches!(reply, Reply::Value(_))), "{replies:?}");
+
+        sleep(30 * SECOND).await;
+        assert_eq!(cluster.count_takeovers(), takeover_count + 8, "{rule:?}");
+        cluster.get_node(0).store_client.clear_faults();
+        sleep(10 * SECOND).await;
+        assert_eq!(cluster.list_owned_namespaces(0), namespaces);
+    }
+    durations.sort();
+    println!("failover times: {durations:?}");
+    assert!(durations.iter().all(|duration| *duration <= 2 * SECOND));
+}
+
+#[tokio::test(start_paused = true)]
+async fn faults_that_all_nodes_share_cause_no_takeover_under_load() {
+    let faults = [
+        Fault::Unavailable,
+        Fault::Timeout,
+        Fault::Latency(SECOND * 3 / 10),
+        Fault::Latency(2 * SECOND),
+    ];
+    for node_count in [2, 5] {
+        let cluster = TestCluster::start(1, node_count).await;
+        let takeover_count = cluster.count_takeovers();
+        for (fault, probability) in faults
+            .into_iter()
+            .flat_map(|fault| [1.0, 0.7, 0.3].map(|probability| (fault, probability)))
+        {
+            let rule = FaultRule::new(fault).with_probability(probability);
+            for rule in [rule.clone(), rule.with_method(Method::Put)] {
+                // The starts and ends of outages are when nodes see different things.
+                let repeat_fault = async {
+                    for duration_ms in [300, 700, 1100, 10_000] {
+                        cluster.backend.set_faults([rule.clone()]);
+                        sleep(Duration::from_millis(duration_ms)).await;
+                        cluster.backend.clear_faults();
+                        sleep(SECOND).await;
+                    }
+                };
+                run_with_writes(&cluster, 0..node_count, repeat_fault).await;
+                assert_eq!(cluster.count_takeovers(), takeover_count, "{rule:?}");
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_whose_store_access_flaps_stops_getting_namespaces_back() {
+    let cluster = TestCluster::start(1, 3).await;
+    let (takeover_count, node) = (cluster.count_takeovers(), cluster.get_node(0));
+    let flap = async {
+        for _ in 0..30 {
+            node.store_client.set_client_faults([FaultRule::new(Fault::Unavailable)]);
+            sleep(4 * SECOND).await;
+            node.store_client.clear_faults();
+            sleep(4 * SECOND).await;
+        }
+    };
+    run_with_writes(&cluster, 0..1, flap).await;
+    let new_count = cluster.count_takeovers() - takeover_count;
+    assert!((3..=18).contains(&new_count), "{new_count} takeovers");
+}
