@@ -27,6 +27,12 @@ The test takes a snapshot of the bucket after every object change of a workload 
 each manifest object in turn, repairs, and reads every key. Its first bound on the damage, one commit's keys, was a wrong guess:
 the next commit's log segment can be uploaded before the lost manifest is superseded, so two commits are uncertain.
 
+## A manifest that is lost with its newest log
+
+That bucket equals one in which the commit never happened, so no rule can detect it. At first the plan only printed the risk, and `--apply`
+went ahead. Marking every key `CORRUPT` would be safe, but destroys the namespace for the common single loss, and cannot be undone. So the
+default now changes nothing and fails, and `--trust-logs` records that the operator has ruled the double loss out.
+
 ## Why all nodes must be stopped
 
 The lost manifest may have named a new owner or new witnesses. A takeover from the repaired one would revoke the old set, and

@@ -27,6 +27,8 @@ pub struct RepairOptions {
     pub drops_damaged: bool,
     /// Makes nodes accept manifests that are older than those they have seen.
     pub accepts_rollback: bool,
+    /// The operator's word that no log segment was lost together with a manifest object.
+    pub trusts_logs: bool,
 }
 
 struct NamespacePlan {
@@ -49,9 +51,19 @@ impl NamespacePlan {
         self.findings.iter().filter(|finding| options.drops_damaged || finding.slots.is_empty())
     }
 
+    /// A bucket that has lost a manifest and the newest log segment equals one in which that commit
+    /// never happened, so rebuilding the manifest can show older values. Only the operator can rule
+    /// that out.
+    fn needs_trusted_logs(&self, options: &RepairOptions) -> bool {
+        self.base.is_some()
+            && !self.stored.list_lost().is_empty()
+            && !(options.trusts_logs || options.accepts_rollback)
+    }
+
     fn has_changes(&self, options: &RepairOptions) -> bool {
         match self.base {
             None => options.drops_damaged,
+            Some(_) if self.needs_trusted_logs(options) => false,
             Some(_) => {
                 options.accepts_rollback
                     || !self.stored.list_lost().is_empty()
@@ -79,6 +91,13 @@ impl NamespacePlan {
         let mut steps = Vec::new();
         for (index, _) in self.stored.list_lost() {
             let object = get_manifest_key(self.namespace, index);
+            if self.needs_trusted_logs(options) {
+                return vec![format!(
+                    "{object} is lost: the namespace stays unavailable unless --trust-logs rebuilds it. \
+                     If the newest log segment is lost too, the keys of that commit then show their \
+                     PREVIOUS values, and the bucket cannot reveal that"
+                )];
+            }
             steps.push(format!(
                 "{object} is lost: rebuild it from manifest {}; if its log segment is lost too, \
                  the keys of that one commit show their PREVIOUS values",
@@ -133,6 +152,11 @@ impl RepairPlan {
     pub fn has_changes(&self) -> bool {
         !self.lost_cluster_records.is_empty()
             || self.namespaces.iter().any(|plan| plan.has_changes(&self.options))
+    }
+
+    /// Returns whether a namespace stays unavailable for lack of [`RepairOptions::trusts_logs`].
+    pub fn needs_trusted_logs(&self) -> bool {
+        self.namespaces.iter().any(|plan| plan.needs_trusted_logs(&self.options))
     }
 
     /// Returns whether some keys will still return errors after the repair.

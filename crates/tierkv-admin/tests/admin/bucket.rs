@@ -85,7 +85,12 @@ impl Bucket {
     /// Plans and applies a repair, and returns the plan's text.
     pub async fn repair(&self, drops_damaged: bool) -> String {
         let admin = self.open_admin().await;
-        let options = RepairOptions { namespaces: vec![0], drops_damaged, ..Default::default() };
+        let options = RepairOptions {
+            namespaces: vec![0],
+            drops_damaged,
+            trusts_logs: true,
+            accepts_rollback: false,
+        };
         let plan = admin.plan_repair(options).await.unwrap();
         admin.apply_repair(&plan).await.unwrap();
         plan.to_string()

@@ -3,7 +3,7 @@ use std::sync::{Arc, Mutex};
 use tierkv_admin::{ObjectKind, Problem, RepairOptions};
 use tierkv_store::{Fault, FaultRule};
 
-use crate::bucket::{Bucket, KEY_COUNT, Snapshot, Values, take_snapshot};
+use crate::bucket::{Bucket, KEY_COUNT, Owner, Snapshot, Values, take_snapshot};
 
 const MANIFEST_KEYS: [&str; 2] = ["n00000/manifest/0", "n00000/manifest/1"];
 
@@ -151,16 +151,22 @@ async fn erasure_is_pending_while_the_objects_of_an_emptied_namespace_remain() {
     assert!(!owner.namespace.is_erased(receipt_ms));
 }
 
+/// Commits one round, and returns the keys of its log segment and its manifest.
+async fn write_last_commit(bucket: &Bucket, owner: &Owner, values: &mut Values) -> Vec<String> {
+    let earlier_logs = bucket.backend.list_keys("/log/");
+    owner.write_round(20, values).await;
+    let mut keys = bucket.backend.list_keys("/log/");
+    keys.retain(|key| !earlier_logs.contains(key));
+    keys.push(MANIFEST_KEYS[owner.namespace.get_published_sequence() as usize % 2].into());
+    keys
+}
+
 #[tokio::test(start_paused = true)]
 async fn gap_in_the_logs_after_the_surviving_manifest_makes_every_key_uncertain() {
     let (bucket, mut values) = Bucket::create_with_data().await;
     let owner = bucket.start_owner(1 << 20).await;
     tokio::time::sleep(std::time::Duration::from_secs(3)).await;
-    let earlier_logs = bucket.backend.list_keys("/log/");
-    owner.write_round(20, &mut values).await;
-    let mut lost_keys = bucket.backend.list_keys("/log/");
-    lost_keys.retain(|key| !earlier_logs.contains(key));
-    lost_keys.push(MANIFEST_KEYS[owner.namespace.get_published_sequence() as usize % 2].into());
+    let lost_keys = write_last_commit(&bucket, &owner, &mut values).await;
     // The next batch is uploaded, but never published.
     bucket.backend.set_faults([FaultRule::new(Fault::Unavailable).with_key("/manifest/")]);
     let mut unpublished_values = values.clone();
@@ -171,4 +177,23 @@ async fn gap_in_the_logs_after_the_surviving_manifest_makes_every_key_uncertain(
     lost_keys.iter().for_each(|key| assert!(bucket.backend.remove_object(key)));
     bucket.repair(false).await;
     assert_eq!(bucket.read_values().await, vec![None; KEY_COUNT]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn loss_of_a_manifest_and_its_log_is_not_repaired_by_default() {
+    let (bucket, mut values) = Bucket::create_with_data().await;
+    let owner = bucket.start_owner(1 << 20).await;
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    let lost_keys = write_last_commit(&bucket, &owner, &mut values).await;
+
+    let bucket = Bucket::restore(&bucket.take_snapshot(), 1);
+    lost_keys.iter().for_each(|key| assert!(bucket.backend.remove_object(key)));
+    let (before, admin) = (bucket.take_snapshot(), bucket.open_admin().await);
+    for drops_damaged in [false, true] {
+        let options = RepairOptions { namespaces: vec![0], drops_damaged, ..Default::default() };
+        let plan = admin.plan_repair(options).await.unwrap();
+        admin.apply_repair(&plan).await.unwrap();
+        assert!(bucket.take_snapshot() == before);
+        assert!(plan.needs_trusted_logs() && plan.to_string().contains("--trust-logs"));
+    }
 }

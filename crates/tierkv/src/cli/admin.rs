@@ -53,6 +53,9 @@ pub struct RepairArgs {
     /// Accept a bucket that was restored from an old copy. Keys deleted since then return
     #[arg(long)]
     accept_rollback: bool,
+    /// Rebuild a lost manifest object. If a log segment was lost with it, older values return
+    #[arg(long)]
+    trust_logs: bool,
     /// Carry out the plan. All nodes must be stopped
     #[arg(long)]
     apply: bool,
@@ -99,6 +102,7 @@ pub async fn run_repair(args: RepairArgs) -> Result<()> {
         namespaces: args.namespace,
         drops_damaged: args.drop_damaged,
         accepts_rollback: args.accept_rollback,
+        trusts_logs: args.trust_logs,
     };
     let plan = admin.plan_repair(options).await?;
     if !plan.has_changes() {
@@ -114,6 +118,10 @@ pub async fn run_repair(args: RepairArgs) -> Result<()> {
             "{plan}Nothing was changed. Stop all nodes and repeat this command with --apply."
         ))?;
     }
+    ensure!(
+        !plan.needs_trusted_logs(),
+        "a manifest object is lost; check that no log segment was lost with it, and add --trust-logs"
+    );
     if plan.leaves_damage() {
         print_line(
             "Damage remains. To give the affected keys up, use --drop-damaged with --namespace.",

@@ -69,7 +69,9 @@ fn repair_of_either_manifest_object_shows_no_older_value() {
             assert!(
                 run_to_error(&mut cluster.store.create_command(&["verify"])).contains("damaged")
             );
-            assert!(run_tool(cluster, "repair --apply").contains(key));
+            let error = run_to_error(&mut cluster.store.create_command(&["repair", "--apply"]));
+            assert!(error.contains("--trust-logs"), "{error}");
+            assert!(run_tool(cluster, "repair --trust-logs --apply").contains(key));
         });
         corrupt_count += fixture.find_corrupt_keys().len();
     }
