@@ -7,7 +7,7 @@ use crate::event::{Event, Operation, Outcome, Response};
 use crate::violation::{Violation, ViolationKind};
 
 /// Replaces each value that no client observed, which makes the uncertain writes of such values interchangeable.
-const UNOBSERVED_VALUE: u64 = u64::MAX;
+pub const UNOBSERVED_VALUE: u64 = u64::MAX;
 pub const NEVER: u64 = u64::MAX;
 
 pub struct Call<'a> {
@@ -34,6 +34,8 @@ pub struct KeyHistory<'a> {
     pub calls: Vec<Call<'a>>,
     /// By value.
     pub expiry_windows: BTreeMap<u64, ExpiryWindow>,
+    /// The values that a compare-and-swap expects.
+    pub expected_values: BTreeSet<u64>,
     pub is_counter: bool,
 }
 
@@ -90,7 +92,7 @@ pub fn build_key_history<'a>(
         }
     }
     link_pipelines(&mut calls);
-    Ok(KeyHistory { calls, expiry_windows, is_counter })
+    Ok(KeyHistory { calls, expiry_windows, expected_values, is_counter })
 }
 
 /// Drops refused attempts and failed reads, and merges the attempts of each request ID. Fails with an attempt whose

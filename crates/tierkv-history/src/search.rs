@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use smallvec::SmallVec;
 
-use crate::call::{Call, KeyHistory, NEVER};
+use crate::call::{Call, KeyHistory, NEVER, UNOBSERVED_VALUE};
 use crate::event::{Event, Operation, Response};
 use crate::violation::ViolationKind;
 
@@ -27,17 +27,22 @@ struct Configuration {
     used: CallSet,
 }
 
+/// Bounds the comparisons of one key's search, as a multiple of the configuration limit. Each insert
+/// compares with all alternatives, so the number of configurations alone allows hours of work.
+const COMPARISONS_PER_CONFIGURATION: usize = 100;
+
 /// Configurations, none of which dominates another.
 #[derive(Default)]
 struct ConfigurationSet(BTreeMap<(State, CallSet), SmallVec<[CallSet; 1]>>);
 
 impl ConfigurationSet {
     /// Returns false if a member dominates `configuration`.
-    fn insert(&mut self, configuration: &Configuration) -> bool {
+    fn insert(&mut self, configuration: &Configuration, comparison_count: &mut usize) -> bool {
         let is_subset =
             |small: &CallSet, large: &CallSet| small.iter().all(|index| large.contains(index));
         let alternatives =
             self.0.entry((configuration.state, configuration.applied.clone())).or_default();
+        *comparison_count += alternatives.len();
         if alternatives.iter().any(|used| is_subset(used, &configuration.used)) {
             return false;
         }
@@ -130,6 +135,23 @@ impl Search<'_> {
         configuration
     }
 
+    /// Returns equal results for optional calls that are interchangeable from `now_us` on. That holds
+    /// for unobserved expiring writes whose values may already expire, and never have to.
+    fn classify_operation(&self, index: u32, now_us: u64) -> Operation {
+        let is_unconstrained = |value| {
+            let window = self.history.expiry_windows[&value];
+            !self.history.expected_values.contains(&value)
+                && window.earliest_us <= now_us
+                && window.latest_us == NEVER
+        };
+        match self.get_call(index).operation {
+            Operation::WriteExpiring { value, .. } if is_unconstrained(value) => {
+                Operation::WriteExpiring { value: UNOBSERVED_VALUE, ttl_us: 0 }
+            }
+            operation => operation,
+        }
+    }
+
     fn list_successors(
         &self,
         configuration: &Configuration,
@@ -149,7 +171,7 @@ impl Search<'_> {
         }
         let mut tried_operations = SmallVec::<[Operation; 4]>::new();
         for &index in &self.open_optional {
-            let operation = self.get_call(index).operation;
+            let operation = self.classify_operation(index, now_us);
             if configuration.used.contains(&index) || tried_operations.contains(&operation) {
                 continue;
             }
@@ -170,6 +192,7 @@ impl Search<'_> {
         configurations: Vec<Configuration>,
         index: u32,
         limit: usize,
+        comparison_count: &mut usize,
     ) -> Result<Vec<Configuration>, ViolationKind> {
         let call = self.get_call(index);
         let was_absent = configurations.iter().all(|configuration| configuration.state.is_none());
@@ -184,14 +207,14 @@ impl Search<'_> {
                 let mut result = configuration.clone();
                 result.applied.retain(|other| *other != index);
                 result.used.retain(|other| *other != index);
-                results.insert(&result);
+                results.insert(&result, comparison_count);
             }
-            if !is_applied && visited.insert(&configuration) {
+            if !is_applied && visited.insert(&configuration, comparison_count) {
                 visited_count += 1;
-                if visited_count > limit {
-                    return Err(ViolationKind::Inconclusive);
-                }
                 self.list_successors(&configuration, call.end_us, &mut queue);
+            }
+            if visited_count > limit || *comparison_count / COMPARISONS_PER_CONFIGURATION > limit {
+                return Err(ViolationKind::Inconclusive);
             }
         }
         if results.0.is_empty() {
@@ -232,11 +255,12 @@ pub fn find_linearization<'a>(
     boundaries.sort_unstable();
     let mut search = Search { history, open_required: Vec::new(), open_optional: Vec::new() };
     let mut configurations = vec![Configuration::default()];
+    let mut comparison_count = 0;
     for (_, is_end, index) in boundaries {
         let call = &history.calls[index as usize];
         if is_end {
             configurations = search
-                .close_call(configurations, index, limit)
+                .close_call(configurations, index, limit, &mut comparison_count)
                 .map_err(|kind| (kind, call.event))?;
             search.open_required.retain(|&other| other != index);
             search.open_optional.retain(|&other| other != index);

@@ -199,3 +199,24 @@ fn hundreds_of_uncertain_writes_stay_tractable() {
     }));
     assert_eq!(get_verdict(&history), None);
 }
+
+/// Returns 40 unanswered expiring writes, and then deletes that each need one of them.
+fn create_expiring_history(delete_count: u64, ttl_us: u64) -> Vec<Event> {
+    let write = |value| run_at(value, WriteExpiring { value, ttl_us }, Unanswered);
+    let delete = |index| run_at(1000 + 10 * index, Delete, Completed(Flag(true)));
+    (0..40).map(write).chain((0..delete_count).map(delete)).collect()
+}
+
+#[test]
+fn uncertain_expiring_writes_stay_tractable() {
+    assert_eq!(get_verdict(&create_expiring_history(40, 100)), None);
+    assert_eq!(get_verdict(&create_expiring_history(41, 100)), Some(Resurrection));
+}
+
+#[test]
+fn search_with_few_configurations_and_many_comparisons_is_inconclusive() {
+    // These values cannot expire yet, so each choice of three writes is a configuration.
+    let options = Options { clock_tolerance_us: 20, configuration_limit: 100_000 };
+    let violations = check_history(&create_expiring_history(3, 1_000_000), &options);
+    assert_eq!(violations[0].kind, Inconclusive);
+}
