@@ -161,6 +161,9 @@ impl Backend for S3Backend {
                 _ => BackendError::Failed(cause),
             });
         }
+        if result.deleted.iter().any(|object| object.delete_marker) {
+            self.record_versioning();
+        }
         let deleted_keys =
             result.deleted.iter().filter_map(|object| object.key.strip_prefix(&self.config.prefix));
         Ok(deleted_keys.map(str::to_owned).collect())

@@ -61,6 +61,9 @@ pub(crate) struct DeleteResult {
 #[serde(rename_all = "PascalCase")]
 pub(crate) struct DeletedObject {
     pub key: String,
+    /// The bucket has versioning, enabled or suspended.
+    #[serde(default)]
+    pub delete_marker: bool,
 }
 
 #[derive(Default, Deserialize)]

@@ -54,6 +54,14 @@ async fn deletion_is_reported_per_key() {
 }
 
 #[tokio::test]
+async fn delete_marker_reveals_suspended_versioning() {
+    let body = "<DeleteResult><Deleted><Key>a</Key><DeleteMarker>true</DeleteMarker><DeleteMarkerVersionId>null</DeleteMarkerVersionId></Deleted></DeleteResult>";
+    let (backend, _) = connect_to_fixed_reply(200, &[], body).await;
+    assert_eq!(backend.delete(&["a".into()]).await.unwrap(), ["a"]);
+    assert!(backend.is_versioned());
+}
+
+#[tokio::test]
 async fn range_from_another_offset_is_refused() {
     let (backend, _) = connect_to_fixed_reply(206, &[("content-range", "bytes 0-1/9")], "ab").await;
     assert!(matches!(backend.get_range("key", 2..4).await, Err(BackendError::Failed(_))));
