@@ -89,7 +89,8 @@ fn late_activation_reply_does_not_undo_a_revocation() {
             stage.partition(&[successor], &[claimant]);
             stage.write_at(successor).await;
         }
-        stage.cut_off_store(claimant);
+        // If its witness kept the store, the claimant would give the namespace up for that reason.
+        (0..4).filter(|index| *index != successor).for_each(|index| stage.cut_off_store(index));
         for _ in 0..40 {
             stage.read_at(claimant).await;
             sleep(SECOND / 10).await;
