@@ -49,7 +49,23 @@ The first version also counted any received message as contact; a node that can 
 namespaces of which a node is briefly the target, and added a 100 ms settle time: 1,576 became 1,575. The cause was the
 start-up purge, which read every head even with an empty cache. With that fixed it is 116, or 141 without the settle time.
 
-## Not solved
+## A node that loses only the store
 
-A node that loses only the store is noticed by polling, and hands over after several seconds, not 2 s. Only its reads are
-polled: a node whose PUTs alone fail keeps its namespaces.
+The first design polled the node's registration every 2 s, and gave up after three failures that its witnesses did not share. That took
+up to 8 s, and never noticed a node whose PUTs alone fail. Now the store layer records, for reads and for writes, since when no request
+has been answered. After 150 ms the node probes, and then compares itself with its witnesses in four rounds of at least 120 ms.
+
+| Choice | Why |
+|---|---|
+| A comparison, not a timeout | An outage or a slow store fails the witnesses' probes too, or stretches the rounds to twice their latency |
+| Any answer ends the comparison | Under random errors, nine probes and all ordinary requests must fail while the witnesses succeed in every round |
+| Probes bypass the request queue | After an outage of hung requests, a node's permits are still taken while its witnesses already succeed |
+| The write probe is a PUT with an impossible `If-Match` | It needs the same permission and path as a commit, and leaves no object |
+| No warm-up, settle time or move limit | The owner commits nothing, so the move is a failover |
+| A probation after recovery, as after a refuted failure | Otherwise flapping access moves the namespaces each time |
+
+Simulated at S3's latency, with 2 to 10 nodes, eight namespaces each, and errors, hangs or denials of all requests or of PUTs alone, the
+time from the fault until every namespace had committed a write on its successor was 1.12 to 1.41 s in 24 runs. Outages, delays and error
+rates of 30 to 100% for all nodes caused no takeover (`cargo test -p tierkv-cluster store_access -- --nocapture`).
+
+The probe is small, so a node whose large uploads alone fail, as behind a wrong MTU, keeps its namespaces.

@@ -6,7 +6,7 @@ mod ram;
 mod ssd;
 
 pub use directory::{CacheDirectory, DirectoryInUse};
-pub use disk::{Disk, DiskFaults, LocalDisk, MemoryDisk, ReadMethod};
+pub use disk::{Disk, DiskFaults, LocalDisk, MemoryDisk, ReadMethod, identify_location};
 pub use ram::{Guard, MetadataCache, MetadataKey, RamStatistics, RowCache};
 pub use ssd::{
     DiskCache, DiskCacheConfig, DiskStatistics, MAX_HEAT, RowLookup, SegmentHeat, SegmentState,

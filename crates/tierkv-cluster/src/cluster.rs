@@ -72,6 +72,12 @@ impl Cluster {
         if is_restart {
             node.health.lock().record_restart();
         }
+        if node.has_unreachable_cache() {
+            tracing::error!(
+                "cache_dir or its mount point has changed, so erasure stays pending; stop this node, \
+                 delete the former directory's files, run `tierkv node forget` and start it again"
+            );
+        }
         let directory = context.directory;
         rollback::load_sequences(&node, &directory).await;
 

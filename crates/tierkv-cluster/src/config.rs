@@ -22,6 +22,9 @@ pub struct ClusterConfig {
     pub address: String,
     /// The address at which other nodes reach this node's peer socket.
     pub peer_address: SocketAddr,
+    /// Identifies the cache directory's path and mount point; 0 if they are unknown. When it differs
+    /// from the node's previous start, files may remain where no purge reaches them.
+    pub cache_location: u64,
     pub heartbeat_interval: Duration,
     /// After this many unanswered heartbeats, other nodes are asked to probe the peer.
     pub missed_heartbeat_limit: u32,
@@ -63,6 +66,7 @@ impl ClusterConfig {
             zone: String::new(),
             address: address.into(),
             peer_address,
+            cache_location: 0,
             heartbeat_interval: Duration::from_millis(100),
             missed_heartbeat_limit: 3,
             witness_count: MAX_WITNESS_COUNT,

@@ -49,6 +49,10 @@ pub(crate) struct Member {
     pub state: NodeState,
     /// Other nodes could not reach this incarnation.
     pub is_failed: bool,
+    /// The [`cache_location`](crate::ClusterConfig::cache_location) of the last usable directory.
+    pub cache_location: u64,
+    /// An earlier process used another location. Only `node forget` clears this.
+    pub has_abandoned_cache: bool,
 }
 
 impl Member {
@@ -83,6 +87,8 @@ impl Member {
             incarnation: self.incarnation,
             state: self.state.into(),
             is_failed: self.is_failed,
+            cache_location: self.cache_location,
+            has_abandoned_cache: self.has_abandoned_cache,
         }
     }
 
@@ -105,6 +111,8 @@ impl Member {
             generation: record.generation,
             incarnation: record.incarnation,
             is_failed: record.is_failed,
+            cache_location: record.cache_location,
+            has_abandoned_cache: record.has_abandoned_cache,
         })
     }
 }
@@ -127,6 +135,8 @@ impl Member {
             incarnation: 0,
             state: NodeState::Active,
             is_failed: false,
+            cache_location: 0,
+            has_abandoned_cache: false,
         }
     }
 }

@@ -184,6 +184,10 @@ pub(crate) struct MemberRecord {
     pub state: i32,
     #[prost(bool, tag = "11")]
     pub is_failed: bool,
+    #[prost(fixed64, tag = "12")]
+    pub cache_location: u64,
+    #[prost(bool, tag = "13")]
+    pub has_abandoned_cache: bool,
 }
 
 /// A routing hint: manifest number `sequence` of `namespace` names `owner`.

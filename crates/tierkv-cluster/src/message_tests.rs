@@ -103,6 +103,8 @@ fn largest_messages_fit_one_datagram() {
         incarnation: maximum,
         state: 5,
         is_failed: true,
+        cache_location: maximum,
+        has_abandoned_cache: true,
     };
     for body in [
         Body::Confirm(Confirm { entries: vec![entry; MAX_ROUND_NAMESPACES], lease_ms: maximum }),

@@ -182,6 +182,13 @@ impl Node {
         self.is_isolated.load(Ordering::Relaxed)
     }
 
+    /// Returns whether an earlier process may have left cache files that this one cannot purge.
+    pub fn has_unreachable_cache(&self) -> bool {
+        let member = self.get_local_member();
+        member.has_abandoned_cache
+            || ![0, self.config.cache_location].contains(&member.cache_location)
+    }
+
     pub fn is_stopped(&self) -> bool {
         self.is_stopped.load(Ordering::SeqCst)
     }

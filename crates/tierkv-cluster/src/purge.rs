@@ -31,7 +31,8 @@ pub(crate) struct Purger(pub Weak<Node>);
 impl PeerPurger for Purger {
     async fn purge_peers(&self, namespace: NamespaceId) -> bool {
         let Some(node) = self.0.upgrade() else { return false };
-        let is_complete = purge_registered_nodes(&node, namespace).await;
+        let is_complete =
+            !node.has_unreachable_cache() && purge_registered_nodes(&node, namespace).await;
         if !is_complete {
             record_probe("cluster.purge_incomplete");
         }

@@ -136,6 +136,8 @@ pub(crate) async fn register(
         incarnation: 0,
         state: NodeState::Active,
         is_failed: false,
+        cache_location: if directory.is_usable() { config.cache_location } else { 0 },
+        has_abandoned_cache: false,
     };
     let decide = |registration: &Registration| match registration {
         Registration::Intact(old, _) if !old.is_terminated() && old.address != member.address => {
@@ -144,11 +146,24 @@ pub(crate) async fn register(
                 address: old.address.clone(),
             })
         }
-        Registration::Intact(old, _) => Ok(Member { joined_ms: old.joined_ms, ..member.clone() }),
+        Registration::Intact(old, _) => Ok(continue_registration(old, member.clone())),
         Registration::Missing | Registration::Damaged(_) => Ok(member.clone()),
     };
     let member = write_registration(env, store, &node_id, decide).await?;
     Ok((member, !matches!(previous, Registration::Missing)))
+}
+
+/// Returns `member` with what it inherits from the node's previous registration.
+fn continue_registration(old: &Member, mut member: Member) -> Member {
+    member.joined_ms = old.joined_ms;
+    if old.state != NodeState::Forgotten {
+        if member.cache_location == 0 {
+            member.cache_location = old.cache_location;
+        }
+        member.has_abandoned_cache =
+            old.has_abandoned_cache || ![0, member.cache_location].contains(&old.cache_location);
+    }
+    member
 }
 
 /// Returns an error unless `registration` belongs to this process, or is lost.
@@ -271,6 +286,8 @@ pub async fn forget_node(
             incarnation: 0,
             state: NodeState::Forgotten,
             is_failed: false,
+            cache_location: 0,
+            has_abandoned_cache: false,
         },
     };
     let decide = |registration: &Registration| match registration {

@@ -133,8 +133,10 @@ impl PeerService {
                 let (namespace, engine) = (node.parse_namespace(number)?, node.engine.clone());
                 // A superseded activation holds the replayed logs, and may still upload one of them.
                 let is_claiming = node.routes.read(namespace, |entry| entry.is_claiming);
-                let purge =
-                    async move { !is_claiming && engine.purge_caches(namespace).await.is_ok() };
+                let is_complete = !node.has_unreachable_cache();
+                let purge = async move {
+                    !is_claiming && engine.purge_caches(namespace).await.is_ok() && is_complete
+                };
                 self.start_task(origin, Placement::Control, purge);
             }
             Body::CheckStore(()) | Body::CheckUpload(()) => {

@@ -80,9 +80,10 @@ impl EngineConfig {
         self.gc_grace.min(self.erasure_deadline / 32)
     }
 
-    /// Returns how long after it was sent an upload may apply without making `ERASURE` early.
+    /// Returns how long after it was sent an upload may apply without making `ERASURE` early. S3
+    /// accepts a signature for 15 minutes, and from a clock that is 15 minutes fast for 30.
     pub fn get_max_upload_delay(&self) -> Duration {
-        Duration::from_secs(15 * 60).min(self.erasure_deadline / 16)
+        Duration::from_secs(60 * 60).min(self.erasure_deadline / 16)
     }
 
     /// Returns how long compaction keeps expired data, so that a WATCH can see that it expired.

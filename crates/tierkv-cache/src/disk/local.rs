@@ -4,9 +4,10 @@ use std::fs::{self, DirBuilder, File};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Once};
+use std::sync::{Arc, Once, Weak};
 
 use async_trait::async_trait;
+use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tierkv_runtime::Env;
 use tokio::sync::Semaphore;
@@ -37,6 +38,7 @@ pub struct LocalDisk {
     /// One permit for each file that may stay open.
     descriptor_permits: Arc<Semaphore>,
     limit_warning: Once,
+    lock_file: Mutex<Weak<File>>,
 }
 
 impl LocalDisk {
@@ -60,8 +62,45 @@ impl LocalDisk {
         limit: usize,
     ) -> Arc<Self> {
         let descriptor_permits = Arc::new(Semaphore::new(limit));
-        Arc::new(Self { path, read_method, descriptor_permits, limit_warning: Once::new() })
+        let (limit_warning, lock_file) = (Once::new(), Mutex::default());
+        Arc::new(Self { path, read_method, descriptor_permits, limit_warning, lock_file })
     }
+
+    /// Runs `operation` on the directory, unless the locked one was moved or lazily unmounted. Its
+    /// files then still exist, and their absence at `path` must not count as their deletion.
+    async fn run_on_directory<T: Send + 'static>(
+        &self,
+        operation: fn(&Path) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let (path, lock_file) = (self.path.clone(), self.lock_file.lock().upgrade());
+        run_blocking(move || {
+            if let Some(locked) = lock_file.map(|file| file.metadata()).transpose()? {
+                let is_in_place = fs::metadata(path.join(LOCK_FILE_NAME))
+                    .is_ok_and(|found| (found.dev(), found.ino()) == (locked.dev(), locked.ino()));
+                if !is_in_place && locked.nlink() > 0 {
+                    return Err(io::Error::other("the cache directory was moved or unmounted"));
+                }
+            }
+            operation(&path)
+        })
+        .await
+    }
+}
+
+/// Returns a non-zero hash of the absolute `path` and of the mount point of its file system. The
+/// directory need not exist. Another disk at the same mount point gives the same result.
+pub fn identify_location(path: &Path) -> io::Result<u64> {
+    let path = std::path::absolute(path)?;
+    let (existing, resolved) = (path.ancestors())
+        .find_map(|ancestor| Some((ancestor, ancestor.canonicalize().ok()?)))
+        .ok_or(io::ErrorKind::NotFound)?;
+    let device = fs::metadata(&resolved)?.dev();
+    let is_on_device = |path: &&Path| fs::metadata(path).is_ok_and(|found| found.dev() == device);
+    let mount_point = resolved.ancestors().take_while(is_on_device).last().unwrap_or(&resolved);
+    let missing_components = path.components().skip(existing.components().count());
+    let directory: PathBuf = resolved.components().chain(missing_components).collect();
+    let names = [&*directory, mount_point].map(|path| path.as_os_str().as_encoded_bytes());
+    Ok(xxh3_64(&names.join(&0)).max(1))
 }
 
 /// Identifies a locked file. Two locks on one inode of one running kernel exclude each other, and
@@ -95,18 +134,19 @@ fn list_regular_files(path: &Path) -> io::Result<Vec<(String, u64)>> {
 impl Disk for LocalDisk {
     async fn lock(&self) -> io::Result<DiskLock> {
         let path = self.path.clone();
-        run_blocking(move || {
+        let (identity, file) = run_blocking(move || {
             DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
             let file = create_private_options().create(true).open(path.join(LOCK_FILE_NAME))?;
             file.try_lock()?;
-            Ok(DiskLock { identity: identify_lock(&file).ok(), guard: Box::new(file) })
+            Ok((identify_lock(&file).ok(), Arc::new(file)))
         })
-        .await
+        .await?;
+        *self.lock_file.lock() = Arc::downgrade(&file);
+        Ok(DiskLock { identity, guard: Box::new(file) })
     }
 
     async fn list_files(&self) -> io::Result<Vec<(String, u64)>> {
-        let path = self.path.clone();
-        run_blocking(move || list_regular_files(&path)).await
+        self.run_on_directory(list_regular_files).await
     }
 
     async fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
@@ -141,7 +181,6 @@ impl Disk for LocalDisk {
     }
 
     async fn sync_directory(&self) -> io::Result<()> {
-        let path = self.path.clone();
-        run_blocking(move || File::open(path)?.sync_all()).await
+        self.run_on_directory(|path| File::open(path)?.sync_all()).await
     }
 }

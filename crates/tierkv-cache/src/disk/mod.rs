@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 pub use buffer::PageBuffer;
-pub use local::{LocalDisk, ReadMethod};
+pub use local::{LocalDisk, ReadMethod, identify_location};
 pub use memory::{DiskFaults, DiskSnapshot, MemoryDisk};
 
 pub const PAGE_BYTES: usize = 4096;

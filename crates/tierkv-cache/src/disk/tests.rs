@@ -116,3 +116,29 @@ async fn file_past_the_open_file_limit_works_until_it_is_replaced() {
     assert!(open_file.read_pages(0, 1).await.unwrap().starts_with(b"old"));
     assert!(reopened_file.read_pages(0, 1).await.is_err());
 }
+
+#[tokio::test]
+async fn moved_directory_does_not_count_as_deleted() {
+    let root = tempfile::tempdir().unwrap();
+    let (path, moved_path) = (root.path().join("cache"), root.path().join("moved"));
+    let disk = LocalDisk::new(&path, ReadMethod::Pread);
+    let _lock = disk.lock().await.unwrap();
+    std::fs::rename(&path, &moved_path).unwrap();
+    assert_eq!(disk.sync_directory().await.unwrap_err().kind(), ErrorKind::Other);
+    // An empty directory remains where a disk was unmounted.
+    std::fs::create_dir(&path).unwrap();
+    assert!(disk.sync_directory().await.is_err() && disk.list_files().await.is_err());
+    std::fs::remove_dir_all(&moved_path).unwrap();
+    disk.sync_directory().await.unwrap();
+}
+
+#[test]
+fn location_depends_on_the_path_and_not_on_the_directory_existing() {
+    let root = tempfile::tempdir().unwrap();
+    let identify = |name| identify_location(&root.path().join(name)).unwrap();
+    let location = identify("a/cache");
+    std::fs::create_dir_all(root.path().join("a/cache")).unwrap();
+    std::os::unix::fs::symlink("a", root.path().join("link")).unwrap();
+    assert_eq!([identify("a/cache/"), identify("link/cache")], [location; 2]);
+    assert_ne!(identify("b/cache"), location);
+}

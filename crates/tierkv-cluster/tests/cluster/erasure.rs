@@ -1,5 +1,6 @@
 //! Purging other nodes' caches, and the rollback guard.
 
+use tierkv_cluster::ClusterConfig;
 use tierkv_store::Object;
 use tokio::time::sleep;
 
@@ -28,6 +29,35 @@ async fn erasure_stays_pending_until_a_dead_node_returns_or_is_forgotten() {
             cluster.start_node(3).await;
         }
         wait_until("the second erasure", || namespace.is_erased(receipt_ms)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn erasure_stays_pending_after_a_start_with_an_unmounted_cache_directory() {
+    // The node is the owner of the namespace, or only a peer.
+    for index in [0, 1] {
+        let mut cluster = TestCluster::create(1, 3).await;
+        cluster.engine_config.erasure_deadline = 40 * SECOND;
+        cluster.configure_node = |_, config| config.cache_location = 1;
+        cluster.start_nodes(0..3).await;
+        let is_erased_after_restart = async |cache_location, is_forgotten| {
+            cluster.shut_down_node(index).await;
+            cluster.remove_disk(index);
+            if is_forgotten {
+                cluster.forget_node(index).await.unwrap();
+            }
+            let config = ClusterConfig { cache_location, ..cluster.create_config(index) };
+            cluster.try_start_node(index, config, 0).await.unwrap();
+            cluster.wait_until_converged().await;
+            let namespace = cluster.get_node(0).cluster.list_owned_namespaces().remove(0);
+            let receipt_ms = namespace.get_time_ms();
+            sleep(60 * SECOND).await;
+            namespace.is_erased(receipt_ms)
+        };
+        assert!(is_erased_after_restart(1, false).await, "an empty disk at the same location");
+        assert!(!is_erased_after_restart(2, false).await, "the files on the unmounted disk");
+        assert!(!is_erased_after_restart(1, false).await, "the files below the mount point");
+        assert!(is_erased_after_restart(1, true).await);
     }
 }
 

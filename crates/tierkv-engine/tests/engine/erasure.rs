@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tierkv_format::{SegmentId, SegmentKind};
-use tierkv_store::{Fault, FaultRule, Priority};
+use tierkv_store::{Condition, Fault, FaultRule, Priority};
 
 use crate::harness::{Cluster, get_reply, sleep_seconds};
 
@@ -95,4 +95,30 @@ async fn abandoned_upload_is_collected_before_the_next_periodic_scan() {
     assert_eq!(cluster.list_objects("/table/").len(), 2);
     sleep_seconds(25).await;
     assert_eq!(cluster.list_objects("/table/").len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn erasure_outlasts_an_upload_that_applies_at_the_end_of_its_signature_validity() {
+    let mut cluster = Cluster::create(4).await;
+    cluster.config.erasure_deadline = Duration::from_secs(16 * 3600);
+    let node = cluster.take_over().await;
+    node.set("key", "MARKER").await;
+    node.delete("key").await;
+    let receipt_ms = node.namespace.get_time_ms();
+    // A former owner sends its upload just before it is purged.
+    while cluster.peers.purge_count.load(Ordering::Relaxed) == 0 {
+        sleep_seconds(60).await;
+    }
+    let former_owner = cluster.backend.create_client();
+    former_owner.set_client_faults([Fault::DelayedApply(Duration::from_secs(30 * 60)).into()]);
+    let key = SegmentId { epoch: 0, random: 1 }.get_object_key(0, SegmentKind::Table);
+    former_owner
+        .create_store(&cluster.env)
+        .put_once(&key, "MARKER".into(), Condition::IfAbsent)
+        .await;
+    for _ in 0..70 {
+        sleep_seconds(60).await;
+        assert!(!node.namespace.is_erased(receipt_ms) || !cluster.contains_bytes("MARKER"));
+    }
+    assert!(node.namespace.is_erased(receipt_ms));
 }

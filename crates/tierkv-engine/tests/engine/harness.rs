@@ -1,7 +1,7 @@
 //! A bucket, and engines that own its only namespace.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -17,11 +17,13 @@ use tierkv_tree::{TreeConfig, TreeContext};
 
 pub struct Peers {
     pub is_reachable: AtomicBool,
+    pub purge_count: AtomicUsize,
 }
 
 #[async_trait]
 impl PeerPurger for Peers {
     async fn purge_peers(&self, _namespace: NamespaceId) -> bool {
+        self.purge_count.fetch_add(1, Ordering::Relaxed);
         self.is_reachable.load(Ordering::Relaxed)
     }
 }
@@ -42,7 +44,7 @@ impl Cluster {
         backend.set_latency(Latency::S3);
         let record = initialize_cluster(&env, &backend.create_store(&env), 1).await.unwrap();
         let config = EngineConfig { gc_grace: Duration::ZERO, ..EngineConfig::default() };
-        let peers = Arc::new(Peers { is_reachable: true.into() });
+        let peers = Arc::new(Peers { is_reachable: true.into(), purge_count: 0.into() });
         Self {
             env,
             backend,

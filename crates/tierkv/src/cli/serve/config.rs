@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use tierkv::memory::{MemoryBudget, MemoryOverrides};
 use tierkv::node::NodeConfig;
-use tierkv_cache::ReadMethod;
+use tierkv_cache::{ReadMethod, identify_location};
 use tierkv_cluster::ClusterConfig;
 use tierkv_server::{IoBackend, NetworkConfig, TlsConfig, Users};
 
@@ -79,6 +79,7 @@ impl ServeOptions {
         }
         Ok(ClusterConfig {
             zone: self.zone.clone().unwrap_or_default(),
+            cache_location: identify_location(&self.cache_dir).context("invalid cache_dir")?,
             heartbeat_interval: self.heartbeat_interval,
             shutdown_timeout: self.shutdown_timeout,
             confirmation_spacing: self.confirmation_spacing,
