@@ -41,10 +41,36 @@ node's replies were right for the order in which it received the commands.
 | node-redis, single commands | A 5 s timeout | It reloads the slots on `MOVED`, and the node had exited before the client sent it anything. `shutdown_delay` fixes this for a busy client |
 | `redis` crate, sync | Pipelines returned `MOVED`; after SIGKILL, `Connection refused` for 60 s | In its source, error replies in a pipeline count as values, and an I/O error only reconnects to the same address |
 
-A server cannot restore an order that the client has lost, and a crash removes the connection with no delay at all. So the
-manual tells users of GLIDE, ioredis and node-redis to use `MULTI`, and the restart test checks their `SET` and `DEL` in that
-form. This is a weaker test than the first version for these three clients; redis-py and the async crate keep the plain
-pipelines. With `MULTI` and a new slot for each transaction, six GLIDE and six ioredis clients each ran 100 s of restarts cleanly.
+A server cannot restore an order that the client has lost. The first conclusion was to recommend `MULTI` for GLIDE, ioredis and
+node-redis, and to test only that form. That gave up too early: the server can keep a client from losing the order.
+
+## Keeping plain pipelines in order
+
+GLIDE's source explains its row. A pipeline's `MOVED` updates one slot and starts no reload. Reloads come from a check every 60 s,
+and are limited to one in 15 to 30 s. For a slot whose node has no connection, `get_connection` picks a random node for each command.
+The commands that happen to reach the new owner run first.
+
+Each client below sent `GET`, `HINCRBY`, `SET`, `DEL` in a plain pipeline, in a new slot each time, while three nodes restarted in turn.
+
+| The stopping node answers `MOVED` for | GLIDE, default backoff | ioredis | node-redis `execAsPipeline` |
+|---|---|---|---|
+| 5 s | 3 of 3 clients got a wrong reply, within 92 pipelines | 0 of 3 in 1,519 pipelines | 3 of 3 returned `MOVED` |
+| 75 s | 0 of 3 in 7,548 pipelines | 0 of 3 in 7,484 | Not run |
+
+With 75 s, GLIDE closed its connections to the stopping node after 59, 34 and 9 s, each time at its periodic check. ioredis closed
+them within 3 s. It sends a whole pipeline to one node, so the fixes in the table above had already been enough for it.
+
+| Option | Result |
+|---|---|
+| A `shutdown_delay` of 100 s | Works, and makes a rolling restart of 40 nodes take over an hour for everybody |
+| Wait until every client has disconnected | redis-py and the `redis` crate keep idle connections, so it is the same in practice |
+| **Wait while a GLIDE connection remains, for up to 100 s** | Chosen. The disconnection proves the reload, and other users pay nothing |
+| Forward commands to the owner | Not built. The commands of one pipeline arrive at different nodes in an unknown order |
+
+An idle node-redis client never saw a `MOVED`, and its first command for the stopped node timed out after 5 s. It asks for maintenance
+notifications, so a node now sends `SMIGRATED` just before it closes an idle connection. Sending it at the handover was not tried:
+a busy client has reloaded by then, and the message could race with its commands. Only forwarding could hide a move from
+`execAsPipeline` and the synchronous crate. They report an error and reorder nothing, so it was not built.
 
 ## Not tested
 

@@ -73,8 +73,8 @@ spec:
     spec:
       serviceAccountName: tierkv
       enableServiceLinks: false
-      # Longer than shutdown_timeout, shutdown_delay and the closing of connections together.
-      terminationGracePeriodSeconds: 60
+      # Longer than shutdown_timeout, shutdown_delay, topology_reload_timeout and the closing of connections together.
+      terminationGracePeriodSeconds: 160
       securityContext:
         runAsNonRoot: true
         runAsUser: 10001

@@ -155,7 +155,7 @@ class Cluster:
     def stop_node(self, index: int, stop_signal: signal.Signals) -> None:
         node = self._nodes.pop(index)
         node.send_signal(stop_signal)
-        status = node.wait(timeout=60)
+        status = node.wait(timeout=160)
         assert status == (0 if stop_signal == signal.SIGTERM else -stop_signal)
 
     def wait_until_converged(self) -> None:

@@ -4,6 +4,8 @@ import pytest
 
 from cluster import Cluster, run_cluster
 
+pytest.register_assert_rewrite("restart")
+
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:

@@ -132,6 +132,11 @@ impl<'a> ReplyWriter<'a> {
         self.write_header(b'*', element_count as i64);
     }
 
+    /// Starts a message that answers no request. Only RESP3 has them.
+    pub fn write_push_header(&mut self, element_count: usize) {
+        self.write_header(b'>', element_count as i64);
+    }
+
     #[inline]
     pub fn write_map_header(&mut self, pair_count: usize) {
         match self.protocol {

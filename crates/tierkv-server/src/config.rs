@@ -19,6 +19,10 @@ pub struct ServerConfig {
     /// How long [`Server::drain`](crate::Server::drain) first keeps accepting connections and
     /// answering `MOVED`. Some clients reload the topology on no other event.
     pub shutdown_delay: Duration,
+    /// How long it continues to do so while a Valkey GLIDE client is connected. That client reloads
+    /// the topology every 60 to 90 s and then disconnects. If the node stops earlier, it spreads the
+    /// commands of a pipeline over random nodes, which reorders them. See `journal/client-retries.md`.
+    pub topology_reload_timeout: Duration,
     /// How long [`Server::drain`](crate::Server::drain) then keeps taking requests on busy connections.
     pub drain_timeout: Duration,
     /// Enables `FLUSHALL` and `FLUSHDB`. It is off because one command then deletes all keys of a
@@ -42,6 +46,7 @@ impl Default for ServerConfig {
             authentication_timeout: Duration::from_secs(10),
             client_timeout: Duration::from_secs(30),
             shutdown_delay: Duration::from_secs(5),
+            topology_reload_timeout: Duration::from_secs(100),
             drain_timeout: Duration::from_secs(2),
             allow_flush: false,
             client_buffer_bytes: 512 << 20,

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tierkv_cluster::{Cluster, NodeState};
@@ -24,6 +25,8 @@ use crate::worker::Worker;
 pub(crate) type ConnectionPermit = OwnedSemaphorePermit;
 
 pub(crate) const CONNECTION_LIMIT_REPLY: &[u8] = b"-ERR max number of clients reached\r\n";
+
+const CLIENT_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct Server {
     pub(crate) env: Env,
@@ -85,14 +88,15 @@ impl Server {
         self.drain_request.cancelled().await;
     }
 
-    /// Redirects clients for `shutdown_delay` if another node serves them. Then stops accepting
-    /// connections, and closes each one when it has answered every command that it started.
+    /// Redirects clients until they have reloaded the topology, if another node serves them. Then
+    /// stops accepting connections, and closes each one when it has answered every command that it started.
     /// Call it after the cluster has handed over the namespaces.
     pub async fn drain(&self) {
         let topology = self.cluster.get_topology();
         let mut owners = topology.ranges.iter().map(|range| &topology.nodes[range.node_index]);
         if owners.any(|owner| !owner.is_local && owner.state == NodeState::Active) {
             tokio::time::sleep(self.config.shutdown_delay).await;
+            self.wait_for_topology_reloads().await;
         }
         self.is_draining.store(true, Ordering::SeqCst);
         self.draining.cancel();
@@ -103,6 +107,19 @@ impl Server {
         if tokio::time::timeout(timeout, self.connections.wait()).await.is_err() {
             let connection_count = self.connections.len();
             tracing::warn!(connection_count, "closing connections that have unread replies");
+        }
+    }
+
+    async fn wait_for_topology_reloads(&self) {
+        let has_stale_client =
+            || self.clients.lock().values().any(ClientInfo::needs_topology_reload);
+        let timeout = self.config.topology_reload_timeout;
+        let deadline = Instant::now() + timeout;
+        if has_stale_client() {
+            tracing::info!(?timeout, "waiting for Valkey GLIDE clients to reload the topology");
+        }
+        while has_stale_client() && Instant::now() < deadline {
+            tokio::time::sleep(CLIENT_POLL_INTERVAL).await;
         }
     }
 

@@ -34,7 +34,12 @@ def connect_redis_py(port: int) -> Modes:
 
 
 def connect_glide(port: int) -> Modes:
-    client = glide_once.connect("127.0.0.1", port)
+    # The default request_timeout, 250 ms, is shorter than a slow commit.
+    configuration = glide_sync.GlideClusterClientConfiguration(
+        [glide_sync.NodeAddress("127.0.0.1", port)], request_timeout=5000
+    )
+    client = glide_sync.GlideClusterClient.create(configuration)
+    once_client = glide_once.connect("127.0.0.1", port)
 
     def send_batch(commands: list[list[Any]], is_atomic: bool) -> object:
         batch = glide_sync.ClusterBatch(is_atomic)
@@ -46,7 +51,7 @@ def connect_glide(port: int) -> Modes:
         "command": lambda commands: client.custom_command(commands[0]),
         "pipeline": lambda commands: send_batch(commands, is_atomic=False),
         "multi": lambda commands: send_batch(commands, is_atomic=True),
-        "once": lambda commands: glide_once.execute_once(client, commands[0]),
+        "once": lambda commands: glide_once.execute_once(once_client, commands[0]),
     }
 
 

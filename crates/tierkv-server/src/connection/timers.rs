@@ -190,6 +190,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         self.session.is_closing = (self.stall == Stall::Input && schedule.check_deadline(deadline))
             || (is_idle
                 && schedule.check_deadline(self.timers.last_command_time + DRAIN_IDLE_TIME));
+        if self.session.is_closing && is_idle {
+            self.session.write_migration_notice(&mut self.output.buffer);
+        }
         self.session.is_closing
     }
 }

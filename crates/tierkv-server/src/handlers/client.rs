@@ -40,6 +40,12 @@ pub(crate) struct ClientInfo {
 }
 
 impl ClientInfo {
+    /// Returns whether this is a connection of Valkey GLIDE, which loses the order of a pipeline if
+    /// a node in its slot map stops. Users can rename the library, but not its management connection.
+    pub fn needs_topology_reload(&self) -> bool {
+        self.library_name.starts_with("Glide") || self.name == "glide_management_connection"
+    }
+
     fn write_line(&self, client_id: u64, text: &mut String) {
         let _ = writeln!(
             text,
@@ -239,7 +245,8 @@ impl Session {
     }
 
     pub(super) fn run_client_command(&mut self, arguments: Arguments<'_>) -> HandlerResult<()> {
-        const SUBCOMMANDS: [&str; 6] = ["id", "getname", "setname", "setinfo", "info", "list"];
+        const SUBCOMMANDS: [&str; 7] =
+            ["id", "getname", "setname", "setinfo", "info", "list", "maint_notifications"];
         let (client_id, mut text) = (self.client_id, String::new());
         match (&*get_keyword(arguments, 1), arguments.len()) {
             ("id", 2) => self.get_writer().write_integer(client_id as i64),
@@ -265,6 +272,15 @@ impl Session {
                 };
                 let value = parse_attribute(arguments.get(3), &attribute_name)?;
                 self.update_client_info(|info| *select(info) = value);
+                self.get_writer().write_ok();
+            }
+            // The options select how to name a replacement endpoint, which is never announced.
+            ("maint_notifications", 3..) => {
+                self.accepts_notifications = match &*get_keyword(arguments, 2) {
+                    "on" if self.protocol == Protocol::Resp3 => true,
+                    "off" => false,
+                    _ => return Err(Refusal::Fixed("ERR expected OFF, or ON with RESP3")),
+                };
                 self.get_writer().write_ok();
             }
             ("info", 2) => {

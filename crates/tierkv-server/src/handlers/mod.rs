@@ -63,6 +63,8 @@ pub(crate) struct Session {
     user: Option<User>,
     authentication_failure_count: u32,
     protocol: Protocol,
+    /// Set by `CLIENT MAINT_NOTIFICATIONS ON`.
+    accepts_notifications: bool,
     transaction: Option<Box<OpenTransaction>>,
     watched_keys: WatchedKeys,
     /// A command without a key is running, and later commands wait for it.
@@ -83,6 +85,7 @@ impl Session {
             user: None,
             authentication_failure_count: 0,
             protocol: Protocol::Resp2,
+            accepts_notifications: false,
             transaction: None,
             watched_keys: WatchedKeys::default(),
             is_behind_barrier: false,

@@ -3,7 +3,7 @@
 use std::fmt::Write;
 
 use tierkv_cluster::{NodeInfo, SlotRange, Topology};
-use tierkv_commands::{Arguments, ReplyWriter};
+use tierkv_commands::{Arguments, Protocol, ReplyWriter};
 use tierkv_format::{SLOT_COUNT, get_slot};
 
 use super::{HandlerResult, Session, get_keyword, refuse_subcommand};
@@ -24,6 +24,35 @@ impl Session {
             (subcommand, _) => return Err(refuse_subcommand("cluster", subcommand, &SUBCOMMANDS)),
         }
         Ok(())
+    }
+
+    /// Appends an `SMIGRATED` message with the other nodes' slots, if the client accepts one. An
+    /// idle node-redis client has no other way to learn that this node is about to stop.
+    pub(crate) fn write_migration_notice(&self, output: &mut Vec<u8>) {
+        if !self.accepts_notifications || self.protocol != Protocol::Resp3 {
+            return;
+        }
+        let server = &self.worker.server;
+        let topology = server.cluster.get_topology();
+        let mut owners = list_reachable_nodes(&topology);
+        owners.retain(|(node, ranges)| !node.is_local && !ranges.is_empty());
+        let local_node = topology.nodes.iter().find(|node| node.is_local);
+        let Some(local_node) = local_node.filter(|_| !owners.is_empty()) else { return };
+        let writer = &mut ReplyWriter::new(output, self.protocol);
+        writer.write_push_header(3);
+        writer.write_bulk(b"SMIGRATED");
+        // Clients ignore a message whose ID they have seen, from any node.
+        writer.write_integer((server.env.next_u64() >> 12) as i64);
+        writer.write_array_header(owners.len());
+        for (node, ranges) in owners {
+            let format_range =
+                |range: &&SlotRange| format!("{}-{}", range.slots.start(), range.slots.end());
+            let slots = ranges.iter().map(format_range).collect::<Vec<_>>().join(",");
+            writer.write_array_header(3);
+            for text in [&local_node.address, &node.address, &slots] {
+                writer.write_bulk(text.as_bytes());
+            }
+        }
     }
 }
 

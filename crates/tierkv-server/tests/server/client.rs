@@ -46,7 +46,7 @@ impl Client {
                 self.0.read_exact(&mut value).await.unwrap();
                 format!("{marker}{}", String::from_utf8_lossy(&value[..length]))
             }
-            ("*" | "~" | "%", Ok(count)) => {
+            ("*" | "~" | "%" | ">", Ok(count)) => {
                 let count = if marker == "%" { 2 * count } else { count };
                 format!("{marker}[{}]", Box::pin(self.receive_replies(count)).await.join(" "))
             }

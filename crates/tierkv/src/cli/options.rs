@@ -201,6 +201,10 @@ pub struct ServeOptions {
     #[arg(long, help_heading = "Timeouts", value_name = "DURATION", value_parser = parse_duration)]
     #[arg(default_value = format_duration(ServerConfig::default().shutdown_delay))]
     pub shutdown_delay: Duration,
+    /// How much longer it does so while a Valkey GLIDE client has not reloaded the topology
+    #[arg(long, help_heading = "Timeouts", value_name = "DURATION", value_parser = parse_duration)]
+    #[arg(default_value = format_duration(ServerConfig::default().topology_reload_timeout))]
+    pub topology_reload_timeout: Duration,
     /// Interval of heartbeats between nodes
     #[arg(long, help_heading = "Timeouts", value_name = "DURATION", value_parser = parse_positive_duration)]
     #[arg(default_value = format_duration(get_cluster_defaults().heartbeat_interval))]

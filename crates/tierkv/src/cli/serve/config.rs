@@ -151,6 +151,7 @@ impl ServeOptions {
         node.start_timeout = self.start_timeout;
         node.server.write_timeout = self.write_timeout;
         node.server.shutdown_delay = self.shutdown_delay;
+        node.server.topology_reload_timeout = self.topology_reload_timeout;
         node.server.allow_flush = self.allow_flush;
         node.server.max_connections = self.max_connections;
         node.server.slowlog_threshold = self.slowlog_threshold;
