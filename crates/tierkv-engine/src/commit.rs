@@ -5,30 +5,23 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{join_all, try_join};
+use futures::future::try_join;
 use tierkv_format::{LogEntry, Manifest, SegmentId};
+use tierkv_runtime::Placement;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
-use tierkv_runtime::{Placement, Reservation};
 use tierkv_tree::{Tree, TreeEdit};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::Instant;
 
 use crate::error::EngineError;
-use crate::log::LogSegment;
+use crate::log_uploader::{LogUploader, SentBatch, UploadedBatch, sleep_until_deadline};
 use crate::maintenance::UploadScope;
 use crate::manifest::{Head, swap_manifest};
-use crate::memtable::{Entry, SortedBatch};
 use crate::namespace::{Namespace, Published};
-use crate::write::Batch;
+use crate::write::UnsentState;
 
-/// Above this size, sending a batch twice takes longer than a second round trip saves.
-const MAX_EMBEDDED_BYTES: usize = 1 << 20;
-const MAX_COMMIT_BYTES: usize = 32 << 20;
-const MAX_COMMIT_BATCH_COUNT: usize = 16;
 /// The idle time after which an empty swap copies the last changes to the other object (W6).
 const MIRROR_DELAY: Duration = Duration::from_secs(1);
-/// The commit rates, in bytes per second, at the lowest and the highest compaction debt.
-const THROTTLED_RATES: (f64, f64) = (256e6, 4e6);
 
 /// A change to the manifest other than a batch.
 pub(crate) enum Change {
@@ -48,36 +41,13 @@ pub(crate) struct ChangeRequest {
     pub sender: oneshot::Sender<Result<(), EngineError>>,
 }
 
-/// A batch whose upload has begun.
-struct SentBatch {
-    number: u64,
-    entries: SortedBatch,
-    _reservation: Reservation,
-}
-
-impl From<Batch> for SentBatch {
-    fn from(mut batch: Batch) -> Self {
-        batch.entries.sort_unstable_by(Entry::compare_keys);
-        // The encoded segment is a second copy of the records.
-        batch
-            .reservation
-            .force_grow(batch.entries.iter().map(|entry| entry.record.as_bytes().len()).sum());
-        Self {
-            number: batch.number,
-            entries: batch.entries.into(),
-            _reservation: batch.reservation,
-        }
-    }
-}
-
 struct Committer {
     namespace: Arc<Namespace>,
     head: Head,
     /// When the last swap with a change began, if the other object lacks that change.
     unmirrored_since: Option<Instant>,
-    earliest_swap: Instant,
-    /// The earliest time for more batches while compaction is behind.
-    earliest_batch: Instant,
+    /// The end of `commit_interval`. Batches that are already uploaded do not wait for it.
+    earliest_commit: Instant,
 }
 
 impl Namespace {
@@ -87,8 +57,7 @@ impl Namespace {
             namespace: self.clone(),
             head,
             unmirrored_since: Some(now),
-            earliest_swap: now,
-            earliest_batch: now,
+            earliest_commit: now,
         };
         self.spawn_task(Placement::Control, async move {
             let Err(error) = committer.run_commits().await;
@@ -100,77 +69,79 @@ impl Namespace {
 
 impl Committer {
     async fn run_commits(&mut self) -> Result<std::convert::Infallible, EngineError> {
+        let mut uploader = LogUploader::new(self.namespace.clone());
         loop {
-            self.wait_for_work().await;
-            // A planned move holds clients' requests, so it does not wait for the interval.
-            if Instant::now() < self.earliest_swap && self.namespace.writer.lock().is_accepting {
-                sleep_until(self.earliest_swap).await;
-            }
+            self.wait_for_work(&mut uploader).await;
             self.namespace.wait_for_commit_pause().await;
-            self.earliest_swap = Instant::now() + self.namespace.engine.config.commit_interval;
-            self.commit_changes().await?;
+            let (mut embedded_batch, mut is_swap_due) = (None, false);
+            let now = Instant::now();
+            if self.get_commit_time(&uploader, now).is_some_and(|time| time <= now) {
+                self.earliest_commit = now + self.namespace.engine.config.commit_interval;
+                embedded_batch = uploader.send_partial_batch();
+                is_swap_due = self.get_swap_time(now).is_some_and(|time| time <= now);
+            }
+            let (batches, is_embedded) = match embedded_batch {
+                Some(batch) => (vec![(batch, None)], true),
+                None => (uploader.take_uploaded_batches(), false),
+            };
+            let has_batches = !batches.is_empty();
+            if has_batches || is_swap_due {
+                uploader.upload_during(self.commit_changes(batches, is_embedded)).await?;
+            }
+            if has_batches {
+                uploader.record_progress();
+            }
         }
     }
 
-    async fn wait_for_work(&self) {
+    /// Returns when a swap is needed even without a batch.
+    fn get_swap_time(&self, now: Instant) -> Option<Instant> {
         let namespace = &self.namespace;
+        let has_barrier = namespace.barrier_count.load(Ordering::SeqCst)
+            > namespace.published.borrow().barrier_count;
+        if has_barrier || !namespace.changes.lock().is_empty() {
+            return Some(now);
+        }
+        self.unmirrored_since.map(|time| time + MIRROR_DELAY)
+    }
+
+    /// Returns when the next commit that is subject to `commit_interval` starts.
+    fn get_commit_time(&self, uploader: &LogUploader, now: Instant) -> Option<Instant> {
+        let send_time = uploader.get_send_time(UnsentState::Partial);
+        let time = send_time.into_iter().chain(self.get_swap_time(now)).min()?;
+        // A planned move holds clients' requests, so it does not wait for the interval.
+        let is_accepting = self.namespace.writer.lock().is_accepting;
+        Some(if is_accepting { time.max(self.earliest_commit) } else { time })
+    }
+
+    async fn wait_for_work(&self, uploader: &mut LogUploader) {
         loop {
-            namespace.start_flush_if_due(&self.head.manifest);
-            let has_batches =
-                namespace.writer.lock().queue.has_unsent_batches() && !namespace.is_memtable_full();
-            let has_barrier = namespace.barrier_count.load(Ordering::SeqCst)
-                > namespace.published.borrow().barrier_count;
-            let deadline = (self.unmirrored_since.map(|time| time + MIRROR_DELAY).into_iter())
-                .chain(has_batches.then_some(self.earliest_batch))
-                .min();
-            if has_barrier
-                || !namespace.changes.lock().is_empty()
-                || deadline.is_some_and(|deadline| deadline <= Instant::now())
-            {
+            self.namespace.start_flush_if_due(&self.head.manifest);
+            let now = Instant::now();
+            let commit_time = self.get_commit_time(uploader, now);
+            if uploader.has_uploaded_batches() || commit_time.is_some_and(|time| time <= now) {
                 return;
             }
-            match deadline {
-                Some(deadline) => {
-                    drop(timeout_at(deadline, namespace.commit_wakeup.notified()).await)
-                }
-                None => namespace.commit_wakeup.notified().await,
+            tokio::select! {
+                biased;
+                () = uploader.wait_for_event() => {}
+                () = sleep_until_deadline(commit_time) => {}
             }
         }
     }
 
-    /// Takes the next batches from the queue. The higher the compaction debt, the fewer it takes.
-    fn take_batches(&mut self, tree: &Tree) -> Vec<Batch> {
-        let (namespace, now) = (&self.namespace, Instant::now());
-        if now < self.earliest_batch || namespace.is_memtable_full() {
-            return Vec::new();
-        }
-        let (highest_rate, lowest_rate) = THROTTLED_RATES;
-        let debt = tree.get_debt().min(1.0);
-        let rate = (debt > 0.0).then(|| highest_rate * (lowest_rate / highest_rate).powf(debt));
-        let byte_limit =
-            rate.map_or(MAX_COMMIT_BYTES, |rate| MAX_COMMIT_BYTES.min(rate as usize / 8));
-        let batches =
-            namespace.writer.lock().queue.take_batches(byte_limit, MAX_COMMIT_BATCH_COUNT);
-        if let Some(rate) = rate {
-            let byte_count: usize =
-                batches.iter().map(|batch| batch.reservation.get_byte_count()).sum();
-            let delay = Duration::from_secs_f64(byte_count as f64 / rate);
-            let engine = &namespace.engine;
-            engine
-                .counters
-                .write_delay_ms
-                .add(delay.saturating_sub(engine.config.commit_interval).as_millis() as u64);
-            self.earliest_batch = now + delay;
-        }
-        batches
-    }
-
-    async fn commit_changes(&mut self) -> Result<(), EngineError> {
+    /// Publishes `batches` and all requested changes. If `is_embedded`, there is one batch, which
+    /// is not uploaded yet.
+    async fn commit_changes(
+        &mut self,
+        batches: Vec<UploadedBatch>,
+        is_embedded: bool,
+    ) -> Result<(), EngineError> {
+        let (batches, logs): (Vec<_>, Vec<_>) = batches.into_iter().unzip();
         let namespace = self.namespace.clone();
         let barrier_count = namespace.barrier_count.load(Ordering::SeqCst);
         let requests = std::mem::take(&mut *namespace.changes.lock());
         let mut tree = namespace.get_tree()?;
-        let batches = self.take_batches(&tree);
         self.unmirrored_since = (!batches.is_empty() || !requests.is_empty()).then(Instant::now);
 
         // The clock is read after the batches are taken, so it covers every evaluation in them.
@@ -197,10 +168,12 @@ impl Committer {
             namespace.delete_tables_early(&update.removed_tables).await;
         }
 
-        let batches: Vec<SentBatch> = batches.into_iter().map(SentBatch::from).collect();
-        let uploads = namespace.create_upload_scope();
-        let abandoned_log = self.publish_batches(proposal, &batches, &uploads).await?;
-        uploads.set_named_count(batches.iter().filter(|batch| !batch.entries.is_empty()).count());
+        proposal.logs.extend(logs.into_iter().flatten());
+        let abandoned_log = match batches.first().filter(|_| is_embedded) {
+            Some(batch) => self.swap_with_embedded_copy(proposal, batch).await?,
+            None => self.swap(proposal).await.map(|()| None)?,
+        };
+        batches.iter().for_each(|batch| batch.uploads.set_named_count(1));
         // A FLUSHALL leaves no log segment, so `repair` can find it only in a manifest.
         if clearing_batch.is_some() {
             self.swap(Manifest::clone(&self.head.manifest)).await?;
@@ -227,60 +200,33 @@ impl Committer {
         Ok(())
     }
 
-    /// Uploads the batches and publishes `proposal` with them. Returns the ID of a log segment that
-    /// a manifest named but whose upload was damaged.
-    async fn publish_batches(
+    /// Uploads `batch` while it publishes `proposal` with a copy of it. Returns the ID of a log
+    /// segment that a manifest named but whose upload was damaged.
+    async fn swap_with_embedded_copy(
         &mut self,
         mut proposal: Manifest,
-        batches: &[SentBatch],
-        uploads: &UploadScope,
+        batch: &SentBatch,
     ) -> Result<Option<SegmentId>, EngineError> {
         let namespace = self.namespace.clone();
-        let engine = &namespace.engine;
-        let mut logs = Vec::new();
-        for batch in batches.iter().filter(|batch| !batch.entries.is_empty()) {
-            let segment = LogSegment::encode(uploads.allocate_log(batch.number), &batch.entries);
-            engine.counters.batches.add(1);
-            engine.counters.log_bytes.add(segment.info.length);
-            let embedded_copy = Some(segment.bytes.clone());
-            let log =
-                LogEntry { batch: batch.number, segment: segment.info.clone(), embedded_copy };
-            logs.push((
-                log,
-                segment.upload(engine, namespace.id, &batch.entries, || {
-                    uploads.allocate_log(batch.number)
-                }),
-            ));
-        }
-
-        let is_embedded = engine.config.commit_mode == crate::CommitMode::Embedded
-            && matches!(&logs[..], [(log, _)] if log.segment.length as usize <= MAX_EMBEDDED_BYTES);
-        if !is_embedded {
-            let upload_log = async |(log, upload): (LogEntry, _)| LogEntry {
-                segment: upload.await,
-                embedded_copy: None,
-                ..log
-            };
-            proposal.logs.extend(join_all(logs.into_iter().map(upload_log)).await);
-            self.swap(proposal).await?;
-            return Ok(None);
-        }
-
-        let (log, upload) = logs.remove(0);
+        let Some(encoded) = &batch.segment else { return self.swap(proposal).await.map(|()| None) };
+        let embedded_copy = Some(encoded.bytes.clone());
+        let log = LogEntry { embedded_copy, ..batch.create_log_entry(encoded.info.clone()) };
         proposal.logs.push(log.clone());
         if is_bug_planted("embed_early_ack") {
             self.swap(proposal).await?;
             return Ok(None);
         }
         // E1: both must finish. A fenced swap ends the upload at once.
-        let (segment, ()) = try_join(upload.map(Ok), self.swap(proposal)).await?;
-        if segment.id == log.segment.id || is_bug_planted("embed_no_rewrite") {
+        let (segment, ()) = try_join(batch.upload(&namespace).map(Ok), self.swap(proposal)).await?;
+        let Some(segment) = segment
+            .filter(|segment| segment.id != log.segment.id && !is_bug_planted("embed_no_rewrite"))
+        else {
             return Ok(None);
-        }
+        };
         record_probe("engine.embedded_log_renamed");
         let mut proposal = Manifest::clone(&self.head.manifest);
         proposal.logs.pop();
-        proposal.logs.push(LogEntry { batch: log.batch, segment, embedded_copy: None });
+        proposal.logs.push(batch.create_log_entry(segment));
         self.swap(proposal).await?;
         Ok(Some(log.segment.id))
     }
@@ -338,12 +284,10 @@ fn apply_change(
 
 /// Moves a published batch from the queue to the memtable, and releases its replies (W4).
 fn make_batch_visible(namespace: &Namespace, batch: &SentBatch) {
-    const ENTRIES_PER_LOCK: usize = 128;
-    namespace.apply_batch(&batch.entries);
-    namespace.writer.lock().queue.set_visible(batch.number);
-    namespace.progress.set_visible(batch.number);
-    for entries in batch.entries.chunks(ENTRIES_PER_LOCK) {
-        namespace.writer.lock().queue.remove_entries(batch.number, entries);
+    if let Some(records) = batch.get_records() {
+        namespace.apply_batch(records);
     }
-    namespace.writer.lock().queue.shrink_index();
+    let queued_batch = namespace.writer.lock().queue.remove_visible_batch();
+    namespace.progress.set_visible(batch.number);
+    drop(queued_batch);
 }

@@ -17,7 +17,7 @@ pub enum CommitMode {
 #[derive(Clone, Debug)]
 pub struct EngineConfig {
     pub commit_mode: CommitMode,
-    /// The minimum time between the starts of two commits of a namespace.
+    /// The minimum time between the starts of two commits of a namespace, unless a batch is full.
     pub commit_interval: Duration,
     /// Sends this many copies of each commit request at once, and uses the first reply. Above 1 it
     /// lowers write latency and multiplies PUT cost, so the default is 1 with adaptive hedging.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use tierkv_format::{
     DamageInfo, LogEntry, Manifest, NamespaceId, Record, RecordRef, SegmentBuilder, SegmentId,
     SegmentInfo, SegmentKind, SegmentOptions, decode_segment,
@@ -16,7 +16,8 @@ use tokio::time::Instant;
 use crate::backoff::Backoff;
 use crate::engine::Engine;
 use crate::error::EngineError;
-use crate::memtable::{Entry, SortedBatch, is_request};
+use crate::memtable::is_request;
+use crate::sorted_batch::{RecordLocation, SortedBatch};
 
 const REPLAY_CONCURRENCY: usize = 128;
 const MAX_LOG_READ_COUNT: usize = 3;
@@ -24,20 +25,30 @@ const LOG_RETRY_DELAY: Duration = Duration::from_millis(200);
 const LOG_READ_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// An encoded log segment that may not be in the store yet.
+#[derive(Clone)]
 pub(crate) struct LogSegment {
     pub info: SegmentInfo,
     pub bytes: Bytes,
+    /// Shares `bytes`.
+    pub records: SortedBatch,
 }
 
 impl LogSegment {
-    pub fn encode(id: SegmentId, entries: &[Entry]) -> Self {
-        let byte_count: usize = entries.iter().map(|entry| entry.record.as_bytes().len()).sum();
+    pub fn encode<'a>(id: SegmentId, records: impl Iterator<Item = RecordRef<'a>> + Clone) -> Self {
+        let byte_count: usize = records.clone().map(|record| record.as_bytes().len()).sum();
         let capacity_bytes = byte_count + byte_count / 256 + 256;
         let mut builder =
             SegmentBuilder::new(id, SegmentOptions { capacity_bytes, ..SegmentOptions::LOG });
-        entries.iter().for_each(|entry| builder.add(entry.record.view()));
+        let add_record = |record: RecordRef<'_>| {
+            builder.add(record);
+            // A log segment is not compressed, so the record stays at this offset.
+            let length = record.as_bytes().len();
+            let offset = builder.get_length() - length;
+            RecordLocation { position: record.get_position(), offset, length }
+        };
+        let locations = records.map(add_record).collect();
         let (bytes, info) = builder.finish();
-        Self { info, bytes }
+        Self { info, records: SortedBatch::new(bytes.clone(), locations), bytes }
     }
 
     /// Uploads the segment until its stored bytes are proven (W1), under a new ID from
@@ -46,7 +57,6 @@ impl LogSegment {
         mut self,
         engine: &Engine,
         namespace: NamespaceId,
-        entries: &[Entry],
         allocate_id: impl Fn() -> SegmentId,
     ) -> SegmentInfo {
         let mut backoff = Backoff::new(Duration::from_secs(1));
@@ -63,7 +73,7 @@ impl LogSegment {
                 Ok(()) => return self.info,
                 Err(StoreError::Damaged { .. }) => {
                     record_probe("engine.log_uploaded_again");
-                    self = Self::encode(allocate_id(), entries);
+                    self = Self::encode(allocate_id(), self.records.iter());
                 }
                 Err(error) => tracing::debug!(namespace, %error, "the log upload failed"),
             }
@@ -126,19 +136,20 @@ impl Replay {
             let damage = DamageInfo { is_request_only: is_cleared, ..damage };
             // The lost records may have superseded any older record in their range.
             for batch in &mut self.batches {
-                let mark_damaged = |entry: &Entry| {
-                    let record = Some(entry.record.view())
-                        .filter(|_| damage.contains_position(entry.position));
+                let mark_damaged = |location: &RecordLocation| {
+                    let record = Some(batch.get_view(location))
+                        .filter(|_| damage.contains_position(location.position));
                     let marked = record.and_then(RecordRef::mark_as_damaged);
-                    marked.map_or_else(|| entry.clone(), Entry::from)
+                    marked.unwrap_or_else(|| batch.get_record(location))
                 };
-                *batch = batch.iter().map(mark_damaged).collect();
+                let records: Vec<_> = batch.get_locations().iter().map(mark_damaged).collect();
+                *batch = SortedBatch::from_records(records.iter().map(Record::view));
             }
             self.damage.push(damage);
         }
         let records =
-            records.into_iter().filter(|record| !is_cleared || is_request(record.get_position()));
-        self.batches.push(records.map(Entry::from).collect());
+            records.iter().filter(|record| !is_cleared || is_request(record.get_position()));
+        self.batches.push(SortedBatch::from_records(records.map(Record::view)));
     }
 }
 
@@ -166,9 +177,10 @@ pub(crate) async fn replay_logs(
     let (store, namespace) = (&store, manifest.namespace as NamespaceId);
     let reads: Vec<_> =
         manifest.logs.iter().map(|log| retry_log_read(store, namespace, log)).collect();
-    let contents: Vec<_> = stream::iter(reads).buffered(REPLAY_CONCURRENCY).try_collect().await?;
+    let mut contents = stream::iter(reads).buffered(REPLAY_CONCURRENCY);
     let mut replay = Replay::default();
-    for (log, (records, damage)) in manifest.logs.iter().zip(contents) {
+    for log in &manifest.logs {
+        let (records, damage) = contents.next().await.expect("each log has a read")?;
         replay.add_log(records, damage, Some(log.batch) <= manifest.tree.cleared_through_batch);
     }
     Ok(replay)

@@ -1,7 +1,6 @@
 //! Published batches that are not yet in a sorted run.
 
-use std::ops::RangeInclusive;
-use std::sync::Arc;
+use std::ops::Range;
 
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry as TableEntry;
@@ -9,74 +8,43 @@ use tierkv_format::key::get_table_hash;
 use tierkv_format::{Key, Position, Record};
 use tierkv_runtime::{MemoryPool, Reservation};
 
-/// The allocator's and the indexes' memory for one queued or memtable record, beyond its bytes.
-const RECORD_OVERHEAD_BYTES: usize = 128;
+use crate::sorted_batch::{RecordLocation, SortedBatch};
 
-/// Returns the memory that `record` occupies in the write queue or in a memtable.
-pub(crate) fn get_memory_bytes(record: &Record) -> usize {
-    // The allocator's size classes waste up to an eighth.
-    record.as_bytes().len() * 9 / 8 + RECORD_OVERHEAD_BYTES
-}
-
-/// A record with a copy of its position, so that sorting and searching rarely touch the record.
-#[derive(Clone)]
-pub(crate) struct Entry {
-    pub position: Position,
-    pub record: Record,
-}
-
-impl From<Record> for Entry {
-    fn from(record: Record) -> Self {
-        Self { position: record.get_position(), record }
-    }
-}
-
-impl Entry {
-    #[inline]
-    pub fn has_key(&self, key: Key<'_>) -> bool {
-        self.position == key.position && self.record.get_key() == key
-    }
-
-    #[inline]
-    pub fn compare_keys(&self, other: &Self) -> std::cmp::Ordering {
-        self.position
-            .cmp(&other.position)
-            .then_with(|| self.record.get_key().cmp(&other.record.get_key()))
-    }
-}
-
-/// The records of one batch in record order, with unique keys.
-pub(crate) type SortedBatch = Arc<[Entry]>;
-
-/// Returns the newest record of each key within `positions`, in record order. `batches` is oldest first.
-pub(crate) fn merge_batches(
-    batches: &[SortedBatch],
-    positions: RangeInclusive<Position>,
-) -> Vec<Record> {
-    let mut entries: Vec<&Entry> = Vec::new();
-    for batch in batches.iter().rev() {
-        let start = batch.partition_point(|entry| entry.position < *positions.start());
-        let end = batch.partition_point(|entry| entry.position <= *positions.end());
-        entries.extend(&batch[start..end]);
-    }
-    // The sort is stable, so the newest version of a key stays first.
-    entries.sort_by(|left, right| left.compare_keys(right));
-    entries.dedup_by(|older, newer| older.compare_keys(newer).is_eq());
-    entries.into_iter().map(|entry| entry.record.clone()).collect()
-}
+/// The memory of a record's location and of its index entry, at the index's lowest load factor.
+const RECORD_OVERHEAD_BYTES: usize = 64;
 
 #[derive(Clone, Copy)]
-struct Location {
+struct IndexEntry {
     position: Position,
     batch_index: u32,
-    entry_index: u32,
+    record_index: u32,
 }
 
+impl IndexEntry {
+    fn get_hash(&self) -> u64 {
+        get_table_hash(self.position)
+    }
+
+    #[inline]
+    fn locate<'a>(&self, batches: &'a [SortedBatch]) -> (&'a SortedBatch, &'a RecordLocation) {
+        let batch = &batches[self.batch_index as usize];
+        (batch, &batch.get_locations()[self.record_index as usize])
+    }
+
+    #[inline]
+    fn get_key<'a>(&self, batches: &'a [SortedBatch]) -> Key<'a> {
+        let (batch, location) = self.locate(batches);
+        batch.get_view(location).get_key()
+    }
+}
+
+/// The newest indexed version of each key.
+pub(crate) struct MemtableIndex(HashTable<IndexEntry>);
+
 pub(crate) struct Memtable {
-    /// Oldest first.
+    /// Oldest first. The last one ends where `index` does, so scans and lookups see the same state.
     batches: Vec<SortedBatch>,
-    /// The newest indexed version of each key.
-    index: HashTable<Location>,
+    index: MemtableIndex,
     reservation: Reservation,
 }
 
@@ -84,57 +52,70 @@ impl Memtable {
     pub fn new(pool: &MemoryPool, expected_key_count: usize) -> Self {
         Self {
             batches: Vec::new(),
-            index: HashTable::with_capacity(expected_key_count),
+            index: MemtableIndex(HashTable::with_capacity(expected_key_count)),
             reservation: pool.force_reserve(0),
         }
     }
 
-    pub fn from_batches(pool: &MemoryPool, batches: impl IntoIterator<Item = SortedBatch>) -> Self {
-        let mut memtable = Self::new(pool, 0);
+    pub fn from_batches(pool: &MemoryPool, batches: Vec<SortedBatch>) -> Self {
+        let record_count = batches.iter().map(|batch| batch.get_locations().len()).sum();
+        let mut memtable = Self::new(pool, record_count);
         for batch in batches {
-            let entry_count = batch.len();
-            memtable.push_batch(batch);
-            memtable.index_entries(0..entry_count);
+            memtable.add_records(&batch, 0..batch.get_locations().len());
         }
         memtable
     }
 
-    /// Adds a batch. [`Self::get`] finds its entries after [`Self::index_entries`].
-    pub fn push_batch(&mut self, batch: SortedBatch) {
-        self.batches.push(batch);
+    /// Returns a larger copy of the index, if adding `key_count` keys could rehash it.
+    pub fn create_larger_index(&self, key_count: usize) -> Option<MemtableIndex> {
+        let index = &self.index.0;
+        (index.len() + key_count > index.capacity()).then(|| {
+            let mut larger = HashTable::with_capacity(index.len() + key_count);
+            for entry in index {
+                larger.insert_unique(entry.get_hash(), *entry, IndexEntry::get_hash);
+            }
+            MemtableIndex(larger)
+        })
     }
 
-    /// Indexes a range of the newest batch.
-    pub fn index_entries(&mut self, entry_indexes: std::ops::Range<usize>) {
-        let batch_index = self.batches.len() - 1;
-        let mut byte_count = 0;
-        for entry_index in entry_indexes {
-            let Entry { position, record } = &self.batches[batch_index][entry_index];
-            byte_count += get_memory_bytes(record);
-            let location = Location {
-                position: *position,
+    /// Installs the result of [`Self::create_larger_index`], and returns the former index.
+    pub fn replace_index(&mut self, index: MemtableIndex) -> MemtableIndex {
+        std::mem::replace(&mut self.index, index)
+    }
+
+    /// Adds a range of `batch`. The ranges of one batch must follow each other, starting at zero.
+    pub fn add_records(&mut self, batch: &SortedBatch, record_indexes: Range<usize>) {
+        if record_indexes.start == 0 {
+            let overhead_bytes = batch.get_locations().len() * RECORD_OVERHEAD_BYTES;
+            self.reservation.force_grow(batch.get_byte_count() + overhead_bytes);
+        } else {
+            self.batches.pop();
+        }
+        self.batches.push(batch.get_prefix(record_indexes.end));
+        let (batches, batch_index) = (&self.batches, self.batches.len() - 1);
+        for record_index in record_indexes {
+            let entry = IndexEntry {
+                position: batches[batch_index].get_locations()[record_index].position,
                 batch_index: batch_index as u32,
-                entry_index: entry_index as u32,
+                record_index: record_index as u32,
             };
-            let is_match =
-                |other: &Location| is_location_of(&self.batches, other, record.get_key());
-            match self
-                .index
-                .entry(get_table_hash(*position), is_match, |other| get_table_hash(other.position))
-            {
-                TableEntry::Occupied(mut occupied) => *occupied.get_mut() = location,
-                TableEntry::Vacant(vacant) => drop(vacant.insert(location)),
+            let is_match = |other: &IndexEntry| {
+                other.position == entry.position && other.get_key(batches) == entry.get_key(batches)
+            };
+            match self.index.0.entry(entry.get_hash(), is_match, IndexEntry::get_hash) {
+                TableEntry::Occupied(mut occupied) => *occupied.get_mut() = entry,
+                TableEntry::Vacant(vacant) => drop(vacant.insert(entry)),
             }
         }
-        self.reservation.force_grow(byte_count);
     }
 
     #[inline]
-    pub fn get(&self, key: Key<'_>) -> Option<&Record> {
-        let location = self.index.find(get_table_hash(key.position), |other| {
-            is_location_of(&self.batches, other, key)
+    pub fn get(&self, key: Key<'_>) -> Option<Record> {
+        let entry = self.index.0.find(get_table_hash(key.position), |other| {
+            other.position == key.position && other.get_key(&self.batches) == key
         })?;
-        Some(&self.batches[location.batch_index as usize][location.entry_index as usize].record)
+        let (batch, location) = entry.locate(&self.batches);
+        Some(batch.get_record(location))
     }
 
     pub fn get_batches(&self) -> &[SortedBatch] {
@@ -142,7 +123,7 @@ impl Memtable {
     }
 
     pub fn get_key_count(&self) -> usize {
-        self.index.len()
+        self.index.0.len()
     }
 
     pub fn get_byte_count(&self) -> usize {
@@ -152,19 +133,15 @@ impl Memtable {
     /// Returns a copy that holds only request records.
     pub fn copy_request_records(&self, pool: &MemoryPool) -> Self {
         let filter_batch = |batch: &SortedBatch| {
-            batch.iter().filter(|entry| is_request(entry.position)).cloned().collect()
+            let locations = batch.get_locations().iter();
+            let requests = locations.filter(|location| is_request(location.position));
+            SortedBatch::from_records(requests.map(|location| batch.get_view(location)))
         };
-        Self::from_batches(pool, self.batches.iter().map(filter_batch))
+        Self::from_batches(pool, self.batches.iter().map(filter_batch).collect())
     }
 }
 
 #[inline]
 pub(crate) fn is_request(position: Position) -> bool {
     position & 1 == 1
-}
-
-#[inline]
-fn is_location_of(batches: &[SortedBatch], location: &Location, key: Key<'_>) -> bool {
-    location.position == key.position
-        && batches[location.batch_index as usize][location.entry_index as usize].has_key(key)
 }

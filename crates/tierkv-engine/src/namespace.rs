@@ -177,7 +177,7 @@ impl Namespace {
         let mut writer = self.writer.lock();
         let Some(visible) = self.visible.write().take() else { return };
         self.progress.set_fenced(writer.queue.get_first_unsent_batch());
-        writer.discard_requests();
+        let batches = writer.discard_requests();
         drop(writer);
         self.fenced.cancel();
         self.changes.lock().clear();
@@ -190,8 +190,8 @@ impl Namespace {
             namespaces.remove(&self.id);
             self.engine.tree_context.disk_cache.set_owned_epoch(self.id, None);
         }
-        // Freeing the memtables takes milliseconds, and the caller may be answering a peer.
-        self.engine.env.spawn_detached(Placement::Control, async move { drop(visible) });
+        // Freeing the queue and the memtables takes milliseconds, and the caller may be answering a peer.
+        self.engine.env.spawn_detached(Placement::Control, async move { drop((batches, visible)) });
     }
 
     /// Starts no swap for `duration`. An owner that swaps continuously wins every race with a claim (T1).

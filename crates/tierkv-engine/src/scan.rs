@@ -9,9 +9,10 @@ use tokio::time::Instant;
 use crate::error::{EngineError, ReadError};
 use crate::log::replay_logs;
 use crate::manifest::read_head;
-use crate::memtable::{Entry, SortedBatch, is_request, merge_batches};
+use crate::memtable::is_request;
 use crate::namespace::Namespace;
 use crate::read::get_live_record;
+use crate::sorted_batch::{SortedBatch, merge_batches};
 
 /// The live records of a range of positions.
 pub struct ScanResult {
@@ -116,7 +117,7 @@ async fn read_page(
 ) -> Result<(Vec<Record>, Option<Position>), ReadError> {
     let page = tree.scan(cursor, byte_limit, deadline).await?;
     let next = page.next.into_iter().chain(find_page_end(&batches, cursor, byte_limit)).min();
-    batches.insert(0, page.records.into_iter().map(Entry::from).collect());
+    batches.insert(0, SortedBatch::from_records(page.records.iter().map(Record::view)));
     let mut records = merge_batches(&batches, cursor..=next.map_or(Position::MAX, |next| next - 1));
     records.retain(|record| !is_request(record.get_position()));
     Ok((records, next))
@@ -126,6 +127,7 @@ async fn read_page(
 fn find_page_end(batches: &[SortedBatch], cursor: Position, byte_limit: usize) -> Option<Position> {
     let mut heads: std::collections::BinaryHeap<_> = (batches.iter().enumerate())
         .filter_map(|(batch_index, batch)| {
+            let batch = batch.get_locations();
             let entry_index = batch.partition_point(|entry| entry.position < cursor);
             Some(std::cmp::Reverse((batch.get(entry_index)?.position, batch_index, entry_index)))
         })
@@ -135,8 +137,9 @@ fn find_page_end(batches: &[SortedBatch], cursor: Position, byte_limit: usize) -
         if byte_count >= byte_limit && position > cursor {
             return Some(position);
         }
-        byte_count += batches[batch_index][entry_index].record.as_bytes().len();
-        if let Some(entry) = batches[batch_index].get(entry_index + 1) {
+        let batch = batches[batch_index].get_locations();
+        byte_count += batch[entry_index].length;
+        if let Some(entry) = batch.get(entry_index + 1) {
             heads.push(std::cmp::Reverse((entry.position, batch_index, entry_index + 1)));
         }
     }

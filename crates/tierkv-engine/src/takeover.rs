@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tierkv_format::{LogEntry, Manifest, NamespaceId, Owner, SegmentId, SegmentKind};
+use tierkv_format::{LogEntry, Manifest, NamespaceId, Owner, Record, SegmentId, SegmentKind};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_runtime::{Placement, Task};
 use tierkv_tree::Tree;
@@ -14,7 +14,7 @@ use crate::error::EngineError;
 use crate::log::{LogSegment, Replay, read_log, replay_logs};
 use crate::maintenance::PeerPurger;
 use crate::manifest::{Head, swap_manifest};
-use crate::memtable::{Entry, Memtable};
+use crate::memtable::Memtable;
 use crate::namespace::Namespace;
 use crate::visible::Visible;
 
@@ -141,11 +141,10 @@ async fn upload_embedded_copy(
             cause,
         });
     }
-    let entries: Vec<_> = records.into_iter().map(Entry::from).collect();
     let batch = log.batch;
     let allocate_id = || SegmentId::for_log(epoch, batch, engine.env.next_u64());
-    log.segment = LogSegment::encode(allocate_id(), &entries)
-        .upload(engine, namespace, &entries, allocate_id)
+    log.segment = LogSegment::encode(allocate_id(), records.iter().map(Record::view))
+        .upload(engine, namespace, allocate_id)
         .await;
     Ok(())
 }

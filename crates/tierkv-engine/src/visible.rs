@@ -2,6 +2,9 @@
 //!
 //! Invariant: a row cache entry of the current generation is the key's newest visible record. Only
 //! holders of this state's lock insert entries, and a commit holds it exclusively.
+//!
+//! Only the commit task changes the state, apart from `fence`. So it prepares a slow change under the
+//! shared lock, installs it under the exclusive one, and frees the replaced part after that.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -11,11 +14,13 @@ use tierkv_format::{DamageInfo, Key, NamespaceId, Record, RecordKind};
 use tierkv_tree::Tree;
 
 use crate::error::ReadError;
-use crate::memtable::{Entry, Memtable, SortedBatch};
+use crate::memtable::Memtable;
 use crate::namespace::Namespace;
+use crate::sorted_batch::{RecordLocation, SortedBatch};
 
-/// A commit releases the lock at the first slot boundary after this many records.
-const RECORDS_PER_LOCK: usize = 64;
+/// A commit releases the lock at the first slot boundary after this many records or bytes.
+const RECORDS_PER_LOCK: usize = 32;
+const BYTES_PER_LOCK: usize = 32 << 10;
 
 pub(crate) struct Visible {
     pub active: Memtable,
@@ -32,7 +37,7 @@ pub(crate) struct Visible {
 
 impl Visible {
     #[inline]
-    pub fn get_from_memtables(&self, key: Key<'_>) -> Option<&Record> {
+    pub fn get_from_memtables(&self, key: Key<'_>) -> Option<Record> {
         self.active.get(key).or_else(|| self.frozen.as_ref()?.get(key))
     }
 
@@ -75,7 +80,7 @@ impl Namespace {
         }
         match visible.get_from_memtables(key) {
             Some(record) if record.get_kind() != RecordKind::Damaged => {
-                Ok(Lookup::Uncached(record.clone()))
+                Ok(Lookup::Uncached(record))
             }
             record => {
                 visible.check_damage(self.id, |damage| damage.contains_position(key.position))?;
@@ -95,42 +100,42 @@ impl Namespace {
     /// Makes a published batch visible. The changes to one slot appear atomically.
     pub(crate) fn apply_batch(&self, batch: &SortedBatch) {
         let row_cache = &self.engine.row_cache;
-        let get_slot = |index: usize| get_position_slot(batch[index].position);
-        let mut removed_entries: Vec<&Entry> = Vec::new();
+        let locations = batch.get_locations();
+        self.grow_memtable_index(locations.len());
+        let mut removed_locations: Vec<&RecordLocation> = Vec::new();
         let mut start = 0;
-        while start < batch.len() {
-            let mut end = (start + RECORDS_PER_LOCK).min(batch.len());
-            while end < batch.len() && get_slot(end) == get_slot(end - 1) {
-                end += 1;
-            }
+        while start < locations.len() {
+            let end = start + count_records_for_lock(&locations[start..]);
             let generation = self.get_generation();
-            batch[start..end].iter().for_each(|entry| row_cache.prefetch(entry.position));
+            let positions = locations[start..end].iter().map(|location| location.position);
+            positions.for_each(|position| row_cache.prefetch(position));
 
             let mut guard = self.visible.write();
             let Some(visible) = guard.as_mut() else { return };
-            if start == 0 {
-                visible.active.push_batch(batch.clone());
-            }
-            visible.active.index_entries(start..end);
+            visible.active.add_records(batch, start..end);
             visible.change_count += 1;
-            for slot_entries in batch[start..end].chunk_by(|left, right| {
-                get_position_slot(left.position) == get_position_slot(right.position)
-            }) {
+            for slot_locations in locations[start..end].chunk_by(is_same_slot) {
                 // A lock-free reader must not see one row change and then the old version of another, so
                 // all rows of a slot but the first leave the cache, and their readers wait for the lock.
-                let (first, others) = (&slot_entries[0], &slot_entries[1..]);
-                removed_entries.extend(
-                    others
-                        .iter()
-                        .filter(|entry| row_cache.remove(generation, entry.record.get_key())),
-                );
-                row_cache.replace(generation, first.record.view());
-                removed_entries
+                let (first, others) = (&slot_locations[0], &slot_locations[1..]);
+                removed_locations.extend(others.iter().filter(|location| {
+                    row_cache.remove(generation, batch.get_view(location).get_key())
+                }));
+                row_cache.replace(generation, batch.get_view(first));
+                removed_locations
                     .drain(..)
-                    .for_each(|entry| row_cache.insert(generation, entry.record.view()));
+                    .for_each(|location| row_cache.insert(generation, batch.get_view(location)));
             }
             start = end;
         }
+    }
+
+    /// Makes room for `key_count` keys, because a rehash under the exclusive lock takes milliseconds.
+    fn grow_memtable_index(&self, key_count: usize) {
+        let create_index = |visible: &Visible| visible.active.create_larger_index(key_count);
+        let Some(index) = self.visible.read().as_ref().and_then(create_index) else { return };
+        let _former_index =
+            self.visible.write().as_mut().map(|visible| visible.active.replace_index(index));
     }
 
     /// Makes a published tree visible. If `is_flushed`, it holds the frozen memtable's records.
@@ -138,22 +143,27 @@ impl Namespace {
     pub(crate) fn apply_tree(&self, tree: Arc<Tree>, is_flushed: bool) -> Option<Arc<Tree>> {
         let mut guard = self.visible.write();
         let visible = guard.as_mut().filter(|visible| !Arc::ptr_eq(&visible.tree, &tree))?;
+        let _flushed_memtable = visible.frozen.take_if(|_| is_flushed);
         if is_flushed {
-            visible.frozen = None;
             visible.damage.clear();
             visible.removal_count += 1;
         }
-        Some(std::mem::replace(&mut visible.tree, tree))
+        let old_tree = std::mem::replace(&mut visible.tree, tree);
+        drop(guard);
+        Some(old_tree)
     }
 
     /// Makes a published FLUSHALL visible. `tree` is the cleared tree. Returns the replaced tree.
     pub(crate) fn apply_clear(&self, tree: Arc<Tree>) -> Option<Arc<Tree>> {
+        let pool = &self.engine.memtable_memory;
+        let (mut active, mut frozen) = self.visible.read().as_ref().map(|visible| {
+            let frozen = visible.frozen.as_ref().map(|frozen| frozen.copy_request_records(pool));
+            (visible.active.copy_request_records(pool), frozen.map(Arc::new))
+        })?;
         let mut guard = self.visible.write();
         let visible = guard.as_mut()?;
-        let pool = &self.engine.memtable_memory;
-        visible.active = visible.active.copy_request_records(pool);
-        visible.frozen =
-            visible.frozen.as_ref().map(|frozen| Arc::new(frozen.copy_request_records(pool)));
+        std::mem::swap(&mut visible.active, &mut active);
+        std::mem::swap(&mut visible.frozen, &mut frozen);
         visible.damage.iter_mut().for_each(|damage| damage.is_request_only = true);
         visible.change_count += 1;
         visible.removal_count += 1;
@@ -164,4 +174,21 @@ impl Namespace {
         self.engine.row_cache.purge_generation(old_generation);
         Some(old_tree)
     }
+}
+
+fn is_same_slot(left: &RecordLocation, right: &RecordLocation) -> bool {
+    get_position_slot(left.position) == get_position_slot(right.position)
+}
+
+/// Returns how many of the first `locations` a commit applies before it releases the lock.
+fn count_records_for_lock(locations: &[RecordLocation]) -> usize {
+    let (mut record_count, mut byte_count) = (0, 0);
+    for slot_locations in locations.chunk_by(is_same_slot) {
+        record_count += slot_locations.len();
+        byte_count += slot_locations.iter().map(|location| location.length).sum::<usize>();
+        if record_count >= RECORDS_PER_LOCK || byte_count >= BYTES_PER_LOCK {
+            break;
+        }
+    }
+    record_count
 }

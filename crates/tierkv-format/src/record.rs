@@ -251,6 +251,12 @@ impl Record {
         Self::new(key, RecordKind::Tombstone, Expiry::NEVER, &[])
     }
 
+    /// Wraps bytes that came from [`Self::as_bytes`]. Accessors panic on any other bytes.
+    #[inline]
+    pub fn from_encoded(bytes: Bytes) -> Self {
+        Self(bytes)
+    }
+
     /// Removes the first record from `bytes` without copying it.
     #[inline]
     pub fn split_from(bytes: &mut Bytes) -> Result<Self, FormatError> {

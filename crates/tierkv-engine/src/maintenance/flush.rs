@@ -10,8 +10,9 @@ use tierkv_tree::FlushInput;
 
 use crate::commit::Change;
 use crate::error::EngineError;
-use crate::memtable::{Memtable, merge_batches};
+use crate::memtable::Memtable;
 use crate::namespace::Namespace;
+use crate::sorted_batch::merge_batches;
 
 /// A memtable is flushed after this long without a commit, so that a takeover has less to replay.
 const IDLE_FLUSH_DELAY: Duration = Duration::from_secs(60);
@@ -34,8 +35,8 @@ impl Namespace {
         let (config, pool) = (&self.engine.config, &self.engine.memtable_memory);
         let Some(first_log) = manifest.logs.first() else { return };
         let share_bytes = pool.get_limit_bytes() / self.engine.namespaces.lock().len().max(1);
-        let mut guard = self.visible.write();
-        let Some(visible) = guard.as_mut().filter(|visible| visible.frozen.is_none()) else {
+        let guard = self.visible.read();
+        let Some(visible) = guard.as_ref().filter(|visible| visible.frozen.is_none()) else {
             return;
         };
         let is_due = manifest.logs.len() >= config.flush_log_count
@@ -47,6 +48,9 @@ impl Namespace {
             return;
         }
         let next = Memtable::new(pool, visible.active.get_key_count());
+        drop(guard);
+        let mut guard = self.visible.write();
+        let Some(visible) = guard.as_mut() else { return };
         let memtable = Arc::new(std::mem::replace(&mut visible.active, next));
         visible.frozen = Some(memtable.clone());
         let (damage, first_batch, last_batch) =

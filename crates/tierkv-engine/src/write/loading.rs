@@ -13,10 +13,11 @@ use tierkv_runtime::{Placement, Reservation, Task};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use super::batch::get_memory_bytes;
 use super::submit::{Input, WriteRequest, Writer, collect_inputs};
 use super::ticket::{Evaluation, Stage};
 use crate::error::{ReadError, WriteError};
-use crate::memtable::{get_memory_bytes, is_request};
+use crate::memtable::is_request;
 use crate::namespace::Namespace;
 use crate::read::read_from_tree;
 
@@ -100,7 +101,7 @@ impl Namespace {
         // A repeat of a queued request is never refused: the first attempt may still apply.
         let is_queued_repeat =
             request.request_id.as_ref().map(|request_id| request_id.get_key()).is_some_and(|key| {
-                writer.queue.get_version(key).is_some()
+                writer.queue.get_record(key).is_some()
                     || writer
                         .slot_queues
                         .get(&slot)

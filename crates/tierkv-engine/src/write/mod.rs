@@ -1,5 +1,6 @@
 //! Evaluating writes in order against the published state plus all queued batches (W3).
 
+mod batch;
 mod loading;
 mod queue;
 mod submit;
@@ -7,7 +8,8 @@ mod ticket;
 mod transaction;
 mod watch;
 
-pub(crate) use queue::{Batch, QueuedVersion};
+pub(crate) use batch::Batch;
+pub(crate) use queue::{QueuedVersion, UnsentState};
 pub use submit::WriteRequest;
 pub(crate) use submit::Writer;
 pub(crate) use ticket::Progress;

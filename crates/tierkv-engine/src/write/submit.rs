@@ -88,18 +88,19 @@ impl Writer {
         !self.slot_queues.is_empty()
     }
 
-    /// Refuses further requests, and discards all that are not published (W7).
-    pub fn discard_requests(&mut self) {
+    /// Refuses further requests, and discards all that are not published (W7). Returns their
+    /// batches, for the caller to free.
+    pub fn discard_requests(&mut self) -> impl Send + use<> {
         self.is_accepting = false;
-        self.queue.discard_batches();
         self.slot_queues.values_mut().for_each(SlotQueue::refuse_requests);
         self.slot_queues.clear();
+        self.queue.discard_batches()
     }
 
     pub(super) fn get_queued_input(&self, key: Key<'_>) -> Option<Input> {
-        let version =
-            self.queue.get_version(key).filter(|_| !is_bug_planted("evaluate_committed_only"))?;
-        Some(Input { record: version.record, batch: version.batch })
+        let (record, batch) =
+            self.queue.get_record(key).filter(|_| !is_bug_planted("evaluate_committed_only"))?;
+        Some(Input { record, batch })
     }
 }
 
@@ -209,7 +210,7 @@ impl Namespace {
             return Err(WriteError::Internal(misuse));
         }
         if let Some(request_id) = &request.request_id
-            && !(transaction.writes.is_empty() && is_bug_planted("no_failure_record"))
+            && (transaction.has_writes() || !is_bug_planted("no_failure_record"))
         {
             let outcome = Some((&request_id.argument_digest, &reply[..]));
             let record = RequestRecord {
@@ -217,9 +218,9 @@ impl Namespace {
                 recorded_at_ms: now_ms,
                 outcome,
             };
-            transaction.writes.push(record.to_record(request_id.get_key()));
+            transaction.add_write(record.to_record(request_id.get_key()));
         }
-        if transaction.writes.is_empty() {
+        if !transaction.has_writes() {
             let batch = inputs
                 .iter()
                 .map(|input| input.batch)
@@ -233,15 +234,17 @@ impl Namespace {
             });
         }
 
-        let was_idle = !writer.queue.has_unsent_batches();
-        let batch =
-            writer.queue.try_append(&transaction.writes, now_ms).ok_or(WriteError::QueueFull)?;
+        let former_state = writer.queue.get_unsent_state();
+        let batch = writer.queue.try_reserve(transaction.list_writes(), now_ms);
+        let batch = batch.ok_or(WriteError::QueueFull)?;
         let mut slot_queue = writer.slot_queues.get_mut(&request.slot);
-        for record in &transaction.writes {
+        for record in transaction.take_writes() {
             writer.watches.mark_changed(record.get_position());
-            slot_queue.iter_mut().for_each(|slot_queue| slot_queue.update_record(record));
+            slot_queue.iter_mut().for_each(|slot_queue| slot_queue.update_record(&record));
+            batch.insert_record(record, now_ms);
         }
-        if was_idle {
+        let batch = batch.number;
+        if writer.queue.get_unsent_state() != former_state {
             self.commit_wakeup.notify_one();
         }
         let batch = if is_bug_planted("ack_before_publish") { 0 } else { batch };
@@ -251,7 +254,7 @@ impl Namespace {
     /// Starts watching `key`. A queued write counts as a change, because reads do not see it yet.
     pub fn watch(&self, key: Key<'_>) -> Watch {
         let mut writer = self.writer.lock();
-        let is_changed = match writer.queue.get_version(key) {
+        let is_changed = match writer.queue.get_record(key) {
             Some(_) => Arc::new(AtomicBool::new(true)),
             None => writer.watches.register(key.position),
         };

@@ -6,12 +6,9 @@ use tierkv_format::key::get_table_hash;
 use tierkv_format::record::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 use tierkv_format::{Expiry, Key, Record, RecordKind};
 
-use crate::memtable::Entry;
-
 struct Version {
-    entry: Entry,
-    /// The index in `writes`, if the transaction wrote the key.
-    write_index: Option<usize>,
+    record: Record,
+    is_written: bool,
 }
 
 /// Its changes apply atomically, or not at all. It is reused, to keep its allocations.
@@ -19,8 +16,9 @@ struct Version {
 pub struct Transaction {
     slot: u16,
     now_ms: u64,
-    versions: HashTable<Version>,
-    pub(super) writes: Vec<Record>,
+    /// One for each key, in the order of first use.
+    versions: Vec<Version>,
+    index: HashTable<usize>,
     pub(super) has_watch_failed: bool,
     /// Set if the caller broke a rule. The request then fails as a whole.
     pub(super) misuse: std::cell::Cell<Option<&'static str>>,
@@ -37,7 +35,7 @@ impl Transaction {
             *self = Self::default();
         }
         self.versions.clear();
-        self.writes.clear();
+        self.index.clear();
         self.has_watch_failed = false;
         self.misuse.set(None);
     }
@@ -47,29 +45,37 @@ impl Transaction {
         self.set_version(record, false);
     }
 
-    fn set_version(&mut self, record: Record, is_write: bool) {
-        let entry = Entry::from(record);
-        let is_match = |other: &Version| other.entry.has_key(entry.record.get_key());
-        let version = match self.versions.entry(get_table_hash(entry.position), is_match, |other| {
-            get_table_hash(other.entry.position)
-        }) {
+    pub(super) fn add_write(&mut self, record: Record) {
+        self.set_version(record, true);
+    }
+
+    fn set_version(&mut self, record: Record, is_written: bool) {
+        let (versions, key) = (&mut self.versions, record.get_key());
+        let is_match = |index: &usize| versions[*index].record.get_key() == key;
+        let get_hash = |index: &usize| get_table_hash(versions[*index].record.get_position());
+        match self.index.entry(get_table_hash(key.position), is_match, get_hash) {
             TableEntry::Occupied(occupied) => {
-                let version = occupied.into_mut();
-                version.entry = entry;
-                version
+                versions[*occupied.get()] = Version { record, is_written };
             }
             TableEntry::Vacant(vacant) => {
-                vacant.insert(Version { entry, write_index: None }).into_mut()
-            }
-        };
-        match version.write_index {
-            _ if !is_write => {}
-            Some(write_index) => self.writes[write_index] = version.entry.record.clone(),
-            None => {
-                version.write_index = Some(self.writes.len());
-                self.writes.push(version.entry.record.clone());
+                vacant.insert(versions.len());
+                versions.push(Version { record, is_written });
             }
         }
+    }
+
+    pub(super) fn list_writes(&self) -> impl Iterator<Item = &Record> {
+        self.versions.iter().filter(|version| version.is_written).map(|version| &version.record)
+    }
+
+    pub(super) fn has_writes(&self) -> bool {
+        self.list_writes().next().is_some()
+    }
+
+    /// Ends the transaction. The records were never cloned, which would cost an allocation each.
+    pub(super) fn take_writes(&mut self) -> impl Iterator<Item = Record> {
+        self.index.clear();
+        self.versions.drain(..).filter(|version| version.is_written).map(|version| version.record)
     }
 
     /// Returns the namespace clock, which is constant during the transaction.
@@ -84,13 +90,13 @@ impl Transaction {
 
     /// Returns the live record of a key that is in the request's `read_keys`, or that it has written.
     pub fn get(&self, key: Key<'_>) -> Option<&Record> {
-        let Some(version) =
-            self.versions.find(get_table_hash(key.position), |other| other.entry.has_key(key))
-        else {
+        let is_match = |index: &usize| self.versions[*index].record.get_key() == key;
+        let Some(index) = self.index.find(get_table_hash(key.position), is_match) else {
             self.misuse.set(Some("a command read a key that it did not declare"));
             return None;
         };
-        Some(&version.entry.record).filter(|record| record.get_kind() != RecordKind::Tombstone)
+        Some(&self.versions[*index].record)
+            .filter(|record| record.get_kind() != RecordKind::Tombstone)
     }
 
     pub fn put(&mut self, key: Key<'_>, kind: RecordKind, expiry: Expiry, value: &[u8]) {
@@ -104,7 +110,7 @@ impl Transaction {
         }
         let record = Record::new(key, kind, expiry, value);
         match record.view().apply_expiry(self.now_ms) {
-            Ok(pruned) => self.set_version(pruned.map_or(record, |(pruned, _)| pruned), true),
+            Ok(pruned) => self.add_write(pruned.map_or(record, |(pruned, _)| pruned)),
             Err(_) => self.misuse.set(Some("a command wrote a malformed hash")),
         }
     }
