@@ -10,6 +10,7 @@ use tierkv_format::Retention;
 use tierkv_runtime::instrument::record_probe;
 use tierkv_tree::Compaction;
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
 
 use crate::error::EngineError;
 use crate::namespace::Namespace;
@@ -17,6 +18,11 @@ use crate::namespace::Namespace;
 const MAX_RUNNING_COMPACTION_COUNT: usize = 4;
 /// A compaction for erasure is spread over time, but reads at least this many bytes per second.
 const MIN_ERASURE_RATE: f64 = 32e6;
+/// The write queue has a backlog while it is above this fraction of its limit.
+const BACKLOG_FRACTION: f64 = 0.25;
+const BACKLOG_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// The longest time for which a backlog delays one step.
+const MAX_BACKLOG_DELAY: Duration = Duration::from_secs(30);
 
 /// Asks for a merge of all runs.
 pub(super) struct FullCompactionRequest {
@@ -93,8 +99,15 @@ impl Namespace {
         full_request: Option<FullCompactionRequest>,
         is_interrupted: &AtomicBool,
     ) -> Compaction {
-        while self.retry_until_done("compaction", || self.run_compaction_step(&compaction)).await {
-            if full_request.is_some() {
+        let is_for_erasure = full_request.is_some();
+        let run_step = || async {
+            if !is_for_erasure {
+                self.wait_for_backlog(is_interrupted).await;
+            }
+            self.run_compaction_step(&compaction).await
+        };
+        while self.retry_until_done("compaction", run_step).await {
+            if is_for_erasure {
                 tokio::time::sleep(self.get_erasure_pause()).await;
             } else if is_interrupted.load(Ordering::Relaxed) {
                 record_probe("engine.compaction_interrupted");
@@ -105,6 +118,20 @@ impl Namespace {
             let _ = request.sender.send(request.erasure_ms);
         }
         compaction
+    }
+
+    /// Leaves the background threads to flushes while they limit the commits of a backlog. The wait
+    /// ends before the run count would delay commits, and when an erasure needs the runs.
+    async fn wait_for_backlog(&self, is_interrupted: &AtomicBool) {
+        let (pool, deadline) = (&self.engine.queue_memory, Instant::now() + MAX_BACKLOG_DELAY);
+        while pool.get_used_bytes() as f64 > pool.get_limit_bytes() as f64 * BACKLOG_FRACTION
+            && self.get_tree().is_ok_and(|tree| !tree.has_excess_runs())
+            && !is_interrupted.load(Ordering::Relaxed)
+            && Instant::now() < deadline
+        {
+            record_probe("engine.compaction_yields_to_backlog");
+            tokio::time::sleep(BACKLOG_CHECK_INTERVAL).await;
+        }
     }
 
     /// Returns false if the compaction had already finished.

@@ -178,6 +178,11 @@ impl Tree {
         }
     }
 
+    /// Returns whether the tree has more than `max_run_count` runs. The debt starts later.
+    pub fn has_excess_runs(&self) -> bool {
+        self.list_run_groups().count() > self.source.context.config.merge_policy.max_run_count
+    }
+
     /// Returns 0 while compaction keeps up, rising to 1 where writes must stop.
     pub fn get_debt(&self) -> f64 {
         self.source.context.config.merge_policy.compute_debt(self.list_run_groups().count())

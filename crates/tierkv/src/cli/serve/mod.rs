@@ -50,7 +50,9 @@ pub fn run_serve(args: ServeArgs, settings: Vec<(String, String)>) -> Result<()>
         .thread_name("tierkv-control")
         .enable_all()
         .build()?;
-    let executor = SystemExecutor::new(runtime.handle().clone(), thread_count.div_ceil(2).min(8))?;
+    // With one thread, flush and compaction of 1 KiB rows cannot keep up with two client threads.
+    let background_thread_count = thread_count.div_ceil(2).clamp(thread_count.min(2), 8);
+    let executor = SystemExecutor::new(runtime.handle().clone(), background_thread_count)?;
     let result =
         runtime.block_on(run_node(Env::with_executor(Arc::new(executor)), &options, config));
     // Tasks of other threads still use this runtime's timers, and a hung disk must not delay the exit.
