@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use mimalloc::sys::{mi_option_arena_purge_min_size, mi_option_purge_delay};
+use mimalloc::sys::{
+    mi_option_arena_purge_immediate_size, mi_option_arena_purge_min_size, mi_option_purge_delay,
+};
 use procfs::process::Process;
 use tierkv::memory::MemoryBudget;
 use tierkv_cache::RowCache;
@@ -13,9 +15,14 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Below this limit, the partly used huge pages of each thread waste too much of it.
 const MIN_HUGE_PAGE_LIMIT_BYTES: usize = 2 << 30;
 const SMALL_PURGE_SIZE_KIB: std::ffi::c_long = 64;
+const IMMEDIATE_PURGE_SIZE_KIB: std::ffi::c_long = 1 << 20;
+/// The allocator returns all free memory at four times this interval, however recently it was used.
+const PURGE_DELAY_MS: std::ffi::c_long = 5000;
 
 /// Call this before starting threads.
 pub fn configure_allocator(budget: &MemoryBudget) {
+    // By default a freed segment buffer is returned at once, and the kernel clears the next one.
+    mimalloc::option_set(mi_option_arena_purge_immediate_size, IMMEDIATE_PURGE_SIZE_KIB);
     if budget.limit_bytes < MIN_HUGE_PAGE_LIMIT_BYTES {
         // A kernel that refuses has no transparent huge pages.
         let _ = rustix::thread::disable_transparent_huge_pages(true);
@@ -28,15 +35,11 @@ pub fn start_enforcement(budget: MemoryBudget, row_cache: Arc<RowCache>) -> Resu
     let process = Process::myself().context("cannot read /proc/self")?;
     let read_resident_bytes =
         move || process.statm().map_or(0, |pages| (pages.resident * procfs::page_size()) as usize);
-    let default_purge_delay_ms = mimalloc::option_get(mi_option_purge_delay);
     let mut capacity_bytes = budget.row_cache_bytes;
     let mut check_memory = move || {
         // The allocator keeps freed memory for seconds, which saves page faults while there is room.
         let is_near_limit = read_resident_bytes() > budget.get_purge_threshold_bytes();
-        mimalloc::option_set(
-            mi_option_purge_delay,
-            if is_near_limit { 0 } else { default_purge_delay_ms },
-        );
+        mimalloc::option_set(mi_option_purge_delay, if is_near_limit { 0 } else { PURGE_DELAY_MS });
         if is_near_limit {
             mimalloc::collect(true);
         } else if capacity_bytes == budget.row_cache_bytes {
