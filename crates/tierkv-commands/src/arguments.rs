@@ -70,10 +70,19 @@ impl<'a> Arguments<'a> {
         Self { bytes: self.bytes, spans: &self.spans[..count.min(self.len())] }
     }
 
+    /// Returns the heap memory that a copy of the arguments would occupy.
+    pub fn get_size_bytes(self) -> usize {
+        self.get_byte_range().len() + size_of_val(self.spans)
+    }
+
+    fn get_byte_range(self) -> std::ops::Range<u32> {
+        let start = self.spans.first().map_or(0, |span| span.start);
+        start..self.spans.last().map_or(0, |span| span.start + span.length)
+    }
+
     /// Copies the arguments, for a request that outlives the input buffer.
     pub fn to_owned_arguments(self) -> OwnedArguments {
-        let start = self.spans.first().map_or(0, |span| span.start);
-        let end = self.spans.last().map_or(0, |span| span.start + span.length);
+        let std::ops::Range { start, end } = self.get_byte_range();
         OwnedArguments {
             bytes: self.bytes[start as usize..end as usize].into(),
             spans: self
@@ -107,7 +116,7 @@ impl OwnedArguments {
 
     /// Returns the heap memory that the arguments occupy.
     pub fn get_size_bytes(&self) -> usize {
-        self.bytes.len() + size_of_val(&*self.spans)
+        self.view().get_size_bytes()
     }
 }
 

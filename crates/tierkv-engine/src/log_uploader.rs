@@ -24,7 +24,7 @@ const MAX_SENT_BYTES: usize = 32 << 20;
 const MAX_SENT_BATCH_COUNT: usize = 16;
 /// No further upload starts while an earlier batch has been waiting this long for its commit. In an
 /// outage, it would only take memory and make more writes indeterminate (W5).
-const STALL_DELAY: Duration = Duration::from_secs(1);
+const STALL_DELAY: Duration = Duration::from_millis(500);
 /// The commit rates, in bytes per second, at the lowest and the highest compaction debt.
 const THROTTLED_RATES: (f64, f64) = (256e6, 4e6);
 

@@ -145,3 +145,29 @@ impl Memtable {
 pub(crate) fn is_request(position: Position) -> bool {
     position & 1 == 1
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::sorted_batch::merge_batches;
+
+    #[test]
+    fn scans_and_lookups_see_the_same_part_of_a_batch() {
+        // Pairs of keys share a position.
+        let keys = (0..40)
+            .map(|index| Key { position: index / 2, bytes: &b"ab"[..1 + index as usize % 2] });
+        let records: Vec<_> = keys.map(Record::new_tombstone).collect();
+        let batch = SortedBatch::from_records(records.iter().map(Record::view));
+        let mut memtable = Memtable::new(&MemoryPool::new(0), 0);
+        for start in (0..records.len()).step_by(5) {
+            if let Some(index) = memtable.create_larger_index(5) {
+                memtable.replace_index(index);
+            }
+            memtable.add_records(&batch, start..start + 5);
+            let found: Vec<_> =
+                records.iter().filter_map(|record| memtable.get(record.get_key())).collect();
+            assert_eq!(found, records[..start + 5]);
+            assert_eq!(merge_batches(memtable.get_batches(), 0..=Position::MAX), found);
+        }
+    }
+}

@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::editor::HashEditor;
 pub use self::encoder::EncodedHash;
-use self::encoder::Part;
+use self::encoder::{Part, Parts};
 use self::layout::{HEADER_BYTES, LONG_FIELD_MARKER, Layout};
 use crate::error::FormatError;
 
@@ -264,7 +264,7 @@ pub struct PrunedHash {
 /// Removes the fields whose expiry time is before `now_ms`.
 pub fn remove_expired_fields(value: &[u8], now_ms: u64) -> Result<PrunedHash, FormatError> {
     let view = HashView::parse(value)?;
-    let mut parts = Vec::new();
+    let mut parts = Parts::new();
     let (mut run_start, mut latest_expired_ms) = (0, 0);
     for index in 0..view.get_field_count() {
         if let Some(expiry_ms) = view.get_expiry_ms(index).filter(|expiry_ms| *expiry_ms < now_ms) {
@@ -274,7 +274,7 @@ pub fn remove_expired_fields(value: &[u8], now_ms: u64) -> Result<PrunedHash, Fo
         }
     }
     Part::push_run(&mut parts, run_start..view.get_field_count());
-    let encoded = encoder::encode_parts(&view, parts)?;
+    let encoded = encoder::encode_parts(&view, &mut parts)?;
     Ok(PrunedHash {
         earliest_field_ms: encoded.as_ref().and_then(|hash| hash.earliest_field_ms),
         value: encoded.map(|hash| hash.bytes),

@@ -85,7 +85,7 @@ fn match_tags(control: u64, tag: u64) -> u64 {
 
 /// Starts loading the cache line at `address`, which need not be valid.
 #[inline]
-pub(super) fn prefetch_line(address: usize) {
+pub fn prefetch_line(address: usize) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: A prefetch never faults, whatever its address.
     unsafe {

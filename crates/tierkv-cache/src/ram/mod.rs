@@ -9,6 +9,7 @@ mod table;
 #[cfg(test)]
 mod tests;
 
+pub use buckets::prefetch_line;
 pub use metadata_cache::{MetadataCache, MetadataKey};
 pub use reclaim::Guard;
 pub use row_cache::RowCache;

@@ -6,6 +6,7 @@
 use bytes::BytesMut;
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry as TableEntry;
+use tierkv_cache::prefetch_line;
 use tierkv_format::key::get_table_hash;
 use tierkv_format::{Key, Position, Record, RecordRef};
 use tierkv_runtime::Reservation;
@@ -16,6 +17,7 @@ const RECORD_OVERHEAD_BYTES: usize = 128;
 const MAX_CHUNK_RECORD_BYTES: usize = 4 << 10;
 /// Chunks grow with the batch up to this size.
 const MAX_CHUNK_BYTES: usize = 64 << 10;
+const CACHE_LINE_BYTES: usize = 64;
 
 /// Returns the memory that `record` occupies in the write queue.
 pub(super) fn get_memory_bytes(record: &Record) -> usize {
@@ -106,7 +108,11 @@ impl Batch {
                         self.chunk = BytesMut::with_capacity(chunk_bytes);
                     }
                     self.chunk.extend_from_slice(record.as_bytes());
-                    Record::from_encoded(self.chunk.split().freeze())
+                    let record = Record::from_encoded(self.chunk.split().freeze());
+                    // The next write would otherwise wait for these lines while it holds the lock.
+                    let start = self.chunk.as_ptr().addr() + length;
+                    (start..start + length).step_by(CACHE_LINE_BYTES).for_each(prefetch_line);
+                    record
                 } else {
                     record
                 };

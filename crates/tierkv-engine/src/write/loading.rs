@@ -187,7 +187,8 @@ impl Namespace {
                     .get_queued_input(key)
                     .map_or_else(|| slot_queue.get_input(key), |input| Ok(Some(input)))
             };
-            let Some(inputs) = collect_inputs(&waiting.request, get_input).transpose() else {
+            let Some(inputs) = collect_inputs(waiting.request.get_keys(), get_input).transpose()
+            else {
                 return;
             };
 

@@ -47,6 +47,14 @@ impl WriteRequest {
     }
 }
 
+/// The fields of a [`WriteRequest`] that decide whether its commands run.
+#[derive(Clone, Copy)]
+struct Conditions<'a> {
+    slot: u16,
+    request_id: Option<&'a RequestId>,
+    watches: &'a [Watch],
+}
+
 /// A key's newest record, and the queued batch that holds it (0 if it is visible).
 pub(super) struct Input {
     pub record: Record,
@@ -125,6 +133,25 @@ impl Namespace {
         Ticket { progress: self.progress.clone(), stage }
     }
 
+    /// Like [`Self::submit`] for a request without an ID or watches, which need not own its data.
+    /// Returns `None`, and does nothing, if the request would have to wait for a read.
+    pub fn try_submit<'a>(
+        &self,
+        slot: u16,
+        read_keys: impl Iterator<Item = Key<'a>>,
+        evaluate: impl FnOnce(&mut Transaction) -> Vec<u8>,
+    ) -> Option<Ticket> {
+        let mut writer = self.writer.lock();
+        if !writer.is_accepting || writer.slot_queues.contains_key(&slot) {
+            return None;
+        }
+        let inputs = collect_inputs(read_keys, |key| self.get_input_from_ram(&writer, key));
+        let conditions = Conditions { slot, request_id: None, watches: &[] };
+        let evaluation = self.evaluate_commands(&mut writer, conditions, inputs.ok()??, evaluate);
+        drop(writer);
+        Some(Ticket { progress: self.progress.clone(), stage: Stage::Evaluated(evaluation) })
+    }
+
     /// Returns the newest queued or visible record of `key`, or `None` if that needs I/O.
     pub(super) fn get_input_from_ram(
         &self,
@@ -151,7 +178,7 @@ impl Namespace {
         writer: &Writer,
         request: &WriteRequest,
     ) -> Result<Option<Inputs>, ReadError> {
-        collect_inputs(request, |key| self.get_input_from_ram(writer, key))
+        collect_inputs(request.get_keys(), |key| self.get_input_from_ram(writer, key))
     }
 
     pub(super) fn evaluate_request(
@@ -160,8 +187,20 @@ impl Namespace {
         request: WriteRequest,
         inputs: Inputs,
     ) -> Evaluation {
+        let WriteRequest { slot, request_id, watches, evaluate, .. } = request;
+        let conditions = Conditions { slot, request_id: request_id.as_ref(), watches: &watches };
+        self.evaluate_commands(writer, conditions, inputs, evaluate)
+    }
+
+    fn evaluate_commands(
+        &self,
+        writer: &mut Writer,
+        request: Conditions<'_>,
+        inputs: Inputs,
+        evaluate: impl FnOnce(&mut Transaction) -> Vec<u8>,
+    ) -> Evaluation {
         let now_ms = self.get_time_ms();
-        if let Some(request_id) = &request.request_id {
+        if let Some(request_id) = request.request_id {
             if is_repeat(&inputs[0]) {
                 return evaluate_repeat(request_id, &inputs[0]);
             }
@@ -176,8 +215,9 @@ impl Namespace {
             }
         }
         writer.transaction.begin(request.slot, now_ms);
-        let evaluation =
-            self.run_transaction(writer, request, inputs).unwrap_or_else(Evaluation::from);
+        let evaluation = self
+            .run_transaction(writer, request, inputs, evaluate)
+            .unwrap_or_else(Evaluation::from);
         writer.transaction.reset();
         evaluation
     }
@@ -185,27 +225,33 @@ impl Namespace {
     fn run_transaction(
         &self,
         writer: &mut Writer,
-        request: WriteRequest,
+        request: Conditions<'_>,
         inputs: Inputs,
+        evaluate: impl FnOnce(&mut Transaction) -> Vec<u8>,
     ) -> Result<Evaluation, WriteError> {
         let transaction = &mut writer.transaction;
         let now_ms = transaction.get_time_ms();
-        let data_inputs = &inputs[usize::from(request.request_id.is_some())..];
+        let first_data_index = usize::from(request.request_id.is_some());
+        let input_batch = inputs.iter().map(|input| input.batch).max();
         let expiry_lag_ms = self.engine.config.get_expiry_lag_ms();
-        transaction.has_watch_failed =
-            (request.watches.iter().zip(data_inputs)).any(|(watch, input)| {
+        transaction.has_watch_failed = (request.watches.iter().zip(&inputs[first_data_index..]))
+            .any(|(watch, input)| {
                 watch.has_failed(self.epoch, &input.record, now_ms, expiry_lag_ms)
             });
         let mut required_clock_ms = 0;
-        for input in data_inputs {
-            let (record, clock_ms) =
-                get_live_record(&input.record, now_ms).map_err(WriteError::Read)?;
+        for Input { record, .. } in inputs.into_iter().skip(first_data_index) {
+            if record.get_kind() != RecordKind::Damaged && !record.view().has_expired_data(now_ms) {
+                transaction.add_read(record);
+                continue;
+            }
+            let (live_record, clock_ms) =
+                get_live_record(&record, now_ms).map_err(WriteError::Read)?;
             required_clock_ms = required_clock_ms.max(clock_ms);
             transaction
-                .add_read(record.unwrap_or_else(|| Record::new_tombstone(input.record.get_key())));
+                .add_read(live_record.unwrap_or_else(|| Record::new_tombstone(record.get_key())));
         }
 
-        let reply = (request.evaluate)(transaction);
+        let reply = evaluate(transaction);
         if let Some(misuse) = transaction.misuse.get() {
             return Err(WriteError::Internal(misuse));
         }
@@ -221,11 +267,7 @@ impl Namespace {
             transaction.add_write(record.to_record(request_id.get_key()));
         }
         if !transaction.has_writes() {
-            let batch = inputs
-                .iter()
-                .map(|input| input.batch)
-                .max()
-                .filter(|_| !is_bug_planted("early_failure_reply"));
+            let batch = input_batch.filter(|_| !is_bug_planted("early_failure_reply"));
             let outcome = Outcome { reply, confirmation: Some(required_clock_ms) };
             return Ok(Evaluation {
                 result: Ok(outcome),
@@ -287,13 +329,13 @@ impl Namespace {
     }
 }
 
-/// Returns the inputs of `request`, or `None` if `get_input` lacks one.
-pub(super) fn collect_inputs(
-    request: &WriteRequest,
+/// Returns the inputs of a request with `keys`, or `None` if `get_input` lacks one.
+pub(super) fn collect_inputs<'a>(
+    keys: impl Iterator<Item = Key<'a>>,
     mut get_input: impl FnMut(Key<'_>) -> Result<Option<Input>, ReadError>,
 ) -> Result<Option<Inputs>, ReadError> {
     let mut inputs = Inputs::new();
-    for key in request.get_keys() {
+    for key in keys {
         let Some(input) = get_input(key)? else { return Ok(None) };
         inputs.push(input);
         if is_repeat(&inputs[0]) {

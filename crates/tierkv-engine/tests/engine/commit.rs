@@ -101,3 +101,51 @@ async fn reply_that_depends_on_a_queued_write_waits_for_it() {
     assert_eq!(dependent.wait().await.unwrap().confirmation, Some(0));
     assert_eq!(node.get("key").await.unwrap(), "value");
 }
+
+#[tokio::test(start_paused = true)]
+async fn full_batches_skip_the_interval_and_are_published_in_order() {
+    let mut cluster = Cluster::create(5).await;
+    cluster.config.batch_bytes = 1;
+    cluster.config.commit_interval = Duration::from_secs(600);
+    let node = cluster.take_over().await;
+    cluster.backend.set_faults([FaultRule::new(Fault::Timeout).with_key("/log/").with_count(1)]);
+    let start = tokio::time::Instant::now();
+    let tickets: Vec<_> = (0..40).map(|_| node.submit_append("key", "x", None)).collect();
+    for (index, ticket) in tickets.into_iter().enumerate() {
+        assert_eq!(get_reply(ticket).await.unwrap().len(), index + 1);
+        assert!(node.get("key").await.unwrap().len() > index);
+    }
+    assert!(start.elapsed() < cluster.config.commit_interval);
+    drop(node);
+    assert_eq!(cluster.take_over().await.get("key").await.unwrap().len(), 40);
+}
+
+#[tokio::test(start_paused = true)]
+async fn batch_that_fills_during_an_outage_is_not_sent() {
+    let mut cluster = Cluster::create(6).await;
+    cluster.config.batch_bytes = 1;
+    let node = cluster.take_over().await;
+    cluster.backend.set_faults([FaultRule::new(Fault::Unavailable)]);
+    let early_writes = ["a", "b"].map(|key| node.submit_write(key, Some("value"), None));
+    sleep_seconds(2).await;
+    let late_write = node.submit_write("c", Some("value"), None);
+    sleep_seconds(2).await;
+    node.namespace.fence();
+    for ticket in early_writes {
+        assert!(matches!(get_reply(ticket).await, Err(WriteError::Indeterminate)));
+    }
+    assert!(matches!(get_reply(late_write).await, Err(WriteError::NotOwner)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn rewriting_one_key_does_not_fill_the_queue() {
+    let node = Cluster::create(7).await.take_over().await;
+    let write_key =
+        |key: &str, value: usize| node.submit_write(key, Some(&value.to_string()), None);
+    (0..1000).for_each(|index| drop(write_key(&format!("key{index}"), 0)));
+    let start_bytes = node.engine.get_statistics().queue_bytes;
+    let ticket = (0..10_000).map(|value| write_key("key999", value)).reduce(|_, last| last);
+    assert!(node.engine.get_statistics().queue_bytes < start_bytes + 1000);
+    get_reply(ticket.unwrap()).await.unwrap();
+    assert_eq!(node.get("key999").await.unwrap(), "9999");
+}

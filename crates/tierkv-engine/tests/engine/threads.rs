@@ -99,3 +99,16 @@ async fn second_fence_returns_only_after_the_first_has_finished() {
         assert!(waker.has_resumed.load(Ordering::SeqCst));
     });
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn key_that_a_scan_returned_is_visible_to_a_later_read() {
+    for seed in 0..ROUND_COUNT as u64 {
+        let node = Cluster::create(seed).await.take_over().await;
+        let keys = create_sorted_keys(&node);
+        let last_key = &keys[KEY_COUNT - 1];
+        let cursor = node.hash_key(last_key).position;
+        let _ticket = submit_batch(&node, &keys, false);
+        while node.namespace.scan(cursor, 1).await.unwrap().records.is_empty() {}
+        assert_eq!(node.get(last_key).await.as_deref(), Some("v"));
+    }
+}

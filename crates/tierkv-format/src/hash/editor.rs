@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use super::encoder::{EncodedHash, Part, encode_parts};
+use smallvec::SmallVec;
+
+use super::encoder::{EncodedHash, INLINE_CHANGE_COUNT, Part, Parts, encode_parts};
 use super::{HashEntry, HashView, Location, hash_field};
 use crate::error::FormatError;
 
@@ -22,7 +24,9 @@ struct Change<'a> {
 /// A hash with pending changes. Each operation sees the effect of the earlier ones.
 pub struct HashEditor<'a> {
     source: HashView<'a>,
-    changes: Vec<Change<'a>>,
+    changes: SmallVec<[Change<'a>; INLINE_CHANGE_COUNT]>,
+    /// The bit `hash % 128` of each change, so that most new fields skip the search.
+    hash_bits: u128,
     /// The indexes of the changes after the first [`MAX_UNINDEXED_CHANGE_COUNT`].
     later_changes: BTreeMap<(u32, &'a [u8]), usize>,
 }
@@ -32,7 +36,8 @@ impl<'a> HashEditor<'a> {
     pub fn new(source: HashView<'a>, expected_change_count: usize) -> Self {
         Self {
             source,
-            changes: Vec::with_capacity(expected_change_count),
+            changes: SmallVec::with_capacity(expected_change_count),
+            hash_bits: 0,
             later_changes: BTreeMap::new(),
         }
     }
@@ -63,6 +68,7 @@ impl<'a> HashEditor<'a> {
             if self.changes.len() >= MAX_UNINDEXED_CHANGE_COUNT {
                 self.later_changes.insert((hash, field), self.changes.len());
             }
+            self.hash_bits |= 1 << (hash % u128::BITS);
             self.changes.push(Change {
                 hash,
                 field,
@@ -90,7 +96,7 @@ impl<'a> HashEditor<'a> {
             // The sort is stable, so new fields keep their insertion order.
             self.changes.sort_by_key(|change| change.index);
         }
-        let mut parts = Vec::with_capacity(self.changes.len() + 2);
+        let mut parts = Parts::with_capacity(self.changes.len() + 2);
         let mut run_start = 0;
         for change in &self.changes {
             Part::push_run(&mut parts, run_start..change.index);
@@ -101,11 +107,14 @@ impl<'a> HashEditor<'a> {
             }
         }
         Part::push_run(&mut parts, run_start..self.source.get_field_count());
-        encode_parts(&self.source, parts)
+        encode_parts(&self.source, &mut parts)
     }
 
     #[inline]
     fn find_change(&mut self, hash: u32, field: &'a [u8]) -> Option<&mut Change<'a>> {
+        if self.hash_bits >> (hash % u128::BITS) & 1 == 0 {
+            return None;
+        }
         let mut first_changes = self.changes.iter().take(MAX_UNINDEXED_CHANGE_COUNT);
         let index = first_changes
             .position(|change| change.hash == hash && change.field == field)

@@ -5,6 +5,8 @@
 
 use std::ops::Range;
 
+use smallvec::SmallVec;
+
 use super::layout::{HEADER_BYTES, LONG_FIELD_MARKER, Layout};
 use super::{HashEntry, HashView, hash_field};
 use crate::error::FormatError;
@@ -24,8 +26,13 @@ pub(super) enum Part<'a> {
     },
 }
 
-impl Part<'_> {
-    pub fn push_run(parts: &mut Vec<Self>, run: Range<usize>) {
+/// The number of changes that an edit holds without an allocation.
+pub(super) const INLINE_CHANGE_COUNT: usize = 22;
+
+pub(super) type Parts<'a> = SmallVec<[Part<'a>; INLINE_CHANGE_COUNT + 2]>;
+
+impl<'a> Part<'a> {
+    pub fn push_run(parts: &mut Parts<'a>, run: Range<usize>) {
         if !run.is_empty() {
             parts.push(Self::Run(run));
         }
@@ -35,10 +42,10 @@ impl Part<'_> {
 /// Encodes `parts`, which must be in the order of the layout of `source`.
 pub(super) fn encode_parts<'a>(
     source: &HashView<'a>,
-    mut parts: Vec<Part<'a>>,
+    parts: &mut Parts<'a>,
 ) -> Result<Option<EncodedHash>, FormatError> {
     let (mut field_count, mut entries_bytes, mut earliest_field_ms) = (0, 0, None);
-    for part in &parts {
+    for part in parts.iter() {
         let (count, length, expiry_ms) = match part {
             Part::Run(run) => {
                 let run_with_expiry = if source.layout.has_expiry { run.clone() } else { 0..0 };
@@ -57,13 +64,13 @@ pub(super) fn encode_parts<'a>(
     }
     let layout = Layout::choose(field_count, entries_bytes, earliest_field_ms.is_some());
     if layout.is_indexed != source.layout.is_indexed {
-        parts = convert_parts(source, parts, layout)?;
+        *parts = convert_parts(source, parts, layout)?;
     }
     let mut encoder = Encoder::new(layout, entries_bytes);
     for part in parts {
         match part {
-            Part::Run(run) => encoder.copy_run(source, run)?,
-            Part::Entry { hash, entry } => encoder.push_entry(hash, entry),
+            Part::Run(run) => encoder.copy_run(source, run.clone())?,
+            Part::Entry { hash, entry } => encoder.push_entry(*hash, *entry),
         }
     }
     Ok(Some(EncodedHash { bytes: encoder.bytes, earliest_field_ms }))
@@ -72,19 +79,19 @@ pub(super) fn encode_parts<'a>(
 /// Decodes every run, for a change of layout.
 fn convert_parts<'a>(
     source: &HashView<'a>,
-    parts: Vec<Part<'a>>,
+    parts: &[Part<'a>],
     layout: Layout,
-) -> Result<Vec<Part<'a>>, FormatError> {
+) -> Result<Parts<'a>, FormatError> {
     let mut entries = Vec::with_capacity(layout.field_count);
     for part in parts {
         match part {
             Part::Run(run) => {
-                for index in run {
+                for index in run.clone() {
                     let entry = source.decode_entry(index)?;
                     entries.push((hash_field(entry.field), entry));
                 }
             }
-            Part::Entry { hash, entry } => entries.push((hash, entry)),
+            Part::Entry { hash, entry } => entries.push((*hash, *entry)),
         }
     }
     if layout.is_indexed {

@@ -168,7 +168,9 @@ impl Filter {
     #[inline]
     pub fn may_contain(&self, position: Position) -> bool {
         let hash = self.geometry.hash_position(position);
-        let [first, second, third] = self.geometry.get_cells(hash).map(|cell| self.cells.get(cell));
-        first ^ second ^ third == compute_fingerprint(hash) & self.cells.get_mask()
+        // The compiler does not inline `array::map` here.
+        let [first, second, third] = self.geometry.get_cells(hash);
+        self.cells.get(first) ^ self.cells.get(second) ^ self.cells.get(third)
+            == compute_fingerprint(hash) & self.cells.get_mask()
     }
 }

@@ -10,7 +10,7 @@ use tierkv_commands::{
     Protocol, ReplyWriter, execute,
 };
 use tierkv_engine::{Outcome, Ticket, Transaction, Watch, WriteError, WriteRequest};
-use tierkv_format::{Expiry, KeyHasher, OwnedKey, Position, Record, RecordKind, RequestId};
+use tierkv_format::{Expiry, Key, KeyHasher, OwnedKey, Position, Record, RecordKind, RequestId};
 use tierkv_runtime::{MemoryPool, Reservation};
 use tokio::time::{Instant, timeout_at};
 
@@ -22,6 +22,8 @@ use crate::monitoring::{CommandLabel, Tier};
 use crate::worker::Worker;
 
 const MAX_REQUEST_ID_BYTES: usize = 256;
+/// Enough for any integer.
+const SHORT_REPLY_BYTES: usize = 32;
 /// A reply above this size counts against the client buffers while it waits for its commit.
 const LARGE_REPLY_BYTES: usize = 4 * 1024;
 
@@ -138,6 +140,17 @@ impl Step {
 struct TransactionKeyspace<'a> {
     transaction: &'a mut Transaction,
     hasher: KeyHasher,
+    /// A key whose position is already computed.
+    known_key: Option<Key<'a>>,
+}
+
+impl TransactionKeyspace<'_> {
+    fn hash_key<'k>(&self, bytes: &'k [u8]) -> Key<'k> {
+        match self.known_key {
+            Some(key) if std::ptr::eq(key.bytes, bytes) => Key { position: key.position, bytes },
+            _ => self.hasher.hash_key(bytes),
+        }
+    }
 }
 
 impl Keyspace for TransactionKeyspace<'_> {
@@ -146,15 +159,15 @@ impl Keyspace for TransactionKeyspace<'_> {
     }
 
     fn get(&mut self, key: &[u8]) -> Option<Record> {
-        self.transaction.get(self.hasher.hash_key(key)).cloned()
+        self.transaction.get(self.hash_key(key)).cloned()
     }
 
     fn put(&mut self, key: &[u8], kind: RecordKind, expiry: Expiry, value: &[u8]) {
-        self.transaction.put(self.hasher.hash_key(key), kind, expiry, value);
+        self.transaction.put(self.hash_key(key), kind, expiry, value);
     }
 
     fn delete(&mut self, key: &[u8]) {
-        self.transaction.delete(self.hasher.hash_key(key));
+        self.transaction.delete(self.hash_key(key));
     }
 }
 
@@ -196,7 +209,8 @@ impl Evaluator {
         if self.is_transaction {
             writer.write_array_header(self.steps.len());
         }
-        let mut keyspace = TransactionKeyspace { transaction, hasher: self.hasher };
+        let mut keyspace =
+            TransactionKeyspace { transaction, hasher: self.hasher, known_key: None };
         for step in &self.steps {
             let start = writer.get_length();
             let is_full = start > MAX_REPLY_BYTES;
@@ -211,12 +225,63 @@ impl Evaluator {
     }
 }
 
+/// What the reply queue needs to know about a submitted request.
+#[derive(Default)]
+struct Submission<'a> {
+    slot: u16,
+    /// See [`Script::positions`].
+    positions: &'a [(Position, bool)],
+    size_bytes: usize,
+    is_transaction: bool,
+    /// The request has an ID, so its reply is in the stored form.
+    is_recorded: bool,
+    reply_memory: Option<Arc<ReplyMemory>>,
+}
+
 impl Session {
     pub(super) fn start_write(&mut self, request: Request<'_>) -> HandlerResult {
         let slot = get_common_slot(request)?;
-        let mut script = Script::default();
-        script.add_command(request, self.worker.server.key_hasher)?;
-        Ok(self.submit_script(request, slot, &mut script))
+        let guard = match route_request(&mut self.router, &mut self.replies, request, slot) {
+            Ok(held) => held.guard.clone(),
+            Err(flow) => return Ok(flow),
+        };
+        let hasher = self.worker.server.key_hasher;
+        if let Some(ticket) = self.try_submit_request(request, slot, &guard) {
+            let positions: SmallVec<[_; 4]> =
+                request.hash_keys(hasher).map(|key| (key.position, true)).collect();
+            let size_bytes = size_of::<Step>() + request.arguments.get_size_bytes();
+            let submission =
+                Submission { slot, positions: &positions, size_bytes, ..Default::default() };
+            self.queue_reply(request, guard, ticket, submission);
+        } else {
+            let mut script = Script::default();
+            script.add_command(request, hasher)?;
+            self.submit_routed_script(request, slot, guard, script);
+        }
+        Ok(Flow::Started)
+    }
+
+    /// Evaluates a write with a short reply from the input buffer, unless it must wait for a read.
+    fn try_submit_request(
+        &self,
+        request: Request<'_>,
+        slot: u16,
+        guard: &NamespaceGuard,
+    ) -> Option<Ticket> {
+        let Request { command, arguments, first_key: known_key, .. } = request;
+        if command.kind != CommandKind::Write || !command.is_reply_storable(arguments) {
+            return None;
+        }
+        let hasher = self.worker.server.key_hasher;
+        let read_count = if command.needs_old_value(arguments) { request.key_count } else { 0 };
+        let read_keys = request.hash_keys(hasher).take(read_count);
+        guard.get_namespace().try_submit(slot, read_keys, |transaction| {
+            let mut reply = Vec::with_capacity(SHORT_REPLY_BYTES);
+            let mut keyspace = TransactionKeyspace { transaction, hasher, known_key };
+            let mut writer = ReplyWriter::new(&mut reply, self.protocol);
+            execute(command, arguments, &mut keyspace, &mut writer);
+            reply
+        })
     }
 
     /// `ONCE key request-id COMMAND [ARG ...]`.
@@ -254,12 +319,21 @@ impl Session {
             Ok(held) => held.guard.clone(),
             Err(flow) => return flow,
         };
+        self.submit_routed_script(request, slot, guard, std::mem::take(script));
+        Flow::Started
+    }
+
+    fn submit_routed_script(
+        &mut self,
+        request: Request<'_>,
+        slot: u16,
+        guard: NamespaceGuard,
+        mut script: Script,
+    ) {
         let server = &self.worker.server;
         let request_id = script.create_request_id(&server.engine.get_cluster_record().secret, slot);
-        let mut script = std::mem::take(script);
         script.positions.extend(script.watches.iter().map(|watch| (watch.get_position(), false)));
-        let (is_write, is_recorded) =
-            (script.positions.iter().any(|(_, is_written)| *is_written), request_id.is_some());
+        let is_recorded = request_id.is_some();
         let reply_memory = script.returns_values.then(|| {
             Arc::new(ReplyMemory {
                 pool: server.client_memory.clone(),
@@ -274,7 +348,7 @@ impl Session {
             hasher: server.key_hasher,
             reply_memory: reply_memory.clone(),
         };
-        let mut ticket = guard.get_namespace().submit(WriteRequest {
+        let ticket = guard.get_namespace().submit(WriteRequest {
             slot,
             read_keys: script.read_keys,
             size_bytes: script.size_bytes,
@@ -282,17 +356,34 @@ impl Session {
             watches: script.watches,
             evaluate: Box::new(move |transaction| evaluator.evaluate(transaction)),
         });
+        let Script { size_bytes, is_transaction, ref positions, .. } = script;
+        let submission =
+            Submission { slot, positions, size_bytes, is_transaction, is_recorded, reply_memory };
+        self.queue_reply(request, guard, ticket, submission);
+    }
+
+    fn queue_reply(
+        &mut self,
+        request: Request<'_>,
+        guard: NamespaceGuard,
+        mut ticket: Ticket,
+        submission: Submission<'_>,
+    ) {
+        let Submission { slot, positions, size_bytes, is_transaction, is_recorded, reply_memory } =
+            submission;
+        let server = &self.worker.server;
+        let is_write = positions.iter().any(|(_, is_written)| *is_written);
         let read_count = usize::from(ticket.is_loading());
         let sequence = self.replies.get_next_sequence();
         if !is_recorded
             && reply_memory.is_none()
             && let Some((batch, reply)) = ticket.take_queued_reply()
         {
-            self.replies.writes.add_keys(sequence, &script.positions);
+            self.replies.writes.add_keys(sequence, positions);
             let commit_id =
                 (guard.get_namespace().get_id(), guard.get_namespace().get_epoch(), batch);
             let label = CommandLabel::new(request, Some(slot), Tier::Commit);
-            self.replies.push_queued_write(label, script.size_bytes, &reply, commit_id, || {
+            self.replies.push_queued_write(label, size_bytes, &reply, commit_id, || {
                 let (worker, deadline) =
                     (self.worker.clone(), Instant::now() + server.config.write_timeout);
                 async move {
@@ -305,20 +396,19 @@ impl Session {
                     .await
                 }
             });
-            return Flow::Started;
+            return;
         }
         let early_result = ticket.try_take();
         // A read that follows a refused write need not wait for anything.
         let is_queued = !matches!(early_result, Some(Err(WriteError::QueueFull)));
         if is_queued {
-            self.replies.writes.add_keys(sequence, &script.positions);
+            self.replies.writes.add_keys(sequence, positions);
         }
         let tier = if is_queued && is_write { Tier::Commit } else { Tier::Miss };
         let deadline = Instant::now() + server.config.write_timeout;
-        let (worker, protocol, is_transaction) =
-            (self.worker.clone(), self.protocol, script.is_transaction);
+        let (worker, protocol) = (self.worker.clone(), self.protocol);
         let label = CommandLabel::new(request, Some(slot), tier);
-        let cost = Cost { request_bytes: script.size_bytes, read_count };
+        let cost = Cost { request_bytes: size_bytes, read_count };
         self.replies.push_operation(label, cost, async move {
             let result = match early_result {
                 Some(result) => result,
@@ -332,7 +422,6 @@ impl Session {
                 reply
             })
         });
-        Flow::Started
     }
 }
 
