@@ -45,6 +45,8 @@ pub struct MemoryBudget {
     pub fetch_bytes: usize,
     pub client_buffer_bytes: usize,
     pub metadata_cache_bytes: usize,
+    /// The size to which the metadata cache may grow, at the expense of the row cache.
+    pub max_metadata_cache_bytes: usize,
     /// The SSD cache's indexes and write buffers.
     pub disk_index_bytes: usize,
     /// The program, thread stacks and allocator fragmentation.
@@ -75,6 +77,7 @@ impl MemoryBudget {
             client_buffer_bytes: overrides.client_buffer_bytes.unwrap_or(get_share(8, 1024 * MIB)),
             metadata_cache_bytes: (overrides.metadata_cache_bytes)
                 .unwrap_or(get_share(10, usize::MAX)),
+            max_metadata_cache_bytes: 0,
             disk_index_bytes: get_share(3, usize::MAX),
             reserve_bytes,
             row_cache_bytes: overrides.row_cache_bytes.unwrap_or(0),
@@ -89,8 +92,15 @@ impl MemoryBudget {
             return Err(MemoryError::PoolsTooLarge { required_bytes, limit_name, limit_bytes });
         }
         budget.limit_bytes = limit_bytes.max(required_bytes);
-        budget.row_cache_bytes =
-            overrides.row_cache_bytes.unwrap_or(budget.limit_bytes - required_bytes);
+        let spare_bytes = budget.limit_bytes - required_bytes;
+        budget.row_cache_bytes = overrides.row_cache_bytes.unwrap_or(spare_bytes);
+        // A missing filter costs a large SSD read for each lookup, and a missing row a small one.
+        let lendable_bytes = match (overrides.metadata_cache_bytes, overrides.row_cache_bytes) {
+            (Some(_), _) => 0,
+            (None, Some(_)) => spare_bytes,
+            (None, None) => spare_bytes / 4 * 3,
+        };
+        budget.max_metadata_cache_bytes = budget.metadata_cache_bytes + lendable_bytes;
         Ok(budget)
     }
 
@@ -113,6 +123,14 @@ impl MemoryBudget {
     /// Returns the resident memory above which the allocator must not keep freed memory.
     pub fn get_purge_threshold_bytes(&self) -> usize {
         self.limit_bytes - (self.limit_bytes / 2).min((self.limit_bytes / 10).max(512 * MIB))
+    }
+
+    /// Returns the budget that remains while the metadata cache uses `metadata_bytes`.
+    pub fn lend_to_metadata_cache(mut self, metadata_bytes: usize) -> Self {
+        let metadata_bytes = metadata_bytes.min(self.max_metadata_cache_bytes);
+        self.metadata_cache_bytes = self.metadata_cache_bytes.max(metadata_bytes);
+        self.row_cache_bytes -= self.get_total_bytes().saturating_sub(self.limit_bytes);
+        self
     }
 
     /// Returns the row cache's next capacity, given the process's resident memory.
@@ -170,6 +188,22 @@ mod tests {
         }
         let overrides = MemoryOverrides { limit_bytes: Some(MIB), ..Default::default() };
         assert_eq!(MemoryBudget::divide(GIB, overrides), Err(MemoryError::LimitTooLow(MIB)));
+    }
+
+    #[test]
+    fn metadata_cache_borrows_from_a_row_cache_of_default_size() {
+        let divide = |overrides| MemoryBudget::divide(64 * GIB, overrides).unwrap();
+        let budget = divide(MemoryOverrides::default());
+        assert_eq!(budget.lend_to_metadata_cache(GIB), budget);
+        let lent = budget.lend_to_metadata_cache(12 * GIB);
+        assert_eq!((lent.metadata_cache_bytes, lent.get_total_bytes()), (12 * GIB, 32 * GIB));
+        assert!(budget.lend_to_metadata_cache(64 * GIB).row_cache_bytes > 4 * GIB);
+
+        let budget = divide(MemoryOverrides { row_cache_bytes: Some(GIB), ..Default::default() });
+        let lent = budget.lend_to_metadata_cache(64 * GIB);
+        assert_eq!((lent.row_cache_bytes, lent.get_total_bytes()), (GIB, 32 * GIB));
+        let overrides = MemoryOverrides { metadata_cache_bytes: Some(GIB), ..Default::default() };
+        assert_eq!(divide(overrides).max_metadata_cache_bytes, GIB);
     }
 
     #[test]

@@ -64,7 +64,7 @@ impl NodeConfig {
                 ..Default::default()
             },
             row_cache_bytes: budget.row_cache_bytes,
-            metadata_cache_bytes: budget.metadata_cache_bytes,
+            metadata_cache_bytes: budget.max_metadata_cache_bytes,
             compaction_memory_bytes: budget.compaction_bytes,
             disk_cache_bytes: 0,
             store_location: String::new(),

@@ -167,7 +167,7 @@ pub struct ServeOptions {
     /// RAM cache of rows [default: what the other pools leave of --memory-limit]
     #[arg(long, help_heading = "Resources", value_name = "SIZE", value_parser = parse_cache_size)]
     pub memory_cache: Option<usize>,
-    /// RAM cache of filters and indexes [default: 10% of --memory-limit]
+    /// RAM cache of filters and indexes [default: 10% of --memory-limit, and more as needed]
     #[arg(long, help_heading = "Resources", value_name = "SIZE", value_parser = parse_cache_size)]
     pub metadata_cache: Option<usize>,
     /// Memory of uncommitted writes [default: 1GB, at most 25% of --memory-limit]

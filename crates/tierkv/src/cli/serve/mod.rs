@@ -80,7 +80,7 @@ async fn run_node(env: Env, options: &ServeOptions, config: ServeConfig) -> Resu
         node = start_node => node?,
         () = signals.wait() => return Ok(()),
     };
-    resident_memory::start_enforcement(budget, node.engine.get_row_cache().clone())?;
+    resident_memory::start_enforcement(budget, &node.engine)?;
     let http = listeners.get_http_address();
     let _network = listeners.start(node.server.clone()).await?;
     tracing::info!(

@@ -1,6 +1,5 @@
 //! Keeps the process's resident memory below `memory_limit`. See `journal/memory-limit.md`.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -9,7 +8,7 @@ use mimalloc::sys::{
 };
 use procfs::process::Process;
 use tierkv::memory::MemoryBudget;
-use tierkv_cache::RowCache;
+use tierkv_engine::Engine;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Below this limit, the partly used huge pages of each thread waste too much of it.
@@ -31,12 +30,16 @@ pub fn configure_allocator(budget: &MemoryBudget) {
 }
 
 /// Starts a thread that first makes the allocator return freed memory, then shrinks the row cache.
-pub fn start_enforcement(budget: MemoryBudget, row_cache: Arc<RowCache>) -> Result<()> {
+/// It also gives the row cache's memory to a metadata cache that has outgrown its share.
+pub fn start_enforcement(budget: MemoryBudget, engine: &Engine) -> Result<()> {
+    let row_cache = engine.get_row_cache().clone();
+    let metadata_cache = engine.get_tree_context().metadata_cache.clone();
     let process = Process::myself().context("cannot read /proc/self")?;
     let read_resident_bytes =
         move || process.statm().map_or(0, |pages| (pages.resident * procfs::page_size()) as usize);
     let mut capacity_bytes = budget.row_cache_bytes;
     let mut check_memory = move || {
+        let budget = budget.lend_to_metadata_cache(metadata_cache.get_statistics().used_bytes);
         // The allocator keeps freed memory for seconds, which saves page faults while there is room.
         let is_near_limit = read_resident_bytes() > budget.get_purge_threshold_bytes();
         mimalloc::option_set(mi_option_purge_delay, if is_near_limit { 0 } else { PURGE_DELAY_MS });
@@ -49,7 +52,7 @@ pub fn start_enforcement(budget: MemoryBudget, row_cache: Arc<RowCache>) -> Resu
             (read_resident_bytes(), row_cache.get_statistics().used_bytes);
         let next_bytes = budget.adjust_row_cache(resident_bytes, capacity_bytes, used_bytes);
         if next_bytes != capacity_bytes {
-            if capacity_bytes == budget.row_cache_bytes {
+            if capacity_bytes >= budget.row_cache_bytes && next_bytes < budget.row_cache_bytes {
                 let limit_bytes = budget.limit_bytes;
                 tracing::warn!(
                     resident_bytes,
