@@ -28,7 +28,7 @@ SSD_SHARE = 0.27
 VALUE_BYTES = 1000
 # With the key and field names, approximately. The SSD holds rows uncompressed, unlike the tables.
 HASH_BYTES = 1130
-STRING_BYTES = 1040
+STRING_BYTES = 1030
 HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 

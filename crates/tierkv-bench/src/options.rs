@@ -137,6 +137,9 @@ pub struct TrafficOptions {
     /// Zipf exponent of row popularity; 0 is uniform
     #[arg(long, default_value_t = 0.99)]
     pub skew: f64,
+    /// Time in which every popularity rank moves to another row; 0s keeps the hot set fixed
+    #[arg(long, default_value = "0s", value_parser = parse_duration)]
+    pub turnover_period: Duration,
     /// Share of reads that go to one key, on top of --skew
     #[arg(long, default_value_t = 0.0)]
     pub hot_key_share: f64,

@@ -39,11 +39,40 @@ impl ZipfSampler {
     }
 }
 
+/// Returns the row that has `rank` after `turnover_count` turnovers. Each class of ranks moves at its own time
+/// within a turnover, by a rotation of its rows, so that no two ranks share a row.
+pub fn get_row_of_rank(rank: u32, row_count: u32, turnover_count: f64) -> u32 {
+    const CLASS_COUNT: u32 = 256;
+    /// Successive multiples of the golden ratio are far from all earlier ones.
+    const ROTATION_SHARE: f64 = 0.618_033_988_749_895;
+    let class = rank % CLASS_COUNT;
+    let class_size = (row_count - class).div_ceil(CLASS_COUNT);
+    let move_count = (turnover_count + f64::from(class) / f64::from(CLASS_COUNT)).floor();
+    let rotation = ((move_count * ROTATION_SHARE).fract() * f64::from(class_size)) as u32;
+    (rank / CLASS_COUNT + rotation) % class_size * CLASS_COUNT + class
+}
+
 #[cfg(test)]
 mod tests {
     use rand::SeedableRng;
 
     use super::*;
+
+    #[test]
+    fn turnover_permutes_the_rows_gradually() {
+        for (turnover_count, expected_moved_counts) in
+            [(0.0, 0..1), (0.5, 4900..5100), (1.0, 10_000..10_001)]
+        {
+            let mut rows: Vec<_> =
+                (0..10_000).map(|rank| get_row_of_rank(rank, 10_000, turnover_count)).collect();
+            assert!(
+                expected_moved_counts
+                    .contains(&rows.iter().zip(0..).filter(|(row, rank)| *row != rank).count())
+            );
+            rows.sort_unstable();
+            assert!(rows.into_iter().eq(0..10_000));
+        }
+    }
 
     #[test]
     fn cumulative_shares_match_the_exact_distribution() {

@@ -10,7 +10,7 @@ use crate::generator::Generator;
 use crate::options::TrafficOptions;
 use crate::oracle::Oracle;
 use crate::request::{Operation, Request};
-use crate::sampler::ZipfSampler;
+use crate::sampler::{ZipfSampler, get_row_of_rank};
 use crate::statistics::add_count;
 use crate::tracker::Fetch;
 use crate::worker::{Schedule, Source, Worker};
@@ -122,6 +122,18 @@ impl<'a> Traffic<'a> {
     }
 
     #[inline]
+    fn get_row(&self, rank: u32, time_ns: u64) -> u32 {
+        match self.options.turnover_period.as_nanos() as u64 {
+            0 => rank,
+            period_ns => get_row_of_rank(
+                rank,
+                self.generator.dataset.options.keys,
+                time_ns as f64 / period_ns as f64,
+            ),
+        }
+    }
+
+    #[inline]
     fn choose_read(&mut self, worker: &mut Worker<'_>) -> (Operation, u32) {
         let (options, data) = (self.options, &self.generator.dataset.options);
         let choice = self.random.random::<f64>();
@@ -131,7 +143,8 @@ impl<'a> Traffic<'a> {
             } else {
                 Operation::ReadAbsent
             };
-            return (operation, self.row_sampler.sample_rank(&mut self.random));
+            let rank = self.row_sampler.sample_rank(&mut self.random);
+            return (operation, self.get_row(rank, worker.now_ns));
         }
         if choice >= options.cold_share {
             return (Operation::ReadRow, 0);
@@ -195,10 +208,8 @@ impl<'a> Traffic<'a> {
                     first + (cursor % u64::from(oracle.get_local_count() - first)) as u32,
                 )
             } else {
-                let index = oracle.get_local_index(sample_index(
-                    &self.row_sampler,
-                    self.generator.dataset.options.keys,
-                ));
+                let rank = sample_index(&self.row_sampler, self.generator.dataset.options.keys);
+                let index = oracle.get_local_index(self.get_row(rank, start_ns));
                 let is_update = choice < counters + backfill + updates;
                 if is_update {
                     (Operation::Update, index)
