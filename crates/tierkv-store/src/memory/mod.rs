@@ -46,6 +46,8 @@ struct State {
     bucket: Bucket,
     random: StdRng,
     latency: Latency,
+    /// The bytes per second that range downloads share, and the time at which the link is idle again.
+    link: Option<(f64, tokio::time::Instant)>,
     rules: Vec<ActiveRule>,
     statistics: MemoryStatistics,
 }
@@ -66,6 +68,7 @@ impl MemoryBackend {
             bucket: Bucket::new(),
             random: StdRng::seed_from_u64(seed),
             latency: Latency::None,
+            link: None,
             rules: Vec::new(),
             statistics: MemoryStatistics::default(),
         };
@@ -84,6 +87,11 @@ impl MemoryBackend {
 
     pub fn set_latency(&self, latency: Latency) {
         self.lock_state().latency = latency;
+    }
+
+    /// Makes all range downloads share one link.
+    pub fn set_download_rate(&self, bytes_per_second: f64) {
+        self.lock_state().link = Some((bytes_per_second, tokio::time::Instant::now()));
     }
 
     /// Replaces the rules that affect all clients.

@@ -43,6 +43,14 @@ impl State {
         self.bucket.objects.0.get(key).ok_or(BackendError::NotFound)
     }
 
+    /// Returns the time at which `byte_count` more bytes have passed the link, if its rate is limited.
+    fn reserve_link(&mut self, byte_count: usize) -> Option<Instant> {
+        let (bytes_per_second, idle_time) = self.link.as_mut()?;
+        let duration = Duration::from_secs_f64(byte_count as f64 / *bytes_per_second);
+        *idle_time = Instant::now().max(*idle_time) + duration;
+        Some(*idle_time)
+    }
+
     fn download_bytes(&mut self, bytes: &Bytes, fault: Option<Fault>) -> Bytes {
         self.statistics.bytes_read += bytes.len() as u64;
         match fault {
@@ -129,14 +137,20 @@ impl Backend for MemoryBackend {
     }
 
     async fn get_range(&self, key: &str, range: Range<u64>) -> Result<RangeReply, BackendError> {
-        self.run_read(Method::Get, key, |state, fault| {
+        let read = self.run_read(Method::Get, key, |state, fault| {
             let stored = &state.find_object(key)?.bytes;
             let object_length = stored.len() as u64;
             let [start, end] = [range.start, range.end].map(|at| at.min(object_length) as usize);
             let bytes = stored.slice(start..end);
             Ok(RangeReply { bytes: state.download_bytes(&bytes, fault), object_length })
-        })
-        .await
+        });
+        let reply = read.await?;
+        // In slices, so that a large download does not block small ones.
+        for slice in reply.bytes.chunks(256 << 10) {
+            let Some(end) = self.lock_state().reserve_link(slice.len()) else { break };
+            wait_until(end).await;
+        }
+        Ok(reply)
     }
 
     async fn head(&self, key: &str) -> Result<ObjectMetadata, BackendError> {

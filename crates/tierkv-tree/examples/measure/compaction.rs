@@ -2,7 +2,6 @@
 //! store layer and the in-memory store, but no HTTP.
 
 use std::hint::black_box;
-use std::sync::Arc;
 
 use tierkv_format::Compression;
 use tierkv_tree::TreeConfig;
@@ -35,7 +34,7 @@ async fn measure_configuration(kind: RowKind, compression: Compression, row_coun
         fixture.flush(rows.clone()).await;
         flush_seconds += get_cpu_seconds() - start;
     }
-    fixture.restart(Arc::new(fixture.backend.clone()), 0).await;
+    fixture.restart(0).await;
     while fixture.tree.warm_up_step().await.unwrap() {}
 
     let (initial_count, sample_count) = (fixture.get_request_count(), 20_000);

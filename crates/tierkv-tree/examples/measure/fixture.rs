@@ -9,7 +9,7 @@ use tierkv_cache::{
 };
 use tierkv_format::{Record, Retention, SegmentId, SegmentKind, TreeManifest};
 use tierkv_runtime::{Env, MemoryPool};
-use tierkv_store::{Backend, MemoryBackend, Method, Store, StoreConfig};
+use tierkv_store::{MemoryBackend, Method, Store, StoreConfig};
 use tierkv_tree::{
     Compaction, FlushInput, SegmentAllocator, Tree, TreeConfig, TreeContext, TreeEdit,
 };
@@ -51,16 +51,16 @@ impl Fixture {
         // MD5 would be the work of the store, not of the node.
         backend.set_digests(true, false);
         let row_cache = RowCache::new(&env, 1 << 20);
-        let context = create_context(&env, Arc::new(backend.clone()), &row_cache, 0, config).await;
+        let context = create_context(&env, &backend, &row_cache, 0, config).await;
         let tree = Tree::open(context.clone(), 0, TreeManifest::default());
         Self { backend, row_cache, context, allocator: Arc::new(Allocator(env)), tree }
     }
 
-    /// Opens the tree with empty RAM and an empty SSD of `disk_bytes`, reading through `backend`.
-    pub async fn restart(&mut self, backend: Arc<dyn Backend>, disk_bytes: u64) {
+    /// Opens the tree with empty RAM and an empty SSD of `disk_bytes`.
+    pub async fn restart(&mut self, disk_bytes: u64) {
         let config = self.context.config.clone();
         self.context =
-            create_context(&self.context.env, backend, &self.row_cache, disk_bytes, config).await;
+            create_context(&self.context.env, &self.backend, &self.row_cache, disk_bytes, config).await;
         self.tree = Tree::open(self.context.clone(), 0, self.tree.get_manifest());
     }
 
@@ -94,7 +94,7 @@ impl Fixture {
 
 async fn create_context(
     env: &Env,
-    backend: Arc<dyn Backend>,
+    backend: &MemoryBackend,
     row_cache: &Arc<RowCache>,
     disk_bytes: u64,
     config: TreeConfig,
@@ -104,7 +104,7 @@ async fn create_context(
     let disk_config = DiskCacheConfig { row_cache, ..DiskCacheConfig::new(disk_bytes, 1) };
     let disk_cache = DiskCache::open(env, directory, disk_config);
     disk_cache.set_owned_epoch(0, Some(1));
-    let store = Store::new(env.clone(), backend, StoreConfig::default());
+    let store = Store::new(env.clone(), Arc::new(backend.clone()), StoreConfig::default());
     let (metadata_cache, memory) = (MetadataCache::new(env, 1 << 30), MemoryPool::new(512 << 20));
     TreeContext::new(env.clone(), store, metadata_cache, disk_cache, memory, config)
 }

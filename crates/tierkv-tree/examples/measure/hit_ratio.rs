@@ -2,7 +2,6 @@
 //! what the SSD holds. Requests and compactions take no time.
 
 use std::collections::{BTreeMap, HashMap};
-use std::sync::Arc;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -89,7 +88,7 @@ pub async fn measure_hit_ratio(arguments: Arguments) {
     fixture.flush(rows).await;
     let disk_bytes = (ideal_count * row_bytes) as u64;
     fixture.row_cache.set_capacity((disk_bytes as f64 * arguments.ram_share) as usize);
-    fixture.restart(Arc::new(fixture.backend.clone()), disk_bytes).await;
+    fixture.restart(disk_bytes).await;
     while fixture.tree.warm_up_step().await.unwrap() {}
 
     let (row_cache, context) = (fixture.row_cache.clone(), fixture.context.clone());

@@ -1,7 +1,6 @@
 //! Opens trees whose run indexes are real but name segments that do not exist.
 
 use std::hint::black_box;
-use std::sync::Arc;
 
 use prost::Message;
 use tierkv_format::segment::{PartitionInfo, RecordSummary, SEGMENT_VERSION};
@@ -108,7 +107,7 @@ pub async fn measure_scale() {
         let plan_us = measure_microseconds(|| (tree.plan_compaction(&[]), tree.get_debt()));
 
         fixture.tree = tree;
-        fixture.restart(Arc::new(fixture.backend.clone()), 0).await;
+        fixture.restart(0).await;
         let result =
             fixture.tree.get(Key { position: 1 << 60, bytes: b"key" }, create_deadline()).await;
         assert!(matches!(result, Err(ReadError::Missing { .. })));

@@ -1,22 +1,17 @@
 //! Replays Zipf reads on a node with an empty SSD, with and without warm-up. Time is simulated:
 //! requests take S3's latency and share one link, while the CPU and the SSD take no time.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use async_trait::async_trait;
 use futures::FutureExt;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand_distr::{Distribution, Zipf};
-use tierkv_store::{
-    Backend, BackendError, Condition, Fault, FaultRule, Latency, ListPage, MemoryBackend, Method,
-    Object, ObjectMetadata, RangeReply, Upload,
-};
+use tierkv_store::{Fault, FaultRule, Latency, Method};
 use tierkv_tree::TreeConfig;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
 
 use crate::fixture::{Fixture, create_deadline};
 use crate::rows::{RowKind, create_key, create_row, create_sorted_rows, get_hasher};
@@ -43,59 +38,6 @@ pub struct Arguments {
     /// Small segments make a compaction step as small a share of the SSD as it is on a real node.
     #[arg(long, default_value_t = 64)]
     segment_mib: usize,
-}
-
-/// Makes downloads share a link, in slices so that a large one does not block small ones.
-struct Link {
-    backend: MemoryBackend,
-    bytes_per_second: f64,
-    free_at: parking_lot::Mutex<Instant>,
-}
-
-#[async_trait]
-impl Backend for Link {
-    async fn get_range(&self, key: &str, range: Range<u64>) -> Result<RangeReply, BackendError> {
-        let reply = self.backend.get_range(key, range).await?;
-        for slice in reply.bytes.chunks(256 << 10) {
-            let end = {
-                let mut free_at = self.free_at.lock();
-                let duration = Duration::from_secs_f64(slice.len() as f64 / self.bytes_per_second);
-                *free_at = Instant::now().max(*free_at) + duration;
-                *free_at
-            };
-            sleep_until(end).await;
-        }
-        Ok(reply)
-    }
-
-    async fn get(&self, key: &str) -> Result<Object, BackendError> {
-        self.backend.get(key).await
-    }
-
-    async fn head(&self, key: &str) -> Result<ObjectMetadata, BackendError> {
-        self.backend.head(key).await
-    }
-
-    async fn put(
-        &self,
-        key: &str,
-        upload: &Upload,
-        condition: &Condition,
-    ) -> Result<ObjectMetadata, BackendError> {
-        self.backend.put(key, upload, condition).await
-    }
-
-    async fn list(&self, prefix: &str, token: Option<&str>) -> Result<ListPage, BackendError> {
-        self.backend.list(prefix, token).await
-    }
-
-    async fn delete(&self, keys: &[String]) -> Result<Vec<String>, BackendError> {
-        self.backend.delete(keys).await
-    }
-
-    fn estimate_unix_ms(&self) -> Option<u64> {
-        None
-    }
 }
 
 struct Load {
@@ -155,15 +97,11 @@ pub async fn measure_warm_up(arguments: Arguments) {
         fixture.tree.get_shape().byte_count
     );
     let bytes_per_second = arguments.link_gbit_s * 1e9 / 8.0;
-    let link = Arc::new(Link {
-        backend: fixture.backend.clone(),
-        bytes_per_second,
-        free_at: Instant::now().into(),
-    });
+    fixture.backend.set_download_rate(bytes_per_second);
     fixture.backend.set_latency(Latency::S3);
     let mut load = Load { arguments, random: SmallRng::seed_from_u64(1) };
 
-    fixture.restart(link.clone(), disk_bytes).await;
+    fixture.restart(disk_bytes).await;
     load.measure_hit_ratio(&fixture, Duration::from_secs(arguments.steady_seconds)).await;
     let steady_ratio = load.measure_hit_ratio(&fixture, Duration::from_secs(10)).await;
     while let Some(edit) = fixture.tree.save_heat(fixture.allocator.clone()).await.unwrap() {
@@ -187,11 +125,11 @@ pub async fn measure_warm_up(arguments: Arguments) {
 
     let throttle = Fault::Throttle { requests_per_second: 3500, prefix_depth: Some(0) };
     fixture.backend.set_faults([FaultRule::new(throttle).with_method(Method::Get)]);
-    fixture.restart(link.clone(), disk_bytes).await;
+    fixture.restart(disk_bytes).await;
     println!("demand loading: {:.1} s", load.measure_recovery(&fixture, 0.95 * steady_ratio).await);
     sleep(Duration::from_secs(10)).await;
 
-    fixture.restart(link.clone(), disk_bytes).await;
+    fixture.restart(disk_bytes).await;
     let (tree, backend) = (fixture.tree.clone(), fixture.backend.clone());
     let warm_up = tokio::spawn(async move {
         let (start, initial_bytes) = (Instant::now(), backend.get_statistics().bytes_read);
