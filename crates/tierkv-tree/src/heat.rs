@@ -218,9 +218,11 @@ impl Tree {
                 {
                     let heat =
                         source.context.disk_cache.get_heat(source.namespace, segment.id).await;
-                    rows.extend(
-                        heat.iter_rows().filter(|(position, _)| positions.contains(position)),
-                    );
+                    let in_range =
+                        heat.iter_rows().filter(|(position, _)| positions.contains(position));
+                    rows.extend(in_range.map(|(position, heat)| {
+                        (position, source.context.disk_cache.apply_ram_heat(position, heat))
+                    }));
                 }
                 let count = rows.partition_point(|(position, _)| *position <= last_position);
                 section_rows.extend(rows.drain(..count));

@@ -16,6 +16,7 @@ mod edit;
 mod error;
 mod expiry;
 mod heat;
+mod inherited_heat;
 mod lookup;
 mod merge;
 mod reader;

@@ -6,7 +6,7 @@ use futures::FutureExt;
 use futures::future::{Either, join_all, select};
 use tierkv_cache::{Guard, RowLookup};
 use tierkv_format::segment::{BlockRecords, Partition, decode_block, is_frame_intact};
-use tierkv_format::{Key, Position, Record, RecordKind, SegmentInfo};
+use tierkv_format::{Key, Position, Record, RecordKind, SegmentId, SegmentInfo};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::time::Instant;
 
@@ -71,6 +71,14 @@ impl Tree {
         let guard = self.source.context.metadata_cache.pin();
         let mut newer_runs = self.runs[..run_index].iter();
         newer_runs.any(|run| matches!(self.probe_run(&guard, run, position), Probe::Possible(_)))
+    }
+
+    /// Returns the newest segment that may hold `position`, if the filters in RAM name one.
+    pub(crate) fn find_probable_segment(&self, position: Position) -> Option<SegmentId> {
+        match self.find_candidate_run(&mut self.list_runs_at(position), position)? {
+            (_, Probe::Possible(segment)) => Some(segment.id),
+            _ => None,
+        }
     }
 
     /// Returns true if the filters in RAM prove that no run holds `key`. False means unknown.

@@ -57,6 +57,7 @@ pub(crate) struct Source {
     pub is_unpinned: AtomicBool,
     pub save_schedule: SaveSchedule,
     pub warm_up: Mutex<WarmUpProgress>,
+    pub last_flush_time: Mutex<Instant>,
 }
 
 impl Source {
@@ -68,6 +69,7 @@ impl Source {
             is_unpinned: AtomicBool::new(false),
             save_schedule: SaveSchedule::default(),
             warm_up: Mutex::default(),
+            last_flush_time: Instant::now().into(),
         }
     }
 

@@ -29,8 +29,6 @@ const MAX_INLINE_PARTITION_COUNT: usize = 4;
 const INDEX_COPY_COUNT: usize = 2;
 /// Smaller runs are soon rewritten and hold little of the data, so compressing them does not pay.
 const MIN_COMPRESSED_SEGMENT_COUNT: u64 = 4;
-/// The heat with which the SSD cache admits a newly written row.
-const NEW_ROW_HEAT: u8 = 1;
 /// A flush lets other tasks use its thread after this many records.
 const RECORDS_PER_YIELD: usize = 4096;
 
@@ -284,17 +282,18 @@ impl Tree {
         input: FlushInput,
     ) -> Result<TreeEdit, ReadError> {
         let uploader = Uploader { source: self.source.clone(), allocator };
-        let older_bytes = self.get_record_bytes();
-        let task = write_run(uploader, input, older_bytes);
+        let task = write_run(self.clone(), uploader, input);
         self.source.context.env.spawn(Placement::Background, task).await
     }
 }
 
 async fn write_run(
+    tree: Tree,
     uploader: Uploader,
     input: FlushInput,
-    older_bytes: u64,
 ) -> Result<TreeEdit, ReadError> {
+    let mut heats = tree.inherit_heat(&input.records).await.into_iter();
+    let older_bytes = tree.get_record_bytes();
     let context = &uploader.source.context;
     let byte_count = input.records.iter().map(|record| record.as_bytes().len() as u64).sum();
     let run_size = RunSize { record_bytes: byte_count, older_bytes };
@@ -303,8 +302,8 @@ async fn write_run(
     let _memory =
         context.compaction_memory.force_reserve(writer.get_memory_bytes().min(byte_count as usize));
     for records in input.records.chunks(RECORDS_PER_YIELD) {
-        for record in records {
-            writer.add(record.view(), NEW_ROW_HEAT).await?;
+        for (record, heat) in records.iter().zip(&mut heats) {
+            writer.add(record.view(), heat).await?;
         }
         tokio::task::yield_now().await;
     }

@@ -175,7 +175,15 @@ impl RowCache {
 
     /// Returns whether a row at `position`, of any generation, is being read from this cache.
     pub fn is_hot(&self, guard: &Guard<'_>, position: Position) -> bool {
-        self.table.is_reused(guard, get_table_hash(position))
+        let hash = get_table_hash(position);
+        self.table.is_reused(guard, hash, |row| row.get_hash() == hash)
+    }
+
+    /// Like [`Self::is_hot`], but false if the cache holds another version of `record`.
+    pub fn is_hot_version(&self, guard: &Guard<'_>, record: RecordRef<'_>) -> bool {
+        // SAFETY: `guard` keeps the row alive.
+        let is_match = |row: Row| unsafe { row.get_record() }.as_bytes() == record.as_bytes();
+        self.table.is_reused(guard, get_table_hash(record.get_position()), is_match)
     }
 
     fn allocate_row(&self, generation: u32, record: RecordRef<'_>) -> Option<Row> {

@@ -119,12 +119,11 @@ impl<E: Entry> Table<E> {
         Some(get_entry(slot.get_address()))
     }
 
-    /// Returns whether an entry with `hash` was read again after its insertion. Counts no access.
-    pub fn is_reused(&self, guard: &Guard<'_>, hash: u64) -> bool {
+    /// Returns whether a matching entry was read again after its insertion. Counts no access.
+    pub fn is_reused(&self, guard: &Guard<'_>, hash: u64, is_match: impl Fn(E) -> bool) -> bool {
         let found = self.load_buckets(guard, hash).find(hash, |slot| {
             // SAFETY: As in `get`.
-            slot.get_frequency() > 0
-                && unsafe { E::from_address(slot.get_address()) }.get_hash() == hash
+            slot.get_frequency() > 0 && is_match(unsafe { E::from_address(slot.get_address()) })
         });
         found.is_some()
     }

@@ -50,6 +50,15 @@ impl Counters {
         }
     }
 
+    /// Sets a counter to zero, and returns its old value.
+    pub fn take(&self, ordinal: usize) -> u8 {
+        let Some(word) = self.words.get(ordinal / COUNTERS_PER_WORD) else { return 0 };
+        let old_word = word.fetch_and(!(u64::from(MAX_COUNTER) << get_shift(ordinal)), Relaxed);
+        let counter = (old_word >> get_shift(ordinal)) as u8 & MAX_COUNTER;
+        self.nonzero_count.fetch_sub((counter > 0).into(), Relaxed);
+        counter
+    }
+
     /// Decrements every counter that is not zero.
     pub fn decrement_counters(&self) {
         let subtract = |word| word - mark_nonzero(word);

@@ -239,6 +239,21 @@ impl CacheFile {
         Ok(None)
     }
 
+    /// Sets the counter of the row with `key` to zero, and returns its old value.
+    pub async fn take_counter(&self, device: &Device, key: Key<'_>) -> io::Result<Option<u8>> {
+        let mut counter = self.load_log(device).await?.lock().take_counter(key.position);
+        if counter.is_none() {
+            let pages = self.index.find_pages(key.position, key.position);
+            let visit = |ordinal, item: Item<'_>| {
+                if item.get_key() == key {
+                    counter = Some(self.counters.take(ordinal));
+                }
+            };
+            self.read_items(device, &mut self.create_decoder(), pages, true, visit).await?;
+        }
+        Ok(counter)
+    }
+
     pub fn create_decoder(&self) -> PageDecoder {
         PageDecoder::new(self.checksummer)
     }

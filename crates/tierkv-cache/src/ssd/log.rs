@@ -104,6 +104,16 @@ impl LogIndex {
         Some(*entry)
     }
 
+    /// Sets the counter of the first row at `position` to zero, and returns its old value.
+    pub fn take_counter(&mut self, position: Position) -> Option<u8> {
+        let indexes = self.find_indexes(position);
+        let entry = self.entries[indexes].iter_mut().find(|entry| !entry.is_absence())?;
+        let counter = entry.get_counter();
+        self.cold_bytes += if counter > 0 { entry.get_length() as usize } else { 0 };
+        entry.length_and_counter -= u32::from(counter);
+        Some(counter)
+    }
+
     /// Returns whether the log has an item with the position and length of `item`.
     pub fn has_similar_item(&self, item: Item<'_>) -> bool {
         let length = (FRAME_HEADER_BYTES + item.get_encoded_length()) as u32;

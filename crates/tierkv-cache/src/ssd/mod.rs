@@ -37,7 +37,6 @@ use self::catalog::Catalog;
 use self::device::{Device, LookupError};
 pub use self::heat::{MAX_HEAT, SegmentHeat};
 use self::item::{Item, encode_metadata};
-use self::rewrite::apply_ram_heat;
 use self::segment::{PendingKey, Segment, SegmentKey};
 pub use self::statistics::DiskStatistics;
 use self::writer::Shared;
@@ -304,10 +303,10 @@ impl DiskCache {
 
     /// Returns the heat of the segment's cached rows. It reads at most 10 bytes for each.
     pub async fn get_heat(&self, namespace: NamespaceId, id: SegmentId) -> SegmentHeat {
-        let Some((shared, segment)) = self.find_segment(namespace, id) else {
+        let Some((Shared { device, .. }, segment)) = self.find_segment(namespace, id) else {
             return SegmentHeat::default();
         };
-        let (device, mut rows) = (&shared.device, Vec::new());
+        let mut rows = Vec::new();
         for (_, body) in segment.list_pending() {
             if let Some((Item::Row(record), _)) = Item::parse(&body) {
                 rows.push((record.get_position(), 0));
@@ -318,10 +317,34 @@ impl DiskCache {
             let collect = |position, counter| rows.push((position, counter));
             let _ = file.visit_counters(device, collect).await;
         }
-        let row_cache = shared.row_cache.as_deref();
-        SegmentHeat::from_rows(rows.into_iter().map(|(position, counter)| {
-            (position, apply_ram_heat(row_cache, position, counter) + 1)
-        }))
+        SegmentHeat::from_rows(rows.into_iter().map(|(position, counter)| (position, counter + 1)))
+    }
+
+    /// Returns `heat`, or the maximum for a row whose reads the RAM tier absorbs.
+    pub fn apply_ram_heat(&self, position: Position, heat: u8) -> u8 {
+        let row_cache = self.get_shared().and_then(|shared| shared.row_cache.as_deref());
+        let is_hot = |cache: &RowCache| cache.is_hot(&cache.pin(), position);
+        if heat < MAX_HEAT && row_cache.is_some_and(is_hot) { MAX_HEAT } else { heat }
+    }
+
+    /// Returns the heat of the row with `key`, which a newer version replaces, and makes it cold.
+    /// It takes at most one disk read.
+    pub async fn take_heat(&self, namespace: NamespaceId, id: SegmentId, key: Key<'_>) -> u8 {
+        let Some((Shared { device, .. }, segment)) = self.find_segment(namespace, id) else {
+            return 0;
+        };
+        let take_counter = async {
+            let Some(file) = segment.load_file(device).await? else { return Ok(None) };
+            file.take_counter(device, key).await
+        };
+        device.run(take_counter).await.ok().flatten().map_or(0, |counter| counter + 1)
+    }
+
+    /// Returns whether heat decides, or will soon decide, which rows stay cached.
+    pub fn is_nearly_full(&self) -> bool {
+        self.get_shared().is_some_and(|Shared { device, .. }| {
+            device.get_used_bytes() > device.get_capacity_bytes() / 4 * 3
+        })
     }
 
     /// Does no I/O. Until the first [`Self::flush`] returns, it may miss files of earlier processes.

@@ -31,10 +31,12 @@ pub(super) struct Changes<'a> {
     pub eviction_bytes: usize,
 }
 
-/// Returns `counter`, or the maximum for a row whose reads the RAM tier absorbs.
-pub(super) fn apply_ram_heat(row_cache: Option<&RowCache>, position: Position, counter: u8) -> u8 {
-    let is_hot = |cache: &RowCache| cache.is_hot(&cache.pin(), position);
-    if counter < MAX_COUNTER && row_cache.is_some_and(is_hot) { MAX_COUNTER } else { counter }
+/// Returns whether the RAM tier absorbs the reads that would reach `item`.
+pub(super) fn is_hot_in_ram(row_cache: Option<&RowCache>, item: Item<'_>) -> bool {
+    row_cache.is_some_and(|cache| match item {
+        Item::Row(record) => cache.is_hot_version(&cache.pin(), record),
+        Item::Absent(position) => cache.is_hot(&cache.pin(), position),
+    })
 }
 
 struct FileWriter<'a> {
@@ -54,9 +56,8 @@ struct FileWriter<'a> {
 impl FileWriter<'_> {
     fn add_item(&mut self, item: Item<'_>, counter: u8) {
         if self.remaining_eviction_bytes > 0 && counter == 0 {
-            let counter = apply_ram_heat(self.row_cache, item.get_position(), counter);
-            if counter > 0 {
-                return self.add_item(item, counter);
+            if is_hot_in_ram(self.row_cache, item) {
+                return self.add_item(item, MAX_COUNTER);
             }
             let length = item.get_encoded_length();
             self.remaining_eviction_bytes = self.remaining_eviction_bytes.saturating_sub(length);
@@ -154,8 +155,10 @@ pub(super) async fn write_file(
     additions.extend(
         log_items.iter().filter_map(|(bytes, counter)| Some((Item::parse(bytes)?.0, *counter))),
     );
-    additions.sort_by_key(|(item, counter)| (item.get_key(), std::cmp::Reverse(*counter)));
-    additions.dedup_by_key(|(item, _)| item.get_key());
+    if !additions.is_sorted_by(|(left, _), (right, _)| left.get_key() < right.get_key()) {
+        additions.sort_by_key(|(item, counter)| (item.get_key(), std::cmp::Reverse(*counter)));
+        additions.dedup_by_key(|(item, _)| item.get_key());
+    }
 
     let checksummer = header_checksummer.with_nonce(nonce);
     let mut writer = FileWriter {

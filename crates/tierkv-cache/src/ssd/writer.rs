@@ -20,7 +20,7 @@ use super::file::MAX_LOG_BYTES;
 use super::heat::MAX_HEAT;
 use super::item::Item;
 use super::log::LogIndex;
-use super::rewrite::{Changes, apply_ram_heat, write_file};
+use super::rewrite::{Changes, is_hot_in_ram, write_file};
 use super::segment::{FILE_SUFFIX, PendingKey, Segment, SegmentKey, TEMPORARY_SUFFIX, WriteGuard};
 use crate::disk::PAGE_BYTES;
 use crate::ram::RowCache;
@@ -248,8 +248,8 @@ impl Shared {
                 {
                     cache.prefetch(later.get_position());
                 }
-                let is_ram_hot = apply_ram_heat(row_cache, record.get_position(), 0) > 0;
-                (Item::Row(*record), if is_ram_hot { MAX_HEAT } else { MAX_HEAT.min(*heat) })
+                let item = Item::Row(*record);
+                (item, if is_hot_in_ram(row_cache, item) { MAX_HEAT } else { MAX_HEAT.min(*heat) })
             })
             .collect();
         let mut bytes_by_heat = [0; MAX_HEAT as usize + 1];

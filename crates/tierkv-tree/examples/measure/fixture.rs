@@ -60,7 +60,8 @@ impl Fixture {
     pub async fn restart(&mut self, disk_bytes: u64) {
         let config = self.context.config.clone();
         self.context =
-            create_context(&self.context.env, &self.backend, &self.row_cache, disk_bytes, config).await;
+            create_context(&self.context.env, &self.backend, &self.row_cache, disk_bytes, config)
+                .await;
         self.tree = Tree::open(self.context.clone(), 0, self.tree.get_manifest());
     }
 

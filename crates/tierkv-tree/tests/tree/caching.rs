@@ -1,6 +1,8 @@
 //! How the tree fills and uses the SSD cache.
 
-use tierkv_cache::MemoryDisk;
+use std::time::Duration;
+
+use tierkv_cache::{MAX_HEAT, MemoryDisk};
 use tierkv_format::{Compression, Record};
 use tierkv_store::{Fault, FaultRule};
 use tierkv_tree::TreeConfig;
@@ -78,6 +80,31 @@ async fn compaction_and_scans_leave_the_hot_rows_cached_at_every_step() {
         step_count += 1;
     }
     assert!(step_count > 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rewritten_rows_keep_their_heat_and_their_old_versions_lose_it() {
+    let (mut harness, disk) = (Harness::new(1, create_medium_config()), MemoryDisk::new(1));
+    harness.reopen_on_disk(&disk, SMALL_CAPACITY_BYTES).await;
+    harness.flush(create_rows("old")).await;
+    let old_segments = harness.tree.list_segments().await.unwrap();
+    let disk_cache = harness.context.disk_cache.clone();
+    for _ in 0..4 {
+        harness.assert_records(&create_rows("old")[..100]).await;
+        disk_cache.flush().await;
+    }
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    let new_rows = create_strings(0..200, "new");
+    harness.flush(new_rows.clone()).await;
+
+    let new_id = harness.tree.list_segments().await.unwrap()[0].id;
+    let heat = disk_cache.get_heat(NAMESPACE, new_id).await;
+    let heats: Vec<_> = new_rows.iter().map(|row| heat.get(row.get_position())).collect();
+    assert_eq!(heats, [[MAX_HEAT; 100], [1; 100]].concat());
+    for segment in old_segments {
+        let heat = disk_cache.get_heat(NAMESPACE, segment.id).await;
+        assert!(heat.iter_rows().all(|(_, heat)| heat == 1));
+    }
 }
 
 #[tokio::test(start_paused = true)]

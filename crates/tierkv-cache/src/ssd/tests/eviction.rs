@@ -59,6 +59,11 @@ async fn backfill_keeps_rows_that_are_read_from_either_tier() {
         row_cache.insert(generation, row.view());
         row_cache.get(&row_cache.pin(), generation, row.get_key()).unwrap();
     }
+    // These rows are hot in RAM too, but in a newer version.
+    for row in create_rows(ssd_id, 20_500..21_000, 100) {
+        row_cache.insert(generation, row.view());
+        row_cache.get(&row_cache.pin(), generation, row.get_key()).unwrap();
+    }
     run_backfill(&cache, &disk).await;
     assert_eq!(count_hits(&cache, ssd_id, &ssd_rows).await, 1000);
     assert_eq!(count_hits(&cache, ram_id, &ram_rows[..500]).await, 500);
