@@ -62,7 +62,9 @@ def measure_cold_reads(deployment: Deployment) -> None:
             )
 
 
-def compute_ideal_miss_ratio(row_count: int, skew: float, turnover_reads: int, ssd_share: float) -> float:
+def compute_ideal_miss_ratio(
+    row_count: int, skew: float, turnover_reads: int, ssd_share: float
+) -> float:
     """Returns the miss ratio of a cache without overhead that is told each row's popularity.
 
     It keeps the most popular rows. A rank that moves to another row misses once, if it is read.
@@ -81,7 +83,9 @@ def measure_hit_ratio(deployment: Deployment) -> None:
     options = deployment.options
     duration_s = options.reads // options.read_rate
     turnover_reads = options.reads // options.turnovers if options.turnovers else 0
-    ideal_ratio = compute_ideal_miss_ratio(options.rows, options.skew, turnover_reads, options.ssd_share)
+    ideal_ratio = compute_ideal_miss_ratio(
+        options.rows, options.skew, turnover_reads, options.ssd_share
+    )
     report, samples = deployment.run_generator(
         "hit-ratio",
         *("--phases=run", "--absent-share=0", f"--duration={duration_s}s", "--fetch-width=200"),

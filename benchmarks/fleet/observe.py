@@ -111,7 +111,9 @@ def summarize_run(options: argparse.Namespace) -> None:
         lines = [line for line in lines if start_unix_s + 2 < line["unix_s"] < end_unix_s]
         for line in lines:
             round_trips_ms.extend(line.get("round_trips_ms", []))
-            summary.update({name: rate / len(lines) for name, rate in line.get("rates", {}).items()})
+            summary.update(
+                {name: rate / len(lines) for name, rate in line.get("rates", {}).items()}
+            )
     if round_trips_ms:
         percentiles = statistics.quantiles(round_trips_ms, n=100)
         summary.update({"network_p50_ms": percentiles[49], "network_p99_ms": percentiles[98]})
