@@ -42,3 +42,10 @@ how much of that is page faults and how much is noise was not separated.
 
 The limit is a control loop, not a hard bound: a burst between two checks can exceed it, and the SSD cache's insert buffer
 (32 MiB) and indexes are allowances that do not scale down with a small limit.
+
+## The metadata cache's share
+
+The filters and indexes of 7.5 TB take 10.6 GB, and a tenth of a 64 GiB machine's default limit is 3.2 GiB. A larger fixed share
+would waste the RAM of nodes with little data. The metadata cache may now grow into three quarters of the row cache's memory, and
+the thread that enforces the limit lowers the row cache's capacity by what it has taken. Metadata wins because a lookup without its
+filter reads about 90 KB from the SSD for each run, and a lookup without its row 4 KiB.

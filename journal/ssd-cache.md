@@ -56,6 +56,48 @@ of RAM hits had their row on the SSD, and a restart would have fetched the rest 
 the row cache before they drop a row. That raises the share to 99.8%, and from 24% to 89% with a moving hot set, for 0.02 more
 misses (`ram-heat`). The remaining rows became hot in RAM after they had left the SSD; the next compaction restores them.
 
+## Writes
+
+A real node missed 1.4 times as often as the ideal cache without writes. That was the measurement: it ended after 16 reads per
+row, with writes during the first 11. At the cache's boundary a row is read once in 4 reads per row, so nothing can have learnt its
+rank by then. `measure hit-ratio`, which adds a tree, a memtable and a row cache to the SSD cache, gives 1.42 for the first 8
+reads per row, 1.20 for the next 8, and 1.15 at 50. A row cache of 2% or 10% of the SSD made no difference, and the standbys' tenth
+is not held free, as we had assumed.
+
+The real loss was under writes, which nobody had compared with the ideal. With 0.15 writes per read, a hot row's new version
+started cold and was evicted, while its old version kept its counter, and the row cache kept every old version hot because it
+was asked by position. Multiples of the ideal miss ratio, for 200,000 rows at Zipf 0.99:
+
+| Version | 2 MiB segments |
+|---|---|
+| Before | 1.74; 2.13 at Zipf 1.3, where old versions filled 35% of the SSD |
+| Ask the row cache for the exact record, by itself | 1.74 |
+| A flush moves each row's counter to the new version, by itself | 1.35 |
+| Both (chosen) | 1.31 |
+| Both, and a write counts as a read | 1.30 |
+| Both, aging below 15% instead of 25% | 1.29. Not taken: the table of policies shows that less aging costs more on a moving hot set |
+
+Old versions still take 4% of the SSD at Zipf 0.99 and 10% at 1.3, until the hand reaches their file. Two attempts to free them
+sooner failed:
+
+| Attempt | Segments | Zipf 0.99 | Zipf 1.3 | Bytes written |
+|---|---|---|---|---|
+| Evict all cold rows from the file with the most replaced rows | 512 KiB | 1.39 to 1.46 | 1.53 to 1.58 | +14% and +36% |
+| A bit per replaced row, and drop only those (`experiments/cache-policies/replaced-rows.patch`) | 1 MiB | 1.33 to 1.33 | 1.51 to 1.48 | +8% and +28% |
+
+The first evicts new rows before their second read. The second halves the old versions, but the space goes to rows outside the
+ideal set. We had expected about 0.1 from it.
+
+Small experiments overstate the ratio in two ways that pull in opposite directions, so no segment size removes both. Each file
+has about 13 KB of header, directory and padding: 17% of the SSD with 512 KiB segments, 4% with 2 MiB, and a calculated 0.1% with
+64 MiB. And during a merge each input run has one segment that is cached twice, which is up to a fifth of a 57 MB cache.
+
+## Heat without reading the rows
+
+`get_heat` read a segment's whole file, because RAM holds no positions. Every heat summary therefore read the whole cache of its
+range, in bursts of 500 to 600 MB/s that raised a lookup from 0.4 to 2.6 ms. Each file now has a list of its positions, of 5 to 8
+bytes per row. Two-byte hashes would be smaller, but the row cache needs the exact position to say whether a row is hot.
+
 ## What went wrong
 
 - Eviction deleted a file once it had no rows, and with it the segment's filters. Metadata now goes last.
@@ -66,5 +108,4 @@ misses (`ram-heat`). The remaining rows became hot in RAM after they had left th
 
 ## Known limits
 
-Counters are saved only when a file is rewritten, and rows in a log restart cold. `get_heat` reads a segment's whole file,
-because RAM holds no positions.
+Counters are saved only when a file is rewritten, and rows in a log restart cold.

@@ -39,3 +39,18 @@ Compaction gives each output row the highest heat of its input versions. The fir
 falling from 0.879 to 0.867 at the first step, and staying there. Lost heat was not the cause: a step's output is
 cached before its inputs are removed, and a 512 MB step displaced a sixth of that 769 MB cache. With 32 MB steps,
 the ratio stayed between 0.876 and 0.884 over 85 steps. A step is 0.03% of a 2 TB SSD.
+
+## Wasted downloads
+
+| Cause | Evidence | Fix |
+|---|---|---|
+| Only warm-up and compaction marked a segment as warm, so a restart loaded every segment that reads had filled | 433 MB after a restart with the disk intact | An owner marks all segments when its warm-up ends. A test now expects 0 bytes |
+| Markers outlive rows, so they would keep a former owner's shrunken cache cold | Found while making that change | They are ignored if the SSD holds less than half of the rows that the summaries name |
+| Standbys loaded each new table, although compaction replaces most within seconds | 46 MB/s on three nodes, as much as the flushes wrote | Rows are loaded only for a segment whose metadata an earlier refresh has loaded. A planned move still loads everything |
+| After a cold start, standbys competed with the owners | Both began within 2 s | The same rule delays their rows by one interval, and they wait while the node warms a namespace of its own |
+
+We considered subtracting the cached rows from the summary instead of using markers. That is exact, but each 5 s step would read
+and compare the positions of a whole summary range, about 10 million rows on a full-size node.
+
+What remains is inherent in a list of hot rows: a standby downloads whole segments to keep a few of their rows. Four nodes
+downloaded 845 MB in their first 100 s, while their standby shares held 30 MB.
