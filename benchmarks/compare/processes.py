@@ -43,6 +43,7 @@ class Settings:
     size_scale: float
     job_row_size: int
     profile_path: Path | None
+    case_names: list[str]
 
 
 @dataclass

@@ -53,6 +53,7 @@ def parse_options() -> argparse.Namespace:
     add("--size-scale", type=float, default=1, help="multiplies every row count")
     add("--job-row-size", type=int, default=1024, help="bytes per row of the reference load")
     add("--cases", type=int, help="stop each suite after this many results")
+    add("--job-cases", nargs="+", default=[], help="run only these cases of the reference load")
     add("--profile", type=Path, help="write a perf profile of the servers in the last run")
     add("--port", type=int, default=11000, help="the first of 100 ports")
     add("--generator", type=Path, default=BINARY, help="runs `bench` and `s3sim`")
@@ -94,6 +95,7 @@ def main() -> None:
         size_scale=options.size_scale,
         job_row_size=options.job_row_size,
         profile_path=options.profile,
+        case_names=options.job_cases,
     )
     if not options.no_install:
         install_programs(settings.tools_directory)

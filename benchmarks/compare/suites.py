@@ -2,12 +2,14 @@
 
 import math
 import os
+import statistics
 import subprocess
 import time
 from collections.abc import Callable, Generator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from threading import Event
+from typing import Any
 
 from processes import (
     CPUS,
@@ -56,7 +58,8 @@ def describe_rows(settings: Settings, row_type: str, key_count: int = 500_000) -
 
 
 def load_rows(deployment: Deployment, rows: Json, phases: str = "load,warm") -> None:
-    deployment.run_generator(phases, threads=8, sweep_concurrency=65_536, timeout="60s", **rows)
+    limits = {"sweep_concurrency": 65_536, "load_concurrency": 65_536, "timeout": "60s"}
+    deployment.run_generator(phases, threads=8, **limits, **rows)
 
 
 def wait_until_idle(deployment: Deployment) -> None:
@@ -298,12 +301,17 @@ def measure_job(deployment: Deployment, seconds: int, **options: object) -> Figu
     return {
         "p50_ms": run["fetch_latency"]["p50_ms"],
         "p99_ms": run["fetch_latency"]["p99_ms"],
+        "median_second_p99_ms": statistics.median(
+            interval["fetch_latency"]["p99_ms"] for interval in run["intervals"][:seconds]
+        ),
+        "send_p99_ms": run["send_delay"]["p99_ms"],
         "write_p99_ms": run["write_latency"]["p99_ms"],
         "cores": run["cpu_seconds"] / seconds,
         "ssd_pct": 100 * change["disk_cache.hits_total"] / max(1, run["reads"]),
         "k_iops": change["disk_cache.reads_total"] / seconds / 1e3,
         "cold_gets": change["tree.block_fetches_total"],
-        "errors": sum(run["read_errors"].values()) + sum(run["write_errors"].values()),
+        "read_errors": sum(run["read_errors"].values()),
+        "write_errors": sum(run["write_errors"].values()),
     }
 
 
@@ -319,6 +327,33 @@ def measure_job_with_scan(deployment: Deployment, seconds: int, **options: objec
     return figures | {"scan_k_per_s": sum(scan.result() for scan in scans) / seconds / 1e3}
 
 
+def measure_job_with_backfill(deployment: Deployment, seconds: int, **options: Any) -> Figures:
+    """A second generator offers new rows at five times the job's write rate."""
+    write_rate = 5 * options["write_rate"]
+    backfill = {
+        "key_prefix": f"backfill{write_rate}:",
+        "keys": 1,
+        "backfill_keys": 2 * write_rate * seconds,
+        "value_size": options["value_size"],
+        "write_mix": "backfill=1",
+        "read_rate": 0,
+        "write_rate": write_rate,
+        "write_batch_interval": "5ms",
+        "connections": 4,
+        "threads": 4,
+        "timeout": "60s",
+        "duration": f"{seconds}s",
+    }
+    with ThreadPoolExecutor() as executor:
+        start_time = time.monotonic()
+        report = executor.submit(deployment.run_generator, "run", **backfill)
+        figures = measure_job(deployment, seconds, **options)
+    run, elapsed_s = report.result()["run"], time.monotonic() - start_time
+    error_count = sum(run["write_errors"].values())
+    rate = (run["writes"] - error_count) / elapsed_s
+    return figures | {"backfill_k_per_s": rate / 1e3, "backfill_errors": error_count}
+
+
 def measure_reference(settings: Settings, builds: Sequence[Build], has_peers: bool) -> Results:
     """The reference load, and half of it, on three nodes that share 8 cores.
 
@@ -330,20 +365,14 @@ def measure_reference(settings: Settings, builds: Sequence[Build], has_peers: bo
     full = rows | {"read_rate": 400_000, "write_rate": 60_000}
     half = rows | {"read_rate": 200_000, "write_rate": 30_000}
 
-    def add_backfill(job: Json) -> Json:
-        mix = "updates=60,counters=25,deletes=5,backfill=510"
-        write_rate = 6 * job["write_rate"]
-        row_count = write_rate * seconds
-        return job | {"write_rate": write_rate, "write_mix": mix, "backfill_keys": row_count}
-
     cases = [
         ("full", measure_job, full),
         ("half", measure_job, half),
         ("full-200", measure_job, full | {"fetch_width": 200}),
         ("half+scan", measure_job_with_scan, half),
         ("full+scan", measure_job_with_scan, full),
-        ("half+backfill", measure_job, add_backfill(half)),
-        ("full+backfill", measure_job, add_backfill(full)),
+        ("half+backfill", measure_job_with_backfill, half),
+        ("full+backfill", measure_job_with_backfill, full),
     ]
     for build in builds:
         with Deployment(settings) as deployment:
@@ -354,7 +383,8 @@ def measure_reference(settings: Settings, builds: Sequence[Build], has_peers: bo
             # Fills the RAM cache.
             measure_job(deployment, scale_seconds(settings, 6), **half)
             for case, measure_case, job in cases:
-                yield case, build.label, measure_case(deployment, seconds, **job)
+                if not settings.case_names or case in settings.case_names:
+                    yield case, build.label, measure_case(deployment, seconds, **job)
 
 
 SUITES: dict[str, Suite] = {

@@ -6,10 +6,12 @@
 mod env;
 pub mod instrument;
 mod memory;
+mod scheduling;
 mod system;
 mod task;
 
 pub use env::{Clock, Env, Executor, Placement, Random, SeededRandom};
 pub use memory::{MemoryPool, Reservation};
+pub use scheduling::{ThreadClass, set_thread_class};
 pub use system::SystemExecutor;
 pub use task::Task;

@@ -7,6 +7,7 @@ use rand::RngCore;
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::env::{Clock, Executor, Placement, Random};
+use crate::scheduling::{ThreadClass, set_thread_class};
 
 pub(crate) struct SystemClock;
 
@@ -32,16 +33,10 @@ pub struct SystemExecutor {
 
 impl SystemExecutor {
     pub fn new(control: Handle, background_thread_count: usize) -> std::io::Result<Self> {
-        const BACKGROUND_NICE_VALUE: i32 = 10;
         let background = Builder::new_multi_thread()
             .worker_threads(background_thread_count)
             .thread_name("tierkv-compact")
-            .on_thread_start(|| {
-                // A refusal only costs latency: the thread keeps its normal priority.
-                let thread_id = rustix::thread::gettid();
-                let _ =
-                    rustix::process::setpriority_process(Some(thread_id), BACKGROUND_NICE_VALUE);
-            })
+            .on_thread_start(|| set_thread_class(ThreadClass::Background))
             .enable_all()
             .build()?;
         Ok(Self { control, background: Some(background) })

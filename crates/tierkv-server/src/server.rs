@@ -17,6 +17,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::config::ServerConfig;
+use crate::connection::WriteScheduler;
 use crate::handlers::ClientInfo;
 use crate::monitoring::{SlowLog, WorkerMetrics};
 use crate::worker::Worker;
@@ -80,7 +81,8 @@ impl Server {
         let routes = self.cluster.create_worker().map_err(io::Error::other)?;
         let metrics = Arc::new(Mutex::new(WorkerMetrics::default()));
         self.worker_metrics.lock().push(metrics.clone());
-        Ok(Arc::new(Worker { server: self.clone(), routes, metrics }))
+        let write_scheduler = WriteScheduler::new();
+        Ok(Arc::new(Worker { server: self.clone(), routes, metrics, write_scheduler }))
     }
 
     /// Returns once `TIERKV DRAIN` has handed over this node's namespaces.

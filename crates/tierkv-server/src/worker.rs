@@ -10,7 +10,7 @@ use tierkv_runtime::instrument::record_probe;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::Instant;
 
-use crate::connection::{Connection, SendMode};
+use crate::connection::{Connection, SendMode, WriteScheduler};
 use crate::failure::{Failure, Redirect};
 use crate::monitoring::WorkerMetrics;
 use crate::server::{CONNECTION_LIMIT_REPLY, Server};
@@ -21,6 +21,7 @@ pub struct Worker {
     pub(crate) server: Arc<Server>,
     pub(crate) routes: tierkv_cluster::Worker,
     pub(crate) metrics: Arc<Mutex<WorkerMetrics>>,
+    pub(crate) write_scheduler: Arc<WriteScheduler>,
 }
 
 impl Worker {

@@ -16,6 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::local_file::{
     OpenFile, ReopenedFile, create_private_options, open_direct, run_blocking,
 };
+use super::reclaimer::Reclaimer;
 use super::{Disk, DiskFile, DiskLock, ignore_not_found};
 
 const LOCK_FILE_NAME: &str = "lock";
@@ -39,6 +40,7 @@ pub struct LocalDisk {
     descriptor_permits: Arc<Semaphore>,
     limit_warning: Once,
     lock_file: Mutex<Weak<File>>,
+    reclaimer: Reclaimer,
 }
 
 impl LocalDisk {
@@ -62,8 +64,32 @@ impl LocalDisk {
         limit: usize,
     ) -> Arc<Self> {
         let descriptor_permits = Arc::new(Semaphore::new(limit));
-        let (limit_warning, lock_file) = (Once::new(), Mutex::default());
-        Arc::new(Self { path, read_method, descriptor_permits, limit_warning, lock_file })
+        Arc::new(Self {
+            path,
+            read_method,
+            descriptor_permits,
+            limit_warning: Once::new(),
+            lock_file: Mutex::default(),
+            reclaimer: Reclaimer::start(),
+        })
+    }
+
+    /// Runs `unlink`, which removes or replaces `name`, and frees that file's blocks gradually.
+    async fn unlink_file(
+        &self,
+        name: &str,
+        unlink: impl FnOnce(&Path) -> io::Result<()> + Send + 'static,
+    ) -> io::Result<()> {
+        let (path, reclaimer) = (self.path.join(name), self.reclaimer.clone());
+        run_blocking(move || {
+            let old_file = open_direct(&path, false);
+            unlink(&path)?;
+            if let Ok(file) = old_file {
+                reclaimer.close_file(file.into());
+            }
+            Ok(())
+        })
+        .await
     }
 
     /// Runs `operation` on the directory, unless the locked one was moved or lazily unmounted. Its
@@ -158,7 +184,7 @@ impl Disk for LocalDisk {
             return Ok(Arc::new(run_blocking(move || ReopenedFile::new(path)).await?));
         };
         let file = run_blocking(move || open_direct(&path, false)).await?;
-        Ok(Arc::new(OpenFile::new(file, self.read_method, Some(permit))))
+        Ok(Arc::new(OpenFile::new(file, self.read_method, self.reclaimer.clone(), Some(permit))))
     }
 
     async fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
@@ -167,17 +193,16 @@ impl Disk for LocalDisk {
             ignore_not_found(fs::remove_file(&path))?;
             open_direct(&path, true)
         });
-        Ok(Arc::new(OpenFile::new(file.await?, self.read_method, None)))
+        Ok(Arc::new(OpenFile::new(file.await?, self.read_method, self.reclaimer.clone(), None)))
     }
 
     async fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
-        let (old_path, new_path) = (self.path.join(old_name), self.path.join(new_name));
-        run_blocking(move || fs::rename(old_path, new_path)).await
+        let old_path = self.path.join(old_name);
+        self.unlink_file(new_name, move |new_path| fs::rename(old_path, new_path)).await
     }
 
     async fn remove_file(&self, name: &str) -> io::Result<()> {
-        let path = self.path.join(name);
-        run_blocking(move || ignore_not_found(fs::remove_file(path))).await
+        self.unlink_file(name, |path| ignore_not_found(fs::remove_file(path))).await
     }
 
     async fn sync_directory(&self) -> io::Result<()> {

@@ -11,6 +11,7 @@ use async_trait::async_trait;
 use rustix::fs::OFlags;
 use tokio::sync::OwnedSemaphorePermit;
 
+use super::reclaimer::Reclaimer;
 use super::{DiskFile, PAGE_BYTES, PageBuffer, ReadMethod};
 
 pub(super) async fn run_blocking<T: Send + 'static>(
@@ -27,6 +28,8 @@ pub(super) fn create_private_options() -> OpenOptions {
 
 pub(super) fn open_direct(path: &Path, is_new: bool) -> io::Result<File> {
     let file = create_private_options().create_new(is_new).open(path)?;
+    // This keeps the `Reclaimer` from truncating the file through another handle.
+    file.try_lock_shared()?;
     // A file system without direct I/O refuses the flag, and then uses the page cache.
     #[cfg(target_os = "linux")]
     let _ = rustix::fs::fcntl_setfl(&file, OFlags::DIRECT | OFlags::NOATIME);
@@ -50,12 +53,18 @@ fn write_pages(file: &File, first_page: u64, pages: &[u8]) -> io::Result<()> {
 pub(super) struct OpenFile {
     file: ManuallyDrop<Arc<File>>,
     read_method: ReadMethod,
+    reclaimer: Reclaimer,
     _permit: Option<OwnedSemaphorePermit>,
 }
 
 impl OpenFile {
-    pub fn new(file: File, read_method: ReadMethod, permit: Option<OwnedSemaphorePermit>) -> Self {
-        Self { file: ManuallyDrop::new(file.into()), read_method, _permit: permit }
+    pub fn new(
+        file: File,
+        read_method: ReadMethod,
+        reclaimer: Reclaimer,
+        permit: Option<OwnedSemaphorePermit>,
+    ) -> Self {
+        Self { file: ManuallyDrop::new(file.into()), read_method, reclaimer, _permit: permit }
     }
 }
 
@@ -63,12 +72,7 @@ impl Drop for OpenFile {
     /// Closing a deleted file frees its blocks, which must not stall a worker thread.
     fn drop(&mut self) {
         // SAFETY: The field is not used again.
-        let file = unsafe { ManuallyDrop::take(&mut self.file) };
-        if file.metadata().is_ok_and(|metadata| metadata.nlink() == 0)
-            && let Ok(runtime) = tokio::runtime::Handle::try_current()
-        {
-            runtime.spawn_blocking(move || drop(file));
-        }
+        self.reclaimer.close_file(unsafe { ManuallyDrop::take(&mut self.file) });
     }
 }
 

@@ -4,6 +4,7 @@ mod buffer;
 mod local;
 mod local_file;
 mod memory;
+mod reclaimer;
 #[cfg(target_os = "linux")]
 mod ring;
 #[cfg(test)]

@@ -142,3 +142,32 @@ fn location_depends_on_the_path_and_not_on_the_directory_existing() {
     assert_eq!([identify("a/cache/"), identify("link/cache")], [location; 2]);
     assert_ne!(identify("b/cache"), location);
 }
+
+#[tokio::test]
+async fn deleted_file_is_truncated_only_after_its_last_handle_closes() {
+    const PAGE_COUNT: usize = 512;
+    let directory = tempfile::tempdir().unwrap();
+    let disk = LocalDisk::new(directory.path(), ReadMethod::default());
+    let mut observers = Vec::new();
+    for name in ["open", "closed"] {
+        let pages = PageBuffer::from_padded(&vec![7; PAGE_COUNT * PAGE_BYTES]);
+        disk.create_file(name).await.unwrap().write_pages(0, pages).await.unwrap();
+        observers.push(std::fs::File::open(directory.path().join(name)).unwrap());
+    }
+    let wait_for_truncation = async |observer: &std::fs::File| {
+        while observer.metadata().unwrap().len() == (PAGE_COUNT * PAGE_BYTES) as u64 {
+            tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+        }
+    };
+    let test = async {
+        let file = disk.open_file("open").await.unwrap();
+        disk.remove_file("open").await.unwrap();
+        disk.remove_file("closed").await.unwrap();
+        // Files are reclaimed in order, so the first one has been skipped by then.
+        wait_for_truncation(&observers[1]).await;
+        assert_eq!(file.read_pages(PAGE_COUNT as u64 - 1, 1).await.unwrap()[..], [7; PAGE_BYTES]);
+        drop(file);
+        wait_for_truncation(&observers[0]).await;
+    };
+    tokio::time::timeout(std::time::Duration::from_secs(60), test).await.unwrap();
+}

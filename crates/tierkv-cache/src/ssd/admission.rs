@@ -45,6 +45,10 @@ impl Admission {
         self.lookup_count.load(Relaxed) >= QUEUEING_LOOKUP_COUNT
     }
 
+    pub fn get_lookup_count(&self) -> usize {
+        self.lookup_count.load(Relaxed)
+    }
+
     /// `read_count` is the total of completed disk reads.
     #[inline]
     pub fn try_admit(&self, read_count: u64) -> Option<Permit<'_>> {

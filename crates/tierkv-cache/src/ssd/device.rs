@@ -26,8 +26,10 @@ const BYPASS_DURATION: Duration = Duration::from_secs(3);
 /// While the disk is bypassed, one lookup in this interval tests whether it has recovered.
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(50);
-/// The pause before each maintenance operation while lookups queue.
-const MAINTENANCE_PAUSE: Duration = Duration::from_millis(4);
+/// With this many lookups in flight, a maintenance transfer first pauses for `MAINTENANCE_PAUSE`.
+const BUSY_LOOKUP_COUNT: usize = 32;
+const MAINTENANCE_PAUSE: Duration = Duration::from_millis(1);
+const MAX_TURN_WAIT: Duration = Duration::from_millis(50);
 /// How long the capacity stays lowered after the file system ran out of space.
 const FULL_DISK_DURATION: Duration = Duration::from_secs(600);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
@@ -88,6 +90,8 @@ pub(super) struct Device {
     space: MemoryPool,
     is_bypassed: AtomicBool,
     health: Mutex<Health>,
+    /// Held by the one maintenance transfer that runs beside lookups.
+    maintenance_turn: tokio::sync::Mutex<()>,
 }
 
 impl Device {
@@ -99,6 +103,7 @@ impl Device {
             space: MemoryPool::new(capacity_bytes),
             is_bypassed: false.into(),
             health: Mutex::default(),
+            maintenance_turn: tokio::sync::Mutex::default(),
         }
     }
 
@@ -157,12 +162,18 @@ impl Device {
         Err(LookupError::Overloaded)
     }
 
-    /// Runs one disk operation that no client waits for. It yields to queued lookups.
+    /// Runs one disk operation that no client waits for. While lookups are in flight, such
+    /// operations run one at a time, because a lookup queues behind every transfer in the device.
     pub async fn run<T>(&self, operation: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+        let _turn = match self.admission.get_lookup_count() {
+            0 => None,
+            // A slow operation, such as a sync, must not hold up all the others.
+            _ => timeout(MAX_TURN_WAIT, self.maintenance_turn.lock()).await.ok(),
+        };
         if self.is_bypassed() {
             return Err(io::Error::new(ErrorKind::TimedOut, "the cache disk is not responding"));
         }
-        if self.admission.is_queueing() {
+        if self.admission.get_lookup_count() >= BUSY_LOOKUP_COUNT {
             tokio::time::sleep(MAINTENANCE_PAUSE).await;
         }
         let progress = self.get_progress();

@@ -81,6 +81,7 @@ impl UdpNetwork {
         let (stop_on_drop, stopped) = oneshot::channel();
         let (result_sender, result) = std::sync::mpsc::channel();
         std::thread::Builder::new().name("tierkv-peer".into()).spawn(move || {
+            tierkv_runtime::set_thread_class(tierkv_runtime::ThreadClass::Peer);
             match Builder::new_current_thread().enable_all().build() {
                 Ok(runtime) => runtime.block_on(async {
                     let socket = ReadPolledSocket::bind(address);

@@ -6,8 +6,8 @@ use std::task::{Context, Poll};
 
 use tierkv_cache::Guard;
 use tierkv_commands::{
-    Arguments, Command, CommandError, Frame, ProtocolError, RequestLimits, RequestParser,
-    resolve_command,
+    Arguments, Command, CommandError, CommandId, Frame, ProtocolError, RequestLimits,
+    RequestParser, Role, resolve_command,
 };
 use tierkv_format::{Key, KeyHasher, Position};
 use tokio::io::AsyncRead;
@@ -37,6 +37,11 @@ impl<'a> Request<'a> {
         let key_count = keys.len();
         let first_key = keys.next().map(|key| hasher.hash_key(key));
         Ok(Self { command, arguments, first_key, key_count })
+    }
+
+    #[inline]
+    pub fn may_write(self) -> bool {
+        self.command.role == Role::Write || self.command.id == CommandId::Exec
     }
 
     pub fn hash_keys(self, hasher: KeyHasher) -> impl Iterator<Item = Key<'a>> {

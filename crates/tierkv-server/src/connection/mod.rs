@@ -10,6 +10,7 @@ mod pending_writes;
 mod reply_queue;
 mod router;
 mod timers;
+mod write_scheduler;
 
 use std::future::poll_fn;
 use std::io;
@@ -31,6 +32,7 @@ pub(crate) use self::pending_writes::KeyUse;
 pub(crate) use self::reply_queue::{Cost, OperationResult, ReplyQueue};
 pub(crate) use self::router::{HeldNamespace, Router, Routing};
 use self::timers::Timers;
+pub(crate) use self::write_scheduler::{WriteScheduler, WriteTurn};
 use crate::failure::Failure;
 use crate::handlers::{Flow, Session};
 use crate::monitoring::CommandLabel;
@@ -84,7 +86,8 @@ enum Stall {
     /// The client does not read. Input is still buffered, because many clients send a whole
     /// pipeline before they read.
     Output,
-    /// Earlier commands must finish, which takes bounded time. TCP flow control slows the client.
+    /// Earlier commands must finish, or a write waits for its time slice. Both take bounded time,
+    /// and TCP flow control slows the client.
     Commands,
 }
 
@@ -177,9 +180,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
     }
 
     fn poll_turn(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Turn>> {
+        self.session.write_turn.poll_wait(context);
         for _ in 0..STEPS_PER_TURN {
             let mut has_progress = self.poll_input(context)?;
-            has_progress |= self.start_commands();
+            has_progress |= self.start_commands(context);
+            self.session.write_turn.end_batch();
             has_progress |= self.session.router.poll_wait(context);
             has_progress |= self.session.replies.poll_operations(context);
             has_progress |= self.release_replies();
@@ -277,7 +282,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
 
     /// Starts a batch of commands, and returns whether anything changed.
     #[inline]
-    fn start_commands(&mut self) -> bool {
+    fn start_commands(&mut self, context: &mut Context<'_>) -> bool {
         if self.session.is_closing || self.input.get_length() == 0 {
             self.stall = Stall::Input;
             return false;
@@ -286,7 +291,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         let (old_length, old_sequence) =
             (self.input.get_length(), self.session.replies.get_next_sequence());
         self.session.backlog.record_resumption(start_time);
-        self.stall = self.run_requests();
+        self.session.write_turn.begin_batch(start_time);
+        self.stall = self.run_requests(context);
         if self.stall == Stall::Commands {
             self.session.backlog.record_stall(start_time, self.session.router.is_blocked());
         }
@@ -294,12 +300,13 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         if has_entries {
             self.finish_batch(start_time);
             self.timers.last_command_time = start_time;
+            self.session.write_turn.record_batch(self.session.replies.get_first_sequence());
         }
         has_entries || self.input.get_length() < old_length || self.stall != old_stall
     }
 
     #[inline]
-    fn run_requests(&mut self) -> Stall {
+    fn run_requests(&mut self, context: &mut Context<'_>) -> Stall {
         let limits = self.get_limits();
         let session = &mut self.session;
         let server = &self.worker.server;
@@ -325,10 +332,19 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
                 return Stall::Commands;
             }
             match self.input.peek_request() {
-                Next::Request(request) => match session.start_command(request, &cache_guard) {
-                    Flow::Started => {}
-                    Flow::Blocked => return Stall::Commands,
-                },
+                Next::Request(request) => {
+                    let is_write = request.may_write();
+                    if is_write && !session.write_turn.try_start_write(context) {
+                        return Stall::Commands;
+                    }
+                    let flow = session.start_command(request, &cache_guard);
+                    if is_write {
+                        session.write_turn.charge_write(session.replies.get_next_sequence());
+                    }
+                    if let Flow::Blocked = flow {
+                        return Stall::Commands;
+                    }
+                }
                 Next::Invalid(error) => session.refuse_command(CommandLabel::INVALID, error),
                 Next::Blank => {}
             }

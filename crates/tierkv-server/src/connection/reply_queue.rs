@@ -136,6 +136,11 @@ impl ReplyQueue {
     }
 
     #[inline]
+    pub fn get_first_sequence(&self) -> u64 {
+        self.first_sequence
+    }
+
+    #[inline]
     pub fn get_reply_bytes(&self) -> usize {
         self.staged_entry_bytes + self.finished_bytes
     }

@@ -22,7 +22,7 @@ use tokio::time::Instant;
 
 pub(crate) use self::client::ClientInfo;
 use self::transaction::{OpenTransaction, WatchedKeys};
-use crate::connection::{Backlog, HeldNamespace, ReplyQueue, Request, Router, Routing};
+use crate::connection::{Backlog, HeldNamespace, ReplyQueue, Request, Router, Routing, WriteTurn};
 use crate::monitoring::{CommandLabel, Tier};
 use crate::security::{User, UserRole};
 use crate::worker::Worker;
@@ -55,6 +55,7 @@ pub(crate) struct Session {
     pub replies: ReplyQueue,
     pub router: Router,
     pub backlog: Backlog,
+    pub write_turn: WriteTurn,
     /// No further command starts; the connection closes once the earlier ones are answered.
     pub is_closing: bool,
     /// Present until the client authenticates.
@@ -76,6 +77,7 @@ impl Session {
         let mut session = Self {
             client_id: client::register_client(&worker, &peer_address),
             router: Router::new(worker.clone()),
+            write_turn: WriteTurn::new(worker.write_scheduler.clone()),
             worker,
             peer_address,
             replies: ReplyQueue::default(),

@@ -43,6 +43,7 @@ impl WorkerThread {
         let (assignments, receiver) = mpsc::unbounded_channel();
         let (result_sender, result_receiver) = oneshot::channel();
         std::thread::Builder::new().name(format!("tierkv-net-{index}")).spawn(move || {
+            tierkv_runtime::set_thread_class(tierkv_runtime::ThreadClass::Client);
             let start = || {
                 let runtime = Builder::new_current_thread()
                     .enable_all()
