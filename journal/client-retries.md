@@ -72,6 +72,10 @@ notifications, so a node now sends `SMIGRATED` just before it closes an idle con
 a busy client has reloaded by then, and the message could race with its commands. Only forwarding could hide a move from
 `execAsPipeline` and the synchronous crate. They report an error and reorder nothing, so it was not built.
 
+A crash leaves no time for any of this. With each of three nodes killed for 5 s in turn, GLIDE reordered 124 of 776 pipelines of `SET` and
+`DEL`, ioredis 4 of 860, and redis-py 0 of 770. The owner gets an ordinary `DEL` and then an ordinary `SET`, so it cannot tell. The other
+nodes could answer `UNAVAILABLE` instead of `MOVED`, but a client that gets no `MOVED` does not find the new owner for a minute.
+
 ## Not tested
 
 No Java client: Maven Central was unreachable from the build machine, and neither Debian nor conda-forge packages Jedis or

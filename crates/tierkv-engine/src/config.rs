@@ -36,6 +36,8 @@ pub struct EngineConfig {
     /// The number of compaction steps that run at once, over all namespaces.
     pub compaction_concurrency: usize,
     pub read_timeout: Duration,
+    /// How long callers wait for a write. A backlog that stays older makes new writes fail.
+    pub write_timeout: Option<Duration>,
     /// How long an object outlives the last manifest that names it, for `verify` and `export`.
     pub gc_grace: Duration,
     pub orphan_scan_interval: Duration,
@@ -63,6 +65,7 @@ impl Default for EngineConfig {
             batch_bytes: 4 << 20,
             compaction_concurrency: 4,
             read_timeout: Duration::from_millis(1800),
+            write_timeout: None,
             gc_grace: Duration::from_secs(60),
             orphan_scan_interval: Duration::from_secs(60 * 60),
             scrub_bytes_per_second: 1 << 20,

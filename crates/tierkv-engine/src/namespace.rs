@@ -144,6 +144,7 @@ impl Namespace {
     pub(crate) fn set_published(&self, published: Published) {
         self.published_clock_ms.store(published.manifest.clock_ms, Ordering::SeqCst);
         self.published.send_replace(published);
+        self.writer.lock().record_commit(self.get_time_ms());
     }
 
     pub(crate) fn set_published_sequence(&self, sequence: u64) {

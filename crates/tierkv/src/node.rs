@@ -129,7 +129,9 @@ impl Node {
             MemoryPool::new(config.compaction_memory_bytes),
             config.tree,
         );
-        let engine = Engine::new(tree_context, row_cache, record, config.engine);
+        let engine_config =
+            EngineConfig { write_timeout: Some(config.server.write_timeout), ..config.engine };
+        let engine = Engine::new(tree_context, row_cache, record, engine_config);
 
         let start_cluster = || {
             let (engine, network, directory) = (engine.clone(), network.clone(), directory.clone());

@@ -2,6 +2,7 @@
 
 mod batch;
 mod loading;
+mod overload;
 mod queue;
 mod submit;
 mod ticket;

@@ -10,6 +10,7 @@ use tierkv_format::{Key, OwnedKey, Record, RecordKind, RequestId};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 
 use super::loading::SlotQueue;
+use super::overload::OverloadDetector;
 use super::queue::Queue;
 use super::ticket::{Evaluation, Outcome, Stage, Ticket};
 use super::transaction::Transaction;
@@ -76,6 +77,7 @@ pub(crate) struct Writer {
     /// The requests that wait for a read, or for an earlier request of their slot.
     pub(super) slot_queues: BTreeMap<u16, SlotQueue>,
     pub(super) next_load_id: u64,
+    overload: OverloadDetector,
     watches: WatchRegistry,
     transaction: Transaction,
 }
@@ -87,9 +89,14 @@ impl Writer {
             is_accepting: true,
             slot_queues: BTreeMap::new(),
             next_load_id: 0,
+            overload: OverloadDetector::new(engine.config.write_timeout),
             watches: WatchRegistry::default(),
             transaction: Transaction::default(),
         }
+    }
+
+    pub fn record_commit(&mut self, now_ms: u64) {
+        self.overload.record_commit(self.queue.get_oldest_evaluation_ms(), now_ms);
     }
 
     pub fn has_loading_requests(&self) -> bool {
@@ -274,6 +281,9 @@ impl Namespace {
                 batch: batch.unwrap_or(0),
                 may_apply: false,
             });
+        } else if writer.overload.is_overloaded(now_ms) {
+            record_probe("engine.write_refused_for_overload");
+            return Err(WriteError::QueueFull);
         }
 
         let former_state = writer.queue.get_unsent_state();

@@ -5,6 +5,7 @@
 mod clocks;
 mod erasure;
 mod heap;
+mod overload;
 mod planted_bugs;
 mod public_bugs;
 mod seeds;
