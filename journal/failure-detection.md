@@ -68,4 +68,7 @@ Simulated at S3's latency, with 2 to 10 nodes, eight namespaces each, and errors
 time from the fault until every namespace had committed a write on its successor was 1.12 to 1.41 s in 24 runs. Outages, delays and error
 rates of 30 to 100% for all nodes caused no takeover (`cargo test -p tierkv-cluster store_access -- --nocapture`).
 
+On three real processes and the stand-in at S3's latency, with a proxy that held one node's requests or only its PUTs, the same time was
+1.14 to 1.37 s in four faults. Eight outages of 4 s for all nodes, under writes, caused no takeover.
+
 The probe is small, so a node whose large uploads alone fail, as behind a wrong MTU, keeps its namespaces.

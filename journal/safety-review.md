@@ -25,6 +25,21 @@ Each test of a wrong result failed before its fix. The tests of the last three r
 | Uploads do not reveal suspended versioning, so after a restart `ERASURE` said `complete` while old versions existed | Erasure | `serve` asks the bucket | `suspended_versioning_is_detected_without_an_upload` |
 | Outside systemd, a crash wrote keys and values to a core dump | Erasure | `serve` sets the limit to zero | `node_disables_core_dumps` |
 
+A second pass took the findings that the first had left open.
+
+| Bug | Promise | Fix | Test |
+|---|---|---|---|
+| `SCAN` saw a whole batch while point reads saw only its indexed part | P2 | A memtable lists only the indexed prefix | `scans_and_lookups_see_the_same_part_of_a_batch` |
+| A second `fence` returned while the first was still running, so a purge kept that epoch's cache files | Erasure | It waits for the first | `second_fence_returns_only_after_the_first_has_finished` |
+| A node that started with its cache disk unmounted, or with another `cache_dir`, confirmed purges | Erasure | The registration records the path and mount point | `erasure_stays_pending_after_a_start_with_an_unmounted_cache_directory` |
+| Files in a moved or lazily unmounted directory counted as deleted | Erasure | The lock file must be in place, or unlinked | `moved_directory_does_not_count_as_deleted` |
+| The wait for late uploads was 15 minutes, but S3 accepts a signature from a fast clock for up to 30 | Erasure | It is an hour | `erasure_outlasts_an_upload_that_applies_at_the_end_of_its_signature_validity` |
+| Without `s3:GetBucketVersioning`, suspended versioning went unnoticed | Erasure | A delete marker in a delete's reply reveals it | `delete_marker_reveals_suspended_versioning` |
+| `repair` showed older values after the loss of a manifest and its newest log | P5 | It needs `--trust-logs`; see [repair.md](repair.md) | `loss_of_a_manifest_and_its_log_is_not_repaired_by_default` |
+
+The first idea for the unmounted disk was to compare the directory's identity. That cannot tell an unmounted disk from a wiped one, so each
+restart on an ephemeral disk would have stopped erasure. The mount point differs only in the first case.
+
 ## Restoring recorded damage
 
 The first version was wrong. Compaction removed a dropped range once no older run remained, although a newer range still
@@ -39,15 +54,17 @@ restored, because `repair` also records logs that were never published, and join
 
 | Finding | Why it stays |
 |---|---|
-| A manifest that is lost together with its newest log segment gives that commit's previous values after `repair` | The bucket is then identical to one in which the commit never happened. Making every lost manifest a loss of the whole namespace is the only safe alternative. The plan and docs/operations.md state the risk |
+| A PUT that applies over an hour late, or comes from a paused process that was replaced, can outlive `complete` until the next orphan scan | Only an object that stays forever under each name could refuse it, and a crashed owner's names are unknown. A longer wait would restart with every takeover |
+| A replaced disk at the same mount point counts as erased | It looks like a wiped one. docs/erasure.md says to destroy it |
 | A deleted cache directory is not recreated until a restart | A missing directory often means an unmounted disk. Recreating it would fill the root disk, without the lock that T2 relies on |
-| Files in an unmounted or former cache directory count as erased | The node cannot see them. It purges a remounted directory at its next start; docs/erasure.md says to destroy others |
-| Without `s3:GetBucketVersioning`, suspended versioning is not detected | The node logs a warning |
-| `SCAN` sees a published batch for a moment before point reads do | `SCAN` is not ordered with other connections' commands |
-| A purge that meets another thread in the middle of `fence` can keep that epoch's cache files | It needs a thread to stall between two locks for the whole purge. The periodic purge removes the files |
 
 ## Read without a finding
 
 The row cache's bucket publication and epoch reclamation; both io_uring drivers' buffer lifetimes; the order of the write,
 visible and collector locks; the witnesses' clock and epoch ordering (R4); confirmation tickets (R1); swap outcomes (M3);
 pins and upload scopes (G1); tombstones under damage (G2).
+
+The second pass read these again: the row cache's orderings, slot reuse and array replacement; in both io_uring drivers cancellation, the end of a
+multishot receive, short reads and sends, and completion overflow; in the S3 client 409, 412 and 404 on a conditional PUT, ETags that are no MD5,
+errors for single keys of a delete, truncated listings, and error documents with status 200. The S3 points were compared with excerpts of the AWS
+documentation and with published replies. The io_uring points were reasoned about, not compared with the kernel's source.

@@ -65,13 +65,20 @@ to a node changes what every seed does.
    the same bit, so the void object looked intact. The owner took its swap for published, and its next, also damaged, swap
    replaced the head. An intact download now needs a matching MD5 ETag or a second intact download. Test:
    `download_that_undoes_the_damage_of_an_upload_is_not_an_intact_manifest`.
+7. **A retry storm never ended** (seed 363,199). Hundreds of clients resent `ERASE` after each timeout. With 263-byte batches and a write
+   timeout of 208 ms, their own retries kept the queue longer than the timeout while the node committed at its limit. The queue's size
+   limit does not help, because a full queue is still too long. Now a namespace refuses writes with `OOM` once its commits have left timed-out
+   writes behind for a whole timeout, until that backlog is gone. Refusing at the first late commit would also refuse after every short stall
+   of the store. 5 of 12,000 seeds reach the refusal. Test: `retry_storm_ends`.
 
 Each test failed before its fix.
 
 ## Open
 
 - One seed below 1,000,000 spent many minutes in the history checker's `ConfigurationSet::insert`, and was stopped without a
-  verdict. The runner does not say which seed a thread is on, and its totals were lost with it.
+  verdict. Its number was lost. Forty unanswered expiring writes and some deletes reproduce the symptom: the limit counted
+  configurations, while each insert compared with all earlier ones. Interchangeable expiring writes are now tried once, and the
+  comparisons have a budget, so such a seed passes or fails with its number. That the lost seed had this cause is not proven.
 - One replay in 2,000 differed (seed 1,699, in 2 of 6 attempts), with equal traces in separate runs. The likely cause was several held
   requests of one connection waiting on a `watch` channel; they now wait on a `Notify`. After that 4,000 replays were equal.
   The seed's schedule had changed by then, so the cause is not proven.
@@ -88,10 +95,8 @@ Each test failed before its fix.
   part of the node's registration.
 - **The marker search** relied on the default of no compression. When the default became LZ4, it could have missed markers
   in table segments without any test failing. Runs with markers now turn compression off themselves.
-- **Recovery from damage** (seed 363,199) sent `ERASE` for all corrupt keys at once, from hundreds of clients that retried
-  without a pause. With 263-byte batches and a write timeout of 208 ms, their own retries kept the queue full while the node
-  committed at its limit. Four clients pass (commit 7b4c32b), but that is a lighter workload, so the check keeps the
-  burst. Nodes have no defence against such a retry storm, and a long sweep can still find one.
+- **Recovery from damage** (seed 363,199) was first taken for too heavy a check. Four clients pass (commit 7b4c32b), but that is a
+  lighter workload, so the check keeps the burst; see bug 7.
 - **Convergence** had 60 s, which is also the longest probation of a node that has failed repeatedly. It now has both.
 - **The heap in an outage** grew in steps that doubled. That was the scheduler's own task table, which now reuses its slots.
 - **The search of a release binary for flag names** found only 5 of 42 names in a binary that had them all, because the
