@@ -2,40 +2,31 @@
 
 use tierkv_format::FormatError;
 use tierkv_store::StoreError;
+pub use tierkv_tree::ReadError as TreeError;
 
 /// A failed read. None of these means that the key is absent.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum ReadError {
     #[error("this node no longer owns the namespace")]
     NotOwner,
-    #[error("{0}")]
-    Unavailable(String),
-    #[error("{object} is corrupt")]
-    Corrupt { object: String },
-    /// A former owner also gets this, so the caller confirms ownership again (R3).
-    #[error("{object} is missing")]
-    Missing { object: String },
+    /// After damage, the caller confirms ownership again (R3).
+    #[error(transparent)]
+    Tree(#[from] TreeError),
 }
 
 impl ReadError {
-    pub(crate) fn for_damaged_record() -> Self {
-        Self::Corrupt { object: "a log segment that may have changed the key".into() }
+    pub(crate) fn for_corrupt_object(object: impl Into<String>) -> Self {
+        Self::Tree(TreeError::Corrupt { object: object.into() })
     }
-}
 
-impl From<tierkv_tree::ReadError> for ReadError {
-    fn from(error: tierkv_tree::ReadError) -> Self {
-        match error {
-            tierkv_tree::ReadError::Corrupt { object } => Self::Corrupt { object },
-            tierkv_tree::ReadError::Missing { object } => Self::Missing { object },
-            error => Self::Unavailable(error.to_string()),
-        }
+    pub(crate) fn for_damaged_record() -> Self {
+        Self::for_corrupt_object("a log segment that may have changed the key")
     }
 }
 
 impl From<FormatError> for ReadError {
     fn from(error: FormatError) -> Self {
-        Self::Corrupt { object: format!("a record ({error})") }
+        Self::for_corrupt_object(format!("a record ({error})"))
     }
 }
 
@@ -92,8 +83,8 @@ pub enum EngineError {
     Cache(String),
 }
 
-impl From<tierkv_tree::ReadError> for EngineError {
-    fn from(error: tierkv_tree::ReadError) -> Self {
+impl From<TreeError> for EngineError {
+    fn from(error: TreeError) -> Self {
         Self::Read(error.into())
     }
 }

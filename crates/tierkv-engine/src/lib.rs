@@ -28,7 +28,7 @@ mod write;
 
 pub use config::{CommitMode, EngineConfig};
 pub use engine::Engine;
-pub use error::{EngineError, ReadError, WriteError};
+pub use error::{EngineError, ReadError, TreeError, WriteError};
 pub use log::read_log;
 pub use maintenance::PeerPurger;
 pub use manifest::{

@@ -11,7 +11,7 @@ use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_tree::Tree;
 use tokio::time::{Instant, timeout_at};
 
-use crate::error::ReadError;
+use crate::error::{ReadError, TreeError};
 use crate::namespace::Namespace;
 use crate::visible::Lookup;
 use crate::write::QueuedVersion;
@@ -215,7 +215,7 @@ impl Namespace {
         timeout_at(deadline, self.progress.wait_for_batch(last_batch))
             .await
             .map_err(|_| {
-                ReadError::Unavailable("a queued write decides whether the key has expired".into())
+                TreeError::Unavailable("a queued write decides whether the key has expired".into())
             })?
             .map_err(|_| ReadError::NotOwner)?;
         let newest = records

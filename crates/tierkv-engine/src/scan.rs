@@ -79,10 +79,8 @@ impl StoredSnapshot {
         let manifest = read_head(&context.store, namespace).await?.manifest;
         let replay = replay_logs(context.store.clone(), manifest.clone()).await?;
         if let Some(damage) = replay.damage.iter().find(|damage| !damage.is_request_only) {
-            return Err(ReadError::Corrupt {
-                object: damage.object.get_object_key(namespace, SegmentKind::Log),
-            }
-            .into());
+            let object = damage.object.get_object_key(namespace, SegmentKind::Log);
+            return Err(ReadError::for_corrupt_object(object).into());
         }
         let now_ms = manifest.clock_ms.max(context.env.get_unix_ms());
         Ok(Self {

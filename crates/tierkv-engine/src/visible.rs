@@ -53,9 +53,9 @@ impl Visible {
         is_affected: impl Fn(&DamageInfo) -> bool,
     ) -> Result<(), ReadError> {
         match self.damage.iter().find(|damage| is_affected(damage)) {
-            Some(damage) => Err(ReadError::Corrupt {
-                object: damage.object.get_object_key(namespace, damage.get_object_kind()),
-            }),
+            Some(damage) => Err(ReadError::for_corrupt_object(
+                damage.object.get_object_key(namespace, damage.get_object_kind()),
+            )),
             None => Ok(()),
         }
     }

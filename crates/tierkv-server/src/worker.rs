@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tierkv_cluster::{ConfirmError, Confirmation, NamespaceGuard, Route};
-use tierkv_engine::ReadError;
+use tierkv_engine::{ReadError, TreeError};
 use tierkv_format::NamespaceId;
 use tierkv_runtime::instrument::record_probe;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
@@ -106,9 +106,9 @@ impl Worker {
             ReadError::NotOwner => {
                 Failure::Redirect(self.find_redirect(guard.get_namespace().get_id()).await)
             }
-            ReadError::Unavailable(reason) => Failure::Unavailable(reason.into()),
+            ReadError::Tree(TreeError::Unavailable(reason)) => Failure::Unavailable(reason.into()),
             // R3: the new owner may have collected the segment, or overwritten the damaged key.
-            ReadError::Missing { .. } | ReadError::Corrupt { .. } => {
+            ReadError::Tree(TreeError::Missing { .. } | TreeError::Corrupt { .. }) => {
                 record_probe("server.confirmation_after_unreadable_segment");
                 let confirmation = self.confirm_ownership(guard, 0).await;
                 confirmation.err().unwrap_or_else(|| Failure::Corrupt(error.to_string()))

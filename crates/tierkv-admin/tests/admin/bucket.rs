@@ -139,7 +139,7 @@ impl Bucket {
                             record.map(|record| String::from_utf8_lossy(record.get_value()).into()),
                         )
                     }
-                    Err(ReadError::Corrupt { .. } | ReadError::Missing { .. }) => None,
+                    Err(ReadError::Tree(error)) if error.is_damage() => None,
                     Err(error) => panic!("{key}: {error}"),
                 },
             );

@@ -1,6 +1,6 @@
 //! Creating a cluster, fencing, and damaged manifests and logs.
 
-use tierkv_engine::{EngineError, ReadError, WriteError, initialize_cluster};
+use tierkv_engine::{EngineError, ReadError, TreeError, WriteError, initialize_cluster};
 use tierkv_store::{Fault, FaultRule, StoreError};
 
 use crate::harness::{Cluster, get_reply, sleep_seconds};
@@ -116,7 +116,7 @@ async fn damaged_log_never_exposes_the_value_that_it_deleted() {
             for _ in 0..2 {
                 let error = node.start_get("key").await.unwrap_err();
                 assert!(
-                    matches!(&error, ReadError::Corrupt { object } if *object == log),
+                    matches!(&error, ReadError::Tree(TreeError::Corrupt { object }) if *object == log),
                     "{error}"
                 );
                 assert_eq!(node.get("other").await, None);
@@ -151,5 +151,5 @@ async fn log_that_was_lost_before_flushall_affects_only_request_ids() {
     node.namespace.flush_memtable().await.unwrap();
     assert_eq!(node.get("key").await, None);
     let repeat = get_reply(node.submit_append("key", "old", Some("id"))).await;
-    assert!(matches!(repeat, Err(WriteError::Read(ReadError::Corrupt { .. }))));
+    assert!(matches!(repeat, Err(WriteError::Read(ReadError::Tree(TreeError::Corrupt { .. })))));
 }
