@@ -16,6 +16,7 @@ use tierkv_commands::{
     Arguments, CommandKind, Keyspace, MemoryKeyspace, OwnedArguments, Protocol, ReplyWriter,
     RequestLimits, RequestParser, execute, execute_read, resolve_command,
 };
+use tierkv_format::hash::HashPatch;
 use tierkv_format::{Expiry, Key, Record, RecordKind};
 
 const KEY: &[u8] = b"entity:000012345678";
@@ -35,6 +36,10 @@ impl Keyspace for FixedKeyspace<'_> {
 
     fn put(&mut self, key: &[u8], kind: RecordKind, expiry: Expiry, value: &[u8]) {
         black_box(Record::new(Key { position: 0, bytes: key }, kind, expiry, value));
+    }
+
+    fn patch_hash(&mut self, _key: &[u8], patch: HashPatch) {
+        black_box(self.0.cloned().map(|record| record.apply_patch(&patch)));
     }
 
     fn delete(&mut self, _key: &[u8]) {

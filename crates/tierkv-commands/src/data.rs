@@ -133,6 +133,11 @@ impl WriteContext<'_> {
 
     /// Stores the edited hash with the key's expiry time, or deletes the key if no field remains.
     fn update_hash(&mut self, old: &OldValue, editor: HashEditor<'_>) -> CommandResult {
+        let patch = editor.create_patch()?;
+        if let Some(patch) = patch.filter(|patch| patch.get_new_length() <= MAX_VALUE_BYTES) {
+            self.keyspace.patch_hash(self.arguments.get(1), patch);
+            return Ok(());
+        }
         match editor.finish()? {
             Some(hash) if hash.bytes.len() > MAX_VALUE_BYTES => {
                 return Err(CommandError::HashTooLarge);

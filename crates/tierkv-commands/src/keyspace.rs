@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use tierkv_format::hash::HashPatch;
 use tierkv_format::{Expiry, Key, Record, RecordKind};
 
 /// The keys of one slot at one instant.
@@ -15,6 +16,9 @@ pub trait Keyspace {
 
     /// Replaces the key. `key` and `value` are within the record limits.
     fn put(&mut self, key: &[u8], kind: RecordKind, expiry: Expiry, value: &[u8]);
+
+    /// Changes the hash that [`Self::get`] returned. It is the command's last use of the key.
+    fn patch_hash(&mut self, key: &[u8], patch: HashPatch);
 
     /// Deletes the key, which may be absent.
     fn delete(&mut self, key: &[u8]);
@@ -51,6 +55,11 @@ impl Keyspace for MemoryKeyspace {
             key.to_vec(),
             Record::new(Key { position: 0, bytes: key }, kind, expiry, value),
         );
+    }
+
+    fn patch_hash(&mut self, key: &[u8], patch: HashPatch) {
+        let record = self.get(key).expect("the command has read the hash");
+        self.records.insert(key.to_vec(), record.apply_patch(&patch));
     }
 
     fn delete(&mut self, key: &[u8]) {

@@ -7,6 +7,7 @@
 mod editor;
 mod encoder;
 mod layout;
+mod patch;
 #[cfg(test)]
 mod tests;
 
@@ -19,6 +20,7 @@ pub use self::editor::HashEditor;
 pub use self::encoder::EncodedHash;
 use self::encoder::{Part, Parts};
 use self::layout::{HEADER_BYTES, LONG_FIELD_MARKER, Layout};
+pub use self::patch::HashPatch;
 use crate::error::FormatError;
 
 const MALFORMED_ENTRY: FormatError = FormatError::Malformed("hash entry");

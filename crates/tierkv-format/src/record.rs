@@ -5,7 +5,7 @@ use std::fmt;
 use bytes::{BufMut, Bytes};
 
 use crate::error::FormatError;
-use crate::hash::remove_expired_fields;
+use crate::hash::{HashPatch, remove_expired_fields};
 use crate::key::{Key, Position};
 use crate::request::RequestRecord;
 
@@ -13,6 +13,7 @@ pub const MAX_KEY_BYTES: usize = u16::MAX as usize;
 /// The limit of a string, and of an encoded hash.
 pub const MAX_VALUE_BYTES: usize = 16 << 20;
 pub const RECORD_HEADER_BYTES: usize = 15;
+const VALUE_LENGTH_OFFSET: usize = 11;
 
 const KIND_MASK: u8 = 0x07;
 const HAS_KEY_EXPIRY: u8 = 0x08;
@@ -78,7 +79,8 @@ impl<'a> RecordRef<'a> {
         if flags & !(HAS_KEY_EXPIRY | HAS_FIELD_EXPIRY) > RecordKind::Damaged as u8 {
             return Err(FormatError::Malformed("record kind"));
         }
-        let length = header.get_value_offset() + u32::from_le_bytes(read_array(bytes, 11)) as usize;
+        let length = header.get_value_offset()
+            + u32::from_le_bytes(read_array(bytes, VALUE_LENGTH_OFFSET)) as usize;
         let (record, rest) =
             bytes.split_at_checked(length).ok_or(FormatError::Truncated("record"))?;
         Ok((Self(record), rest))
@@ -249,6 +251,32 @@ impl Record {
 
     pub fn new_tombstone(key: Key<'_>) -> Self {
         Self::new(key, RecordKind::Tombstone, Expiry::NEVER, &[])
+    }
+
+    /// Returns the length of the record after [`Self::apply_patch`].
+    pub fn get_patched_length(&self, patch: &HashPatch) -> usize {
+        self.view().get_value_offset() + patch.get_new_length()
+    }
+
+    /// Applies a patch of this record's hash. It copies the record only if the buffer is shared or
+    /// has the wrong size.
+    pub fn apply_patch(self, patch: &HashPatch) -> Self {
+        let (value_offset, length) =
+            (self.view().get_value_offset(), self.get_patched_length(patch));
+        let required_capacity = length.max(self.0.len());
+        let copy_bytes = |bytes: &[u8]| {
+            let mut copy = Vec::with_capacity(required_capacity + length / 32);
+            copy.extend_from_slice(bytes);
+            copy
+        };
+        let mut bytes = if self.0.is_unique() { self.0.into() } else { copy_bytes(&self.0) };
+        if !(required_capacity..=required_capacity + length / 16).contains(&bytes.capacity()) {
+            bytes = copy_bytes(&bytes);
+        }
+        patch.apply(&mut bytes, value_offset);
+        bytes[VALUE_LENGTH_OFFSET..RECORD_HEADER_BYTES]
+            .copy_from_slice(&(patch.get_new_length() as u32).to_le_bytes());
+        Self(bytes.into())
     }
 
     /// Wraps bytes that came from [`Self::as_bytes`]. Accessors panic on any other bytes.

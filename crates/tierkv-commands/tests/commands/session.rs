@@ -7,6 +7,7 @@ use tierkv_commands::{
     Arguments, CommandId, CommandKind, Keyspace, MemoryKeyspace, OwnedArguments, Protocol,
     ReplyWriter, execute, execute_command_introspection, resolve_command,
 };
+use tierkv_format::hash::HashPatch;
 use tierkv_format::{Expiry, Record, RecordKind};
 
 pub const START_MS: u64 = 1_000_000;
@@ -39,6 +40,11 @@ impl Keyspace for CheckedKeyspace<'_> {
     fn put(&mut self, key: &[u8], kind: RecordKind, expiry: Expiry, value: &[u8]) {
         self.record_write(key);
         self.inner.put(key, kind, expiry, value);
+    }
+
+    fn patch_hash(&mut self, key: &[u8], patch: HashPatch) {
+        self.record_write(key);
+        self.inner.patch_hash(key, patch);
     }
 
     fn delete(&mut self, key: &[u8]) {

@@ -3,13 +3,15 @@
 //! Small records are copied into shared chunks, and each batch has its own index. A write therefore
 //! touches only recently used memory, and a batch is freed with a few calls, outside the write lock.
 
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry as TableEntry;
 use tierkv_cache::prefetch_line;
 use tierkv_format::key::get_table_hash;
 use tierkv_format::{Key, Position, Record, RecordRef};
 use tierkv_runtime::Reservation;
+
+use super::transaction::Version;
 
 /// The allocator's and the indexes' memory for one queued record, beyond its bytes.
 const RECORD_OVERHEAD_BYTES: usize = 128;
@@ -19,10 +21,10 @@ const MAX_CHUNK_RECORD_BYTES: usize = 4 << 10;
 const MAX_CHUNK_BYTES: usize = 64 << 10;
 const CACHE_LINE_BYTES: usize = 64;
 
-/// Returns the memory that `record` occupies in the write queue.
-pub(super) fn get_memory_bytes(record: &Record) -> usize {
+/// Returns the memory that a record of `length` bytes occupies in the write queue.
+pub(super) fn get_memory_bytes(length: usize) -> usize {
     // The allocator's size classes and the ends of chunks waste up to an eighth.
-    record.as_bytes().len() * 9 / 8 + RECORD_OVERHEAD_BYTES
+    length * 9 / 8 + RECORD_OVERHEAD_BYTES
 }
 
 pub(super) struct Entry {
@@ -85,8 +87,8 @@ impl Batch {
     }
 
     /// Adds or replaces a record, for which the caller has reserved [`get_memory_bytes`].
-    pub(super) fn insert_record(&mut self, record: Record, now_ms: u64) {
-        let (entries, key) = (&mut self.entries, record.get_key());
+    pub(super) fn insert_record(&mut self, version: Version, now_ms: u64) -> &Record {
+        let (entries, key) = (&mut self.entries, version.record.get_key());
         let is_match = |index: &u32| has_key(&entries[*index as usize], key);
         let get_hash = |index: &u32| get_table_hash(entries[*index as usize].position);
         match self.index.entry(get_table_hash(key.position), is_match, get_hash) {
@@ -94,13 +96,17 @@ impl Batch {
             TableEntry::Occupied(occupied) => {
                 let entry = &mut entries[*occupied.get() as usize];
                 if !std::mem::take(&mut entry.is_in_chunk) {
-                    self.reservation.shrink(get_memory_bytes(&entry.record));
+                    self.reservation.shrink(get_memory_bytes(entry.record.as_bytes().len()));
                 }
-                entry.record = record;
+                // Without this reference, a patch can change the buffer in place.
+                entry.record = Record::from_encoded(Bytes::new());
+                entry.record = version.into_record();
+                &entry.record
             }
             TableEntry::Vacant(vacant) => {
                 vacant.insert(entries.len() as u32);
-                let (position, length) = (key.position, record.as_bytes().len());
+                let record = version.into_record();
+                let (position, length) = (record.get_position(), record.as_bytes().len());
                 let chunk_bytes = (self.reservation.get_byte_count() / 8).min(MAX_CHUNK_BYTES);
                 let is_in_chunk = length <= MAX_CHUNK_RECORD_BYTES.min(chunk_bytes / 8);
                 let record = if is_in_chunk {
@@ -117,6 +123,7 @@ impl Batch {
                     record
                 };
                 entries.push(Entry { position, record, first_evaluated_ms: now_ms, is_in_chunk });
+                &entries[entries.len() - 1].record
             }
         }
     }

@@ -163,7 +163,8 @@ impl Namespace {
             writer.slot_queues.get_mut(&slot).and_then(|queue| queue.keys.get_mut(key))
             && matches!(loaded.state, LoadState::Loading { load_id, .. } if load_id == finished_load_id)
         {
-            loaded.reservation.force_grow(result.as_ref().map_or(0, get_memory_bytes));
+            let length = result.as_ref().map_or(0, |record| record.as_bytes().len());
+            loaded.reservation.force_grow(get_memory_bytes(length));
             loaded.state = LoadState::Finished(result);
             self.evaluate_loaded_requests(&mut writer, slot);
         }

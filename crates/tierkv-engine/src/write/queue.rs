@@ -71,13 +71,13 @@ impl Queue {
         self.unsent.push_back(batch);
     }
 
-    /// Returns the batch in which the caller must insert `records`, or `None` if the pool is full.
-    pub fn try_reserve<'a>(
+    /// Returns the batch in which the caller must insert the records, or `None` if the pool is full.
+    pub fn try_reserve(
         &mut self,
-        records: impl Iterator<Item = &'a Record>,
+        record_lengths: impl Iterator<Item = usize>,
         now_ms: u64,
     ) -> Option<&mut Batch> {
-        let byte_count = records.map(get_memory_bytes).sum();
+        let byte_count = record_lengths.map(get_memory_bytes).sum();
         if self.unsent.back().is_some_and(|batch| !self.is_full(batch)) {
             self.unsent.back_mut()?.reservation.try_grow(byte_count).then_some(())?;
         } else {

@@ -13,7 +13,7 @@ use super::loading::SlotQueue;
 use super::overload::OverloadDetector;
 use super::queue::Queue;
 use super::ticket::{Evaluation, Outcome, Stage, Ticket};
-use super::transaction::Transaction;
+use super::transaction::{Transaction, Version};
 use super::watch::{Watch, WatchRegistry};
 use crate::error::{ReadError, WriteError};
 use crate::namespace::Namespace;
@@ -287,13 +287,14 @@ impl Namespace {
         }
 
         let former_state = writer.queue.get_unsent_state();
-        let batch = writer.queue.try_reserve(transaction.list_writes(), now_ms);
+        let batch =
+            writer.queue.try_reserve(transaction.list_writes().map(Version::get_length), now_ms);
         let batch = batch.ok_or(WriteError::QueueFull)?;
         let mut slot_queue = writer.slot_queues.get_mut(&request.slot);
-        for record in transaction.take_writes() {
+        for version in transaction.take_writes() {
+            let record = batch.insert_record(version, now_ms);
             writer.watches.mark_changed(record.get_position());
-            slot_queue.iter_mut().for_each(|slot_queue| slot_queue.update_record(&record));
-            batch.insert_record(record, now_ms);
+            slot_queue.iter_mut().for_each(|slot_queue| slot_queue.update_record(record));
         }
         let batch = batch.number;
         if writer.queue.get_unsent_state() != former_state {

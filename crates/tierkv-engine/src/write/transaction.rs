@@ -2,13 +2,32 @@
 
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry as TableEntry;
+use tierkv_format::hash::HashPatch;
 use tierkv_format::key::get_table_hash;
 use tierkv_format::record::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 use tierkv_format::{Expiry, Key, Record, RecordKind};
 
-struct Version {
-    record: Record,
+pub(super) struct Version {
+    pub record: Record,
+    /// A change to `record` that waits until the queue can give up its reference to the buffer.
+    pub patch: Option<Box<HashPatch>>,
     is_written: bool,
+}
+
+impl Version {
+    pub fn get_length(&self) -> usize {
+        let record = &self.record;
+        self.patch
+            .as_ref()
+            .map_or(record.as_bytes().len(), |patch| record.get_patched_length(patch))
+    }
+
+    pub fn into_record(self) -> Record {
+        match self.patch {
+            Some(patch) => self.record.apply_patch(&patch),
+            None => self.record,
+        }
+    }
 }
 
 /// Its changes apply atomically, or not at all. It is reused, to keep its allocations.
@@ -19,6 +38,8 @@ pub struct Transaction {
     /// One for each key, in the order of first use.
     versions: Vec<Version>,
     index: HashTable<usize>,
+    /// The only version that can have a patch.
+    patched_index: Option<usize>,
     pub(super) has_watch_failed: bool,
     /// Set if the caller broke a rule. The request then fails as a whole.
     pub(super) misuse: std::cell::Cell<Option<&'static str>>,
@@ -36,6 +57,7 @@ impl Transaction {
         }
         self.versions.clear();
         self.index.clear();
+        self.patched_index = None;
         self.has_watch_failed = false;
         self.misuse.set(None);
     }
@@ -55,17 +77,17 @@ impl Transaction {
         let get_hash = |index: &usize| get_table_hash(versions[*index].record.get_position());
         match self.index.entry(get_table_hash(key.position), is_match, get_hash) {
             TableEntry::Occupied(occupied) => {
-                versions[*occupied.get()] = Version { record, is_written };
+                versions[*occupied.get()] = Version { record, patch: None, is_written };
             }
             TableEntry::Vacant(vacant) => {
                 vacant.insert(versions.len());
-                versions.push(Version { record, is_written });
+                versions.push(Version { record, patch: None, is_written });
             }
         }
     }
 
-    pub(super) fn list_writes(&self) -> impl Iterator<Item = &Record> {
-        self.versions.iter().filter(|version| version.is_written).map(|version| &version.record)
+    pub(super) fn list_writes(&self) -> impl Iterator<Item = &Version> {
+        self.versions.iter().filter(|version| version.is_written)
     }
 
     pub(super) fn has_writes(&self) -> bool {
@@ -73,9 +95,9 @@ impl Transaction {
     }
 
     /// Ends the transaction. The records were never cloned, which would cost an allocation each.
-    pub(super) fn take_writes(&mut self) -> impl Iterator<Item = Record> {
+    pub(super) fn take_writes(&mut self) -> impl Iterator<Item = Version> {
         self.index.clear();
-        self.versions.drain(..).filter(|version| version.is_written).map(|version| version.record)
+        self.versions.drain(..).filter(|version| version.is_written)
     }
 
     /// Returns the namespace clock, which is constant during the transaction.
@@ -88,15 +110,43 @@ impl Transaction {
         self.has_watch_failed
     }
 
+    fn find_version(&self, key: Key<'_>) -> Option<usize> {
+        let is_match = |index: &usize| self.versions[*index].record.get_key() == key;
+        let index = self.index.find(get_table_hash(key.position), is_match);
+        if index.is_none() {
+            self.misuse.set(Some("a command read a key that it did not declare"));
+        }
+        index.copied()
+    }
+
     /// Returns the live record of a key that is in the request's `read_keys`, or that it has written.
     pub fn get(&self, key: Key<'_>) -> Option<&Record> {
-        let is_match = |index: &usize| self.versions[*index].record.get_key() == key;
-        let Some(index) = self.index.find(get_table_hash(key.position), is_match) else {
-            self.misuse.set(Some("a command read a key that it did not declare"));
-            return None;
-        };
-        Some(&self.versions[*index].record)
-            .filter(|record| record.get_kind() != RecordKind::Tombstone)
+        let version = &self.versions[self.find_version(key)?];
+        if version.patch.is_some() {
+            self.misuse.set(Some("a command read a key before `apply_patch`"));
+        }
+        Some(&version.record).filter(|record| record.get_kind() != RecordKind::Tombstone)
+    }
+
+    /// Changes the hash that [`Self::get`] returned. The last patch of a transaction needs no copy
+    /// of a record that is in the open batch.
+    pub fn patch_hash(&mut self, key: Key<'_>, patch: HashPatch) {
+        self.apply_patch();
+        self.patched_index = self.find_version(key);
+        if let Some(index) = self.patched_index {
+            let version = &mut self.versions[index];
+            (version.patch, version.is_written) = (Some(Box::new(patch)), true);
+        }
+    }
+
+    /// Makes the result of [`Self::patch_hash`] readable.
+    pub fn apply_patch(&mut self) {
+        if let Some(index) = self.patched_index.take() {
+            let record = self.versions.swap_remove(index).into_record();
+            self.versions.push(Version { record, patch: None, is_written: true });
+            let last_index = self.versions.len() - 1;
+            self.versions.swap(index, last_index);
+        }
     }
 
     pub fn put(&mut self, key: Key<'_>, kind: RecordKind, expiry: Expiry, value: &[u8]) {

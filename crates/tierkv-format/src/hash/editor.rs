@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use smallvec::SmallVec;
 
 use super::encoder::{EncodedHash, INLINE_CHANGE_COUNT, Part, Parts, encode_parts};
-use super::{HashEntry, HashView, Location, hash_field};
+use super::{HashEntry, HashPatch, HashView, Location, hash_field};
 use crate::error::FormatError;
 
 /// Up to this many changes are searched linearly, which needs no index.
@@ -84,6 +84,13 @@ impl<'a> HashEditor<'a> {
     #[inline]
     pub fn set_field(&mut self, entry: HashEntry<'a>) -> Result<bool, FormatError> {
         Ok(self.update_field(entry.field, |_| Some(entry))?.is_none())
+    }
+
+    /// Returns the change as a patch, if it is to one field of a wide hash without expiry times.
+    pub fn create_patch(&self) -> Result<Option<HashPatch>, FormatError> {
+        let [change] = &self.changes[..] else { return Ok(None) };
+        let indexes = change.index..change.index + usize::from(change.is_in_source);
+        HashPatch::new(&self.source, indexes, change.hash, change.entry)
     }
 
     /// Encodes the result; `None` if no field remains.

@@ -108,6 +108,18 @@ fn get_encoded_length(entry: &HashEntry<'_>) -> usize {
     (if is_long_field(entry.field) { 5 } else { 1 }) + entry.field.len() + entry.value.len()
 }
 
+#[inline]
+pub(super) fn append_entry(bytes: &mut Vec<u8>, entry: &HashEntry<'_>) {
+    if is_long_field(entry.field) {
+        bytes.push(LONG_FIELD_MARKER);
+        bytes.extend_from_slice(&(entry.field.len() as u32).to_le_bytes());
+    } else {
+        bytes.push(entry.field.len() as u8);
+    }
+    bytes.extend_from_slice(entry.field);
+    bytes.extend_from_slice(entry.value);
+}
+
 /// Fills preallocated columns while it appends entries.
 struct Encoder {
     layout: Layout,
@@ -141,14 +153,7 @@ impl Encoder {
 
     #[inline]
     fn push_entry(&mut self, hash: u32, entry: HashEntry<'_>) {
-        if is_long_field(entry.field) {
-            self.bytes.push(LONG_FIELD_MARKER);
-            self.bytes.extend_from_slice(&(entry.field.len() as u32).to_le_bytes());
-        } else {
-            self.bytes.push(entry.field.len() as u8);
-        }
-        self.bytes.extend_from_slice(entry.field);
-        self.bytes.extend_from_slice(entry.value);
+        append_entry(&mut self.bytes, &entry);
         let (end_offset, is_indexed) =
             (self.bytes.len() - self.entries_start, self.layout.is_indexed);
         let (tags, offsets, expiry_times) = self.get_columns();

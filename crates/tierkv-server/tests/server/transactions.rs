@@ -98,3 +98,45 @@ async fn once_runs_a_write_one_time() {
         assert_eq!(node.connect().run_pipeline(&repeat).await[5..], ["*[:2 _null]", "$2"]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn edits_of_a_wide_hash_stay_invisible_until_their_commit() {
+    let fields: String = (0..1000).map(|index| format!(" f{index} {index}")).collect();
+    let create_hash = format!("HSET wide{fields}");
+    let steps = [
+        ("HSET wide f1 longer", ":0"),
+        ("HSET wide added 1", ":1"),
+        ("HDEL wide f2", ":1"),
+        ("ONCE wide id HINCRBY wide f9 1", ":10"),
+        ("ONCE wide id HINCRBY wide f9 1", ":10"),
+        ("MULTI", "+OK"),
+        ("HINCRBY wide f999 1", "+QUEUED"),
+        ("HINCRBY wide f999 1", "+QUEUED"),
+        ("HLEN wide", "+QUEUED"),
+        ("HSET wide f100 1", "+QUEUED"),
+        ("EXEC", "*[:1000 :1001 :1000 :0]"),
+        ("HMGET wide f0 f1 f2 f9 f100 f999 added", "*[$0 $longer $null $10 $1 $1001 $1]"),
+        ("MULTI", "+OK"),
+        ("HSET wide f1 last", "+QUEUED"),
+        ("DEL wide", "+QUEUED"),
+        ("EXEC", "*[:0 :1]"),
+        ("HLEN wide", ":0"),
+    ];
+    let node = start_single_node(ServerConfig::default()).await;
+    let (mut client, mut other) = (node.connect(), node.connect());
+    for is_pipelined in [false, true] {
+        assert_eq!(client.call(&create_hash).await, ":1000");
+        let id = format!("id-{is_pipelined}");
+        let commands = steps.map(|(command, _)| command.replace(" id ", &format!(" {id} ")));
+        let steps: Vec<_> =
+            commands.iter().map(String::as_str).zip(steps.map(|step| step.1)).collect();
+        client.check_steps(is_pipelined, &steps).await;
+    }
+
+    assert_eq!(client.call(&create_hash).await, ":1000");
+    client.send(&["HSET wide f1 8", "HSET wide f1 9"]).await;
+    tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+    assert_eq!(other.call("HGET wide f1").await, "$1");
+    assert_eq!(client.receive_replies(2).await, [":0", ":0"]);
+    assert_eq!(other.call("HGET wide f1").await, "$9");
+}
