@@ -7,6 +7,7 @@ Both servers run on loopback and start empty. tierkv has one node.
 import os
 import random
 import sys
+import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -17,6 +18,9 @@ from redis import Redis
 Command = tuple[str | bytes | int, ...]
 PIPELINE_LENGTH = 5000
 MIB = 1 << 20
+IDLE_INTERVAL_S = 0.3
+IDLE_TIMEOUT_S = 60
+MAX_IDLE_CORES = 0.02
 
 
 @dataclass
@@ -50,6 +54,9 @@ def list_families(scale: int) -> Iterator[Family]:
     def create_mget(index: int) -> list[Command]:
         return [("MGET", *[f"{prefix}s{index}"] * 10)]
 
+    def create_wide_update(index: int) -> list[Command]:
+        return [("HSET", f"{prefix}w0", f"f{index % wide_count}", index)]
+
     def is_ok(reply: Any) -> bool:
         return bool(reply == b"OK")
 
@@ -76,6 +83,7 @@ def list_families(scale: int) -> Iterator[Family]:
         "HSET, wide", create("HSET", *wide_fields, key="w"), equals(wide_count), 200 * scale
     )
     yield Family("HSET of 1, wide", create("HSET", "f1", "new", key="w"), equals(0), 200 * scale)
+    yield Family("HSET of 1, one wide hash", create_wide_update, equals(0), scale)
 
 
 def read_cpu_seconds(pid: str) -> float:
@@ -86,6 +94,17 @@ def read_cpu_seconds(pid: str) -> float:
         )
         / 1e9
     )
+
+
+def wait_until_idle(pid: str) -> float:
+    """Waits for the flush and compaction that a family caused, and returns the CPU time by then."""
+    deadline, seconds = time.monotonic() + IDLE_TIMEOUT_S, read_cpu_seconds(pid)
+    while time.monotonic() < deadline:
+        time.sleep(IDLE_INTERVAL_S)
+        former_seconds, seconds = seconds, read_cpu_seconds(pid)
+        if seconds - former_seconds < IDLE_INTERVAL_S * MAX_IDLE_CORES:
+            return former_seconds
+    sys.exit(f"process {pid} is still busy after {IDLE_TIMEOUT_S} s")
 
 
 def run_family(client: Redis, family: Family, count: int) -> None:
@@ -125,7 +144,7 @@ def main() -> None:
             for client, pid in servers[: 1 if family.name.startswith("ONCE") else 2]:
                 start = read_cpu_seconds(pid)
                 run_family(client, family, count)
-                cells.append(f"{(read_cpu_seconds(pid) - start) / count * 1e6:.1f}")
+                cells.append(f"{(wait_until_idle(pid) - start) / count * 1e6:.1f}")
             print(f"| {scale} | {family.name} | {' | '.join(cells)} |", flush=True)
         cells = []
         for client, pid in servers:
