@@ -138,7 +138,7 @@ mod tests {
             (field_count, value_length) in prop_oneof![(511..516u16, 0..9usize), (1..4u16, 21_000..70_000usize)],
             edits in prop::collection::vec((0..700u16, prop::option::of(0..300usize), any::<bool>()), 1..20),
         ) {
-            let create_field = |index: u16| index.to_le_bytes().repeat(1 + usize::from(index % 7 == 0) * 150);
+            let create_field = |index: u16| index.to_le_bytes().repeat(1 + usize::from(index.is_multiple_of(7)) * 150);
             let fields: Vec<_> = (0..field_count).map(create_field).collect();
             let value = vec![1; value_length];
             let mut editor = HashEditor::new(HashView::default(), 0);
