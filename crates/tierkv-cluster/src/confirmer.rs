@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::future::poll_fn;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -366,6 +367,13 @@ async fn gather_reads(queue: &ConfirmationQueue) {
     let deadline = Instant::now() + GATHER_TIME_LIMIT;
     for _ in 0..GATHER_TURN_LIMIT {
         tokio::task::yield_now().await;
+        // An io_uring driver has only just woken its connections. This queues the task behind them.
+        poll_fn(|context| {
+            context.waker().wake_by_ref();
+            Poll::Ready(())
+        })
+        .await;
+        futures::pending!();
         if queue.wake_confirmer.notified().now_or_never().is_none() || Instant::now() >= deadline {
             return;
         }

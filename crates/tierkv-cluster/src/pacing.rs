@@ -13,8 +13,10 @@ const OVERRUN_ALLOWANCE: Duration = Duration::from_micros(250);
 const MAX_CHARGED_OVERRUN: Duration = Duration::from_millis(1);
 const INITIAL_BUDGET: Duration = Duration::from_millis(2);
 const MAX_BUDGET: Duration = Duration::from_millis(16);
-/// How long spacing stays off after it has used up its budget.
-const SUSPENSION: Duration = Duration::from_secs(1);
+/// How long spacing stays off after it has used up its budget. The time doubles until spacing next
+/// doubles `INITIAL_BUDGET`, so that the stalls of an overloaded machine suspend it only briefly.
+const MIN_SUSPENSION: Duration = Duration::from_millis(2);
+const MAX_SUSPENSION: Duration = Duration::from_secs(1);
 
 /// Spaces the rounds of a busy worker, so that more reads share each.
 ///
@@ -25,6 +27,7 @@ pub(crate) struct RoundPacer {
     spacing: Duration,
     latest_start_time: Instant,
     is_delaying: bool,
+    next_suspension: Duration,
     mode: Mode,
 }
 
@@ -42,7 +45,13 @@ enum Mode {
 impl RoundPacer {
     pub fn new(spacing: Duration, now: Instant) -> Self {
         let mode = Mode::Sampling { start_time: now, round_count: 0 };
-        Self { spacing, latest_start_time: now, is_delaying: false, mode }
+        Self {
+            spacing,
+            latest_start_time: now,
+            is_delaying: false,
+            next_suspension: MIN_SUSPENSION,
+            mode,
+        }
     }
 
     pub fn is_spacing(&self) -> bool {
@@ -63,8 +72,17 @@ impl RoundPacer {
             Mode::Spacing { budget } if was_delayed => {
                 let overrun = interval.saturating_sub(self.spacing).min(MAX_CHARGED_OVERRUN);
                 match (budget + OVERRUN_ALLOWANCE).checked_sub(overrun) {
-                    Some(budget) => Mode::Spacing { budget: budget.min(MAX_BUDGET) },
-                    None => Mode::Sampling { start_time: now + SUSPENSION, round_count: 0 },
+                    Some(budget) => {
+                        if budget >= 2 * INITIAL_BUDGET {
+                            self.next_suspension = MIN_SUSPENSION;
+                        }
+                        Mode::Spacing { budget: budget.min(MAX_BUDGET) }
+                    }
+                    None => {
+                        let start_time = now + self.next_suspension;
+                        self.next_suspension = (2 * self.next_suspension).min(MAX_SUSPENSION);
+                        Mode::Sampling { start_time, round_count: 0 }
+                    }
                 }
             }
             Mode::Sampling { start_time, round_count } if now >= start_time => {

@@ -6,7 +6,10 @@ const MICROSECOND: Duration = Duration::from_micros(1);
 /// Returns the number of rounds in one second of reads that arrive every `interval`.
 fn count_open_loop_rounds(spacing: Duration, interval: Duration) -> usize {
     let start_time = Instant::now();
-    let mut pacer = RoundPacer::new(spacing, start_time);
+    count_rounds(&mut RoundPacer::new(spacing, start_time), start_time, interval)
+}
+
+fn count_rounds(pacer: &mut RoundPacer, start_time: Instant, interval: Duration) -> usize {
     let mut round_count = 0;
     for index in 0..Duration::from_secs(1).div_duration_f64(interval) as u32 {
         let now = start_time + interval * index;
@@ -26,18 +29,33 @@ fn frequent_reads_share_rounds_and_infrequent_ones_are_not_delayed() {
 }
 
 #[test]
+fn spacing_resumes_soon_after_stalls() {
+    let mut now = Instant::now();
+    let mut pacer = RoundPacer::new(SPACING, now);
+    for _ in 0..20 {
+        assert!(count_rounds(&mut pacer, now, 50 * MICROSECOND) < 2100);
+        now += Duration::from_secs(1);
+        pacer.record_start(now);
+        while pacer.delay_round(now) {
+            now += 5000 * MICROSECOND;
+            pacer.record_start(now);
+        }
+    }
+}
+
+#[test]
 fn client_that_waits_for_each_reply_loses_under_one_percent_of_its_rate() {
     let (round_trip, timer_delay) = (100 * MICROSECOND, 2000 * MICROSECOND);
     let start_time = Instant::now();
     let (mut pacer, mut now) = (RoundPacer::new(SPACING, start_time), start_time);
-    for _ in 0..100_000 {
+    for _ in 0..1_000_000 {
         if pacer.delay_round(now) {
             now += timer_delay;
         }
         pacer.record_start(now);
         now += round_trip;
     }
-    assert!(now - start_time < round_trip * 101_000, "{:?}", now - start_time);
+    assert!(now - start_time < round_trip * 1_010_000, "{:?}", now - start_time);
 }
 
 #[test]
