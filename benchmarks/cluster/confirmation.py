@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Compares read confirmation by 3 and by 2 witnesses with the read lease, alternately, under the same open-loop load."""
+"""Compares the settings of read confirmation with the read lease, alternately, under the same open-loop load."""
 
 import json
 import subprocess
@@ -7,8 +7,14 @@ from typing import Any
 
 from deployment import ENVIRONMENT, Deployment, create_parser
 
-RUN_SECONDS = 8
-MODES = {"3 witnesses": [], "2 witnesses": ["--witness-count=2"], "lease": ["--read-lease=1s"]}
+RUN_SECONDS = 4
+MODES = {
+    "default": [],
+    "no-spacing": ["--confirmation-spacing=0s"],
+    "long-spacing": ["--confirmation-spacing=1ms"],
+    "two-witnesses": ["--witness-count=2"],
+    "lease": ["--read-lease=1s"],
+}
 
 
 def run_bench(deployment: Deployment, *arguments: str) -> Any:
@@ -60,10 +66,11 @@ def main() -> None:
     parser = create_parser(__doc__)
     parser.add_argument("--nodes", type=int, nargs="+", default=[3, 40])
     parser.add_argument("--read-rates", type=int, nargs="+", default=[20_000, 400_000])
+    parser.add_argument("--modes", nargs="+", choices=MODES, default=list(MODES))
     parser.add_argument("--repeats", type=int, default=3)
     options = parser.parse_args()
     for node_count in options.nodes:
-        for mode in list(MODES) * options.repeats:
+        for mode in options.modes * options.repeats:
             with Deployment(options, node_count, MODES[mode]) as deployment:
                 deployment.start_all_nodes()
                 run_bench(deployment, "--phases=load,warm")

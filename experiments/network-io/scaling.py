@@ -31,7 +31,7 @@ def main() -> None:
             wait_until_idle(deployment)
             return deployment
 
-        def measure(label: str, deployments: list[Deployment], **options: int) -> None:
+        def measure_case(deployments: list[Deployment], label: str, **options: int) -> None:
             with ThreadPoolExecutor(len(deployments)) as executor:
                 runs = [
                     executor.submit(measure_peak_reads, server, 2, pipeline=16, **options | rows)
@@ -40,15 +40,18 @@ def main() -> None:
             rate, cpu_rate = (
                 sum(run.result()[name] for run in runs) for name in ("k_per_s", "k_per_cpu_s")
             )
+            label += f", {options['threads']} generator threads for each server"
             print(f"{label}: {rate:.0f}k/s, {cpu_rate / len(runs):.0f}k per CPU second", flush=True)
 
         threaded = start_server(SERVER_CPUS)
         separate = [start_server([cpu]) for cpu in SERVER_CPUS]
         for _ in range(3):
-            measure("1 core, 3 generator threads", separate[:1], threads=3)
-            measure("1 core, 2 generator threads", separate[:1], threads=2)
-            measure("8 threads", [threaded], threads=16, read_concurrency=512)
-            measure("8 servers", separate, threads=2)
+            for count in (3, 16):
+                measure_case(separate[:1], "1 core", threads=count)
+            for count in (8, 16):
+                measure_case([threaded], "8 threads", threads=count, read_concurrency=512)
+            for count in (2, 16):
+                measure_case(separate, "8 servers", threads=count)
 
 
 if __name__ == "__main__":
