@@ -128,7 +128,8 @@ def measure_scaling(settings: Settings, builds: Sequence[Build], has_peers: bool
                         deployment,
                         2,
                         pipeline=16,
-                        threads=min(3 * core_count, len(GENERATOR_CPUS)),
+                        # More threads are idle more often, and the server pays to wake them.
+                        threads=min(3 * core_count, 8),
                         read_concurrency=64 * core_count,
                         hot_key_share=hot_key_share,
                         **rows,
