@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use tierkv_bench::client::{Client, Credentials, Reply};
 use tierkv_bench::report::Report;
+use tierkv_bench::statistics::Summary;
 use tierkv_bench::topology::{SLOT_COUNT, get_tag_slot};
 use tierkv_bench::{Args, Generator, run_benchmark};
 
@@ -123,6 +124,36 @@ fn correct_server_gives_no_wrong_answer_in_any_mode() {
     }
     let error = server.run_benchmark("--password wrong").unwrap_err();
     assert!(format!("{error:#}").contains("WRONGPASS"), "{error:#}");
+}
+
+#[test]
+#[ignore = "needs valkey-server on PATH"]
+fn write_batch_interval_defers_writes_and_counts_the_wait_as_latency() {
+    let server = Valkey::start(&[]);
+    let options = "--write-batch-interval 1h --write-rate 400 --interval 100ms --timeout 30s";
+    let report = server.run_benchmark(options).unwrap();
+    assert_clean_run(&report);
+    // The only batch is sent when the run ends, after five intervals.
+    let run = report.run.as_ref().unwrap();
+    assert!(run.intervals[..5].iter().all(|interval| interval.counts.writes == 0), "{report}");
+    assert!(run.total.counts.slowest_write_ms >= 400.0, "{report}");
+}
+
+#[test]
+#[ignore = "needs valkey-server on PATH"]
+fn write_batch_is_sent_while_the_run_continues() {
+    let server = Valkey::start(&[]);
+    let mut args = server.parse_args("--write-batch-interval 300ms --interval 100ms --read-rate 0");
+    args.traffic.duration = Duration::from_secs(30);
+    let generator = server.connect_generator(&args);
+    let mut stop_after_first_write = |interval: &Summary| {
+        if interval.counts.writes > 0 {
+            generator.stop_traffic();
+        }
+    };
+    let run = generator.run_traffic(&args.traffic, &mut stop_after_first_write).unwrap();
+    let first_index = run.intervals.iter().position(|interval| interval.counts.writes > 0);
+    assert!(matches!(first_index, Some(3..300)), "first write in interval {first_index:?}");
 }
 
 #[test]
