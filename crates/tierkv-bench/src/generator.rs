@@ -165,7 +165,7 @@ impl Generator {
                 receivers.push(receiver);
                 threads.push(scope.spawn(move || {
                     let run_worker = || {
-                        Worker::new(self, field_count, start)?.run(
+                        Worker::new(self, field_count, start)?.run_source(
                             &mut create_source(thread_index),
                             interval,
                             &sender,

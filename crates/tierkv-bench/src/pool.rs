@@ -39,7 +39,7 @@ pub struct Connection {
 
 impl Connection {
     /// Sends as much as the socket accepts.
-    pub fn flush(&mut self) -> io::Result<()> {
+    pub fn flush_output(&mut self) -> io::Result<()> {
         while self.sent_length < self.output.len() {
             match self.stream.write(&self.output[self.sent_length..]) {
                 Ok(length) => (self.sent_length, self.has_sent) = (self.sent_length + length, true),
@@ -63,7 +63,7 @@ impl Connection {
     /// Reads what is available and calls `on_reply` for each complete reply.
     ///
     /// A short read means that the socket is drained, unless `is_closing`: then the end of the stream follows it.
-    pub fn receive(
+    pub fn receive_replies(
         &mut self,
         is_closing: bool,
         mut on_reply: impl FnMut(Request, Frame<'_>),

@@ -24,6 +24,12 @@ impl LatencyHistogram {
         self.0.saturating_record(latency_ns / 1000);
     }
 
+    /// Records a failure as taking at least `timeout_ns`.
+    #[inline]
+    fn record_outcome(&mut self, latency_ns: u64, is_failed: bool, timeout_ns: u64) {
+        self.record_latency(if is_failed { latency_ns.max(timeout_ns) } else { latency_ns });
+    }
+
     fn merge(&mut self, other: &Self) {
         self.0.add(&other.0).expect("all histograms have the same bounds");
     }
@@ -136,11 +142,7 @@ impl Statistics {
         self.counts.failed_fetches += u64::from(is_failed);
         self.counts.fetches_within_50ms += u64::from(!is_failed && latency_ns <= FETCH_DEADLINE_NS);
         self.counts.slowest_fetch_ms = self.counts.slowest_fetch_ms.max(latency_ns as f64 / 1e6);
-        self.fetch_latency.record_latency(if is_failed {
-            latency_ns.max(timeout_ns)
-        } else {
-            latency_ns
-        });
+        self.fetch_latency.record_outcome(latency_ns, is_failed, timeout_ns);
     }
 
     pub fn record_write(&mut self, latency_ns: u64, error_code: Option<&str>, timeout_ns: u64) {
@@ -149,11 +151,7 @@ impl Statistics {
             None => self.counts.writes += 1,
         }
         self.counts.slowest_write_ms = self.counts.slowest_write_ms.max(latency_ns as f64 / 1e6);
-        self.write_latency.record_latency(if error_code.is_some() {
-            latency_ns.max(timeout_ns)
-        } else {
-            latency_ns
-        });
+        self.write_latency.record_outcome(latency_ns, error_code.is_some(), timeout_ns);
     }
 
     pub fn record_wrong_answer(&mut self, describe: impl FnOnce() -> String) {

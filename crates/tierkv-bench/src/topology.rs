@@ -136,7 +136,7 @@ impl TopologyWatcher {
             while let Some(watcher) = weak.upgrade() {
                 let is_requested = watcher.is_refresh_requested.swap(false, Ordering::Relaxed);
                 if is_requested || refreshed_at.elapsed() > REFRESH_INTERVAL {
-                    watcher.refresh(&mut candidates, &credentials);
+                    watcher.refresh_topology(&mut candidates, &credentials);
                     refreshed_at = Instant::now();
                 }
                 std::thread::sleep(MIN_REFRESH_INTERVAL);
@@ -146,7 +146,7 @@ impl TopologyWatcher {
     }
 
     /// Asks a different candidate each time, because one node's view may be stale.
-    fn refresh(&self, candidates: &mut Vec<SocketAddr>, credentials: &Credentials) {
+    fn refresh_topology(&self, candidates: &mut Vec<SocketAddr>, credentials: &Credentials) {
         let current = self.get_topology();
         for node in &current.nodes {
             if !candidates.contains(node) {

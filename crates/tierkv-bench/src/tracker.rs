@@ -65,7 +65,7 @@ impl<'a> Tracker<'a> {
         source: SocketAddr,
         now_ns: u64,
     ) {
-        let verdict = match (request.operation, reply) {
+        let check_result = match (request.operation, reply) {
             (_, Frame::Error(message)) => {
                 return self.handle_error(request, message, source, now_ns);
             }
@@ -85,7 +85,7 @@ impl<'a> Tracker<'a> {
                 .finish_write(request, WriteOutcome::Unanswered, None, Some("MALFORMED"), now_ns)
                 .and(Err(Violation::MalformedReply)),
         };
-        if let Err(violation) = verdict {
+        if let Err(violation) = check_result {
             self.report_violation(
                 violation,
                 request,

@@ -82,7 +82,7 @@ impl<'a> Worker<'a> {
     }
 
     /// Runs until `source` has finished and nothing is in flight. Sends each interval's statistics to `reports`.
-    pub fn run(
+    pub fn run_source(
         &mut self,
         source: &mut impl Source,
         interval: Duration,
@@ -187,7 +187,7 @@ impl<'a> Worker<'a> {
                 .pool
                 .connections
                 .get_mut(token)
-                .is_some_and(|connection| connection.flush().is_err())
+                .is_some_and(|connection| connection.flush_output().is_err())
             {
                 self.fail_connection(token, "CONNECTION");
             }
@@ -202,11 +202,11 @@ impl<'a> Worker<'a> {
         let mut result = Ok(());
         if event.is_readable() || is_closing {
             let (source, tracker, now_ns) = (connection.address, &mut self.tracker, self.now_ns);
-            result = connection.receive(is_closing, |request, reply| {
+            result = connection.receive_replies(is_closing, |request, reply| {
                 tracker.handle_reply(request, reply, source, now_ns)
             });
         }
-        if let Err(error) = result.and_then(|()| connection.flush()) {
+        if let Err(error) = result.and_then(|()| connection.flush_output()) {
             if error.kind() == io::ErrorKind::InvalidData {
                 self.tracker
                     .statistics
