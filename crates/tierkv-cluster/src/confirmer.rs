@@ -134,6 +134,7 @@ impl Confirmer {
         let mut timer = std::pin::pin!(sleep(TIMER_PERIOD));
         let mut is_timer_set = false;
         loop {
+            let mut is_early_tick = false;
             tokio::select! {
                 biased;
                 (length, _) = poll_fn(|context| socket.poll_receive(context, &mut buffer)) => {
@@ -142,11 +143,12 @@ impl Confirmer {
                 () = &mut timer, if is_timer_set => {
                     is_timer_set = false;
                     self.advance_old_rounds();
+                    is_early_tick = self.pacer.is_tick_early(Instant::now());
                 }
                 () = queue.wake_confirmer.notified() => {}
             }
             let is_waiting = !queue.waiting.lock().is_empty();
-            if is_waiting && !self.pacer.delay_round(Instant::now()) {
+            if is_waiting && !is_early_tick && !self.pacer.delay_round(Instant::now()) {
                 if self.rounds.is_empty() && !self.pacer.is_spacing() {
                     gather_reads(&queue).await;
                 }

@@ -65,6 +65,12 @@ impl RoundPacer {
         is_early
     }
 
+    /// Returns whether a timer tick must leave the waiting reads waiting. If ticks ended delays on
+    /// time, spacing would never be suspended for clients that wait for their replies.
+    pub fn is_tick_early(&self, now: Instant) -> bool {
+        self.is_delaying && now < self.latest_start_time + self.spacing + 2 * OVERRUN_ALLOWANCE
+    }
+
     pub fn record_start(&mut self, now: Instant) {
         let interval = now - std::mem::replace(&mut self.latest_start_time, now);
         let was_delayed = std::mem::take(&mut self.is_delaying);

@@ -141,6 +141,22 @@ async fn rounds_on_a_slow_network_are_not_hedged() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn sequential_reads_are_not_held_to_a_spacing_near_the_timer_resolution() {
+    let mut cluster = TestCluster::create(1, 9).await;
+    cluster.configure_node = |_, config| config.confirmation_spacing = Duration::from_micros(900);
+    cluster.start_nodes(0..3).await;
+    let namespace = cluster.list_owned_namespaces(0)[0];
+    cluster.execute(0, namespace, Request::Increment).await;
+    sleep(2 * SECOND).await;
+    cluster.execute(0, namespace, Request::Get).await;
+    let start_time = Instant::now();
+    for _ in 0..1000 {
+        assert_eq!(cluster.send_request(0, namespace, Request::Get).await, Reply::Value(Some(1)));
+    }
+    assert!(start_time.elapsed() < Duration::from_millis(100), "{:?}", start_time.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
 async fn lease_saves_rounds_and_a_successor_waits_for_it() {
     let mut cluster = TestCluster::create(1, 9).await;
     cluster.configure_node = |_, config| config.read_lease = Some(2 * SECOND);
