@@ -13,8 +13,8 @@ use crate::tree::Tree;
 
 /// The heat with which the SSD cache admits a newly written row.
 const NEW_ROW_HEAT: u8 = 1;
-const CONCURRENT_READ_COUNT: usize = 8;
-const MAX_DURATION: Duration = Duration::from_secs(3);
+const CONCURRENT_READ_COUNT: usize = 4;
+const MAX_DURATION: Duration = Duration::from_secs(5);
 /// The reads take at most this fraction of the time since the previous flush's ended, so that they
 /// do not limit the write rate.
 const DURATION_DIVISOR: u32 = 4;

@@ -328,16 +328,20 @@ impl DiskCache {
     }
 
     /// Returns the heat of the row with `key`, which a newer version replaces, and makes it cold.
-    /// It takes at most one disk read.
+    /// It takes one disk read, and returns 0 while lookups are queued.
     pub async fn take_heat(&self, namespace: NamespaceId, id: SegmentId, key: Key<'_>) -> u8 {
         let Some((Shared { device, .. }, segment)) = self.find_segment(namespace, id) else {
             return 0;
         };
-        let take_counter = async {
+        if device.admission.is_queueing() {
+            return 0;
+        }
+        let take_counter = pin!(async {
             let Some(file) = segment.load_file(device).await? else { return Ok(None) };
             file.take_counter(device, key).await
-        };
-        device.run(take_counter).await.ok().flatten().map_or(0, |counter| counter + 1)
+        });
+        // Maintenance operations take turns, which is too slow for a flush and needless for one page.
+        device.run_lookup(take_counter).await.ok().flatten().map_or(0, |counter| counter + 1)
     }
 
     /// Returns whether heat decides, or will soon decide, which rows stay cached.
