@@ -9,8 +9,9 @@ pub enum Priority {
     Commit,
     /// A client waits for the reply. Hedged; shed under overload.
     Read,
+    /// Warm-up and flush, which must not wait behind the large uploads of a compaction.
     Warmup,
-    /// Flush, compaction, scrubbing and garbage collection.
+    /// Compaction, scrubbing and garbage collection.
     Compaction,
 }
 

@@ -158,7 +158,7 @@ impl Tree {
         let Some(index) = self.source.save_schedule.choose_range(ranges.len(), is_missing) else {
             return Ok(None);
         };
-        let uploader = Uploader { source: self.source.clone(), allocator };
+        let uploader = Uploader::new(self.source.clone(), allocator);
         let task = self.clone().save_heat_range(uploader, ranges[index].clone());
         self.source.context.env.spawn(Placement::Background, task).await
     }

@@ -1,5 +1,6 @@
 //! Writes sorted records as table segments and run indexes, and flushes memtables.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -31,19 +32,27 @@ const INDEX_COPY_COUNT: usize = 2;
 const MIN_COMPRESSED_SEGMENT_COUNT: u64 = 4;
 /// A flush lets other tasks use its thread after this many records.
 const RECORDS_PER_YIELD: usize = 4096;
+/// Commits wait for a slow flush, so it uploads up to this many smaller segments in parallel.
+const FLUSH_SEGMENT_COUNT: usize = 4;
+const MIN_FLUSH_SEGMENT_BYTES: usize = 8 << 20;
 
 /// Creates objects in the store (W1).
 #[derive(Clone)]
 pub(crate) struct Uploader {
     pub source: Arc<Source>,
     pub allocator: Arc<dyn SegmentAllocator>,
+    priority: Priority,
 }
 
 impl Uploader {
+    pub fn new(source: Arc<Source>, allocator: Arc<dyn SegmentAllocator>) -> Self {
+        Self { source, allocator, priority: Priority::Compaction }
+    }
+
     /// Returns false if the store holds other bytes, so that the object needs a new ID.
     async fn try_create(&self, id: SegmentId, bytes: Bytes) -> Result<bool, ReadError> {
         let key = self.source.get_object_key(id, SegmentKind::Table);
-        match self.source.context.store.create(&key, bytes, Priority::Compaction).await {
+        match self.source.context.store.create(&key, bytes, self.priority).await {
             Ok(()) => Ok(true),
             Err(StoreError::Damaged { .. }) => {
                 record_probe("tree.upload_damaged");
@@ -180,7 +189,7 @@ pub(crate) struct RunSize {
     pub older_bytes: u64,
 }
 
-/// Divides sorted records into segments, and uploads one while it builds the next.
+/// Divides sorted records into segments, and uploads earlier ones while it builds the next.
 pub(crate) struct RunWriter {
     uploader: Uploader,
     options: SegmentOptions,
@@ -189,17 +198,39 @@ pub(crate) struct RunWriter {
     heats: Vec<u8>,
     /// The size of the records in `builder` before compression.
     record_bytes: usize,
-    upload: Option<Task<Result<Arc<SegmentInfo>, ReadError>>>,
+    /// Oldest first.
+    uploads: VecDeque<Task<Result<Arc<SegmentInfo>, ReadError>>>,
+    max_upload_count: usize,
     segments: Vec<Arc<SegmentInfo>>,
 }
 
 impl RunWriter {
     /// `expected_bytes` is what this writer adds to a run of `run_size`.
     pub fn new(uploader: Uploader, run_size: RunSize, expected_bytes: u64) -> Self {
+        let segment_bytes = uploader.source.context.config.segment_bytes;
+        Self::with_limits(uploader, run_size, expected_bytes, segment_bytes, 1)
+    }
+
+    fn for_flush(uploader: Uploader, run_size: RunSize) -> Self {
+        let byte_count = run_size.record_bytes;
+        let segment_bytes = (byte_count as usize)
+            .div_ceil(FLUSH_SEGMENT_COUNT)
+            .max(MIN_FLUSH_SEGMENT_BYTES)
+            .min(uploader.source.context.config.segment_bytes);
+        Self::with_limits(uploader, run_size, byte_count, segment_bytes, FLUSH_SEGMENT_COUNT)
+    }
+
+    fn with_limits(
+        uploader: Uploader,
+        run_size: RunSize,
+        expected_bytes: u64,
+        segment_bytes: usize,
+        max_upload_count: usize,
+    ) -> Self {
         let config = &uploader.source.context.config;
         let is_large =
             run_size.record_bytes / MIN_COMPRESSED_SEGMENT_COUNT >= config.segment_bytes as u64;
-        let capacity_bytes = config.segment_bytes.min(expected_bytes as usize);
+        let capacity_bytes = segment_bytes.min(expected_bytes as usize);
         let options = SegmentOptions {
             block_bytes: config.block_bytes,
             compression: if is_large { config.compression } else { Compression::None },
@@ -208,20 +239,21 @@ impl RunWriter {
             capacity_bytes: capacity_bytes + capacity_bytes / 16,
         };
         Self {
-            segment_bytes: config.segment_bytes,
+            segment_bytes,
             uploader,
             options,
             builder: None,
             heats: Vec::new(),
             record_bytes: 0,
-            upload: None,
+            uploads: VecDeque::new(),
+            max_upload_count,
             segments: Vec::new(),
         }
     }
 
     /// Returns the most memory that the writer holds.
     pub fn get_memory_bytes(&self) -> usize {
-        2 * self.options.capacity_bytes
+        (1 + self.max_upload_count) * self.options.capacity_bytes
     }
 
     /// Adds the next record. `heat` tells the SSD cache how much the row is worth keeping.
@@ -241,24 +273,31 @@ impl RunWriter {
         Ok(())
     }
 
-    /// Waits for the previous upload, and starts that of the current segment.
-    async fn finish_segment(&mut self) -> Result<(), ReadError> {
-        if let Some(upload) = self.upload.take() {
+    /// Waits until at most `upload_count` uploads are left.
+    async fn wait_for_uploads(&mut self, upload_count: usize) -> Result<(), ReadError> {
+        while self.uploads.len() > upload_count
+            && let Some(upload) = self.uploads.pop_front()
+        {
             self.segments.push(upload.await?);
         }
+        Ok(())
+    }
+
+    /// Starts the upload of the current segment, once there is room for it.
+    async fn finish_segment(&mut self) -> Result<(), ReadError> {
+        self.wait_for_uploads(self.max_upload_count - 1).await?;
         self.record_bytes = 0;
-        self.upload = self.builder.take().map(|builder| {
+        self.uploads.extend(self.builder.take().map(|builder| {
             let heats = std::mem::take(&mut self.heats);
             let upload = self.uploader.clone().upload_segment(builder, self.options, heats);
             self.uploader.source.context.env.spawn(Placement::Background, upload)
-        });
+        }));
         Ok(())
     }
 
     pub async fn finish(mut self) -> Result<Vec<Arc<SegmentInfo>>, ReadError> {
-        while self.builder.is_some() || self.upload.is_some() {
-            self.finish_segment().await?;
-        }
+        self.finish_segment().await?;
+        self.wait_for_uploads(0).await?;
         Ok(self.segments)
     }
 }
@@ -281,7 +320,8 @@ impl Tree {
         allocator: Arc<dyn SegmentAllocator>,
         input: FlushInput,
     ) -> Result<TreeEdit, ReadError> {
-        let uploader = Uploader { source: self.source.clone(), allocator };
+        let uploader =
+            Uploader { source: self.source.clone(), allocator, priority: Priority::Warmup };
         let task = write_run(self.clone(), uploader, input);
         self.source.context.env.spawn(Placement::Background, task).await
     }
@@ -297,7 +337,7 @@ async fn write_run(
     let context = &uploader.source.context;
     let byte_count = input.records.iter().map(|record| record.as_bytes().len() as u64).sum();
     let run_size = RunSize { record_bytes: byte_count, older_bytes };
-    let mut writer = RunWriter::new(uploader.clone(), run_size, byte_count);
+    let mut writer = RunWriter::for_flush(uploader.clone(), run_size);
     // A flush frees more memory than it takes, so it never waits for a compaction.
     let _memory =
         context.compaction_memory.force_reserve(writer.get_memory_bytes().min(byte_count as usize));

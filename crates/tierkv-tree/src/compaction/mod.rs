@@ -58,7 +58,7 @@ impl Compaction {
         allocator: Arc<dyn SegmentAllocator>,
         retention: Retention,
     ) -> Result<Option<TreeEdit>, ReadError> {
-        let uploader = Uploader { source: tree.source.clone(), allocator };
+        let uploader = Uploader::new(tree.source.clone(), allocator);
         let task = match self.damaged_object {
             Some(object) => repair::repair_object(tree.clone(), uploader, object, false).boxed(),
             None => step::run_step(self.clone(), tree.clone(), uploader, retention).boxed(),

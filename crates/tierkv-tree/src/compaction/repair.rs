@@ -29,7 +29,7 @@ impl Tree {
         for part in self.runs.iter().flat_map(|run| &run.parts) {
             catch_damage(part.load_segments(&self.source, Access::COMPACTION).await)?;
         }
-        let uploader = Uploader { source: self.source.clone(), allocator };
+        let uploader = Uploader::new(self.source.clone(), allocator);
         let task = repair_object(self.clone(), uploader, object, true);
         self.source.context.env.spawn(Placement::Background, task).await
     }

@@ -108,7 +108,7 @@ impl Tree {
         allocator: Arc<dyn SegmentAllocator>,
         objects: &BTreeSet<SegmentId>,
     ) -> Result<Arc<Self>, ReadError> {
-        let uploader = Uploader { source: self.source.clone(), allocator };
+        let uploader = Uploader::new(self.source.clone(), allocator);
         let mut edit = TreeEdit::default();
         for group in self.list_run_groups() {
             let mut new_runs: Vec<Run> = Vec::new();
