@@ -73,7 +73,7 @@ def is_balanced(deployment: Deployment) -> bool:
 def measure_case(deployment: Deployment, commands: dict[int, list[str]], row_count: int) -> str:
     first_port, *_, last_port = commands
     # A tiny memtable flushes the former backlog.
-    restart_nodes(deployment, commands, "--memtable-size=1KiB")
+    restart_nodes(deployment, commands, "--memtable-size=4KiB")
     wait_until("the flush", lambda: is_balanced(deployment) and count_logs(deployment) == 0)
     restart_nodes(deployment, commands)
     wait_until("the restart", lambda: is_balanced(deployment))
