@@ -9,7 +9,6 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use parking_lot::RwLockWriteGuard;
 use tierkv_format::key::get_position_slot;
 use tierkv_format::{DamageInfo, Key, NamespaceId, Record, RecordKind};
 use tierkv_tree::Tree;
@@ -127,8 +126,6 @@ impl Namespace {
                     .drain(..)
                     .for_each(|location| row_cache.insert(generation, batch.get_view(location)));
             }
-            // Otherwise the next iteration takes the lock again before a waiting read wakes up.
-            RwLockWriteGuard::unlock_fair(guard);
             start = end;
         }
     }
