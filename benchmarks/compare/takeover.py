@@ -92,7 +92,18 @@ def main() -> None:
     binary, first_port = Path(sys.argv[1]).resolve(), int(sys.argv[2]) if sys.argv[2:] else 11000
     temporary = Path(tempfile.gettempdir())
     ports = itertools.count(first_port)
-    settings = Settings(binary, temporary, temporary, Path("/dev/shm"), ports, 1, 1, 1024, None)
+    settings = Settings(
+        generator=binary,
+        tools_directory=temporary,
+        disk_directory=temporary,
+        store_directory=Path("/dev/shm"),
+        ports=ports,
+        time_scale=1,
+        size_scale=1,
+        job_row_size=1024,
+        profile_path=None,
+        case_names=[],
+    )
     print("| Rows | Backlog, MB | Log segments | Start, s | Takeover, s |\n" + "|---" * 5 + "|")
     for row_count, cases in itertools.groupby(CASES, lambda case: case[0]):
         with Deployment(settings) as deployment:
