@@ -377,7 +377,7 @@ def measure_reference(settings: Settings, builds: Sequence[Build], has_peers: bo
     ]
     for build in builds:
         with Deployment(settings) as deployment:
-            deployment.start_cluster(build, [CPUS] * 3, 9, "s3", threads=2, memory_cache=cache_size)
+            deployment.start_cluster(build, [CPUS] * 3, 9, "s3", threads=3, memory_cache=cache_size)
             load_rows(deployment, rows, "load")
             wait_until_idle(deployment)
             deployment.pin_servers(SERVER_CPUS)

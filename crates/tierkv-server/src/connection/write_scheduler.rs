@@ -30,6 +30,7 @@ const MIN_WRITE_SHARE: f64 = 0.25;
 const READ_PRIORITY_DURATION: Duration = Duration::from_millis(10);
 /// Unused write time accumulates up to this. It covers the resolution of a timer.
 const MAX_CREDIT_S: f64 = 0.001;
+const CREDIT_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// Limits the delay that follows one very slow command.
 const MAX_DEBT_S: f64 = 0.005;
 
@@ -38,6 +39,8 @@ struct Budget {
     /// The write time that may still be granted, in seconds.
     credit_s: f64,
     refill_time: Instant,
+    /// The time that reads have claimed beyond `refill_time`.
+    claimed: Duration,
     /// The latest refill that found reads.
     read_time: Option<Instant>,
 }
@@ -55,6 +58,7 @@ impl WriteScheduler {
             slice_remaining: MAX_SLICE,
             credit_s: MAX_CREDIT_S,
             refill_time: Instant::now(),
+            claimed: Duration::ZERO,
             read_time: None,
         };
         Arc::new(Self { budget: Arc::new(Mutex::new(budget)), read_batch_count: 0.into() })
@@ -65,7 +69,9 @@ impl WriteScheduler {
         let now = Instant::now();
         let elapsed = now - std::mem::replace(&mut budget.refill_time, now);
         let read_batch_count = self.read_batch_count.swap(0, Relaxed);
-        let unclaimed = elapsed.saturating_sub(READ_BATCH_COST * read_batch_count);
+        let claimed = budget.claimed + READ_BATCH_COST * read_batch_count;
+        budget.claimed = claimed.saturating_sub(elapsed).min(READ_PRIORITY_DURATION);
+        let unclaimed = elapsed.saturating_sub(claimed);
         let earned_s = unclaimed.as_secs_f64().max(elapsed.as_secs_f64() * MIN_WRITE_SHARE);
         budget.credit_s = (budget.credit_s + earned_s).clamp(-MAX_DEBT_S, MAX_CREDIT_S);
         if read_batch_count > 0 {
@@ -85,7 +91,7 @@ impl WriteScheduler {
             let mut has_reads = self.refill_credit(&mut budget);
             while has_reads && budget.credit_s < 0.0 {
                 record_probe("server.writes_delayed_for_reads");
-                tokio::time::sleep(Duration::from_secs_f64(-budget.credit_s)).await;
+                tokio::time::sleep(CREDIT_POLL_INTERVAL).await;
                 has_reads = self.refill_credit(&mut budget);
             }
             budget.slice_remaining =
