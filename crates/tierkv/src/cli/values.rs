@@ -1,6 +1,6 @@
 //! Parsers for option values.
 
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytesize::ByteSize;
@@ -48,7 +48,5 @@ pub fn parse_count(text: &str, max_count: usize) -> Result<usize, String> {
 
 /// Resolves `HOST:PORT`, preferring IPv4 so that `localhost` means the same on every machine.
 pub fn resolve_address(text: &str) -> Result<SocketAddr, String> {
-    let addresses =
-        text.to_socket_addrs().map_err(|error| format!("expected HOST:PORT ({error})"))?;
-    addresses.min_by_key(SocketAddr::is_ipv6).ok_or("the host has no address".into())
+    tierkv_bench::client::resolve_address(text).map_err(|error| format!("{error:#}"))
 }
