@@ -38,3 +38,9 @@ power to the stand-in's own machine. Its cost was not measured.
 
 Overwrites run at a fifth of the rate of new keys (13,000 against 69,000 a second). The likely cause, not confirmed, is
 that ext4 starts writeback when a rename replaces a file. 40 nodes overwrite about 1,200 manifests a second, so it stays.
+
+## Memory of uploads
+
+Each upload buffered 1 MiB in a growing vector, and each connection kept a read buffer of up to 400 KiB, so thousands of
+uploads after an outage took 7 GB. The buffers are now 128 and 64 KiB. A limit on concurrent uploads was rejected without a
+measurement: a paused client would hold its slots and delay all others.

@@ -89,6 +89,9 @@ struct Rule {
     delay_ms: Option<f64>,
     requests_per_second: Option<f64>,
     prefix_depth: Option<usize>,
+    /// Characters of the key that belong to the prefix after its `prefix_depth` components.
+    #[serde(default)]
+    prefix_characters: usize,
     #[serde(default)]
     reply: Reply,
     #[serde(skip)]
@@ -137,7 +140,9 @@ impl Rule {
         let key = request.get_subjects().next().unwrap_or("");
         let depth = self.prefix_depth.unwrap_or_else(|| key.matches('/').count());
         let components = [request.bucket.as_str()].into_iter().chain(key.split('/').take(depth));
-        let prefix = components.collect::<Vec<_>>().join("/");
+        let mut prefix = components.collect::<Vec<_>>().join("/") + "/";
+        let next_component = key.split('/').nth(depth).unwrap_or("");
+        prefix.extend(next_component.chars().take(self.prefix_characters));
         let count_tokens = |bucket: &TokenBucket| {
             capacity.min(bucket.token_count + (now - bucket.updated).as_secs_f64() * rate)
         };

@@ -14,7 +14,7 @@ use crate::checksum::{Algorithm, Digests};
 use crate::layout::{TEMPORARY_PREFIX, allow_missing};
 
 const HEADER_LENGTH: u64 = 128;
-/// The size of one file read or write, which bounds the memory of a transfer.
+/// The size of one file read, which bounds the memory of a download.
 pub(crate) const CHUNK_LENGTH: u64 = 1 << 20;
 
 /// The digests recorded at upload. Later damage to the file does not change them.

@@ -177,6 +177,13 @@ impl S3Request {
         self.headers.get(name).map(|value| value.to_str().unwrap_or(""))
     }
 
+    /// Returns the access key ID of a Signature Version 4 header, or "" for another request.
+    pub fn get_access_key(&self) -> &str {
+        let header = self.get_header("authorization").unwrap_or("");
+        let credential = header.split_once("Credential=").map_or("", |(_, credential)| credential);
+        credential.split_once('/').map_or("", |(access_key, _)| access_key)
+    }
+
     pub fn get_parameter(&self, name: &str) -> Option<&str> {
         self.query.get(name).map(String::as_str)
     }

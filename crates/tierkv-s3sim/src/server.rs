@@ -21,6 +21,8 @@ use crate::service::{Outcome, Service, handle_request};
 use crate::statistics::Statistics;
 
 const LISTEN_BACKLOG: u32 = 8192;
+/// A connection keeps its read buffer while it is idle, and hyper's default lets that grow to 400 KiB.
+const MAX_CONNECTION_BUFFER_LENGTH: usize = 64 << 10;
 const FILE_THREAD_COUNT: usize = 64;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -148,7 +150,8 @@ async fn serve_connection(mut stream: TcpStream, service: Arc<Service>) {
     });
     // With `half_close`, a request is not cancelled by a disconnect that follows its last byte.
     let mut builder = http1::Builder::new();
-    let connection = builder.half_close(true).serve_connection(TokioIo::new(&mut stream), handler);
+    builder.half_close(true).max_buf_size(MAX_CONNECTION_BUFFER_LENGTH);
+    let connection = builder.serve_connection(TokioIo::new(&mut stream), handler);
     tokio::select! {
         _ = connection => return,
         () = hang.notified() => {}

@@ -38,7 +38,7 @@ pub(crate) struct Statistics {
     /// Keyed by "CLASS kind status".
     responses: Mutex<BTreeMap<String, u64>>,
     deleted_objects: Mutex<BTreeMap<&'static str, u64>>,
-    /// Segment GETs that arrived while an overlapping range of the same object was in flight.
+    /// Segment GETs that arrived while their access key had an overlapping range of the object in flight.
     overlapping_gets: AtomicU64,
     #[serde(skip)]
     ranges_in_flight: Mutex<HashMap<String, Vec<Range<u64>>>>,
@@ -93,7 +93,7 @@ impl Statistics {
         }
         let range = request.get_header("range").and_then(|header| parse_range(header, u64::MAX));
         let range = range.unwrap_or(0..u64::MAX);
-        let path = format!("{}/{}", request.bucket, request.key);
+        let path = format!("{}/{}/{}", request.get_access_key(), request.bucket, request.key);
         let mut objects = self.ranges_in_flight.lock();
         let ranges = objects.entry(path.clone()).or_default();
         if ranges.iter().any(|other| other.start < range.end && range.start < other.end) {

@@ -12,11 +12,13 @@ use tokio_util::io::StreamReader;
 
 use crate::checksum::{Algorithm, Digests};
 use crate::error::{Result, S3Error, run_blocking};
-use crate::object_file::{CHUNK_LENGTH, ObjectWriter, StagedObject};
+use crate::object_file::{ObjectWriter, StagedObject};
 use crate::request::S3Request;
 
 const MAX_OBJECT_LENGTH: u64 = 5 << 30;
 const MAX_DOCUMENT_LENGTH: usize = 8 << 20;
+/// The body bytes that one upload holds in memory. Thousands of uploads can be in progress at once.
+const BUFFER_LENGTH: usize = 128 << 10;
 const MAX_LINE_LENGTH: u64 = 4096;
 const MAX_TRAILER_COUNT: usize = 16;
 
@@ -69,17 +71,18 @@ impl<R: AsyncBufRead + Unpin> PayloadReader<R> {
         Ok(())
     }
 
-    /// Returns about `CHUNK_LENGTH` bytes, or fewer at the end of the payload.
+    /// Returns `BUFFER_LENGTH` bytes, or fewer at the end of the payload.
     async fn read_buffer(&mut self) -> io::Result<Vec<u8>> {
-        let mut buffer = Vec::new();
-        while !self.is_finished && (buffer.len() as u64) < CHUNK_LENGTH {
+        let mut buffer = Vec::with_capacity(BUFFER_LENGTH);
+        while !self.is_finished && buffer.len() < BUFFER_LENGTH {
             if self.is_chunked && self.chunk_remainder == 0 {
                 self.start_chunk().await?;
                 continue;
             }
             let limit = if self.is_chunked { self.chunk_remainder } else { u64::MAX };
             let available = self.reader.fill_buf().await?;
-            let length = (available.len() as u64).min(limit) as usize;
+            let length = available.len().min(BUFFER_LENGTH - buffer.len());
+            let length = (length as u64).min(limit) as usize;
             buffer.extend_from_slice(&available[..length]);
             self.reader.consume(length);
             if !self.is_chunked {

@@ -77,6 +77,11 @@ fn throttle_limits_each_prefix() {
         assert_eq!(keys.map(|key| client.get(key).status), expected);
     }
     client.put("a", b"x").assert_error(503, "SlowDown");
+    client.set_faults(json!([
+        {"fault": "throttle", "requests_per_second": 0.001, "prefix_depth": 1, "prefix_characters": 1}
+    ]));
+    let keys = ["a/x1/1", "a/x2/1", "a/y1/1", "b/x1/1"];
+    assert_eq!(keys.map(|key| client.get(key).status), [404, 503, 404, 404]);
 }
 
 #[test]
@@ -269,12 +274,14 @@ fn statistics_classify_responses_deletions_and_overlapping_ranges() {
     for range in ["bytes=0-1", "bytes=5-9", "bytes=5-9", "bytes=4-5"] {
         client.get_with("n/table/1", &[("range", range)]);
     }
+    let other_client = ("authorization", "AWS4-HMAC-SHA256 Credential=other/20270101/us-east-1");
+    client.get_with("n/table/1", &[("range", "bytes=2-4"), other_client]);
     client.get("n/log/1");
     client.delete_keys(&["n/table/1", "n/log/1"]);
     let statistics = client.get_statistics();
     assert_eq!(statistics["overlapping_gets"], 1);
     assert_eq!(statistics["deleted_objects"], json!({"table": 1}));
     let expected =
-        json!({"PUT table 200": 1, "GET table 206": 4, "GET log 404": 1, "DELETE other 200": 1});
+        json!({"PUT table 200": 1, "GET table 206": 5, "GET log 404": 1, "DELETE other 200": 1});
     assert_eq!(statistics["responses"], expected);
 }
