@@ -39,3 +39,24 @@ uploads remain unpaced.
 
 **Gain** (with the window in both runs, but 256-byte instead of 1 KiB rows): namespaces were served about 4 s after the restart,
 90% of reads were answered, and retries were 2.1% of requests.
+
+## 3. A path that drops packets
+
+**Problem.** With 40 nodes and no throttling, the store machine's link queue (2,000 packets) overflowed. Many GETs (380,000 TCP timeouts in a run) waited for a
+retransmission while the median stayed fast, so the rule "most replies are late" never applied: 180,000 hedges in 50 s, and 6% of writes got
+`INDETERMINATE`, because commit replies were lost too.
+
+| Change, 40 nodes, one run each | Writes that failed | Hedges in 50 s | Verdict |
+|---|---|---|---|
+| None | 6.8% | 144,000 (in 35 s) | |
+| Late after four times the best recent latency (100 to 250 ms), and large background downloads spaced out | 6.3% | 181,000 | No gain from the threshold. It also shed a long cold pipeline when latency rose from 20 to 150 ms, which a server test caught. Removed |
+| Also reduce when a tenth of replies, and at least 4, exceed 250 ms | 0.002% | 8,000 | Chosen |
+
+The spacing stayed, unmeasured by itself: a 4 MiB warm-up GET ignored any window, because a request always fits when it is alone.
+
+## 4. Uploads after an outage
+
+Draining 40 queues put every namespace's 32 MiB of log uploads in flight at once, with hedges, and the stand-in held 7 GB.
+Large log uploads now share a window of 64 MiB for each node, which late replies reduce to 8 MiB. Manifests do not wait for it.
+The stand-in's buffers shrank in the same step ([s3-stand-in.md](s3-stand-in.md)), so neither gain is known by itself: its peak
+went from 2.0 GB with 70 MB queues to 0.8 GB with 150 MB queues.

@@ -25,3 +25,18 @@ size only merging of duplicates and large warm-up reads help; nearby misses are 
 - Readers get copies of their slice, since a cached 4 KiB slice would retain a 1 MiB buffer.
 - Compaction records corruption permanently, and with 30% damaged downloads three failures in a row happen 2.7% of the time. A range is therefore
   corrupt only after three downloads with the same invalid bytes; different invalid bytes give "unavailable".
+
+## Gaps that fill the link
+
+A cold start of 1.5 GB downloaded 45 times as much. Warm-up was the first suspect, but it was 7% of one node's bytes. The rest were
+throttled reads merged across gaps of up to 1 MiB: 3,300 GETs/s carried 500 MB/s, the most that the store's link could, and commits took over 3 s.
+The merge limit now halves on each late download and grows by 2 KiB on each timely one.
+
+| Late after (40 nodes, one cap, one run each) | Slowest write in a typical second | `INDETERMINATE` |
+|---|---|---|
+| No adaptation | | 2,721 in 85 s |
+| 250 ms | 1.3 s | 4 in 65 s |
+| 100 ms (with the congestion changes of the same build) | 0.5 s | 0 |
+
+The bytes fell only to 450 MB/s: the limit uses whatever bandwidth is free, since one GET then serves more reads. This needs a namespace of a few
+segments; at the reference size nearby misses are rare.

@@ -37,3 +37,22 @@ and 320 requests in flight, changed together, it served 3,533. A store shared by
 ## Known weakness
 
 SlowDown replies that do not depend on the rate, above a few percent of requests, drive a limit to its floor of 4 requests a second.
+
+## Takeovers under one cap
+
+After a restart of 40 nodes, 8,000 log segments need 2.3 s of a cap of 3,500 GETs/s, but some takeovers took 17 s. The first burst left their nodes
+with limits of 6 to 40 GETs/s, while nodes with short logs already used the rest for reads. A replay is also a burst on one prefix, so the bucket's
+cap was taken for that prefix's. The test `log_replay_gets_its_share_of_a_cap_beside_nodes_that_serve_reads` reproduces it; six seeds:
+
+| Version | Slowest replay | Retries for 9,600 GETs when all nodes replay |
+|---|---|---|
+| Before | 5.4 to 21.7 s | 1,660 |
+| A replay never creates a prefix limit | 5.5 to 8.2 s | 1,660 |
+| Only: +50% after 2 windows without throttling | 3.2 to 10.3 s | 2,258 |
+| Both | 3.4 to 4.5 s | 2,258 |
+| **No prefix limit, and +30% after 4 windows** | 3.9 to 5.9 s | 1,850 |
+
+The faster ramps exceed the 20% of retries that the older replay test allows. A constant increase of 20% or 5% per window was tried first on real
+nodes and gained nothing. With the chosen version real takeovers took up to 6.1 s.
+
+A takeover starts again if its replay takes over 20 s. With 220 GETs/s for the logs of 120 namespaces, few had an owner after 30 s. That is not fixed.

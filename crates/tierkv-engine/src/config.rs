@@ -64,7 +64,7 @@ impl Default for EngineConfig {
             flush_log_count: 128,
             batch_bytes: 4 << 20,
             compaction_concurrency: 4,
-            read_timeout: Duration::from_millis(1800),
+            read_timeout: Duration::from_millis(1500),
             write_timeout: None,
             gc_grace: Duration::from_secs(60),
             orphan_scan_interval: Duration::from_secs(60 * 60),

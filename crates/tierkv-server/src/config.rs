@@ -40,7 +40,7 @@ pub struct ServerConfig {
 impl Default for ServerConfig {
     fn default() -> Self {
         Self {
-            read_timeout: Duration::from_millis(1800),
+            read_timeout: Duration::from_millis(1500),
             write_timeout: Duration::from_secs(3),
             hold_timeout: Duration::from_millis(1400),
             authentication_timeout: Duration::from_secs(10),

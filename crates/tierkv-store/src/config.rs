@@ -67,7 +67,7 @@ impl Default for StoreConfig {
         let min_delay = Duration::from_millis(10);
         Self {
             commit_timeout: Duration::from_secs(10),
-            read_timeout: Duration::from_millis(1800),
+            read_timeout: Duration::from_millis(1500),
             background_timeout: Duration::from_secs(60),
             request_timeout: Duration::from_secs(5),
             max_attempt_count: 8,

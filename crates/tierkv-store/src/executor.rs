@@ -20,6 +20,7 @@ use crate::traffic::{Outcome, Permit, Refusal, RequestInfo, Ticket, Traffic};
 const HEDGE_MULTIPLES: [u32; 4] = [1, 3, 6, 20];
 /// A read that has waited this long for a permit has too little time left to be useful.
 const MAX_READ_QUEUE_TIME: Duration = Duration::from_secs(1);
+const MIN_BULK_COMMIT_BYTES: u64 = 256 << 10;
 
 #[derive(Clone)]
 pub(crate) struct Call<'a> {
@@ -42,6 +43,10 @@ impl Call<'_> {
             priority: self.priority,
             prefix,
             byte_count: self.byte_count,
+            is_bulk_commit: self.priority == Priority::Commit
+                && self.method == Method::Put
+                && self.is_repeatable
+                && self.byte_count >= MIN_BULK_COMMIT_BYTES,
         }
     }
 }

@@ -23,11 +23,6 @@ use crate::error::StoreError;
 use crate::executor::{Call, Executor};
 use crate::traffic::{Permit, Ticket};
 
-/// The longest fetch that merging creates. 128 KiB add under 2 ms to a GET; when the store
-/// throttles, requests are scarcer than bandwidth.
-const MAX_MERGED_BYTES: u64 = 128 << 10;
-const MAX_THROTTLED_MERGED_BYTES: u64 = 1 << 20;
-
 /// The offset of the bytes in the object, and the bytes.
 type FetchResult = Result<(u64, Bytes), StoreError>;
 
@@ -207,8 +202,7 @@ impl Merger {
         gap: &Range<u64>,
         priority: Priority,
     ) -> Option<usize> {
-        let is_throttled = self.executor.traffic.is_throttled();
-        let max_length = if is_throttled { MAX_THROTTLED_MERGED_BYTES } else { MAX_MERGED_BYTES };
+        let max_length = self.executor.traffic.get_max_merged_bytes();
         (next_index.saturating_sub(1)..fetches.len().min(next_index + 1)).find(|index| {
             let fetch = &mut fetches[*index];
             let union = fetch.range.start.min(gap.start)..fetch.range.end.max(gap.end);

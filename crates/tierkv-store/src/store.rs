@@ -124,6 +124,11 @@ impl Store {
         self.executor.traffic.is_throttled()
     }
 
+    /// Returns whether throttling, a rate limit or congestion delays downloads.
+    pub fn is_overloaded(&self) -> bool {
+        self.executor.traffic.is_overloaded()
+    }
+
     /// Returns how long to wait for a PUT before hedging it.
     pub fn get_put_hedge_delay(&self) -> Duration {
         self.executor.traffic.get_hedge_delay(Method::Put, 0)

@@ -1,4 +1,4 @@
-//! Limits the bytes of downloads in flight when the path to the store is saturated.
+//! Limits the bytes of transfers in flight when the path to the store is saturated.
 //!
 //! A saturated link or server does not throttle; it only answers late. More requests then add delay and no throughput,
 //! until reads time out after using their bandwidth and commits wait behind them. See journal/store-congestion.md.
@@ -14,17 +14,20 @@ use super::latency::estimate_transfer_time;
 const LATE_THRESHOLD: Duration = Duration::from_millis(250);
 /// A reduced window holds what the path delivers in this time.
 const TARGET_LATENCY: Duration = Duration::from_millis(150);
+/// The same for a path that drops packets, whose queue is shorter.
+const LOSSY_TARGET_LATENCY: Duration = Duration::from_millis(60);
 const PERIOD: Duration = Duration::from_millis(250);
 const MIN_SAMPLE_COUNT: u32 = 8;
-const MIN_WINDOW_BYTES: u64 = 128 << 10;
+const MIN_LOSSY_LATE_COUNT: u32 = 4;
 /// Each good period adds this, and 1/8 of the window.
 const INCREMENT_BYTES: u64 = 16 << 10;
 /// How long the path counts as congested after a reduction.
 const CONGESTION_MEMORY: Duration = Duration::from_secs(5);
 
 pub(super) struct CongestionWindow {
-    /// The limit on download bytes in flight, for each priority except commits.
+    /// The limit on bytes in flight.
     pub byte_count: u64,
+    min_byte_count: u64,
     max_byte_count: u64,
     reduced_at: Option<Instant>,
     period: Period,
@@ -44,17 +47,31 @@ impl Period {
 }
 
 impl CongestionWindow {
-    pub fn new(max_byte_count: u64) -> Self {
+    pub fn new(min_byte_count: u64, max_byte_count: u64) -> Self {
         let period = Period::new(Instant::now());
-        Self { byte_count: max_byte_count, max_byte_count, reduced_at: None, period }
+        Self {
+            byte_count: max_byte_count,
+            min_byte_count,
+            max_byte_count,
+            reduced_at: None,
+            period,
+        }
     }
 
     pub fn is_congested(&self, now: Instant) -> bool {
         self.reduced_at.is_some_and(|time| now - time < CONGESTION_MEMORY)
     }
 
-    /// Records a download of `byte_count` bytes that was answered or timed out.
-    pub fn record_download(
+    /// Returns how long a request that exceeds a reduced window must delay the next one, so that their average stays
+    /// within the window.
+    pub fn get_oversize_duration(&self, byte_count: u64) -> Option<Duration> {
+        let window_count = byte_count as f64 / self.byte_count as f64;
+        (self.byte_count < self.max_byte_count && window_count > 1.0)
+            .then(|| LOSSY_TARGET_LATENCY.mul_f64(window_count).min(CONGESTION_MEMORY))
+    }
+
+    /// Records a transfer of `byte_count` bytes that was answered or timed out.
+    pub fn record_transfer(
         &mut self,
         sent_at: Instant,
         byte_count: u64,
@@ -77,16 +94,20 @@ impl CongestionWindow {
         if elapsed < PERIOD || period.sample_count < MIN_SAMPLE_COUNT {
             return;
         }
-        if 2 * period.late_count <= period.sample_count {
+        // A long queue delays most replies. A short one drops packets, which delays some by a retransmission timeout.
+        let is_delayed = 2 * period.late_count > period.sample_count;
+        let is_lossy = period.late_count >= MIN_LOSSY_LATE_COUNT.max(period.sample_count / 10);
+        if !is_delayed && !is_lossy {
             self.byte_count =
                 self.max_byte_count.min(self.byte_count + self.byte_count / 8 + INCREMENT_BYTES);
         } else if period.answered_bytes > 0 {
             // With no answer at all it is an outage, which the circuit breaker handles.
             record_probe("store.congestion_window_reduced");
+            let target_latency = if is_delayed { TARGET_LATENCY } else { LOSSY_TARGET_LATENCY };
             let delivered_bytes =
-                period.answered_bytes as f64 * TARGET_LATENCY.div_duration_f64(elapsed);
+                period.answered_bytes as f64 * target_latency.div_duration_f64(elapsed);
             self.byte_count =
-                (delivered_bytes as u64).min(self.byte_count * 3 / 4).max(MIN_WINDOW_BYTES);
+                (delivered_bytes as u64).min(self.byte_count * 3 / 4).max(self.min_byte_count);
             self.reduced_at = Some(now);
         }
         self.period = Period::new(now);
@@ -97,6 +118,7 @@ impl CongestionWindow {
 mod tests {
     use super::*;
 
+    const MIN_BYTES: u64 = 128 << 10;
     const MAX_BYTES: u64 = 64 << 20;
 
     /// Records 100 downloads of 32 KiB per second for `seconds`, all sent after `now`.
@@ -111,13 +133,13 @@ mod tests {
         *now += latency;
         for _ in 0..100 * seconds {
             *now += Duration::from_millis(10);
-            window.record_download(*now - latency, 32 << 10, is_answered, *now);
+            window.record_transfer(*now - latency, 32 << 10, is_answered, *now);
         }
     }
 
     #[tokio::test(start_paused = true)]
     async fn late_replies_reduce_the_window_to_the_delivered_rate_until_they_stop() {
-        let (mut window, mut now) = (CongestionWindow::new(MAX_BYTES), Instant::now());
+        let (mut window, mut now) = (CongestionWindow::new(MIN_BYTES, MAX_BYTES), Instant::now());
         record_downloads(&mut window, &mut now, 2, 200, true);
         assert_eq!((window.byte_count, window.is_congested(now)), (MAX_BYTES, false));
         record_downloads(&mut window, &mut now, 2, 900, true);
@@ -127,8 +149,25 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn retransmission_delays_reduce_the_window_only_if_they_are_frequent() {
+        for (late_interval, expected) in [(20, false), (5, true)] {
+            let (mut window, mut now) =
+                (CongestionWindow::new(MIN_BYTES, MAX_BYTES), Instant::now());
+            for index in 1..500 {
+                let latency =
+                    Duration::from_millis(if index % late_interval == 0 { 300 } else { 20 });
+                now += Duration::from_millis(5);
+                window.record_transfer(now - latency, 32 << 10, true, now);
+            }
+            assert_eq!(window.is_congested(now), expected);
+            let duration = window.get_oversize_duration(4 << 20);
+            assert_eq!(duration.is_some_and(|duration| duration > PERIOD), expected);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn outage_keeps_the_window() {
-        let (mut window, mut now) = (CongestionWindow::new(MAX_BYTES), Instant::now());
+        let (mut window, mut now) = (CongestionWindow::new(MIN_BYTES, MAX_BYTES), Instant::now());
         record_downloads(&mut window, &mut now, 10, 1800, false);
         assert_eq!(window.byte_count, MAX_BYTES);
     }

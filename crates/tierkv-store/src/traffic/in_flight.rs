@@ -1,11 +1,23 @@
 //! Bounds on the requests and bytes in flight.
 
+use tokio::time::Instant;
+
 use super::RequestInfo;
 use super::congestion::CongestionWindow;
-use crate::config::{Priority, StoreConfig};
+use crate::backend::Method;
+use crate::config::StoreConfig;
 
-/// Commits have their own bound, so that hung reads cannot delay them. The write queue bounds their bytes.
+/// Commits have their own bound, so that hung reads cannot delay them.
 const MAX_COMMIT_COUNT: usize = 512;
+/// One namespace replays at full speed, but a restarted cluster does not open a connection for every log segment.
+const MAX_REPLAY_COUNT: usize = 128;
+/// At 100 ms for each upload, this window carries 670 MB/s.
+const MAX_UPLOAD_WINDOW_BYTES: u64 = 64 << 20;
+/// Two full batches, so that a store that is late for another reason still takes a node's write load.
+const MIN_UPLOAD_WINDOW_BYTES: u64 = 8 << 20;
+const MIN_DOWNLOAD_WINDOW_BYTES: u64 = 128 << 10;
+/// The index of bulk commits in `usages` and `limits`, after the priorities.
+const BULK_COMMIT_INDEX: usize = 4;
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Usage {
@@ -23,11 +35,20 @@ impl Usage {
 }
 
 pub(super) struct InFlight {
-    /// Indexed by priority.
-    usages: [Usage; 4],
-    /// Indexed by priority. Each has its own share, so none can starve another.
-    limits: [Usage; 4],
-    pub download_window: CongestionWindow,
+    /// Indexed by [`get_class_index`].
+    usages: [Usage; 5],
+    /// Each class has its own share, so none can starve another.
+    limits: [Usage; 5],
+    /// Limits the download bytes of each priority.
+    download_window: CongestionWindow,
+    /// Limits the bytes of bulk commits.
+    upload_window: CongestionWindow,
+    /// When the next background download may start, after one that exceeded the window.
+    background_ready_time: Instant,
+}
+
+fn get_class_index(request: &RequestInfo) -> usize {
+    if request.is_bulk_commit { BULK_COMMIT_INDEX } else { request.priority as usize }
 }
 
 impl InFlight {
@@ -37,25 +58,56 @@ impl InFlight {
             byte_count: config.max_in_flight_bytes / 8 * byte_eighths,
         };
         let commit_limit = Usage { request_count: MAX_COMMIT_COUNT, byte_count: u64::MAX };
-        let limits = [commit_limit, get_share(6, 2), get_share(1, 3), get_share(1, 3)];
+        let limits =
+            [commit_limit, get_share(6, 2), get_share(1, 3), get_share(1, 3), commit_limit];
         Self {
             usages: Default::default(),
             limits,
-            download_window: CongestionWindow::new(config.max_in_flight_bytes),
+            download_window: CongestionWindow::new(
+                MIN_DOWNLOAD_WINDOW_BYTES,
+                config.max_in_flight_bytes,
+            ),
+            upload_window: CongestionWindow::new(MIN_UPLOAD_WINDOW_BYTES, MAX_UPLOAD_WINDOW_BYTES),
+            background_ready_time: Instant::now(),
         }
     }
 
     pub fn has_room(&self, request: &RequestInfo) -> bool {
-        let index = request.priority as usize;
+        let index = get_class_index(request);
         let mut limit = self.limits[index];
         if request.method.is_read() && request.is_paced() {
             limit.byte_count = limit.byte_count.min(self.download_window.byte_count);
+            if request.is_replay() {
+                limit.request_count = MAX_REPLAY_COUNT;
+            }
+        } else if request.is_bulk_commit {
+            limit.byte_count = self.upload_window.byte_count;
         }
         self.usages[index].has_room(request, limit)
     }
 
-    pub fn get_usage_mut(&mut self, priority: Priority) -> &mut Usage {
-        &mut self.usages[priority as usize]
+    /// Returns the earliest time at which `request` may start.
+    pub fn get_ready_time(&self, request: &RequestInfo, now: Instant) -> Instant {
+        if request.is_background_download() { self.background_ready_time.max(now) } else { now }
+    }
+
+    pub fn add_request(&mut self, request: &RequestInfo, now: Instant) {
+        let usage = self.get_usage_mut(request);
+        usage.request_count += 1;
+        usage.byte_count += request.byte_count;
+        if request.is_background_download()
+            && let Some(duration) = self.download_window.get_oversize_duration(request.byte_count)
+        {
+            self.background_ready_time = now + duration;
+        }
+    }
+
+    pub fn get_usage_mut(&mut self, request: &RequestInfo) -> &mut Usage {
+        &mut self.usages[get_class_index(request)]
+    }
+
+    pub fn get_window(&mut self, method: Method) -> &mut CongestionWindow {
+        if method.is_read() { &mut self.download_window } else { &mut self.upload_window }
     }
 
     pub fn get_total(&self) -> Usage {

@@ -5,6 +5,7 @@ mod budget;
 mod congestion;
 mod in_flight;
 mod latency;
+mod merge_limit;
 mod queue;
 mod rate_limit;
 mod state;
@@ -30,13 +31,23 @@ pub(crate) struct RequestInfo {
     pub prefix: String,
     /// The size of the request's or the reply's body; 0 if it is unknown.
     pub byte_count: u64,
+    /// The upload of a large log segment. These share the upload window; manifests never wait for it.
+    pub is_bulk_commit: bool,
 }
 
 impl RequestInfo {
     /// Whether rate limits and the congestion window apply. Of the commit requests they apply only to range reads:
     /// a takeover replays hundreds of log segments, and unpaced retries of those would keep every takeover failing.
     fn is_paced(&self) -> bool {
-        self.priority != Priority::Commit || (self.method.is_read() && self.byte_count > 0)
+        self.priority != Priority::Commit || self.is_replay()
+    }
+
+    fn is_replay(&self) -> bool {
+        self.priority == Priority::Commit && self.method.is_read() && self.byte_count > 0
+    }
+
+    fn is_background_download(&self) -> bool {
+        !self.priority.is_foreground() && self.method.is_read() && self.byte_count > 0
     }
 }
 
@@ -72,7 +83,7 @@ impl Permit {
     /// Accounts for a request that grew by merging while it waited.
     pub fn grow_to(&mut self, byte_count: u64) {
         let mut state = self.traffic.state.lock();
-        state.in_flight.get_usage_mut(self.request.priority).byte_count +=
+        state.in_flight.get_usage_mut(&self.request).byte_count +=
             byte_count - self.request.byte_count;
         self.request.byte_count = byte_count;
     }
@@ -86,7 +97,7 @@ impl Drop for Permit {
     fn drop(&mut self) {
         {
             let mut state = self.traffic.state.lock();
-            let usage = state.in_flight.get_usage_mut(self.request.priority);
+            let usage = state.in_flight.get_usage_mut(&self.request);
             usage.request_count -= 1;
             usage.byte_count -= self.request.byte_count;
         }
@@ -173,6 +184,15 @@ impl Traffic {
 
     pub fn get_hedge_delay(&self, method: Method, byte_count: u64) -> Duration {
         self.state.lock().get_hedge_delay(method, byte_count)
+    }
+
+    /// Returns the length of the longest fetch that merging may create now.
+    pub fn get_max_merged_bytes(&self) -> u64 {
+        self.state.lock().get_max_merged_bytes(Instant::now())
+    }
+
+    pub fn is_overloaded(&self) -> bool {
+        self.state.lock().is_overloaded(Instant::now())
     }
 
     pub fn is_throttled(&self) -> bool {

@@ -10,6 +10,8 @@ use std::time::Duration;
 use tierkv_runtime::instrument::record_probe;
 use tokio::time::Instant;
 
+use super::RequestInfo;
+
 const WINDOW: Duration = Duration::from_millis(250);
 /// A window with `STORM_THROTTLE_COUNT` throttled requests ends after `STORM_WINDOW`.
 const STORM_WINDOW: Duration = Duration::from_millis(50);
@@ -19,6 +21,10 @@ const MIN_THROTTLE_COUNT: u32 = 2;
 /// Requests per second.
 const MIN_RATE: f64 = 4.0;
 const MIN_DECREASE_FACTOR: f64 = 0.25;
+/// A limit that delays a log replay grows this fast after `REPLAY_UNTHROTTLED_WINDOW_COUNT` windows without throttling, because
+/// the first burst of a restarted cluster leaves some nodes with a tenth of their share.
+const REPLAY_INCREASE_FACTOR: f64 = 0.3;
+const REPLAY_UNTHROTTLED_WINDOW_COUNT: i32 = 4;
 const BURST: Duration = Duration::from_millis(100);
 /// A limit is removed after this long without throttling and without delaying a request.
 const IDLE_LIFETIME: Duration = Duration::from_secs(5);
@@ -43,6 +49,8 @@ struct Limit {
     paid_until: Instant,
     /// Whether the limit delayed a request in this window.
     is_binding: bool,
+    /// Whether a request that it delayed belongs to a log replay.
+    has_delayed_replay: bool,
     unthrottled_window_count: i32,
     last_needed: Instant,
 }
@@ -55,14 +63,16 @@ impl Limit {
             rate,
             paid_until: now,
             is_binding: false,
+            has_delayed_replay: false,
             unthrottled_window_count: 0,
             last_needed: now,
         }
     }
 
-    fn get_ready_time(&mut self, now: Instant) -> Instant {
+    fn get_ready_time(&mut self, is_replay: bool, now: Instant) -> Instant {
         let ready_time = now + (self.paid_until - now).saturating_sub(BURST);
         self.is_binding |= ready_time > now;
+        self.has_delayed_replay |= is_replay && ready_time > now;
         ready_time
     }
 
@@ -87,12 +97,15 @@ impl Limit {
             // After 2 s without throttling the cap has probably risen, so the increase accelerates.
             let acceleration = 1.4f64.powi((self.unthrottled_window_count - 8).clamp(0, 10));
             let increase = (0.01 * self.rate + 0.1 * self.rate.sqrt()) * acceleration;
-            self.rate += increase.min(self.rate / 2.0);
+            let is_replay_starved = self.has_delayed_replay
+                && self.unthrottled_window_count >= REPLAY_UNTHROTTLED_WINDOW_COUNT;
+            let min_factor = if is_replay_starved { REPLAY_INCREASE_FACTOR } else { 0.0 };
+            self.rate += increase.clamp(min_factor * self.rate, self.rate / 2.0);
         }
         if counts.throttled > 0 || self.is_binding {
             self.last_needed = now;
         }
-        self.is_binding = false;
+        (self.is_binding, self.has_delayed_replay) = (false, false);
         now - self.last_needed < IDLE_LIFETIME
     }
 }
@@ -132,35 +145,40 @@ impl RateLimiter {
         self.prefix_limits.len()
     }
 
-    /// Returns the earliest time at which a waiting request to `prefix` may be sent.
-    pub fn get_ready_time(&mut self, prefix: &str, now: Instant) -> Instant {
-        let get_time =
-            |limit: Option<&mut Limit>| limit.map_or(now, |limit| limit.get_ready_time(now));
-        match get_time(self.prefix_limits.get_mut(prefix)) {
+    /// Returns the earliest time at which `request` may be sent.
+    pub fn get_ready_time(&mut self, request: &RequestInfo, now: Instant) -> Instant {
+        let get_time = |limit: Option<&mut Limit>| {
+            limit.map_or(now, |limit| limit.get_ready_time(request.is_replay(), now))
+        };
+        match get_time(self.prefix_limits.get_mut(&request.prefix)) {
             prefix_time if prefix_time > now => prefix_time,
             _ => get_time(self.bucket_limit.as_mut()),
         }
     }
 
-    pub fn record_send(&mut self, prefix: &str, now: Instant) {
-        for limit in self.bucket_limit.iter_mut().chain(self.prefix_limits.get_mut(prefix)) {
+    pub fn record_send(&mut self, request: &RequestInfo, now: Instant) {
+        for limit in self.bucket_limit.iter_mut().chain(self.prefix_limits.get_mut(&request.prefix))
+        {
             limit.record_send(now);
         }
-        self.update_counts(prefix, |counts| counts.sent += 1);
+        self.update_counts(request, |counts| counts.sent += 1);
     }
 
-    pub fn record_reply(&mut self, prefix: &str, sent_at: Instant, is_throttled: bool) {
+    pub fn record_reply(&mut self, request: &RequestInfo, sent_at: Instant, is_throttled: bool) {
         if sent_at >= self.last_large_decrease {
-            self.update_counts(prefix, |counts| {
+            self.update_counts(request, |counts| {
                 counts.answered += 1;
                 counts.throttled += u32::from(is_throttled);
             });
         }
     }
 
-    fn update_counts(&mut self, prefix: &str, update: impl Fn(&mut Counts)) {
+    fn update_counts(&mut self, request: &RequestInfo, update: impl Fn(&mut Counts)) {
         update(&mut self.total_counts);
-        update(self.prefix_counts.entry(prefix.to_owned()).or_default());
+        // A replay is a burst on one prefix, so any cap would appear to be that prefix's.
+        if !request.is_replay() {
+            update(self.prefix_counts.entry(request.prefix.clone()).or_default());
+        }
     }
 
     /// Adjusts the limits if the window has ended.

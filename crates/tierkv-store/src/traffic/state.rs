@@ -10,6 +10,7 @@ use super::breaker::CircuitBreaker;
 use super::budget::Budget;
 use super::in_flight::InFlight;
 use super::latency::LatencyEstimator;
+use super::merge_limit::MergeLimit;
 use super::queue::{LaneKey, WaitQueue, Waiter};
 use super::rate_limit::RateLimiter;
 use super::{Outcome, Permit, Refusal, RequestInfo};
@@ -57,6 +58,7 @@ pub(super) struct TrafficState {
     breaker: CircuitBreaker,
     retry_budget: Budget,
     last_throttle: Option<Instant>,
+    merge_limit: MergeLimit,
     queue: WaitQueue,
     pub in_flight: InFlight,
     /// When a timer will next dispatch the queue.
@@ -74,6 +76,7 @@ impl TrafficState {
             breaker: CircuitBreaker::new(),
             retry_budget: Budget::new(50.0),
             last_throttle: None,
+            merge_limit: MergeLimit::new(),
             queue: WaitQueue::default(),
             in_flight: InFlight::new(config),
             timer_time: None,
@@ -93,6 +96,24 @@ impl TrafficState {
         self.last_throttle.is_some_and(|time| now - time < THROTTLE_MEMORY)
     }
 
+    /// Under a cap that several nodes share, one node can go for seconds without a refusal.
+    fn is_rate_limited(&self) -> bool {
+        self.directions.iter().any(|direction| direction.rate_limiter.get_bucket_rate().is_some())
+    }
+
+    pub fn is_overloaded(&mut self, now: Instant) -> bool {
+        let rate_limiter = &mut self.get_direction(Method::Get).rate_limiter;
+        rate_limiter.advance_window(now);
+        rate_limiter.get_limited_prefix_count() > 0
+            || self.is_rate_limited()
+            || self.is_throttled(now)
+            || self.in_flight.get_window(Method::Get).is_congested(now)
+    }
+
+    pub fn get_max_merged_bytes(&self, now: Instant) -> u64 {
+        self.merge_limit.get_max_bytes(self.is_throttled(now))
+    }
+
     pub fn enqueue_request(
         &mut self,
         request: RequestInfo,
@@ -106,6 +127,7 @@ impl TrafficState {
         let lane = LaneKey {
             is_read,
             is_paced: request.is_paced(),
+            is_bulk_commit: request.is_bulk_commit,
             limited_prefix: prefix_rate.map(|_| request.prefix.clone()),
         };
         let queue_length = self.queue.get_length(request.priority);
@@ -144,10 +166,11 @@ impl TrafficState {
             }
             let is_read = request.method.is_read();
             let rate_limiter = &mut directions[usize::from(is_read)].rate_limiter;
-            let mut ready_time = rate_limiter.get_ready_time(&request.prefix, now);
-            if is_read && request.priority != Priority::Commit {
+            let mut ready_time = rate_limiter.get_ready_time(request, now);
+            if is_read && !request.is_replay() {
                 ready_time = ready_time.max(breaker.get_ready_time(now));
             }
+            ready_time = ready_time.max(in_flight.get_ready_time(request, now));
             earliest_time = Some(ready_time.min(earliest_time.unwrap_or(ready_time)));
             ready_time <= now
         });
@@ -157,12 +180,10 @@ impl TrafficState {
     }
 
     pub fn record_admission(&mut self, request: &RequestInfo, now: Instant) {
-        let usage = self.in_flight.get_usage_mut(request.priority);
-        usage.request_count += 1;
-        usage.byte_count += request.byte_count;
         self.get_unanswered_since_mut(request.method).get_or_insert(now);
+        self.in_flight.add_request(request, now);
         if request.is_paced() {
-            self.get_direction(request.method).rate_limiter.record_send(&request.prefix, now);
+            self.get_direction(request.method).rate_limiter.record_send(request, now);
             if request.method.is_read() && request.priority != Priority::Commit {
                 self.breaker.record_send(now);
             }
@@ -185,27 +206,26 @@ impl TrafficState {
         outcome: Outcome,
         now: Instant,
     ) {
-        if request.method.is_read()
-            && request.byte_count > 0
+        if (request.is_bulk_commit || request.method.is_read() && request.byte_count > 0)
             && matches!(outcome, Outcome::Answered | Outcome::TimedOut)
         {
-            self.in_flight.download_window.record_download(
+            self.in_flight.get_window(request.method).record_transfer(
                 sent_at,
                 request.byte_count,
                 outcome == Outcome::Answered,
                 now,
             );
         }
+        if request.method == Method::Get && matches!(outcome, Outcome::Answered | Outcome::TimedOut)
+        {
+            self.merge_limit.record_download(now - sent_at, request.byte_count);
+        }
         let direction = self.get_direction(request.method);
         if matches!(outcome, Outcome::Answered | Outcome::Throttled) {
             direction.unanswered_since = None;
         }
         if request.is_paced() && matches!(outcome, Outcome::Answered | Outcome::Throttled) {
-            direction.rate_limiter.record_reply(
-                &request.prefix,
-                sent_at,
-                outcome == Outcome::Throttled,
-            );
+            direction.rate_limiter.record_reply(request, sent_at, outcome == Outcome::Throttled);
             direction.rate_limiter.advance_window(now);
         }
         match outcome {
@@ -237,16 +257,11 @@ impl TrafficState {
         self.retry_budget.try_take_token(now, min_rate) || priority == Priority::Commit
     }
 
-    /// Takes one hedge, unless the store is throttling, down or, for a read, congested.
+    /// Takes one hedge, unless the store is throttling, down or congested in that direction.
     pub fn try_take_hedge(&mut self, method: Method, is_budgeted: bool, now: Instant) -> bool {
-        let is_congested = method.is_read() && self.in_flight.download_window.is_congested(now);
-        // Under a cap that several nodes share, one node can go for seconds without a refusal.
-        let is_rate_limited = self
-            .directions
-            .iter()
-            .any(|direction| direction.rate_limiter.get_bucket_rate().is_some());
+        let is_congested = self.in_flight.get_window(method).is_congested(now);
         let is_allowed = !self.is_throttled(now)
-            && !is_rate_limited
+            && !self.is_rate_limited()
             && !self.breaker.is_open(now)
             && !is_congested
             && (!is_budgeted

@@ -1,8 +1,9 @@
 use std::time::Duration;
 
+use futures::future::join_all;
 use tierkv_runtime::Env;
 use tierkv_store::{Fault, Priority, Store, StoreConfig};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::scenario::{ColdStart, create_bucket, get_quantile, read_block};
 
@@ -121,4 +122,41 @@ async fn log_replay_is_paced_and_succeeds_under_one_cap() {
     assert_eq!(replays.join_all().await.iter().sum::<u32>(), 0);
     let retry_count: u64 = stores.iter().map(|store| store.get_statistics().retries_total).sum();
     assert!(retry_count < 10 * 48 * 20 / 5, "{retry_count} retries");
+}
+
+/// Replays up to 128 log segments for each of three namespaces, and reads blocks of those that have finished.
+/// Returns each namespace's replay time.
+async fn restart_node(env: Env, store: Store, node_index: u64) -> Vec<Duration> {
+    sleep(Duration::from_millis(env.next_u64() % 500)).await;
+    let start = Instant::now();
+    let replay_namespace = async |namespace: u64| {
+        let read_log = async |index| {
+            let key = format!("n{namespace}/log/{index}");
+            while !read_block(&store, &key, 0, Priority::Commit).await {}
+        };
+        join_all((0..env.next_u64() % 128).map(read_log)).await;
+        let store = store.clone();
+        tokio::spawn(async move {
+            for index in 0.. {
+                let (store, key) = (store.clone(), format!("{}-{namespace}/{index}", index % 16));
+                tokio::spawn(async move { read_block(&store, &key, 0, Priority::Read).await });
+                sleep(Duration::from_millis(4)).await;
+            }
+        });
+        start.elapsed()
+    };
+    join_all((3 * node_index..3 * node_index + 3).map(replay_namespace)).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn log_replay_gets_its_share_of_a_cap_beside_nodes_that_serve_reads() {
+    let (bucket, backend) = create_bucket(1);
+    bucket.set_faults([SHARED_CAP.throttle.into()]);
+    let nodes = (0..40).map(|index| {
+        let env = Env::for_test(index + 100);
+        let store = Store::new(env.clone(), backend.clone(), StoreConfig::default());
+        restart_node(env, store, index)
+    });
+    let slowest = join_all(nodes).await.concat().into_iter().max().unwrap();
+    assert!(slowest < Duration::from_secs(7), "{slowest:?}");
 }

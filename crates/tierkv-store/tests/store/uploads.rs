@@ -2,7 +2,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tierkv_store::{
-    Condition, Fault, FaultRule, Latency, Method, Mutation, Priority, PutOutcome, StoreError,
+    Condition, Fault, FaultRule, Latency, Method, Mutation, Priority, PutOutcome, Store, StoreError,
 };
 use tokio::time::{sleep, timeout};
 
@@ -143,4 +143,39 @@ async fn listing_and_deletion_span_pages() {
     backend.clear_faults();
     assert_eq!(store.delete(&keys).await.unwrap(), keys);
     assert_eq!(backend.list_keys(""), ["a", "c"]);
+}
+
+/// Uploads 1 MiB log segments from 100 tasks for `seconds`. Returns the bytes in flight at the end.
+async fn upload_logs(store: &Store, round_name: &'static str, seconds: u64) -> u64 {
+    let content = create_content(1 << 20);
+    let mut tasks = tokio::task::JoinSet::new();
+    for task_index in 0..100 {
+        let (store, content) = (store.clone(), content.clone());
+        tasks.spawn(async move {
+            for index in 0.. {
+                let key = format!("n00001/log/{round_name}-{task_index}-{index}");
+                let _ = store.create(&key, content.clone(), Priority::Commit).await;
+            }
+        });
+    }
+    sleep(Duration::from_secs(seconds)).await;
+    let in_flight_bytes = store.get_statistics().in_flight_bytes;
+    let manifest = store.put_once("n00001/manifest/0", content, Condition::None);
+    let outcome = timeout(Duration::from_millis(500), manifest).await.unwrap();
+    assert!(matches!(outcome, PutOutcome::Stored { .. }));
+    in_flight_bytes
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_log_uploads_reduce_the_bytes_in_flight_and_do_not_delay_manifests() {
+    let (backend, store) = create_store(1);
+    backend.set_digests(true, false);
+    let set_log_latency = |latency_ms| {
+        let fault = Fault::Latency(Duration::from_millis(latency_ms));
+        backend.set_faults([FaultRule::new(fault).with_key("/log/")]);
+    };
+    set_log_latency(240);
+    assert_eq!(upload_logs(&store, "timely", 1).await, 64 << 20);
+    set_log_latency(2000);
+    assert!((8 << 20..16 << 20).contains(&upload_logs(&store, "late", 7).await));
 }
