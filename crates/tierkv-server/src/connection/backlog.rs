@@ -9,10 +9,11 @@ use tokio::time::Instant;
 
 #[derive(Default)]
 pub(crate) struct Backlog {
-    start_time: Option<Instant>,
+    pub(super) start_time: Option<Instant>,
     /// Since when the first request waits for an owner.
     held_since: Option<Instant>,
     held_duration: Duration,
+    pub(super) is_store_overloaded: bool,
 }
 
 impl Backlog {
@@ -31,7 +32,8 @@ impl Backlog {
     /// Returns the deadline of a load that starts now, if waiting has shortened it.
     ///
     /// While loads succeed, only the wait for an owner counts, so that a pipeline of any length can
-    /// finish. Once they fail, all waiting counts, which sheds the backlog.
+    /// finish. While the store is overloaded, all waiting counts, but a load keeps a fifth of the
+    /// timeout. Once loads fail, they keep nothing, which sheds the backlog.
     pub fn get_load_deadline(
         &self,
         read_timeout: Duration,
@@ -41,8 +43,9 @@ impl Backlog {
         if last_load_failure.is_some_and(|failure_time| now < failure_time + 2 * read_timeout) {
             return Some(start_time + read_timeout);
         }
+        let waited = if self.is_store_overloaded { now - start_time } else { self.held_duration };
         // Many moves during one long pipeline must not use up the whole timeout.
-        let remaining = read_timeout.saturating_sub(self.held_duration).max(read_timeout / 5);
-        (!self.held_duration.is_zero()).then_some(now + remaining)
+        let remaining = read_timeout.saturating_sub(waited).max(read_timeout / 5);
+        (!waited.is_zero()).then_some(now + remaining)
     }
 }

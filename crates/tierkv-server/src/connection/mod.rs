@@ -290,7 +290,12 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         let (start_time, old_stall) = (Instant::now(), self.stall);
         let (old_length, old_sequence) =
             (self.input.get_length(), self.session.replies.get_next_sequence());
-        self.session.backlog.record_resumption(start_time);
+        let Session { backlog, router, replies, .. } = &mut self.session;
+        backlog.record_resumption(start_time);
+        router.backlog_start_time = backlog.start_time;
+        backlog.is_store_overloaded = backlog.start_time.is_some()
+            && replies.get_running_cost().read_count > 0
+            && self.worker.server.engine.get_store().is_overloaded();
         self.session.write_turn.begin_batch(start_time);
         self.stall = self.run_requests(context);
         if self.stall == Stall::Commands {

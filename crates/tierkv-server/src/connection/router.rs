@@ -20,6 +20,7 @@ use tokio::time::Instant;
 use super::PIPELINE_GAP;
 use super::reply_queue::FailedConfirmations;
 use crate::failure::{Failure, Redirect};
+use crate::server::Server;
 use crate::worker::Worker;
 
 const NOT_HELD: u16 = u16::MAX;
@@ -72,6 +73,8 @@ pub(crate) struct Router {
     has_wait_timed_out: bool,
     wait: Option<BoxFuture<'static, (NamespaceId, Route)>>,
     is_blocked: bool,
+    /// Since when the connection has had requests that wait to start.
+    pub(super) backlog_start_time: Option<Instant>,
 }
 
 impl Router {
@@ -87,6 +90,7 @@ impl Router {
             has_wait_timed_out: false,
             wait: None,
             is_blocked: false,
+            backlog_start_time: None,
         }
     }
 
@@ -164,7 +168,13 @@ impl Router {
             let worker = self.worker.clone();
             let mut deadline = Instant::now();
             if !self.has_wait_timed_out {
-                deadline += worker.server.config.hold_timeout;
+                let Server { engine, config, .. } = &*worker.server;
+                deadline = match engine.get_store().is_overloaded() {
+                    // Takeovers and loads then take seconds. A request must not wait for several
+                    // takeovers in turn, and needs time for its load.
+                    true => self.backlog_start_time.unwrap_or(deadline) + config.hold_timeout / 2,
+                    false => deadline + config.hold_timeout,
+                };
             }
             let wait =
                 async move { (namespace, worker.routes.wait_for_route(namespace, deadline).await) };
@@ -182,6 +192,10 @@ impl Router {
         let failure = match route {
             Route::Local(_) => return true,
             Route::Moved(address) => Failure::Redirect(Redirect::Moved(address)),
+            // Clients repeat a command after TRYAGAIN, which adds load while the takeover needs the store.
+            Route::Pending if self.worker.server.engine.get_store().is_overloaded() => {
+                Failure::unavailable("the takeover of this slot waits for an overloaded store")
+            }
             Route::Pending => Failure::Redirect(Redirect::TryAgain),
             Route::Unavailable(reason) => Failure::Unavailable(reason),
         };

@@ -239,6 +239,20 @@ async fn time_without_an_owner_counts_against_the_read_timeout() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn slot_without_an_owner_is_unavailable_while_the_store_throttles() {
+    let (node, reads) = start_node_with_cold_keys(100).await;
+    let throttle = Fault::Throttle { requests_per_second: 0, prefix_depth: Some(0) };
+    node.backend.set_client_faults([FaultRule::new(throttle)]);
+    let mut client = node.connect();
+    assert_eq!(get_code(&client.call(&reads[0]).await), "-UNAVAILABLE");
+    node.cluster.list_owned_namespaces().iter().for_each(|namespace| namespace.fence());
+    let start_time = Instant::now();
+    let replies = client.run_pipeline(&reads).await;
+    assert!(replies.iter().all(|reply| get_code(reply) == "-UNAVAILABLE"), "{replies:?}");
+    assert!(start_time.elapsed() < Duration::from_secs(1), "{:?}", start_time.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
 async fn stopping_node_redirects_for_the_shutdown_delay() {
     let [node, successor] = Deployment::default().start_nodes().await;
     let (key, mut client) = (node.find_owned_key(), node.connect());
