@@ -49,3 +49,10 @@ The filters and indexes of 7.5 TB take 10.6 GB, and a tenth of a 64 GiB machine'
 would waste the RAM of nodes with little data. The metadata cache may now grow into three quarters of the row cache's memory, and
 the thread that enforces the limit lowers the row cache's capacity by what it has taken. Metadata wins because a lookup without its
 filter reads about 90 KB from the SSD for each run, and a lookup without its row 4 KiB.
+
+## Growth during an outage
+
+With full queues, one of 40 nodes grew by 10 to 16 MB within 30 s, at a random time, and stayed there. The first guess, flushes that rebuild
+their table at each retry, was wrong: no flush failed. The steps were `khugepaged`, which visits one process at a time and fills each partly used
+2 MiB range. Without huge pages they vanished, but the drain took 43 s instead of 23 s (different machines). So huge pages are off only while the store
+has not answered a write for 3 s. That run also showed spikes of 10 MB about once a minute, when a failed heat summary was computed again from whole cache files.

@@ -9,10 +9,12 @@ use mimalloc::sys::{
 use procfs::process::Process;
 use tierkv::memory::MemoryBudget;
 use tierkv_engine::Engine;
+use tierkv_store::Method;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Below this limit, the partly used huge pages of each thread waste too much of it.
 const MIN_HUGE_PAGE_LIMIT_BYTES: usize = 2 << 30;
+const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(3);
 const SMALL_PURGE_SIZE_KIB: std::ffi::c_long = 64;
 const IMMEDIATE_PURGE_SIZE_KIB: std::ffi::c_long = 1 << 20;
 /// The allocator returns all free memory at four times this interval, however recently it was used.
@@ -37,8 +39,16 @@ pub fn start_enforcement(budget: MemoryBudget, engine: &Engine) -> Result<()> {
     let process = Process::myself().context("cannot read /proc/self")?;
     let read_resident_bytes =
         move || process.statm().map_or(0, |pages| (pages.resident * procfs::page_size()) as usize);
+    let has_huge_pages = rustix::thread::transparent_huge_pages_are_disabled() == Ok(false);
     let mut capacity_bytes = budget.row_cache_bytes;
+    let (store, mut was_outage) = (engine.get_store().clone(), false);
     let mut check_memory = move || {
+        // The kernel slowly fills partly used ranges to make huge pages, and memory must stay flat in an outage.
+        let is_outage = (store.get_unanswered_since(Method::Put))
+            .is_some_and(|time| time.elapsed() > MIN_OUTAGE_DURATION);
+        if std::mem::replace(&mut was_outage, is_outage) != is_outage && has_huge_pages {
+            let _ = rustix::thread::disable_transparent_huge_pages(is_outage);
+        }
         let budget = budget.lend_to_metadata_cache(metadata_cache.get_statistics().used_bytes);
         // The allocator keeps freed memory for seconds, which saves page faults while there is room.
         let is_near_limit = read_resident_bytes() > budget.get_purge_threshold_bytes();
