@@ -49,6 +49,8 @@ pub enum OutageKind {
 pub enum ThrottleScope {
     /// Each key prefix has its own limit
     Prefix,
+    /// Each of the 16 groups of table prefixes with the same first character has its own limit
+    Partition,
     /// One limit for the whole bucket
     Bucket,
 }

@@ -186,7 +186,8 @@ impl Deployment {
                 "--peer-advertise",
                 &ports::get_peer_address(node.advertised_address).to_string(),
             ]);
-            command.envs(self.environment.iter().cloned());
+            // The stand-in tells clients apart by their access key ID.
+            command.envs(self.environment.iter().cloned()).env("AWS_ACCESS_KEY_ID", &node.id);
             let child = process.insert(self.spawner.spawn(command, &node.log_file)?);
             self.network.register_process(index, child.id());
         }

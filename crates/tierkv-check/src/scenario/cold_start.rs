@@ -23,6 +23,8 @@ const SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
 const RESTART_TIMEOUT: Duration = Duration::from_secs(600);
 /// The share of the data that fits the SSD in the reference deployment.
 const DISK_CACHE_PERCENT: u64 = 27;
+/// The first characters of table keys.
+const PARTITION_COUNT: u32 = 16;
 /// The hit ratio may fall this far below its earlier maximum and still count as climbing.
 const HIT_RATIO_TOLERANCE: f64 = 0.02;
 
@@ -78,12 +80,7 @@ pub fn run(args: &Args, report: &mut Report) -> anyhow::Result<()> {
     let _guard = DropGuard(|| drop(store.clear_faults()));
     let (samples, run) = std::thread::scope(|scope| {
         let traffic = BackgroundTraffic::start(scope, &generator, traffic, report, "run");
-        let mut rule =
-            json!({"fault": "throttle", "methods": ["GET"], "requests_per_second": args.get_limit});
-        if args.throttle == ThrottleScope::Bucket {
-            rule["prefix_depth"] = 0.into();
-        }
-        store.set_faults(&json!([rule]))?;
+        store.set_faults(&create_throttle_rules(args))?;
         restart_nodes(report, &target)?;
         let (start, mut samples) = (Instant::now(), Vec::new());
         loop {
@@ -109,6 +106,7 @@ pub fn run(args: &Args, report: &mut Report) -> anyhow::Result<()> {
     ensure!(samples.len() > 2, "--duration must be at least {:?}", 2 * SAMPLE_INTERVAL);
     check_clients(report, &samples, &run.intervals, read_rate);
     check_store_requests(args, report, &samples, &run.intervals, duration);
+    check_overlaps(report, &samples);
     check_hit_ratio(report, &samples);
     report.add_series("intervals", &run.intervals);
     report.add_series("samples", &samples);
@@ -117,6 +115,24 @@ pub fn run(args: &Args, report: &mut Report) -> anyhow::Result<()> {
     check_answers(report, "every answer is right", &[&run, &verify]);
     target.check_processes(report);
     Ok(())
+}
+
+fn create_throttle_rules(args: &Args) -> Value {
+    let create_rule = |key_contains: &str, limit: u32, depth: Option<u32>, character_count: u32| {
+        json!({
+            "fault": "throttle", "methods": ["GET"], "key_contains": key_contains, "requests_per_second": limit,
+            "prefix_depth": depth, "prefix_characters": character_count,
+        })
+    };
+    match args.throttle {
+        ThrottleScope::Prefix => json!([create_rule("", args.get_limit, None, 0)]),
+        ThrottleScope::Bucket => json!([create_rule("", args.get_limit, Some(0), 0)]),
+        // All logs have the same first character. They get as much as all tables together.
+        ThrottleScope::Partition => json!([
+            create_rule("/table/", args.get_limit, Some(1), 1),
+            create_rule("/log/", args.get_limit.saturating_mul(PARTITION_COUNT), Some(1), 1),
+        ]),
+    }
 }
 
 /// Returns once every node is a new process and lists an owner for every slot.
@@ -261,7 +277,7 @@ fn check_store_requests(
             totals.bytes_read / 1_000_000
         ),
     );
-    if args.throttle == ThrottleScope::Bucket {
+    if args.throttle != ThrottleScope::Prefix {
         let required_s = (duration.as_secs_f64() / 3.0).min(60.0);
         report.require(
             "throttling lasts 60 s, or a third of a short run",
@@ -269,10 +285,13 @@ fn check_store_requests(
             format!("{throttled_s:.0} s"),
         );
         let rate = success_count as f64 / throttled_s;
-        let measured = format!("{rate:.0}/s of {}/s", args.get_limit);
+        let group_count =
+            if args.throttle == ThrottleScope::Partition { PARTITION_COUNT } else { 1 };
+        let total_limit = f64::from(args.get_limit) * f64::from(group_count);
+        let measured = format!("{rate:.0}/s of {total_limit}/s");
         report.require(
             "successful GETs stay above 80% of the limit",
-            rate >= 0.8 * f64::from(args.get_limit),
+            rate >= 0.8 * total_limit,
             measured,
         );
         let measured = format!("{throttled_hedge_count} of {throttled_request_count} requests");
@@ -290,13 +309,31 @@ fn check_store_requests(
         nodes.retries * 10 < nodes.store_requests,
         measured,
     );
-    // The stand-in cannot tell a hedge, or a retry after a timeout, from a fetch that should have been merged.
-    let measured =
-        format!("{} overlapping GETs, {} hedges", totals.overlapping_gets, nodes.read_hedges);
+}
+
+/// The stand-in cannot tell a hedge from a fetch that should have been merged, so each sample interval may have as
+/// many overlaps as it and the interval before it have hedges. Under throttling that is none.
+fn check_overlaps(report: &mut Report, samples: &[Sample]) {
+    let (mut excess_count, mut unhedged_s) = (0, 0.0);
+    for (index, (earlier, later)) in samples.iter().zip(&samples[1..]).enumerate() {
+        let earlier_hedge_count =
+            index.checked_sub(1).map_or(0, |index| samples[index].nodes.read_hedges);
+        let hedge_count = later.nodes.read_hedges - earlier_hedge_count;
+        let overlap_count = later.store.overlapping_gets - earlier.store.overlapping_gets;
+        excess_count += overlap_count.saturating_sub(hedge_count);
+        if hedge_count == 0 {
+            unhedged_s += later.time_s - earlier.time_s;
+        }
+    }
+    let (first, last) = (&samples[0], &samples[samples.len() - 1]);
+    let overlap_count = last.store.overlapping_gets - first.store.overlapping_gets;
+    let hedge_count = last.nodes.read_hedges;
     report.require(
-        "no byte range is in flight twice, except for hedges",
-        totals.overlapping_gets <= nodes.read_hedges,
-        measured,
+        "no node has a byte range in flight twice, except for hedges",
+        excess_count == 0 && overlap_count <= hedge_count,
+        format!(
+            "{overlap_count} overlapping GETs, {hedge_count} hedges, {excess_count} unexplained; {unhedged_s:.0} s had no hedge"
+        ),
     );
 }
 

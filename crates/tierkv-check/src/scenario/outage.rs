@@ -58,12 +58,13 @@ pub fn run(args: &Args, report: &mut Report) -> anyhow::Result<()> {
     let hot_bytes = u64::from(key_count) * args.row_size / u64::from(node_count);
     let memtable_bytes = (args.write_queue_limit.as_u64() / 16).min(64 * MIB);
     let cold_bytes = 2 * (3 * memtable_bytes + hot_bytes);
+    let core_count = std::thread::available_parallelism()?.get();
     let settings = vec![
         ("memory-cache", format_size((3 * hot_bytes).max(16 * MIB))),
         ("disk-cache", format_size(hot_bytes)),
         ("memtable-size", format_size(memtable_bytes)),
         ("write-queue-limit", args.write_queue_limit.as_u64().to_string()),
-        ("threads", if node_count > 4 { "1" } else { "2" }.into()),
+        ("threads", (core_count / usize::from(node_count)).max(1).to_string()),
     ];
     let options = DeploymentOptions {
         node_count,
