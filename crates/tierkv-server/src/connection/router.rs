@@ -6,8 +6,10 @@
 //! - After a redirect, later commands on that slot are redirected until the pipeline ends.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -15,12 +17,11 @@ use smallvec::SmallVec;
 use tierkv_cluster::{Confirmation, NamespaceGuard, Route};
 use tierkv_format::{NamespaceId, SlotMap};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 use super::PIPELINE_GAP;
 use super::reply_queue::FailedConfirmations;
 use crate::failure::{Failure, Redirect};
-use crate::server::Server;
 use crate::worker::Worker;
 
 const NOT_HELD: u16 = u16::MAX;
@@ -166,18 +167,26 @@ impl Router {
         if self.wait.is_none() {
             record_probe("server.request_held");
             let worker = self.worker.clone();
-            let mut deadline = Instant::now();
-            if !self.has_wait_timed_out {
-                let Server { engine, config, .. } = &*worker.server;
-                deadline = match engine.get_store().is_overloaded() {
-                    // Takeovers and loads then take seconds. A request must not wait for several
-                    // takeovers in turn, and needs time for its load.
-                    true => self.backlog_start_time.unwrap_or(deadline) + config.hold_timeout / 2,
-                    false => deadline + config.hold_timeout,
+            let now = Instant::now();
+            let hold_timeout = match self.has_wait_timed_out {
+                true => Duration::ZERO,
+                false => worker.server.config.hold_timeout,
+            };
+            // With an overloaded store, takeovers and loads take seconds. A request must then not wait
+            // for several takeovers in turn, and needs time for its load.
+            let short_deadline = self.backlog_start_time.unwrap_or(now) + hold_timeout / 2;
+            let wait = async move {
+                let is_overloaded = || worker.server.engine.get_store().is_overloaded();
+                let mut wait = pin!(worker.routes.wait_for_route(namespace, now + hold_timeout));
+                let route = match timeout_at(short_deadline, &mut wait).await {
+                    Ok(route) => route,
+                    Err(_) if is_overloaded() => {
+                        worker.routes.wait_for_route(namespace, Instant::now()).await
+                    }
+                    Err(_) => wait.await,
                 };
-            }
-            let wait =
-                async move { (namespace, worker.routes.wait_for_route(namespace, deadline).await) };
+                (namespace, route)
+            };
             self.wait = Some(wait.boxed());
         }
     }
