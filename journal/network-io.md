@@ -111,3 +111,43 @@ and 1,216 ns), but threads that seldom run at the same time are weak evidence ag
 
 What remains at pipeline 16 is about 70% kernel and 30% user space, of which the largest part is stalls in the
 prefetches. Prefetching across connections might hide those, for a gain of at most 8%.
+
+## Scaling: the generator, not the server
+
+On an idle machine with 32 Zen 3 cores, eight cores gave 4.9x one. The profile at eight cores showed no contended line in user space, but 21% of the time
+in waking clients. `experiments/network-io/scaling.py` compares the server with eight processes that share nothing. GET at pipeline 16, in
+thousands of reads/s, three alternating runs:
+
+| Server | Generator threads for each server | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|
+| One core | 3 | 1,268 | 1,280 | 1,197 |
+| One core | 16 | 957 | 1,031 | 926 |
+| Eight threads | 8 | 7,338 | 7,555 | 8,198 |
+| Eight threads | 16 | 6,025 | 5,901 | 6,441 |
+| Eight processes | 2 | 6,798 | 8,623 | 8,236 |
+| Eight processes | 16 | 5,821 | 6,266 | 6,450 |
+
+Under the same generator, eight threads are as fast as eight processes. The suite had driven one core with 3 generator threads and eight cores
+with 16, and a worker whose clients are spread over more threads wakes more of them. With 16 on both sides the ratio is 5.7x to 7.0x. The suite now
+uses the faster generator on each side, 3 and 8, which gives 5.8x to 6.8x. The machine itself does not scale linearly: a pure CPU loop ran 8 to 18%
+slower on each of eight virtual CPUs than on one.
+
+## Changes that gained nothing
+
+Three alternating runs on that machine. Rates varied by 30%, so the profile's shares are the better evidence.
+
+- Prefetching each row four requests after its bucket, so that parsing overlaps the loads, together with inlining `peek_request`: user space had
+  25.8 to 27.7% of a pipelined GET, against 25.5 to 27.8%. The stalls only moved.
+- For SSD reads, prefetching the row cache's bucket when the I/O completes, and skipping the second memtable lookup if nothing was committed:
+  76 to 102 thousand reads per CPU second, against 85 to 105.
+
+In an SSD lookup on Zen 5 the kernel has 54% of the time. No function of ours exceeds 3.6%: the checksum, the allocator, the page index, resuming
+the lookup's future and the row cache's insert have about 3% each. Reaching 70% of fio would need about two thirds of the user time removed.
+Registered buffers, which were not tried, would save at most the 4% that pins the pages.
+
+## The write lock on the way to the SSD
+
+A read that needs the tree took the namespace's write lock, to see whether a queued write keeps an expired record alive. The obvious fix, to load
+first and repeat the read if the record is expired, is wrong: the repeat could see a later write of the same pipeline. Instead the read skips the lock
+if the summaries of the runs show no expiry time in the past for its position. A part of a run that holds expired rows still takes it. The gain was not
+measured by itself.
