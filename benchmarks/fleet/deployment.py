@@ -50,7 +50,7 @@ class Deployment:
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
 
     def get_pid_file(self, port: int) -> Path:
-        return self.options.output_directory / str(port) / "node.pid"
+        return Path(self.options.output_directory, str(port), "node.pid")
 
     def get_metrics(self) -> Counter[str]:
         """Returns the sum of the nodes' metrics."""

@@ -43,6 +43,8 @@ fn create_seeds() -> impl Iterator<Item = Vec<u8>> {
         incarnation: 1,
         state: 1,
         is_failed: true,
+        cache_location: 1,
+        has_abandoned_cache: true,
     };
     let members = vec![create_member("node"), create_member("peer")];
     let owners = vec![OwnerRecord { namespace: 1, sequence: 9, owner: 1 }];

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Separates the server's scaling from the machine's: GET at pipeline 16 on one core, on one server
-with eight threads, and on eight servers that share nothing. Needs 32 CPUs. Usage: scaling.py BINARY
+with eight threads, and on eight servers that share nothing. Needs 32 CPUs.
+Usage: scaling_control.py BINARY
 """
 
 import itertools
@@ -9,8 +10,6 @@ import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
-
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "benchmarks/compare"))
 
 from processes import SERVER_CPUS, Build, Deployment, Settings
 from suites import describe_rows, load_rows, measure_peak_reads, wait_until_idle
