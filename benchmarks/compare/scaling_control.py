@@ -18,7 +18,7 @@ from suites import describe_rows, load_rows, measure_peak_reads, wait_until_idle
 def main() -> None:
     binary, directory = Path(sys.argv[1]).resolve(), Path(tempfile.gettempdir())
     ports = itertools.count(11000)
-    settings = Settings(binary, directory, directory, directory, ports, 1, 1, 0, None)
+    settings = Settings(binary, directory, directory, directory, ports, 1, 1, 0, None, [])
     rows = describe_rows(settings, "string", 200_000)
     with ExitStack() as stack:
 
