@@ -50,7 +50,8 @@ HMGET is the main job, so the moves stay.
 their offsets. One field of a 275 KB hash takes about 7 µs, which is two copies of the hash (the editor's and the record's) at
 memory speed. Valkey updates in place in about 1 µs, so this case is a loss, and filling a wide hash one field per command
 is quadratic. Removing the second copy could at best halve it. The real remedy is delta records or one record per field; both
-make a cold row cost several reads, so neither was built.
+make a cold row cost several reads, so neither was built. A later change removed both copies for repeated edits within one
+batch; see [the write path](write-path-cpu.md#wide-hashes).
 
 Expiry times are a column that exists only if some field has one. Rows without field expiry pay nothing, and finding expired
 fields reads 8 bytes per field and no entry.
