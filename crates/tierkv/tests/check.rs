@@ -26,7 +26,7 @@ fn history_under_faults_keeps_the_promises() {
 #[ignore = "runs a cluster for 60 s"]
 fn outage_with_refused_requests_is_survived() {
     run_check(
-        "--scenario outage --nodes 4 --duration 20s --write-rate 2000 --read-rate 2000 --write-queue-limit 4MB",
+        "--scenario outage --nodes 4 --duration 20s --write-rate 2000 --read-rate 2000 --write-queue-limit 4MB --node-arg=--threads=2",
     );
 }
 
@@ -34,7 +34,7 @@ fn outage_with_refused_requests_is_survived() {
 #[ignore = "runs a cluster for 60 s"]
 fn outage_with_hung_requests_is_survived() {
     run_check(
-        "--scenario outage --outage timeout --nodes 1 --duration 20s --write-rate 2000 --read-rate 2000 --write-queue-limit 16MB",
+        "--scenario outage --outage timeout --nodes 1 --duration 20s --write-rate 2000 --read-rate 2000 --write-queue-limit 16MB --node-arg=--threads=2",
     );
 }
 
