@@ -55,4 +55,5 @@ filter reads about 90 KB from the SSD for each run, and a lookup without its row
 With full queues, one of 40 nodes grew by 10 to 16 MB within 30 s, at a random time, and stayed there. The first guess, flushes that rebuild
 their table at each retry, was wrong: no flush failed. The steps were `khugepaged`, which visits one process at a time and fills each partly used
 2 MiB range. Without huge pages they vanished, but the drain took 43 s instead of 23 s (different machines). So huge pages are off only while the store
-has not answered a write for 3 s. That run also showed spikes of 10 MB about once a minute, when a failed heat summary was computed again from whole cache files.
+has not answered a write for 3 s. The worst growth then fell from 15.7 to 1.0 MB.
+The run without huge pages had brief spikes of 10 MB when heat summaries failed; they have not recurred since summaries stopped reading whole cache files.

@@ -39,4 +39,5 @@ The merge limit now halves on each late download and grows by 2 KiB on each time
 | 100 ms (with the congestion changes of the same build) | 0.5 s | 0 |
 
 The bytes fell only to 450 MB/s: the limit uses whatever bandwidth is free, since one GET then serves more reads. This needs a namespace of a few
-segments; at the reference size nearby misses are rare.
+segments; at the reference size nearby misses are rare. The cost: with 48 segments a node and no congestion, a GET serves 2.0 reads instead of 3.1,
+because 1% of healthy downloads are late too.
