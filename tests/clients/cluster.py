@@ -152,10 +152,10 @@ class Cluster:
             name, [TIERKV, "serve", *self.store_flags, *arguments, *self._flags]
         )
 
-    def stop_node(self, index: int, stop_signal: signal.Signals) -> None:
+    def stop_node(self, index: int, stop_signal: signal.Signals, timeout: float = 60) -> None:
         node = self._nodes.pop(index)
         node.send_signal(stop_signal)
-        status = node.wait(timeout=160)
+        status = node.wait(timeout=timeout)
         assert status == (0 if stop_signal == signal.SIGTERM else -stop_signal)
 
     def wait_until_converged(self) -> None:

@@ -46,10 +46,12 @@ def send_transaction(driver: Driver, prefix: str, round_number: int) -> None:
 
 
 def restart_under_load(directory: Path, steps: Mapping[tuple[str, str], Step]) -> Load:
+    # A node waits up to 100 s for GLIDE to reload the topology, and for no other library.
+    stop_timeout = 160 if any(library == "glide" for library, _ in steps) else 60
     with run_cluster(directory) as cluster, run_load(cluster.ports, steps) as load:
         load.wait_for_rounds(len(HASH_TAGS))
         for index in range(CLUSTER_SIZE):
-            cluster.stop_node(index, signal.SIGTERM)
+            cluster.stop_node(index, signal.SIGTERM, stop_timeout)
             load.wait_for_rounds(2 * len(HASH_TAGS))
             cluster.start_node(index)
             cluster.wait_until_converged()
