@@ -101,3 +101,10 @@ Each test failed before its fix.
 - **The heap in an outage** grew in steps that doubled. That was the scheduler's own task table, which now reuses its slots.
 - **The search of a release binary for flag names** found only 5 of 42 names in a binary that had them all, because the
   compiler inlines short comparisons. The script looks for the variable's symbol instead.
+
+## A namespace without an owner for a minute
+
+Seed 837,699 of a million failed at 96cbc88. A node that had failed repeatedly was in its 60 s probation, and had last seen the
+owner of one of its namespaces serving. That owner then finished a release that its skewed clock had started, and became active
+again. The target slept through its probation, the owner was no longer the target, and each redirected clients to the other.
+A target now asks the owner once a second while a move is delayed, and takes over as soon as the owner is idle.

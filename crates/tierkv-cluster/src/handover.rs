@@ -9,7 +9,7 @@ use futures::future::join_all;
 use tierkv_format::NamespaceId;
 use tierkv_runtime::instrument::record_probe;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::detector::get_probe_attempts;
 use crate::error::ClusterError;
@@ -28,6 +28,7 @@ const EVACUATION_SETTLE_TIME: Duration = Duration::from_millis(100);
 /// A leaving node has little time, and its successors are standbys.
 const EVACUATION_WARM_UP_TIMEOUT: Duration = Duration::from_secs(2);
 const HANDOVER_ATTEMPTS: Attempts = Attempts::new(120, 250);
+const OWNER_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// After this long the namespace is fenced, and its queued writes are indeterminate.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -101,6 +102,7 @@ pub(crate) async fn request_handover(node: &Node, namespace: NamespaceId, owner:
             biased;
             _ = node.wait_for_layout(|_| has_lost_store()) => None,
             permit = prepare_move => Some(permit),
+            () = wait_until_owner_is_idle(node, namespace, owner) => return Some(true),
         };
         node.routes.set_local(namespace, LocalState::Acquiring);
         node.rpc.get_outcome(owner, Body::Handover(namespace.into()), HANDOVER_ATTEMPTS).await
@@ -109,6 +111,19 @@ pub(crate) async fn request_handover(node: &Node, namespace: NamespaceId, owner:
         biased;
         _ = node.wait_for_layout(|_| is_obsolete()) => false,
         outcome = request => outcome == Some(true),
+    }
+}
+
+/// A move can be delayed for a minute. An owner that stops serving in that time, and is no longer the
+/// target, does not claim the namespace again.
+async fn wait_until_owner_is_idle(node: &Node, namespace: NamespaceId, owner: &Member) {
+    loop {
+        sleep(node.env.apply_jitter(OWNER_POLL_INTERVAL)).await;
+        let request = Body::Inspect(namespace.into());
+        let report = node.rpc.get_report(owner, request, get_probe_attempts(node)).await;
+        if report.is_some_and(|report| !report.is_serving) {
+            return record_probe("cluster.owner_idle_before_move");
+        }
     }
 }
 

@@ -184,3 +184,26 @@ async fn both_nodes_of_a_move_list_the_node_that_a_redirect_names() {
         tokio::join!(node.cluster.drain(), check_redirect).0.unwrap();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn delayed_move_ends_when_the_owner_stops_serving() {
+    let cluster = TestCluster::start(31, 4).await;
+    let namespace = cluster.list_owned_namespaces(3)[0];
+    // After four failures in a row, namespaces return to the node only after a minute.
+    for _ in 0..4 {
+        cluster.pause_node(3);
+        sleep(3 * SECOND).await;
+        cluster.resume_node(3);
+        sleep(3 * SECOND).await;
+    }
+    let owner = (0..3).find(|&index| cluster.list_owned_namespaces(index).contains(&namespace));
+    let Route::Local(guard) = cluster.get_node(owner.unwrap()).worker.get_route(namespace) else {
+        panic!("the owner has no local route");
+    };
+    guard.get_namespace().fence();
+    drop(guard);
+
+    let is_taken_over = || cluster.list_owned_namespaces(3).contains(&namespace);
+    let duration = wait_until("the takeover", is_taken_over).await;
+    assert!(duration < 2 * SECOND, "{duration:?}");
+}
