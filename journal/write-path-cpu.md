@@ -113,3 +113,8 @@ logged, flushed and compacted whole, and the copies were a small part. Only delt
 
 The first read of a 1 MiB value has no single cause either: 39% of it is the kernel clearing pages for the row cache, and
 25% is copies from the SSD's pages to the record, the cache and the reply. It was left as it is.
+
+## Runs that the current tables omit
+
+In nine takeover runs of a commit before 4c3026d, the slowest took 3.5 s. An unfinished import comparison at a load average
+above 100 gave only 3.9 times redis-py for JSON Lines, and 4.8 for Parquet.
