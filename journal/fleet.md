@@ -47,10 +47,29 @@ warm-up, and a hit ratio of 0.829 before a rewrite and 0.818 during it.
 The binary has no switch that disables warm-up. Demand loading is therefore measured on the first start after the load, when no
 heat summary exists. That start still preloads filters and indexes, which favours the baseline.
 
+## The second measurement
+
+| Figure | First | Second | Likely cause; not isolated |
+|---|---|---|---|
+| Errors after a cold restart of 40 nodes | 41 s | 15 s | Standbys wait, and the store layer handles congestion better |
+| Hedged confirmation rounds at the reference load | 90% | 4% | The delay follows the round trip |
+| Fetch p99 at the reference load | 78 to 116 ms | 82 to 84 ms | None of it is the server's |
+| 600,000 reads/s | No errors | 0.5% failed | Half as many generator machines, so each of their tunnels carried twice the packets |
+| One node's steady hit ratio with writes | 0.822 | 0.860 | [Heat moves to a row's new version](ssd-cache.md) |
+
+Throughput again measured the tunnels. To see the product's scaling we held the load per node constant and measured the server's own
+CPU time: 56, 60, 62 and 63 µs per read at 5, 10, 20 and 40 nodes, writes included. Limiting the server with a cgroup would have made
+it the bottleneck, but its pauses of up to 100 ms would also have stopped the heartbeats.
+
+The first failover run with small standbys showed no difference between having them and not: over loopback, the new owners
+loaded 240 MB in one second. The difference appears only with a limited link.
+
+A hit-ratio run that shared an 8-core machine with four other nodes gave 2.0 times the ideal, and 1.39 alone. The cache's writer has
+a low priority, and the SSD stayed up to a fifth empty. A node that is short of CPU therefore also misses more.
+
 ## Open questions
 
-- The node misses 1.4 times as often as an ideal cache, and the cache alone 1.14 times. Untested candidates are old versions of
-  rows in lower runs, and the small SSD files of 4 MiB segments.
-- A restart with the disk intact downloaded most of the tables again. Warm-up skips only segments with a marker, and it writes
-  none when there is no heat summary yet, as in this run. A node that was warmed from a summary was not measured.
-- After a cold restart, standbys download at the same time as owners. Delaying them might shorten the 41 s of errors.
+- At Zipf 1.3 with writes a real node misses 1.92 times as often as the ideal, and the tree in simulated time 1.45. We suspect replaced
+  files that wait for the collector, at a write rate of half the cache per second; that was not tested.
+- Standby downloads raise the read tail when they fill the link. They have no rate limit of their own.
+- A small restart with the disk intact still downloaded 30 MB. Markers that were not yet written at the SIGKILL are the likely cause.

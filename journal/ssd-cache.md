@@ -92,6 +92,8 @@ Small experiments overstate the ratio in two ways that pull in opposite directio
 has about 13 KB of header, directory and padding: 17% of the SSD with 512 KiB segments, 4% with 2 MiB, and a calculated 0.1% with
 64 MiB. And during a merge each input run has one segment that is cached twice, which is up to a fifth of a 57 MB cache.
 
+A real node with writes went from 1.87 to 1.39 at Zipf 0.99. Without writes it reaches 1.18 after 45 reads per row.
+
 ## Heat without reading the rows
 
 `get_heat` read a segment's whole file, because RAM holds no positions. Every heat summary therefore read the whole cache of its

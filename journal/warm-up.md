@@ -44,7 +44,7 @@ the ratio stayed between 0.876 and 0.884 over 85 steps. A step is 0.03% of a 2 T
 
 | Cause | Evidence | Fix |
 |---|---|---|
-| Only warm-up and compaction marked a segment as warm, so a restart loaded every segment that reads had filled | 433 MB after a restart with the disk intact | An owner marks all segments when its warm-up ends. A test now expects 0 bytes |
+| Only warm-up and compaction marked a segment as warm, so a restart loaded every segment that reads had filled | 433 MB after a restart with the disk intact | An owner marks all segments when its warm-up ends. That left 30 MB, and nothing in a run with a 3 GB cache |
 | Markers outlive rows, so they would keep a former owner's shrunken cache cold | Found while making that change | They are ignored if the SSD holds less than half of the rows that the summaries name |
 | Standbys loaded each new table, although compaction replaces most within seconds | 46 MB/s on three nodes, as much as the flushes wrote | Rows are loaded only for a segment whose metadata an earlier refresh has loaded. A planned move still loads everything |
 | After a cold start, standbys competed with the owners | Both began within 2 s | The same rule delays their rows by one interval, and they wait while the node warms a namespace of its own |
