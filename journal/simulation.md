@@ -108,3 +108,13 @@ Seed 837,699 of a million failed at 96cbc88. A node that had failed repeatedly w
 owner of one of its namespaces serving. That owner then finished a release that its skewed clock had started, and became active
 again. The target slept through its probation, the owner was no longer the target, and each redirected clients to the other.
 A target now asks the owner once a second while a move is delayed, and takes over as soon as the owner is idle.
+
+## Earlier long runs
+
+| Code | Seeds | Failed | Cause |
+|---|---|---|---|
+| ae42e3b with a5df9aa applied | 0 to 999,999 | 3 | 343,599 and 469,942: an intact segment was declared corrupt, fixed in 7b4c32b. 363,199: a retry storm, which nodes now end with `OOM`. One more seed has no verdict: its history search, then unbounded, was stopped |
+| b044199 with 7b4c32b applied | 1,000,000 to 1,099,999 | 1 | 1,061,699: a damaged manifest was read as intact, fixed in 405c3c7 |
+| 6f68643 | 1,100,000 to 1,139,999 | 0 | |
+| 6f68643, with `--replay` | 0 to 3,999 | 0 | |
+| 96cbc88 | About 990,000 of 0 to 999,999 | 1 | 837,699, above |
