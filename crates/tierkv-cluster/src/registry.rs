@@ -68,7 +68,12 @@ pub(crate) async fn read_registration(
         }
         previous_bytes = Some(object.bytes);
     }
-    Err(create_error("every download was damaged".into()))
+    Err(create_transient_error(node_id, "every download was damaged".into()))
+}
+
+/// Damage in transit says nothing about the stored registration, so a starting node retries.
+fn create_transient_error(node_id: &str, cause: String) -> ClusterError {
+    StoreError::Unavailable { key: get_registration_key(node_id), cause }.into()
 }
 
 /// Replaces a registration with the result of `decide`, under a higher generation.
@@ -104,8 +109,8 @@ async fn write_registration(
         }
         sent_records.push(member);
     }
-    let reason = format!("{WRITE_ATTEMPT_LIMIT} uploads were damaged or rejected");
-    Err(last_error.unwrap_or(ClusterError::Registration { node_id: node_id.into(), reason }))
+    let cause = format!("{WRITE_ATTEMPT_LIMIT} uploads were damaged or rejected");
+    Err(last_error.unwrap_or_else(|| create_transient_error(node_id, cause)))
 }
 
 /// Registers this process, unless its node ID belongs to another node. Also returns whether the ID

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use tierkv_cluster::{ClusterConfig, ClusterError, NetworkFaults, NodeState};
-use tierkv_store::{Fault, FaultRule};
+use tierkv_store::{Fault, FaultRule, StoreError};
 use tokio::time::{sleep, timeout};
 
 use crate::client::{Reply, Request};
@@ -151,4 +151,24 @@ async fn forget_unblocks_namespaces_whose_owner_and_witness_are_gone() {
         nodes.len() == 3 && nodes.iter().all(|node| node.state == NodeState::Active)
     })
     .await;
+}
+
+/// `Node::start` retries only this kind of error.
+#[tokio::test(start_paused = true)]
+async fn registration_that_is_damaged_in_transit_counts_as_an_outage() {
+    for fault in [Fault::FlipDownload, Fault::FlipUpload { is_acknowledged: true }] {
+        let cluster = TestCluster::start(1, 1).await;
+        cluster.shut_down_node(0).await;
+        sleep(SECOND).await;
+        cluster.backend.set_faults([FaultRule::new(fault).with_key("nodes/")]);
+        let result = cluster.try_start_node(0, cluster.create_config(0), 0).await;
+        assert!(
+            matches!(result, Err(ClusterError::Store(StoreError::Unavailable { .. }))),
+            "{fault:?}: {result:?}"
+        );
+        cluster.backend.set_faults([]);
+        sleep(SECOND).await;
+        cluster.start_node(0).await;
+        cluster.wait_until_converged().await;
+    }
 }
