@@ -40,6 +40,11 @@ A second pass took the findings that the first had left open.
 The first idea for the unmounted disk was to compare the directory's identity. That cannot tell an unmounted disk from a wiped one, so each
 restart on an ephemeral disk would have stopped erasure. The mount point differs only in the first case.
 
+The independent check of the release candidate found one more. Two of eight local runs failed because a starting node exited after six damaged
+downloads of its registration. That looked too frequent for a flip probability of 0.3, but the schedule adds truncated downloads. With 70% of
+downloads flipped, 7 of 25 starts exited; now that the error counts as an outage, none does. Test:
+`registration_that_is_damaged_in_transit_counts_as_an_outage`.
+
 ## Restoring recorded damage
 
 The first version was wrong. Compaction removed a dropped range once no older run remained, although a newer range still
