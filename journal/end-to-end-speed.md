@@ -32,7 +32,26 @@ is the likely cause of the send delay. Its own gain was not measured.
   Client threads take 75% of the time, compaction 17% and commits 6%.
 - **tmpfs as a stand-in for one disk per node.** Its reads go through kernel or pool threads, which take the nodes' cores.
 
+## The final comparison
+
+After [read priority](read-priority.md) and a third thread for each node, three alternating rounds of 20 s gave these fetch p99 values, in ms.
+The backfill is now a second generator, so its figures are not comparable with earlier ones.
+
+| Case | `baseline` | 96cbc88 |
+|---|---|---|
+| Full load | 18, 13, 58 | 19, 7.2, 11.6 |
+| Half load | 97, 53, 92 | 3.6, 3.0, 3.6 |
+| Full load and a backfill | Over 1% of fetches failed in each | 66, 28, 28, with no failed fetch |
+
+- `baseline` also ran with three threads here. With two threads, a different load phase and 9 s cases it had measured 45 to 5,000 ms at full load,
+  so much of the gain over the first published 60 ms may come from the setup.
+- At half load, `baseline`'s median second has a p99 of 3.1 ms, so its tail is a few stalls. They are gone, probably through gradual deletion.
+- The full load has a higher p99 than the same load with a SCAN (6.7 to 8.4 ms). It is the first case after loading, which may be the
+  cause; the order was not varied. By the median second, a SCAN adds 15%.
+- A trial of the command on a9efe20, in another virtual machine and with cases of 8 to 10 s, was worse at full load: 78 ms (7.1 ms in the
+  median second), while over 1% of `baseline`'s fetches failed. So three rounds on one machine understate the variation.
+- In one round, 3% of the backfill's writes failed. The suite does not record the error codes.
+
 ## Not tried
 
-One machine and disk for each node; pacing the SSD cache's writes; giving reads priority over writes on a client thread;
-longer runs under `SCHED_IDLE`; a profile of the eight-core GET run.
+One machine and disk for each node; runs of several minutes; the reference cases in another order.
