@@ -85,3 +85,8 @@ confirmed, is a confirmation that timed out on an overloaded machine, since it c
 Flush and compaction run at nice 10. Beside three busy loops for each core, the churn run acknowledged 245 writes/s, and 850 when all processes had the same priority.
 With one loop for each core, the short churn check replaced 65,000 tables an hour and failed; the other five short checks passed, and all six passed on 2 idle cores. An unprivileged thread cannot raise its
 priority again when writes wait for it, and the low priority protects read latency, so it stays.
+
+## Other runs of the final series
+
+At `96cbc88`, failover took 0.78 to 0.94 s after a kill, 0.83 to 0.88 s after a pause and 0.94 to 1.33 s after isolation. The default scenario passed with
+seeds 1001 to 1003 (100 s each, 431,303 reads). At `e806d76`, five nodes on separate machines passed 30 minutes of external faults with 3.1 million reads.
