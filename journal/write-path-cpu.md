@@ -118,3 +118,9 @@ The first read of a 1 MiB value has no single cause either: 39% of it is the ker
 
 In nine takeover runs of a commit before 4c3026d, the slowest took 3.5 s. An unfinished import comparison at a load average
 above 100 gave only 3.9 times redis-py for JSON Lines, and 4.8 for Parquet.
+
+## The peak rate is not a steady state
+
+Thirty-second runs gave 3.1 times SlateDB with a space amplification of 2.0. At 90 s the rate was nearly the same, but space amplification
+was 4.2 and single writes took up to 1.8 s. So part of the gain is deferred compaction, and the debt throttle had not yet settled the rate.
+A run of several minutes, against SlateDB for as long, is needed before the target counts as met.
