@@ -62,3 +62,15 @@ it is in the kernel, mostly TCP sends and wake-ups, and no function of tierkv ha
 
 Reserving 14 of a busy machine's 32 virtual CPUs does not give a quiet machine. With builds on the others, the same binary's p99 went from
 5 to 67 ms, and the generator's own send delay to 28 ms.
+
+## Threads and round spacing
+
+Three runs of 10 s each at commit 24fdf89, on a quiet Zen 3 machine.
+
+| Setting | Fetch p99, ms | Cores |
+|---|---|---|
+| Two threads per node | 9.7, 9.7, 16 | 5.7 to 5.9 |
+| Three threads per node | 7.9, 12.5, 6.5 | 6.4 to 6.6 |
+| Two threads, `--confirmation-spacing 1ms` | 15, 11, 7.5 | 5.3 to 5.5 |
+
+The ranges overlap. The comparison uses three threads, for the lowest median, and the default spacing stays.

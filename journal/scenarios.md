@@ -20,6 +20,7 @@ without privileges. The store layer's source was read later, to fix the two fail
 | A pipelined read overtook a read-only transaction before it and returned older state | Linearizability, in each of the first four runs | Fixed |
 | An owner cut off from its peers kept its namespaces for 30 s | `failover` | Fixed |
 | A starting node exited on a damaged download of the cluster record | `faults`, seed 17 | Fixed |
+| A starting node exited after six damaged downloads of its own registration | `faults`, seeds 9103 and 9105 | Fixed: damage in transit counts as an outage, which a start retries. With 70% of downloads damaged, 7 of 25 starts exited before, and none after |
 | Time without an owner did not count toward `read_timeout` (2.4 s) | `cold-start` | Fixed |
 | Requests waited about 1 s in the listen backlog of a starting node (2.8 s in all) | `cold-start` | Fixed |
 | Congestion collapse, and a livelock of log replay | `cold-start` with 40 nodes only | Fixed |

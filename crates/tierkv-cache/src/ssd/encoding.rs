@@ -51,7 +51,7 @@ pub(super) struct FileDirectory {
     /// Keyed by the block's offset in its segment.
     #[prost(btree_map = "uint64, message", tag = "6")]
     pub metadata: std::collections::BTreeMap<u64, FrameLocation>,
-    /// The frame with the [`PositionList`]. Files of version 0.1.0 have none.
+    /// The frame with the [`PositionList`]. Without it, the rows themselves are read.
     #[prost(message, optional, tag = "7")]
     pub positions: Option<FrameLocation>,
 }
