@@ -18,7 +18,7 @@ use crate::owned::{OwnedNamespace, list_node_ids, maintain_witnesses};
 use crate::purge::Purger;
 use crate::routing::LocalState;
 use crate::witness::HeadError;
-use crate::{gossip, handover, health, registry, revocation};
+use crate::{gossip, handover, registry, revocation};
 
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -282,7 +282,7 @@ impl Manager {
         }
 
         // The activation adopts the wall clock, and the namespace clock never goes back (R4).
-        if health::is_clock_skewed(node).await {
+        if crate::clock_check::is_clock_skewed(node).await {
             return Err(AcquireError::Deferred);
         }
 

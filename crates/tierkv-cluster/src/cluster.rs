@@ -93,7 +93,7 @@ impl Cluster {
             gossip::send_sync(&node, &peer);
         }
         let ((), unpurged) =
-            tokio::join!(biased; health::check_clock(&node), purge_at_start(&node));
+            tokio::join!(biased; crate::clock_check::check_clock(&node), purge_at_start(&node));
 
         let mut planner = Planner::new(&node);
         planner.apply_view(&node);
@@ -101,7 +101,7 @@ impl Cluster {
         running.spawn_task(controller::manage_namespaces(node.clone()));
         running.spawn_task(controller::refresh_witnesses(node.clone()));
         running.spawn_task(health::watch_members(node.clone()));
-        running.spawn_task(health::watch_clock(node.clone()));
+        running.spawn_task(crate::clock_check::watch_clock(node.clone()));
         for method in [Method::Get, Method::Put] {
             running.spawn_task(store_access::watch_store_access(node.clone(), method));
         }

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use futures::future::join_all;
 use tierkv_runtime::instrument::record_probe;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -14,7 +13,6 @@ use crate::member::{Member, NodeState};
 use crate::message::Body;
 use crate::node::Node;
 use crate::registry::{self, Registration};
-use crate::rpc::Attempts;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(200);
 const ISOLATION_TICK_COUNT: u32 = 5;
@@ -31,9 +29,6 @@ pub(crate) const REPLACEMENT_DELAY: Duration =
     PAUSE_THRESHOLD.saturating_add(SOLE_OWNER_POLL_INTERVAL);
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
-/// The error of the store's clock as a node sees it, through `Date` headers.
-const STORE_CLOCK_ERROR: Duration = Duration::from_secs(2);
-const CLOCK_PEER_COUNT: usize = 5;
 
 /// Whether an owner without witnesses may answer reads by itself (T2 with `k = 0`). After a pause
 /// it may not, until the store has shown that it is still the registered process.
@@ -67,7 +62,7 @@ impl PauseGuard {
 #[derive(Default)]
 pub(crate) struct Health {
     pub is_draining: bool,
-    is_clock_skewed: bool,
+    pub is_clock_skewed: bool,
     /// How many of reads and writes fail for this node alone.
     pub unreachable_method_count: u8,
     /// The end of the period in which a node that was reported failed, or lost the store, receives
@@ -228,52 +223,5 @@ pub(crate) async fn watch_members(node: Arc<Node>) {
                 tracing::debug!(%error, "cannot list the registered nodes");
             }
         }
-    }
-}
-
-pub(crate) async fn watch_clock(node: Arc<Node>) {
-    loop {
-        sleep(POLL_INTERVAL).await;
-        check_clock(&node).await;
-    }
-}
-
-/// Returns `None` before the store's first reply.
-fn is_store_clock_far(node: &Node) -> Option<bool> {
-    let offset = Duration::from_millis(node.store.get_clock_offset_ms()?.unsigned_abs());
-    Some(offset > node.engine.get_config().max_clock_skew + STORE_CLOCK_ERROR)
-}
-
-/// Returns whether the wall clock is wrong, also if it has jumped since the last periodic check.
-pub(crate) async fn is_clock_skewed(node: &Node) -> bool {
-    if is_store_clock_far(node) == Some(true) {
-        check_clock(node).await;
-    }
-    node.health.lock().is_clock_skewed
-}
-
-/// Compares this node's wall clock with the store's and with a few peers' (R4).
-pub(crate) async fn check_clock(node: &Node) {
-    let max_skew = node.engine.get_config().max_clock_skew;
-    let is_far =
-        |offset_ms: u64, error: Duration| Duration::from_millis(offset_ms) > max_skew + error;
-    let compare_with_peer = |peer: Arc<Member>| async move {
-        let start_time = Instant::now();
-        let pong = node.rpc.ping(&peer, Attempts::new(1, 100)).await?;
-        Some(is_far(node.env.get_unix_ms().abs_diff(pong.unix_ms), start_time.elapsed()))
-    };
-    let peers = node.list_peers(|peer| peer.is_live() && peer.state != NodeState::ClockSkewed);
-    let peer_votes =
-        join_all(node.sample(peers, CLOCK_PEER_COUNT).into_iter().map(compare_with_peer)).await;
-    let store_vote = is_store_clock_far(node);
-    let votes: Vec<bool> = peer_votes.into_iter().chain([store_vote]).flatten().collect();
-    let far_count = votes.iter().filter(|is_far| **is_far).count();
-    // One peer's word is not enough: it may be the one whose clock is wrong.
-    let is_skewed = far_count * 2 > votes.len() && (far_count >= 2 || store_vote == Some(true));
-    if is_skewed {
-        record_probe("cluster.clock_skewed");
-    }
-    if is_skewed || far_count * 2 < votes.len() {
-        update_health(node, |health| health.is_clock_skewed = is_skewed);
     }
 }

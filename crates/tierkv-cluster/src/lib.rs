@@ -9,6 +9,7 @@
 //! worker thread confirms its own reads through its own socket. Everything else is a control task.
 
 mod acquisition;
+mod clock_check;
 mod cluster;
 mod config;
 mod confirmation;

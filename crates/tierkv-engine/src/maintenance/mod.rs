@@ -1,5 +1,6 @@
 //! The background work of an owner. All of it is harmless on a paused former owner.
 
+mod clock_adjustment;
 mod collector;
 mod compaction;
 mod erasure;
@@ -30,6 +31,7 @@ impl Namespace {
             Placement::Control,
             self.clone().run_erasure(purger, full_compaction_sender),
         );
+        self.spawn_task(Placement::Control, self.clone().run_clock_adjustment());
         self.start_upkeep();
     }
 

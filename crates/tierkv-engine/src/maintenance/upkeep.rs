@@ -1,4 +1,4 @@
-//! Periodic work that no promise waits for: the clock, the scrubber and the heat summary.
+//! Periodic work that no promise waits for: the scrubber and the heat summary.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,19 +8,15 @@ use tierkv_runtime::instrument::record_probe;
 use tierkv_tree::ScrubCursor;
 use tokio::time::sleep;
 
-use crate::clock::ADJUSTMENT_INTERVAL;
 use crate::error::EngineError;
 use crate::manifest::read_head;
 use crate::namespace::Namespace;
 
-/// The resolution of the store's `Date` header, with room for the request's latency.
-const STORE_CLOCK_ERROR_MS: u64 = 2000;
 const FIRST_SCRUB_DELAY: Duration = Duration::from_secs(600);
 const MANIFEST_CHECK_INTERVAL: Duration = Duration::from_secs(600);
 
 impl Namespace {
     pub(super) fn start_upkeep(self: &Arc<Self>) {
-        self.spawn_task(Placement::Control, self.clone().run_clock_adjustment());
         self.spawn_task(Placement::Control, self.clone().run_manifest_checks());
         self.spawn_task(Placement::Control, self.clone().run_scrubber());
         self.spawn_task(Placement::Control, self.clone().run_cache_warming());
@@ -80,25 +76,6 @@ impl Namespace {
                 sleep(env.apply_jitter(config.scrub_interval)).await;
             }
             cursor = step.next.unwrap_or(ScrubCursor::new(0));
-        }
-    }
-
-    async fn run_clock_adjustment(self: Arc<Self>) {
-        let engine = &self.engine;
-        let max_skew_ms = engine.config.max_clock_skew.as_millis() as u64;
-        loop {
-            sleep(ADJUSTMENT_INTERVAL).await;
-            let wall_ms = engine.env.get_unix_ms();
-            if self.clock.adjust(wall_ms, max_skew_ms) {
-                continue;
-            }
-            // A jump that the store's clock confirms is a correction, as after a frozen machine resumes.
-            match engine.store.estimate_unix_ms() {
-                Some(store_ms) if store_ms.abs_diff(wall_ms) <= STORE_CLOCK_ERROR_MS => {
-                    self.clock.adjust(wall_ms.min(store_ms + max_skew_ms), u64::MAX);
-                }
-                _ => record_probe("engine.clock_jump_refused"),
-            }
         }
     }
 
