@@ -169,8 +169,8 @@ impl Backend for S3Backend {
         Ok(deleted_keys.map(str::to_owned).collect())
     }
 
-    fn estimate_unix_ms(&self) -> Option<u64> {
-        self.client.estimate_unix_ms()
+    fn get_clock_sample(&self) -> Option<tierkv_store::ClockSample> {
+        self.client.get_clock_sample()
     }
 
     fn is_versioned(&self) -> bool {

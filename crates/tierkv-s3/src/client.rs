@@ -17,7 +17,7 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use parking_lot::Mutex;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
-use tierkv_store::BackendError;
+use tierkv_store::{BackendError, ClockSample};
 
 use crate::config::S3Config;
 use crate::credentials::{CredentialCache, find_region};
@@ -49,7 +49,7 @@ pub(crate) struct S3Client {
     region: String,
     credentials: CredentialCache,
     /// The `Date` header of a recent reply, and when it arrived.
-    clock_sample: Mutex<Option<(SystemTime, Instant)>>,
+    clock_sample: Mutex<Option<ClockSample>>,
 }
 
 impl S3Client {
@@ -132,24 +132,24 @@ impl S3Client {
     }
 
     fn record_date(&self, headers: &HeaderMap, sent_at: Instant) {
-        // The date in a reply that was delayed, or read after a pause of this process, is too old.
-        const MAX_ROUND_TRIP: Duration = Duration::from_secs(1);
-        let now = Instant::now();
-        if now - sent_at <= MAX_ROUND_TRIP
-            && let Some(header) = headers.get(DATE).and_then(|value| value.to_str().ok())
+        if let Some(header) = headers.get(DATE).and_then(|value| value.to_str().ok())
             && let Ok(date) = httpdate::parse_http_date(header)
+            && let Ok(unix_time) = date.duration_since(UNIX_EPOCH)
+            && let Some(sample) =
+                ClockSample::from_date(unix_time.as_millis() as u64, sent_at.into())
         {
-            *self.clock_sample.lock() = Some((date, now));
+            let mut latest_sample = self.clock_sample.lock();
+            // A slow reply to an earlier request is the less exact sample.
+            if latest_sample.is_none_or(|latest| {
+                !(sample.sent_at..sample.received_at).contains(&latest.sent_at)
+            }) {
+                *latest_sample = Some(sample);
+            }
         }
     }
 
-    pub fn estimate_unix_ms(&self) -> Option<u64> {
-        const MAX_SAMPLE_AGE: Duration = Duration::from_secs(300);
-        // The header is rounded down to a second.
-        const MEAN_ROUNDING: Duration = Duration::from_millis(500);
-        let (date, received_at) = (*self.clock_sample.lock())?;
-        let age = Some(received_at.elapsed()).filter(|age| *age <= MAX_SAMPLE_AGE)?;
-        Some((date + MEAN_ROUNDING + age).duration_since(UNIX_EPOCH).ok()?.as_millis() as u64)
+    pub fn get_clock_sample(&self) -> Option<ClockSample> {
+        *self.clock_sample.lock()
     }
 }
 

@@ -146,9 +146,8 @@ pub trait Backend: Send + Sync + 'static {
     /// Deletes up to [`MAX_DELETE_KEY_COUNT`] objects, and returns the keys that are now absent.
     async fn delete(&self, keys: &[String]) -> Result<Vec<String>, BackendError>;
 
-    /// Returns the store's clock in milliseconds since the Unix epoch, extrapolated from the `Date`
-    /// header of a recent reply and accurate to about a second. Sends no request.
-    fn estimate_unix_ms(&self) -> Option<u64>;
+    /// Returns the `Date` header of the latest reply. Sends no request.
+    fn get_clock_sample(&self) -> Option<crate::ClockSample>;
 
     /// Returns whether any reply has shown that the bucket keeps deleted versions. Sends no request.
     fn is_versioned(&self) -> bool {

@@ -6,6 +6,7 @@
 
 mod access;
 mod backend;
+mod clock;
 mod config;
 mod digest;
 mod error;
@@ -23,6 +24,7 @@ pub use backend::{
     Backend, BackendError, Condition, ETag, ListEntry, ListPage, MAX_DELETE_KEY_COUNT, Method,
     Object, ObjectMetadata, RangeReply, Upload,
 };
+pub use clock::{ClockError, ClockSample, STORE_CLOCK_TOLERANCE_MS};
 pub use config::{HedgeConfig, HedgePolicy, Priority, StoreConfig};
 pub use error::StoreError;
 pub use memory::{Fault, FaultRule, Latency, MemoryBackend, MemoryStatistics, Mutation, Objects};

@@ -136,7 +136,7 @@ impl Store {
 
     /// Returns the store's clock, accurate to about a second, if it has replied recently.
     pub fn estimate_unix_ms(&self) -> Option<u64> {
-        self.executor.backend.estimate_unix_ms()
+        Some(self.get_clock_sample()?.get_range_ms(tokio::time::Instant::now()).start() + 500)
     }
 
     /// Returns the store's clock minus this node's, if the store has replied recently.

@@ -251,7 +251,7 @@ impl Backend for Process {
         self.link.client.delete(keys).await
     }
 
-    fn estimate_unix_ms(&self) -> Option<u64> {
-        self.link.client.estimate_unix_ms()
+    fn get_clock_sample(&self) -> Option<tierkv_store::ClockSample> {
+        self.link.client.get_clock_sample()
     }
 }

@@ -66,7 +66,7 @@ async fn check_all_operations(config: S3Config) {
     let report = check_store(&Env::for_current_runtime(), &backend).await.unwrap();
     assert_eq!(report.upload_proof, UploadProof::Crc64);
     assert_eq!(store.list_all("", Priority::Commit).await.unwrap(), []);
-    assert!(store.get_clock_offset_ms().unwrap().abs() < 5000);
+    let now_ms = store.read_validated_time_ms().await.unwrap();
 
     let key = "a00001/table/x y+&<é";
     let content: Bytes = (0..3_000_000u32).map(|index| (index % 251) as u8).collect();
@@ -95,7 +95,7 @@ async fn check_all_operations(config: S3Config) {
 
     let entries = store.list_all("a00001/", Priority::Commit).await.unwrap();
     assert_eq!((entries.len(), entries[0].key.as_str(), entries[0].length), (1, key, 3_000_000));
-    assert!(entries[0].modified_unix_ms.abs_diff(store.estimate_unix_ms().unwrap()) < 120_000);
+    assert!(entries[0].modified_unix_ms.abs_diff(now_ms) < 120_000);
     let mut keys = [key, "absent", "empty"].map(String::from);
     let mut deleted_keys = store.delete(&keys).await.unwrap();
     keys.sort();

@@ -56,6 +56,7 @@ pub(super) struct Bucket {
     pub has_crc64: bool,
     pub has_md5_etag: bool,
     pub page_size: usize,
+    pub clock_offset_ms: i64,
     /// Writes that were sent. They apply at their time even if the sender has stopped by then.
     pending_writes: BTreeMap<(Instant, u64), Write>,
     write_count: u64,
@@ -70,6 +71,7 @@ impl Bucket {
             has_crc64: true,
             has_md5_etag: true,
             page_size: 1000,
+            clock_offset_ms: 0,
             pending_writes: BTreeMap::new(),
             write_count: 0,
             created_at: Instant::now(),
@@ -77,7 +79,8 @@ impl Bucket {
     }
 
     pub fn get_unix_ms(&self, time: Instant) -> u64 {
-        START_UNIX_MS + (time - self.created_at).as_millis() as u64
+        START_UNIX_MS.saturating_add_signed(self.clock_offset_ms)
+            + (time - self.created_at).as_millis() as u64
     }
 
     pub fn get_pending_write_count(&self) -> usize {

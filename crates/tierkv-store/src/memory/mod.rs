@@ -59,6 +59,7 @@ struct State {
 pub struct MemoryBackend {
     state: Arc<Mutex<State>>,
     client_rules: Arc<Mutex<Vec<ActiveRule>>>,
+    clock_sample: Arc<Mutex<Option<crate::ClockSample>>>,
 }
 
 impl MemoryBackend {
@@ -72,12 +73,20 @@ impl MemoryBackend {
             rules: Vec::new(),
             statistics: MemoryStatistics::default(),
         };
-        Self { state: Arc::new(Mutex::new(state)), client_rules: Arc::default() }
+        Self {
+            state: Arc::new(Mutex::new(state)),
+            client_rules: Arc::default(),
+            clock_sample: Arc::default(),
+        }
     }
 
     /// Returns another client of the same bucket, with its own [`Self::set_client_faults`].
     pub fn create_client(&self) -> Self {
-        Self { state: self.state.clone(), client_rules: Arc::default() }
+        Self {
+            state: self.state.clone(),
+            client_rules: Arc::default(),
+            clock_sample: Arc::default(),
+        }
     }
 
     /// Returns a [`Store`] with default settings that uses this client.
@@ -87,6 +96,11 @@ impl MemoryBackend {
 
     pub fn set_latency(&self, latency: Latency) {
         self.lock_state().latency = latency;
+    }
+
+    /// Sets the error of the store's clock.
+    pub fn set_clock_offset_ms(&self, offset_ms: i64) {
+        self.lock_state().bucket.clock_offset_ms = offset_ms;
     }
 
     /// Makes all range downloads share one link.

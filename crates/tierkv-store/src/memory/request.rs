@@ -14,6 +14,7 @@ use super::{MemoryBackend, State};
 use crate::backend::{
     Backend, BackendError, Condition, ListPage, Method, Object, ObjectMetadata, RangeReply, Upload,
 };
+use crate::clock::ClockSample;
 
 /// The timing and the fault of one request, drawn when it is sent.
 struct Plan {
@@ -95,6 +96,14 @@ impl MemoryBackend {
         Err(error)
     }
 
+    async fn receive_reply(&self, plan: &Plan) {
+        wait_until(plan.reply_time).await;
+        let unix_ms = self.state.lock().bucket.get_unix_ms(plan.apply_time);
+        if let Some(sample) = ClockSample::from_date(unix_ms, plan.apply_time) {
+            *self.clock_sample.lock() = Some(sample);
+        }
+    }
+
     async fn run_read<T>(
         &self,
         method: Method,
@@ -105,14 +114,14 @@ impl MemoryBackend {
         let plan = self.accept_request(request).await?;
         wait_until(plan.apply_time).await;
         let result = read(&mut self.lock_state(), plan.fault);
-        wait_until(plan.reply_time).await;
+        self.receive_reply(&plan).await;
         result
     }
 
     /// Returns an error if the fault hides the write's result from the client.
     async fn run_write(&self, plan: &Plan, write: Write) -> Result<(), BackendError> {
         self.lock_state().bucket.schedule_write(plan.get_write_time(), write);
-        wait_until(plan.reply_time).await;
+        self.receive_reply(plan).await;
         self.state.lock().bucket.apply_due_writes();
         match plan.fault {
             Some(
@@ -196,7 +205,7 @@ impl Backend for MemoryBackend {
         Ok(keys.to_vec())
     }
 
-    fn estimate_unix_ms(&self) -> Option<u64> {
-        Some(self.lock_state().bucket.get_unix_ms(Instant::now()))
+    fn get_clock_sample(&self) -> Option<ClockSample> {
+        *self.clock_sample.lock()
     }
 }

@@ -91,7 +91,7 @@ impl Backend for RecordingBackend {
         self.inner.delete(keys).await
     }
 
-    fn estimate_unix_ms(&self) -> Option<u64> {
+    fn get_clock_sample(&self) -> Option<tierkv_store::ClockSample> {
         None
     }
 }
