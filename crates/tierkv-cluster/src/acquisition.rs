@@ -272,6 +272,9 @@ impl Manager {
             || (is_bug_planted("revoke_before_claim")
                 && revocation::revoke_owner(node, &head.manifest, head.manifest.epoch + 1).await);
         let start_time = Instant::now();
+        let is_after_failover = !head.manifest.is_released
+            && (head.manifest.owner.as_ref())
+                .is_some_and(|owner| owner.node_id != node.config.node_id);
         let claim = node.engine.claim(head).await?;
         let claim_ms = start_time.elapsed().as_millis();
         let manifest = claim.get_manifest();
@@ -297,7 +300,8 @@ impl Manager {
             clock_ms: state.clock_ms.load(Ordering::SeqCst),
             purger: Arc::new(Purger(Arc::downgrade(node))),
         };
-        let owned = Arc::new(OwnedNamespace::new(claim.activate(activation).await?, &witnesses));
+        let activated = claim.activate(activation).await?;
+        let owned = Arc::new(OwnedNamespace::new(activated, &witnesses, is_after_failover));
         let is_installed = node.routes.update(namespace, |entry| {
             // N1: a revocation may have overtaken the activation's reply.
             let is_current = state.epoch.load(Ordering::SeqCst) <= epoch && !node.is_stopped();

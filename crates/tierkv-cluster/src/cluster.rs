@@ -118,6 +118,11 @@ impl Cluster {
         Worker::start(&self.0.node)
     }
 
+    /// Returns the current incarnation, which ends when this node recovers from a declared failure.
+    pub fn get_incarnation(&self) -> Arc<crate::Incarnation> {
+        self.0.node.incarnation.get_incarnation()
+    }
+
     pub fn get_node_id(&self) -> &str {
         &self.0.node.config.node_id
     }

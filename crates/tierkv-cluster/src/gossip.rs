@@ -167,6 +167,9 @@ pub(crate) fn announce_member_later(node: &Arc<Node>, member: Member) {
 pub(crate) fn change_local_member(node: &Node, change: impl FnOnce(&mut Member)) -> Member {
     let mut view = node.view.lock();
     let mut member = Member::clone(view.get_member(node.key).expect("the view has this node"));
+    if member.is_failed {
+        node.incarnation.start_next_incarnation();
+    }
     (member.incarnation, member.is_failed) = (member.incarnation + 1, false);
     change(&mut member);
     view.merge_member(member.clone());

@@ -19,6 +19,7 @@ use crate::controller::Layout;
 use crate::error::ClusterError;
 use crate::handover::MoveLimiter;
 use crate::health::{Health, PauseGuard};
+use crate::incarnation::CurrentIncarnation;
 use crate::member::{Member, NodeKey, NodeState};
 use crate::message::Codec;
 use crate::network::Network;
@@ -63,6 +64,7 @@ pub(crate) struct Node {
     pub is_isolated: AtomicBool,
     /// Other nodes consider this one failed, and it has not refuted that yet.
     pub is_reported_failed: AtomicBool,
+    pub incarnation: CurrentIncarnation,
     /// The highest generation that peers have reported for this node ID.
     pub reported_generation: AtomicU64,
     pub has_been_ready: AtomicBool,
@@ -108,6 +110,7 @@ impl Node {
             pause_guard: PauseGuard::new(),
             silent_tick_count: AtomicU32::new(0),
             is_isolated: AtomicBool::new(false),
+            incarnation: CurrentIncarnation::default(),
             is_reported_failed: AtomicBool::new(false),
             reported_generation: AtomicU64::new(0),
             has_been_ready: AtomicBool::new(false),

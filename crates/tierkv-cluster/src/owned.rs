@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tierkv_engine::Namespace;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::member::{Member, NodeKey};
 use crate::message::Body;
@@ -76,14 +76,23 @@ pub(crate) struct OwnedNamespace {
     plan: Mutex<Arc<WitnessPlan>>,
     pub has_witnesses: AtomicBool,
     pub is_moving: AtomicBool,
+    pub activation_time: Instant,
+    /// The previous owner was another node, and did not release the namespace.
+    pub is_after_failover: bool,
     /// Each worker's guards share one receiver.
     pub pins: watch::Sender<()>,
 }
 
 impl OwnedNamespace {
-    pub fn new(namespace: Arc<Namespace>, witnesses: &[Arc<Member>]) -> Self {
+    pub fn new(
+        namespace: Arc<Namespace>,
+        witnesses: &[Arc<Member>],
+        is_after_failover: bool,
+    ) -> Self {
         Self {
             namespace,
+            activation_time: Instant::now(),
+            is_after_failover,
             plan: Mutex::new(Arc::new(WitnessPlan::new(witnesses, witnesses))),
             has_witnesses: AtomicBool::new(!witnesses.is_empty()),
             is_moving: AtomicBool::new(false),

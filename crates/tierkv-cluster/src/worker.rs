@@ -61,6 +61,18 @@ impl NamespaceGuard {
         &self.0.confirmation.owned.namespace
     }
 
+    /// Returns when this node began to serve the namespace in its current epoch.
+    #[inline]
+    pub fn get_activation_time(&self) -> Instant {
+        self.0.confirmation.owned.activation_time
+    }
+
+    /// Returns whether this node took the namespace from another that did not release it.
+    #[inline]
+    pub fn is_after_failover(&self) -> bool {
+        self.0.confirmation.owned.is_after_failover
+    }
+
     /// Returns whether a planned move waits for this guard.
     #[inline]
     pub fn is_moving(&self) -> bool {

@@ -39,4 +39,4 @@ pub use read::{Read, Snapshot};
 pub use scan::{ScanResult, StoredSnapshot};
 pub use statistics::{EngineStatistics, NamespaceStatistics};
 pub use takeover::{Activation, Claim};
-pub use write::{Outcome, Ticket, Transaction, Watch, WriteRequest};
+pub use write::{Admission, Outcome, Ticket, Transaction, Watch, WriteRequest};

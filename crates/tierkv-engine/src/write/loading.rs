@@ -13,6 +13,7 @@ use tierkv_runtime::{Placement, Reservation, Task};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use super::admission::Admission;
 use super::batch::get_memory_bytes;
 use super::submit::{Input, WriteRequest, Writer, collect_inputs};
 use super::ticket::{Evaluation, Stage};
@@ -38,6 +39,7 @@ struct LoadedKey {
 
 struct WaitingRequest {
     request: WriteRequest,
+    admission: Admission,
     sender: oneshot::Sender<Evaluation>,
     reservation: Reservation,
 }
@@ -93,6 +95,7 @@ impl Namespace {
         self: &Arc<Self>,
         writer: &mut Writer,
         request: WriteRequest,
+        mut admission: Admission,
     ) -> Stage {
         record_probe("engine.write_waits_for_read");
         let slot = request.slot;
@@ -107,12 +110,21 @@ impl Namespace {
                         .get(&slot)
                         .is_some_and(|queue| queue.keys.contains_key(&key.to_owned_key()))
             });
-        let Some(reservation) = pool
-            .try_reserve(byte_count)
+        if admission == Admission::Admitted && writer.overload.is_overloaded(self.get_time_ms()) {
+            record_probe("engine.write_refused_for_overload");
+            admission = Admission::Refused;
+        }
+        // A refused request with an ID still loads its record, which may show that it already ran.
+        let Some(reservation) = (admission.try_reserve(pool, byte_count))
+            .or_else(|| request.request_id.as_ref().and_then(|_| pool.try_reserve(byte_count)))
             .or_else(|| is_queued_repeat.then(|| pool.force_reserve(byte_count)))
         else {
             return Stage::Evaluated(WriteError::QueueFull.into());
         };
+        // The decision is final, because the caller bases the admission of later requests on it.
+        if admission == Admission::Admitted {
+            admission = Admission::Continued;
+        }
 
         let mut slot_queue = writer.slot_queues.remove(&slot).unwrap_or_default();
         for key in request.get_keys() {
@@ -128,7 +140,7 @@ impl Namespace {
                 .use_count += 1;
         }
         let (sender, receiver) = oneshot::channel();
-        slot_queue.requests.push_back(WaitingRequest { request, sender, reservation });
+        slot_queue.requests.push_back(WaitingRequest { request, admission, sender, reservation });
         writer.slot_queues.insert(slot, slot_queue);
         self.evaluate_loaded_requests(writer, slot);
         Stage::Loading(receiver)
@@ -198,7 +210,9 @@ impl Namespace {
             slot_queue.release_keys(&waiting.request);
             drop(waiting.reservation);
             let evaluation = match inputs {
-                Ok(inputs) => self.evaluate_request(writer, waiting.request, inputs),
+                Ok(inputs) => {
+                    self.evaluate_request(writer, waiting.request, inputs, waiting.admission)
+                }
                 Err(error) => WriteError::Read(error).into(),
             };
             let _ = waiting.sender.send(evaluation);

@@ -1,5 +1,6 @@
 //! Evaluating writes in order against the published state plus all queued batches (W3).
 
+mod admission;
 mod batch;
 mod loading;
 mod overload;
@@ -9,6 +10,7 @@ mod ticket;
 mod transaction;
 mod watch;
 
+pub use admission::Admission;
 pub(crate) use batch::Batch;
 pub(crate) use queue::{QueuedVersion, UnsentState};
 pub use submit::WriteRequest;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use tierkv_format::{Key, Record};
 use tierkv_runtime::MemoryPool;
 
+use super::admission::Admission;
 use super::batch::{Batch, get_memory_bytes};
 use crate::memtable::is_request;
 
@@ -76,12 +77,14 @@ impl Queue {
         &mut self,
         record_lengths: impl Iterator<Item = usize>,
         now_ms: u64,
+        admission: Admission,
     ) -> Option<&mut Batch> {
         let byte_count = record_lengths.map(get_memory_bytes).sum();
         if self.unsent.back().is_some_and(|batch| !self.is_full(batch)) {
-            self.unsent.back_mut()?.reservation.try_grow(byte_count).then_some(())?;
+            let reservation = &mut self.unsent.back_mut()?.reservation;
+            admission.try_grow(&self.pool, reservation, byte_count).then_some(())?;
         } else {
-            let reservation = self.pool.try_reserve(byte_count)?;
+            let reservation = admission.try_reserve(&self.pool, byte_count)?;
             // After a full batch the next one is likely to fill too, so it need not grow in steps.
             let full_batch = self.list_batches().next_back().filter(|batch| self.is_full(batch));
             let key_count = full_batch.map_or(0, |batch| batch.get_key_count() * 17 / 16);

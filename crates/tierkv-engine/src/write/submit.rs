@@ -9,6 +9,7 @@ use tierkv_format::request::RequestRecord;
 use tierkv_format::{Key, OwnedKey, Record, RecordKind, RequestId};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 
+use super::admission::Admission;
 use super::loading::SlotQueue;
 use super::overload::OverloadDetector;
 use super::queue::Queue;
@@ -54,6 +55,7 @@ struct Conditions<'a> {
     slot: u16,
     request_id: Option<&'a RequestId>,
     watches: &'a [Watch],
+    admission: Admission,
 }
 
 /// A key's newest record, and the queued batch that holds it (0 if it is visible).
@@ -77,7 +79,7 @@ pub(crate) struct Writer {
     /// The requests that wait for a read, or for an earlier request of their slot.
     pub(super) slot_queues: BTreeMap<u16, SlotQueue>,
     pub(super) next_load_id: u64,
-    overload: OverloadDetector,
+    pub(super) overload: OverloadDetector,
     watches: WatchRegistry,
     transaction: Transaction,
 }
@@ -122,17 +124,26 @@ impl Writer {
 impl Namespace {
     /// Submits a request without blocking. The requests of a slot are evaluated in submission order.
     pub fn submit(self: &Arc<Self>, request: WriteRequest) -> Ticket {
+        self.submit_with_admission(request, Admission::Admitted)
+    }
+
+    /// Like [`Self::submit`], with the `admission` of the batch that `request` belongs to.
+    pub fn submit_with_admission(
+        self: &Arc<Self>,
+        request: WriteRequest,
+        admission: Admission,
+    ) -> Ticket {
         let mut writer = self.writer.lock();
         let stage = if !writer.is_accepting {
             Stage::Evaluated(WriteError::NotOwner.into())
         } else if writer.slot_queues.contains_key(&request.slot) {
-            self.enqueue_request(&mut writer, request)
+            self.enqueue_request(&mut writer, request, admission)
         } else {
             match self.collect_inputs_from_ram(&writer, &request) {
                 Ok(Some(inputs)) => {
-                    Stage::Evaluated(self.evaluate_request(&mut writer, request, inputs))
+                    Stage::Evaluated(self.evaluate_request(&mut writer, request, inputs, admission))
                 }
-                Ok(None) => self.enqueue_request(&mut writer, request),
+                Ok(None) => self.enqueue_request(&mut writer, request, admission),
                 Err(error) => Stage::Evaluated(WriteError::Read(error).into()),
             }
         };
@@ -145,6 +156,7 @@ impl Namespace {
     pub fn try_submit<'a>(
         &self,
         slot: u16,
+        admission: Admission,
         read_keys: impl Iterator<Item = Key<'a>>,
         evaluate: impl FnOnce(&mut Transaction) -> Vec<u8>,
     ) -> Option<Ticket> {
@@ -153,7 +165,7 @@ impl Namespace {
             return None;
         }
         let inputs = collect_inputs(read_keys, |key| self.get_input_from_ram(&writer, key));
-        let conditions = Conditions { slot, request_id: None, watches: &[] };
+        let conditions = Conditions { slot, request_id: None, watches: &[], admission };
         let evaluation = self.evaluate_commands(&mut writer, conditions, inputs.ok()??, evaluate);
         drop(writer);
         Some(Ticket { progress: self.progress.clone(), stage: Stage::Evaluated(evaluation) })
@@ -193,9 +205,11 @@ impl Namespace {
         writer: &mut Writer,
         request: WriteRequest,
         inputs: Inputs,
+        admission: Admission,
     ) -> Evaluation {
         let WriteRequest { slot, request_id, watches, evaluate, .. } = request;
-        let conditions = Conditions { slot, request_id: request_id.as_ref(), watches: &watches };
+        let conditions =
+            Conditions { slot, request_id: request_id.as_ref(), watches: &watches, admission };
         self.evaluate_commands(writer, conditions, inputs, evaluate)
     }
 
@@ -281,14 +295,15 @@ impl Namespace {
                 batch: batch.unwrap_or(0),
                 may_apply: false,
             });
-        } else if writer.overload.is_overloaded(now_ms) {
+        } else if request.admission != Admission::Continued && writer.overload.is_overloaded(now_ms)
+        {
             record_probe("engine.write_refused_for_overload");
             return Err(WriteError::QueueFull);
         }
 
         let former_state = writer.queue.get_unsent_state();
-        let batch =
-            writer.queue.try_reserve(transaction.list_writes().map(Version::get_length), now_ms);
+        let record_lengths = transaction.list_writes().map(Version::get_length);
+        let batch = writer.queue.try_reserve(record_lengths, now_ms, request.admission);
         let batch = batch.ok_or(WriteError::QueueFull)?;
         let mut slot_queue = writer.slot_queues.get_mut(&request.slot);
         for version in transaction.take_writes() {

@@ -103,6 +103,14 @@ impl Ticket {
         matches!(self.stage, Stage::Loading(_))
     }
 
+    /// Returns whether the write queue refused the request at its submission.
+    pub fn is_queue_full(&self) -> bool {
+        matches!(
+            self.stage,
+            Stage::Evaluated(Evaluation { result: Err(WriteError::QueueFull), .. })
+        )
+    }
+
     /// If the request is in a batch and succeeds exactly when that batch does, returns the batch's
     /// number and the reply. The reply must not be sent before a ticket of that batch and epoch has
     /// succeeded, so one ticket can stand for many. This ticket's outcome then has an empty reply.

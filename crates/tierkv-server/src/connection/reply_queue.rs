@@ -27,8 +27,9 @@ use tokio::time::Instant;
 
 use super::byte_queue::ByteQueue;
 use super::pending_writes::PendingWrites;
+use super::release_condition::ReleaseCondition;
 use crate::failure::{Failure, Redirect};
-use crate::monitoring::{CommandLabel, LatencyRecorder, Tier};
+use crate::monitoring::{CommandLabel, LatencyRecorder};
 use crate::worker::Worker;
 
 /// An estimate of the memory of an operation's future and of its node in the set.
@@ -53,6 +54,7 @@ enum Body {
 
 struct Entry {
     label: CommandLabel,
+    condition: ReleaseCondition,
     body: Body,
 }
 
@@ -168,16 +170,21 @@ impl ReplyQueue {
         ReplyWriter::new(&mut self.staged.buffer, protocol)
     }
 
-    /// Queues the rendered reply. With [`Tier::Ram`], it depends on its batch's confirmation.
+    /// Queues the rendered reply, which is sent once `condition` holds.
     #[inline]
-    pub fn push_rendered(&mut self, label: CommandLabel) {
+    pub fn push_rendered(&mut self, label: CommandLabel, condition: ReleaseCondition) {
+        assert!(
+            matches!(condition, ReleaseCondition::Immediate | ReleaseCondition::Confirmed(_)),
+            "a rendered reply has no operation or commit to wait for"
+        );
         let length = self.staged.get_length() - self.staged_entry_bytes;
         self.staged_entry_bytes += length;
-        self.entries.push_back(Entry { label, body: Body::Staged(length) });
+        self.entries.push_back(Entry { label, condition, body: Body::Staged(length) });
     }
 
     pub fn push_failure(&mut self, label: CommandLabel, failure: Failure) {
-        self.entries.push_back(Entry { label, body: Body::Finished(Box::new(Err(failure))) });
+        let body = Body::Finished(Box::new(Err(failure)));
+        self.entries.push_back(Entry { label, condition: ReleaseCondition::Immediate, body });
     }
 
     /// Queues an operation. It must end in bounded time, and confirm ownership by itself.
@@ -187,9 +194,20 @@ impl ReplyQueue {
         cost: Cost,
         operation: impl Future<Output = OperationResult> + Send + 'static,
     ) {
+        self.push_operation_with_condition(label, ReleaseCondition::Completed, cost, operation);
+    }
+
+    /// Queues an operation that itself waits for `condition`.
+    pub fn push_operation_with_condition(
+        &mut self,
+        label: CommandLabel,
+        condition: ReleaseCondition,
+        cost: Cost,
+        operation: impl Future<Output = OperationResult> + Send + 'static,
+    ) {
         let sequence = self.get_next_sequence();
-        self.entries.push_back(Entry { label, body: Body::Running });
-        if let (Tier::Commit, Some(slot)) = (label.tier, label.slot) {
+        self.entries.push_back(Entry { label, condition, body: Body::Running });
+        if let (ReleaseCondition::Committed, Some(slot)) = (condition, label.slot) {
             self.writes.start_write(sequence, slot);
         }
         self.running_cost.request_bytes += cost.request_bytes;
@@ -211,7 +229,8 @@ impl ReplyQueue {
         let sequence = self.get_next_sequence();
         self.staged.buffer.extend_from_slice(reply);
         self.staged_entry_bytes += reply.len();
-        self.entries.push_back(Entry { label, body: Body::Committing(reply.len()) });
+        let body = Body::Committing(reply.len());
+        self.entries.push_back(Entry { label, condition: ReleaseCondition::Committed, body });
         self.writes.start_write(sequence, label.slot.expect("a write has a slot"));
         self.running_cost.request_bytes += request_bytes;
         let index =
@@ -280,7 +299,7 @@ impl ReplyQueue {
                     self.writes.finish_write(
                         sequence,
                         slot,
-                        may_apply(entry.label, failure.as_ref()),
+                        may_apply(entry.condition, failure.as_ref()),
                     );
                     entry.body = match &failure {
                         None => Body::Staged(*length),
@@ -296,8 +315,10 @@ impl ReplyQueue {
                 }
                 self.finished_bytes += result.as_ref().map_or(0, Vec::len);
                 let entry = &mut self.entries[(sequence - self.first_sequence) as usize];
-                if let (Tier::Commit, Some(slot)) = (entry.label.tier, entry.label.slot) {
-                    let may_apply = may_apply(entry.label, result.as_ref().err());
+                if let (ReleaseCondition::Committed, Some(slot)) =
+                    (entry.condition, entry.label.slot)
+                {
+                    let may_apply = may_apply(entry.condition, result.as_ref().err());
                     self.writes.finish_write(sequence, slot, may_apply);
                 }
                 entry.body = Body::Finished(Box::new(result));
@@ -350,7 +371,7 @@ impl ReplyQueue {
             }
             if self.first_sequence == end_sequence {
                 self.batches.pop_front();
-            } else if !self.release_entry(output, &mut recorder, worker, &mut record_redirect) {
+            } else if !self.release_entry(output, &mut recorder, &mut record_redirect) {
                 break;
             }
         }
@@ -371,12 +392,13 @@ impl ReplyQueue {
     ) {
         let mut byte_count = 0;
         while self.first_sequence < end_sequence
-            && let Some(&Entry { label, body: Body::Staged(length) }) = self.entries.front()
+            && let Some(&Entry { label, condition, body: Body::Staged(length) }) =
+                self.entries.front()
         {
             self.entries.pop_front();
             self.first_sequence += 1;
             byte_count += length;
-            recorder.record_command(label);
+            recorder.record_command(label, condition);
         }
         self.staged_entry_bytes -= byte_count;
         self.staged.transfer_to(output, byte_count);
@@ -387,11 +409,10 @@ impl ReplyQueue {
         &mut self,
         output: &mut ByteQueue,
         recorder: &mut LatencyRecorder<'_>,
-        worker: &Worker,
         record_redirect: &mut impl FnMut(u16, &Redirect),
     ) -> bool {
         let slot = self.entries[0].label.slot;
-        let Poll::Ready(failure) = self.get_first_failure(worker) else { return false };
+        let Poll::Ready(failure) = self.get_first_failure() else { return false };
         if let Some(Failure::Redirect(redirect)) = &failure {
             if redirect.is_withheld() && self.first_sequence >= self.withholding_sequence {
                 self.is_withholding = true;
@@ -399,7 +420,7 @@ impl ReplyQueue {
             }
             // A repetition must not renew the redirect, or it would never end on a busy connection.
             if let Some(slot) = slot
-                && self.entries[0].label.tier != Tier::None
+                && self.entries[0].condition != ReleaseCondition::Immediate
                 && self.get_sent_redirect(slot).is_none()
             {
                 record_redirect(slot, redirect);
@@ -407,9 +428,10 @@ impl ReplyQueue {
                 self.sent_redirects.insert(slot, (redirect.clone(), self.sent_redirects_end));
             }
         }
-        let Entry { label, body } = self.entries.pop_front().expect("the entry was just read");
+        let Entry { label, condition, body } =
+            self.entries.pop_front().expect("the entry was just read");
         self.first_sequence += 1;
-        recorder.record_command(label);
+        recorder.record_command(label, condition);
         let (reply, staged_length) = match &body {
             Body::Staged(length) => (&self.staged.get_bytes()[..*length], *length),
             Body::Finished(result) => ((**result).as_deref().unwrap_or_default(), 0),
@@ -441,22 +463,27 @@ impl ReplyQueue {
     }
 
     /// Returns the error that the first entry gets, or `Pending` if that is not decided yet.
-    fn get_first_failure(&self, worker: &Worker) -> Poll<Option<Failure>> {
-        let Entry { label, body } = &self.entries[0];
-        let own_failure = match (body, label.slot) {
+    fn get_first_failure(&self) -> Poll<Option<Failure>> {
+        let Entry { label, condition, body } = &self.entries[0];
+        let own_failure = match (body, condition) {
             (Body::Running | Body::Committing(_), _) => return Poll::Pending,
             (Body::Replaced(_, failure), _) => Some(&**failure),
             (Body::Finished(result), _) => (**result).as_ref().err(),
-            (_, Some(slot)) if label.tier == Tier::Ram => {
-                let namespace = worker.server.slot_map.get_namespace(slot);
+            (Body::Staged(_), ReleaseCondition::Confirmed(confirmation_id)) => {
+                let namespace = confirmation_id.get_namespace();
                 let mut failures = self.batches[0].failed_confirmations.iter();
                 failures.find(|(failed, _)| *failed == namespace).map(|(_, failure)| failure)
             }
-            _ => None,
+            (
+                Body::Staged(_),
+                ReleaseCondition::Immediate
+                | ReleaseCondition::Completed
+                | ReleaseCondition::Committed,
+            ) => None,
         };
         let Some(slot) = label.slot else { return Poll::Ready(own_failure.cloned()) };
         if let Some(redirect) = self.get_sent_redirect(slot)
-            && !may_apply(*label, own_failure)
+            && !may_apply(*condition, own_failure)
         {
             return Poll::Ready(Some(Failure::Redirect(redirect.clone())));
         }
@@ -470,6 +497,7 @@ impl ReplyQueue {
     }
 }
 
-fn may_apply(label: CommandLabel, failure: Option<&Failure>) -> bool {
-    label.tier == Tier::Commit && matches!(failure, None | Some(Failure::Indeterminate(_)))
+fn may_apply(condition: ReleaseCondition, failure: Option<&Failure>) -> bool {
+    condition == ReleaseCondition::Committed
+        && matches!(failure, None | Some(Failure::Indeterminate(_)))
 }

@@ -28,7 +28,7 @@ const NOT_HELD: u16 = u16::MAX;
 
 /// A namespace that unanswered commands use.
 pub(crate) struct HeldNamespace {
-    id: NamespaceId,
+    pub(super) id: NamespaceId,
     pub guard: NamespaceGuard,
     /// The current batch's confirmation, and the namespace time of its cached reads.
     batch: Option<(Confirmation, u64)>,

@@ -22,8 +22,10 @@ use tokio::time::Instant;
 
 pub(crate) use self::client::ClientInfo;
 use self::transaction::{OpenTransaction, WatchedKeys};
-use crate::connection::{Backlog, HeldNamespace, ReplyQueue, Request, Router, Routing, WriteTurn};
-use crate::monitoring::{CommandLabel, Tier};
+use crate::connection::{
+    Backlog, HeldNamespace, ReleaseCondition, ReplyQueue, Request, Router, Routing, WriteTurn,
+};
+use crate::monitoring::CommandLabel;
 use crate::security::{User, UserRole};
 use crate::worker::Worker;
 
@@ -123,7 +125,7 @@ impl Session {
             Ok(()) => self.start_other_command(request),
         };
         result.unwrap_or_else(|refusal| {
-            self.refuse_command(CommandLabel::new(request, None, Tier::None), refusal);
+            self.refuse_command(CommandLabel::new(request, None), refusal);
             Flow::Started
         })
     }
@@ -213,7 +215,7 @@ impl Session {
     }
 
     fn finish_immediate(&mut self, request: Request<'_>) -> Flow {
-        self.replies.push_rendered(CommandLabel::new(request, None, Tier::None));
+        self.replies.push_rendered(CommandLabel::new(request, None), ReleaseCondition::Immediate);
         Flow::Started
     }
 
@@ -221,7 +223,7 @@ impl Session {
     #[cold]
     pub fn refuse_command(&mut self, label: CommandLabel, error: impl Display) {
         self.get_writer().write_error(error);
-        self.replies.push_rendered(label);
+        self.replies.push_rendered(label, ReleaseCondition::Immediate);
         self.abort_transaction();
     }
 
@@ -245,7 +247,7 @@ fn route_request<'a>(
         Routing::Local(held) => Ok(held),
         Routing::Blocked => Err(Flow::Blocked),
         Routing::Refused(failure) => {
-            replies.push_failure(CommandLabel::new(request, Some(slot), Tier::None), failure);
+            replies.push_failure(CommandLabel::new(request, Some(slot)), failure);
             Err(Flow::Started)
         }
     }

@@ -18,7 +18,7 @@ use super::write::{finish_write, wait_for_ticket};
 use super::{Flow, HandlerResult, Refusal, Session, get_keyword};
 use crate::connection::{Cost, OperationResult, Request};
 use crate::failure::Failure;
-use crate::monitoring::{CommandLabel, Tier};
+use crate::monitoring::CommandLabel;
 use crate::worker::Worker;
 
 /// A page costs store requests, so it is much larger than the 10 keys of Redis.
@@ -49,7 +49,7 @@ impl Session {
         self.router.release_guards();
         self.is_behind_barrier = true;
         let operation = create_operation(self.worker.clone(), self.protocol);
-        let label = CommandLabel::new(request, None, Tier::None);
+        let label = CommandLabel::new(request, None);
         self.replies.push_operation(label, Cost::default(), operation);
         Flow::Started
     }

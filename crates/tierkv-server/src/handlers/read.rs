@@ -10,7 +10,7 @@ use tokio::time::{Instant, timeout_at};
 use super::{Flow, HandlerResult, Refusal, Session, get_common_slot, route_request};
 use crate::connection::{Cost, KeyUse, Request};
 use crate::failure::Failure;
-use crate::monitoring::{CommandLabel, Tier};
+use crate::monitoring::CommandLabel;
 
 /// While the client buffers are exhausted, a read that has loaded more than this is refused.
 const LARGE_READ_BYTES: usize = 64 * 1024;
@@ -34,7 +34,10 @@ impl Session {
             if let Some(record) = held.guard.get_namespace().read_cached(cache_guard, key, now_ms) {
                 let mut writer = self.replies.get_writer(self.protocol);
                 execute_read(request.command, request.arguments, &[record], now_ms, &mut writer);
-                self.replies.push_rendered(CommandLabel::new(request, Some(slot), Tier::Ram));
+                self.replies.push_rendered(
+                    CommandLabel::new(request, Some(slot)),
+                    held.require_confirmation(),
+                );
                 return Ok(Flow::Started);
             }
         }
@@ -64,7 +67,10 @@ impl Session {
             Read::Ready(snapshot) if snapshot.required_clock_ms == 0 => {
                 let mut writer = self.replies.get_writer(self.protocol);
                 render_snapshot(command, arguments, &snapshot, &mut writer);
-                self.replies.push_rendered(CommandLabel::new(request, Some(slot), Tier::Ram));
+                self.replies.push_rendered(
+                    CommandLabel::new(request, Some(slot)),
+                    held.require_confirmation(),
+                );
                 return Ok(Flow::Started);
             }
             read => read,
@@ -72,7 +78,7 @@ impl Session {
         let (worker, guard, protocol) = (self.worker.clone(), held.guard.clone(), self.protocol);
         let arguments = arguments.to_owned_arguments();
         let cost = Cost { request_bytes: arguments.get_size_bytes(), read_count: keys.len() };
-        let label = CommandLabel::new(request, Some(slot), Tier::Miss);
+        let label = CommandLabel::new(request, Some(slot));
         let read_timeout = worker.server.config.read_timeout;
         let deadline = self.backlog.get_load_deadline(read_timeout, self.replies.last_load_failure);
         self.replies.push_operation(label, cost, async move {
@@ -124,7 +130,8 @@ impl Session {
         let is_erased = held.guard.get_namespace().is_erased(receipt_ms);
         let state = if is_erased { "complete" } else { "pending" };
         self.replies.get_writer(Protocol::Resp2).write_simple(state);
-        self.replies.push_rendered(CommandLabel::new(request, Some(slot), Tier::Ram));
+        self.replies
+            .push_rendered(CommandLabel::new(request, Some(slot)), held.require_confirmation());
         Ok(Flow::Started)
     }
 }

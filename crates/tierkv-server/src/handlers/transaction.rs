@@ -6,9 +6,9 @@ use tierkv_engine::Watch;
 use super::client::STATELESS_COMMANDS;
 use super::write::Script;
 use super::{Flow, HandlerResult, Refusal, Session, get_common_slot, route_request};
-use crate::connection::{KeyUse, Request};
+use crate::connection::{KeyUse, ReleaseCondition, Request};
 use crate::failure::Failure;
-use crate::monitoring::{CommandLabel, Tier};
+use crate::monitoring::CommandLabel;
 
 /// Limits the queued commands of a transaction, and separately its watched keys.
 const MAX_TRANSACTION_BYTES: usize = 64 << 20;
@@ -153,7 +153,8 @@ impl Session {
         watched_keys.watches.extend(keys.iter().map(|key| namespace.watch(*key)));
         watched_keys.size_bytes += key_bytes;
         self.get_writer().write_ok();
-        self.replies.push_rendered(CommandLabel::new(request, Some(slot), Tier::None));
+        self.replies
+            .push_rendered(CommandLabel::new(request, Some(slot)), ReleaseCondition::Immediate);
         Ok(Flow::Started)
     }
 }

@@ -9,7 +9,7 @@ use tierkv_commands::{
     Command, CommandError, CommandId, CommandKind, Keyspace, MAX_REPLY_BYTES, OwnedArguments,
     Protocol, ReplyWriter, execute,
 };
-use tierkv_engine::{Outcome, Ticket, Transaction, Watch, WriteError, WriteRequest};
+use tierkv_engine::{Admission, Outcome, Ticket, Transaction, Watch, WriteError, WriteRequest};
 use tierkv_format::hash::HashPatch;
 use tierkv_format::{Expiry, Key, KeyHasher, OwnedKey, Position, Record, RecordKind, RequestId};
 use tierkv_runtime::{MemoryPool, Reservation};
@@ -17,9 +17,9 @@ use tokio::time::{Instant, timeout_at};
 
 use super::client::run_stateless_command;
 use super::{Flow, HandlerResult, Refusal, Session, get_common_slot, route_request};
-use crate::connection::{Cost, OperationResult, Request};
+use crate::connection::{Cost, OperationResult, ReleaseCondition, Request};
 use crate::failure::Failure;
-use crate::monitoring::{CommandLabel, Tier};
+use crate::monitoring::CommandLabel;
 use crate::worker::Worker;
 
 const MAX_REQUEST_ID_BYTES: usize = 256;
@@ -281,7 +281,7 @@ impl Session {
         let hasher = self.worker.server.key_hasher;
         let read_count = if command.needs_old_value(arguments) { request.key_count } else { 0 };
         let read_keys = request.hash_keys(hasher).take(read_count);
-        guard.get_namespace().try_submit(slot, read_keys, |transaction| {
+        guard.get_namespace().try_submit(slot, Admission::Admitted, read_keys, |transaction| {
             let mut reply = Vec::with_capacity(SHORT_REPLY_BYTES);
             let mut keyspace = TransactionKeyspace { transaction, hasher, known_key };
             let mut writer = ReplyWriter::new(&mut reply, self.protocol);
@@ -388,7 +388,7 @@ impl Session {
             self.replies.writes.add_keys(sequence, positions);
             let commit_id =
                 (guard.get_namespace().get_id(), guard.get_namespace().get_epoch(), batch);
-            let label = CommandLabel::new(request, Some(slot), Tier::Commit);
+            let label = CommandLabel::new(request, Some(slot));
             self.replies.push_queued_write(label, size_bytes, &reply, commit_id, || {
                 let (worker, deadline) =
                     (self.worker.clone(), Instant::now() + server.config.write_timeout);
@@ -410,12 +410,15 @@ impl Session {
         if is_queued {
             self.replies.writes.add_keys(sequence, positions);
         }
-        let tier = if is_queued && is_write { Tier::Commit } else { Tier::Miss };
+        let condition = match is_queued && is_write {
+            true => ReleaseCondition::Committed,
+            false => ReleaseCondition::Completed,
+        };
         let deadline = Instant::now() + server.config.write_timeout;
         let (worker, protocol) = (self.worker.clone(), self.protocol);
-        let label = CommandLabel::new(request, Some(slot), tier);
+        let label = CommandLabel::new(request, Some(slot));
         let cost = Cost { request_bytes: size_bytes, read_count };
-        self.replies.push_operation(label, cost, async move {
+        self.replies.push_operation_with_condition(label, condition, cost, async move {
             let result = match early_result {
                 Some(result) => result,
                 None => wait_for_ticket(ticket, deadline, is_write).await?,

@@ -9,7 +9,7 @@ use tierkv_commands::COMMANDS;
 use tokio::time::Instant;
 
 use super::slow_log::SlowCommand;
-use crate::connection::Request;
+use crate::connection::{ReleaseCondition, Request};
 use crate::failure::{FAILURE_CODES, Failure};
 use crate::worker::Worker;
 
@@ -20,33 +20,32 @@ pub(super) const BUCKET_BOUNDS_US: [u64; 17] = [
 ];
 
 /// What a command waited for.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Tier {
-    None,
-    /// Only its batch's ownership confirmation.
-    Ram,
-    /// The SSD, the store or an earlier write.
-    Miss,
-    Commit,
-}
-
 pub(super) const TIER_NAMES: [&str; 4] = ["none", "ram", "miss", "commit"];
+
+/// Returns an index into [`TIER_NAMES`].
+#[inline]
+fn get_tier_index(label: CommandLabel, condition: ReleaseCondition) -> usize {
+    match (condition, label.slot) {
+        (ReleaseCondition::Immediate, _) | (ReleaseCondition::Completed, None) => 0,
+        (ReleaseCondition::Confirmed(_), _) => 1,
+        (ReleaseCondition::Completed, Some(_)) => 2,
+        (ReleaseCondition::Committed, _) => 3,
+    }
+}
 
 #[derive(Clone, Copy)]
 pub(crate) struct CommandLabel {
     /// An index into `COMMANDS`, or its length for an invalid request.
     command_index: u16,
     pub slot: Option<u16>,
-    pub tier: Tier,
 }
 
 impl CommandLabel {
-    pub const INVALID: Self =
-        Self { command_index: COMMANDS.len() as u16, slot: None, tier: Tier::None };
+    pub const INVALID: Self = Self { command_index: COMMANDS.len() as u16, slot: None };
 
     #[inline]
-    pub fn new(request: Request<'_>, slot: Option<u16>, tier: Tier) -> Self {
-        Self { command_index: request.command.id as u16, slot, tier }
+    pub fn new(request: Request<'_>, slot: Option<u16>) -> Self {
+        Self { command_index: request.command.id as u16, slot }
     }
 }
 
@@ -156,9 +155,9 @@ impl<'a> LatencyRecorder<'a> {
     }
 
     #[inline]
-    pub fn record_command(&mut self, label: CommandLabel) {
-        let histogram =
-            &mut self.metrics.histograms[usize::from(label.command_index)][label.tier as usize];
+    pub fn record_command(&mut self, label: CommandLabel, condition: ReleaseCondition) {
+        let tier_index = get_tier_index(label, condition);
+        let histogram = &mut self.metrics.histograms[usize::from(label.command_index)][tier_index];
         histogram.sum_us += self.duration_us;
         histogram.bucket_counts[self.bucket_index] += 1;
         if self.is_slow {

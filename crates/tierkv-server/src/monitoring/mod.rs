@@ -9,6 +9,6 @@ mod status;
 
 pub(crate) use http::serve_http;
 pub(crate) use info::COMPATIBLE_REDIS_VERSION;
-pub(crate) use metrics::{CommandLabel, LatencyRecorder, Tier, WorkerMetrics};
+pub(crate) use metrics::{CommandLabel, LatencyRecorder, WorkerMetrics};
 pub(crate) use slow_log::SlowLog;
 pub use status::ServerStatistics;

@@ -1,0 +1,60 @@
+//! The share of the write queue that a request may use.
+//!
+//! The caller decides once for a batch of requests, so that a full queue does not separate an `HSET`
+//! from its `EXPIRE`. See `journal/abandoned-writes.md`.
+
+use tierkv_runtime::{MemoryPool, Reservation};
+
+use crate::Engine;
+
+/// The space below the queue limit that is left for batches that are already admitted.
+const MAX_HEADROOM_BYTES: usize = 8 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Admission {
+    /// The request fails with `QueueFull`, unless it writes nothing or repeats a request ID.
+    Refused,
+    /// The request is queued, unless it exceeds the queue limit or its namespace is overloaded.
+    Admitted,
+    /// The request completes an admitted write. It can queue a second copy of that write's record,
+    /// so it is refused only at twice the queue limit.
+    Continued,
+}
+
+impl Admission {
+    /// Adds `byte_count` bytes to `reservation`, which is from `pool`. Returns false on refusal.
+    #[inline]
+    pub(super) fn try_grow(
+        self,
+        pool: &MemoryPool,
+        reservation: &mut Reservation,
+        byte_count: usize,
+    ) -> bool {
+        match self {
+            Self::Admitted => reservation.try_grow(byte_count),
+            Self::Continued if pool.get_used_bytes() / 2 <= pool.get_limit_bytes() => {
+                reservation.force_grow(byte_count);
+                true
+            }
+            Self::Continued | Self::Refused => false,
+        }
+    }
+
+    pub(super) fn try_reserve(self, pool: &MemoryPool, byte_count: usize) -> Option<Reservation> {
+        let mut reservation = pool.force_reserve(0);
+        self.try_grow(pool, &mut reservation, byte_count).then_some(reservation)
+    }
+}
+
+impl Engine {
+    /// Returns the admission of a batch of requests that starts now.
+    #[inline]
+    pub fn decide_admission(&self) -> Admission {
+        let limit_bytes = self.queue_memory.get_limit_bytes();
+        let threshold_bytes = limit_bytes - (limit_bytes / 16).min(MAX_HEADROOM_BYTES);
+        match self.queue_memory.get_used_bytes() < threshold_bytes {
+            true => Admission::Admitted,
+            false => Admission::Refused,
+        }
+    }
+}
