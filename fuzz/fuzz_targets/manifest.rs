@@ -27,6 +27,6 @@ fn create_seeds() -> [Bytes; 2] {
         logs: vec![LogEntry { batch: 1, segment, embedded_copy: Some(bytes) }],
         ..Manifest::default()
     };
-    let record = ClusterRecord { cluster_id: 1, hash_seed: 2, secret: [3; 32], namespace_count: 4 };
+    let record = ClusterRecord { namespace_count: 4, ..ClusterRecord::default() };
     [manifest.to_bytes(), record.to_bytes()]
 }

@@ -72,7 +72,8 @@ async fn send_to_node(message: Message) {
     let [address, sender_address] = [1, 2].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
     let (env, network) = (Env::for_test(1), MemoryNetwork::new(1));
     let store = MemoryBackend::new(1).create_store(&env);
-    let record = initialize_cluster(&env, &store, 2).await.unwrap();
+    let record =
+        initialize_cluster(&env, &store, 2, tierkv_format::FeatureSet::STABLE).await.unwrap();
     let datagram = Codec::new(&record.secret).encode(&message);
     let (tree_context, row_cache) =
         (create_tree_context(&env, store), RowCache::new(&env, 1 << 16));

@@ -3,14 +3,13 @@
 
 use anyhow::{Result, bail, ensure};
 use tierkv_engine::EngineError;
-use tierkv_format::id::CLUSTER_RECORD_KEY;
+use tierkv_format::id::{CLUSTER_RECORD_COPY_KEY, CLUSTER_RECORD_KEY};
 use tierkv_format::{ClusterRecord, FormatError};
 use tierkv_store::{Condition, Priority, Store, StoreError};
 
 use crate::Admin;
 
-/// Only `init`, `verify` and `repair` use the copy.
-pub(crate) const RECORD_KEYS: [&str; 2] = [CLUSTER_RECORD_KEY, "cluster-copy"];
+pub(crate) const RECORD_KEYS: [&str; 2] = [CLUSTER_RECORD_KEY, CLUSTER_RECORD_COPY_KEY];
 const MAX_ATTEMPT_COUNT: usize = 10;
 
 /// Returns the record if it is intact, and the condition that replaces the object.
@@ -51,7 +50,11 @@ pub async fn store_record_copies(store: &Store, record: &ClusterRecord) -> Resul
 async fn store_record(store: &Store, key: &str, record: &ClusterRecord) -> Result<()> {
     for _ in 0..MAX_ATTEMPT_COUNT {
         match read_record(store, key).await? {
-            (Some(stored), _) if stored == *record => return Ok(()),
+            (Some(stored), _)
+                if stored.is_same_cluster(record) && stored.revision >= record.revision =>
+            {
+                return Ok(());
+            }
             (Some(_), _) if key == CLUSTER_RECORD_KEY => bail!("another process changed {key}"),
             (_, condition) => drop(store.put_once(key, record.to_bytes(), condition).await),
         }
@@ -60,11 +63,12 @@ async fn store_record(store: &Store, key: &str, record: &ClusterRecord) -> Resul
 }
 
 impl Admin {
-    /// Returns the keys of the objects that do not hold the cluster record.
+    /// Returns the keys of the objects that hold no revision of the cluster record.
     pub(crate) async fn list_lost_records(&self) -> Result<Vec<&'static str>> {
         let mut keys = Vec::new();
         for key in RECORD_KEYS {
-            if read_record(&self.store, key).await?.0.as_ref() != Some(&self.cluster_record) {
+            let (stored, _) = read_record(&self.store, key).await?;
+            if !stored.is_some_and(|stored| stored.is_same_cluster(&self.cluster_record)) {
                 keys.push(key);
             }
         }

@@ -27,7 +27,7 @@ pub(crate) async fn watch_clock(node: Arc<Node>) {
 /// Returns `None` before the store's first reply.
 fn is_store_clock_far(node: &Node) -> Option<bool> {
     let offset = Duration::from_millis(node.store.get_clock_offset_ms()?.unsigned_abs());
-    Some(offset > node.engine.get_config().max_clock_skew + STORE_CLOCK_ERROR)
+    Some(offset > node.engine.get_settings().max_clock_skew + STORE_CLOCK_ERROR)
 }
 
 /// Returns whether the wall clock is wrong, also if it has jumped since the last periodic check.
@@ -40,7 +40,7 @@ pub(crate) async fn is_clock_skewed(node: &Node) -> bool {
 
 /// Compares this node's wall clock with the store's and with a few peers' (R4).
 pub(crate) async fn check_clock(node: &Node) {
-    let max_skew = node.engine.get_config().max_clock_skew;
+    let max_skew = node.engine.get_settings().max_clock_skew;
     let is_far =
         |offset_ms: u64, error: Duration| Duration::from_millis(offset_ms) > max_skew + error;
     let compare_with_peer = |peer: Arc<Member>| async move {

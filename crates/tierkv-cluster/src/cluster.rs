@@ -21,7 +21,7 @@ use crate::routing::LocalState;
 use crate::service::PeerService;
 use crate::status::{self, ClusterStatistics, ClusterStatus, Topology};
 use crate::worker::Worker;
-use crate::{gossip, handover, health, purge, registry, rollback, store_access};
+use crate::{gossip, handover, health, purge, registry, rollback, store_access, upgrade};
 
 const DEREGISTRATION_TIMEOUT: Duration = Duration::from_secs(3);
 const START_PURGE_ATTEMPT_COUNT: usize = 3;
@@ -67,6 +67,13 @@ impl Cluster {
         config: ClusterConfig,
     ) -> Result<Self, ClusterError> {
         config.validate()?;
+        let (engine, mut requested_settings) = (&context.engine, config.requested_settings);
+        let record = engine.get_cluster_record();
+        if let Err(error) =
+            upgrade::store_requested_settings(engine, record, &mut requested_settings).await
+        {
+            tracing::warn!(%error, "cannot store the cluster-wide settings yet");
+        }
         let (member, is_restart) = registry::register(&context, &config).await?;
         let node = Arc::new(Node::new(&context, config, member));
         if is_restart {
@@ -100,6 +107,7 @@ impl Cluster {
         running.spawn_task(planner.run(node.clone()));
         running.spawn_task(controller::manage_namespaces(node.clone()));
         running.spawn_task(controller::refresh_witnesses(node.clone()));
+        running.spawn_task(upgrade::watch_cluster_record(node.clone(), requested_settings));
         running.spawn_task(health::watch_members(node.clone()));
         running.spawn_task(crate::clock_check::watch_clock(node.clone()));
         for method in [Method::Get, Method::Put] {

@@ -43,6 +43,8 @@ pub struct ClusterConfig {
     /// It also lengthens a failover by as much. Turn it on, with the same value on every node, only
     /// where clocks cannot stop and the round trip matters. See `journal/read-confirmation.md`.
     pub read_lease: Option<Duration>,
+    /// The node makes the cluster's settings at least as strict as these.
+    pub requested_settings: tierkv_format::StoredSettings,
     /// The number of namespaces that a node hands over, or receives, at the same time.
     pub concurrent_move_limit: usize,
     /// How long a planned move waits for pipelines that have started.
@@ -73,6 +75,7 @@ impl ClusterConfig {
             confirmation_timeout: Duration::from_millis(1500),
             confirmation_spacing: Duration::from_micros(500),
             read_lease: None,
+            requested_settings: Default::default(),
             concurrent_move_limit: 2,
             pipeline_timeout: Duration::from_secs(2),
             warm_up_timeout: Duration::from_secs(60),

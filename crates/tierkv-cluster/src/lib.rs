@@ -37,6 +37,7 @@ mod rpc;
 mod service;
 mod status;
 mod store_access;
+mod upgrade;
 mod view;
 mod witness;
 mod witness_selection;
@@ -53,4 +54,5 @@ pub use registry::{ensure_no_node_runs, forget_node};
 pub use status::{
     ClusterStatistics, ClusterStatus, NamespaceStatus, NodeInfo, SlotRange, Topology,
 };
+pub use upgrade::{UpgradeError, upgrade_cluster};
 pub use worker::{NamespaceGuard, Route, Worker};

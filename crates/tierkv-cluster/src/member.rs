@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use serde::Serialize;
+use tierkv_format::FeatureSet;
 
 use crate::config::{MAX_ADDRESS_BYTES, validate_name};
 use crate::message::MemberRecord;
@@ -53,6 +54,8 @@ pub(crate) struct Member {
     pub cache_location: u64,
     /// An earlier process used another location. Only `node forget` clears this.
     pub has_abandoned_cache: bool,
+    /// Reliable only in a registration, because a node of release 0.1.0 omits it from gossip.
+    pub supported_features: FeatureSet,
 }
 
 impl Member {
@@ -89,6 +92,7 @@ impl Member {
             is_failed: self.is_failed,
             cache_location: self.cache_location,
             has_abandoned_cache: self.has_abandoned_cache,
+            supported_feature_bits: self.supported_features.to_bits(),
         }
     }
 
@@ -113,6 +117,7 @@ impl Member {
             is_failed: record.is_failed,
             cache_location: record.cache_location,
             has_abandoned_cache: record.has_abandoned_cache,
+            supported_features: FeatureSet::from_bits(record.supported_feature_bits),
         })
     }
 }
@@ -137,6 +142,7 @@ impl Member {
             is_failed: false,
             cache_location: 0,
             has_abandoned_cache: false,
+            supported_features: FeatureSet::SUPPORTED,
         }
     }
 }

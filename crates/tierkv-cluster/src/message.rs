@@ -188,6 +188,8 @@ pub(crate) struct MemberRecord {
     pub cache_location: u64,
     #[prost(bool, tag = "13")]
     pub has_abandoned_cache: bool,
+    #[prost(uint64, tag = "15")]
+    pub supported_feature_bits: u64,
 }
 
 /// A routing hint: manifest number `sequence` of `namespace` names `owner`.

@@ -92,6 +92,7 @@ fn largest_messages_fit_one_datagram() {
         sequence: maximum,
     };
     let member = MemberRecord {
+        supported_feature_bits: u64::MAX,
         node_id: "n".repeat(MAX_NAME_BYTES),
         zone: "z".repeat(MAX_NAME_BYTES),
         address: "a".repeat(MAX_ADDRESS_BYTES),

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::{StreamExt, stream};
+use tierkv_engine::ClusterSettings;
 use tierkv_engine::PeerPurger;
 use tierkv_format::NamespaceId;
 use tierkv_runtime::instrument::record_probe;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{sleep, timeout};
 
 use crate::member::{Member, NodeState};
 use crate::message::Body;
@@ -77,15 +78,22 @@ pub(crate) async fn purge_local_caches(
 
 /// Keeps the erasure deadline on this node even if no owner's request reaches it.
 pub(crate) async fn purge_periodically(node: Arc<Node>, mut failed_namespaces: Vec<NamespaceId>) {
-    let interval = MAX_PURGE_INTERVAL.min(node.engine.get_config().erasure_deadline / 16);
+    let get_interval = |settings: &ClusterSettings| {
+        node.env.apply_jitter(MAX_PURGE_INTERVAL.min(settings.erasure_deadline / 16))
+    };
     loop {
-        let full_purge_time = Instant::now() + node.env.apply_jitter(interval);
-        while !failed_namespaces.is_empty() && Instant::now() + PURGE_RETRY_DELAY < full_purge_time
-        {
-            sleep(PURGE_RETRY_DELAY).await;
-            failed_namespaces = purge_local_caches(&node, failed_namespaces).await;
+        let retry_failed = async {
+            while !failed_namespaces.is_empty() {
+                sleep(PURGE_RETRY_DELAY).await;
+                failed_namespaces = purge_local_caches(&node, failed_namespaces).await;
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            () = node.engine.sleep_by_settings(get_interval) => {}
+            () = retry_failed => {}
         }
-        sleep_until(full_purge_time).await;
         let foreign = node.list_namespaces().filter(|&namespace| !node.routes.is_held(namespace));
         failed_namespaces = purge_local_caches(&node, foreign.collect()).await;
     }

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
-use tierkv_format::ClusterRecord;
 use tierkv_format::envelope::Envelope;
+use tierkv_format::{ClusterRecord, FeatureSet};
 use tierkv_runtime::Env;
 use tierkv_store::{Condition, ETag, Priority, PutOutcome, Store, StoreError};
 use tokio::time::{sleep, timeout};
@@ -143,6 +143,7 @@ pub(crate) async fn register(
         is_failed: false,
         cache_location: if directory.is_usable() { config.cache_location } else { 0 },
         has_abandoned_cache: false,
+        supported_features: FeatureSet::SUPPORTED,
     };
     let decide = |registration: &Registration| match registration {
         Registration::Intact(old, _) if !old.is_terminated() && old.address != member.address => {
@@ -222,7 +223,7 @@ pub(crate) async fn refresh_member(node: &Node, node_id: &str) -> Option<Member>
     Some(member)
 }
 
-async fn list_node_ids(store: &Store) -> Result<Vec<String>, StoreError> {
+pub(crate) async fn list_node_ids(store: &Store) -> Result<Vec<String>, StoreError> {
     let entries = store.list_all(PREFIX, Priority::Commit).await?;
     let node_ids = entries.iter().filter_map(|entry| entry.key.strip_prefix(PREFIX));
     Ok(node_ids
@@ -293,6 +294,7 @@ pub async fn forget_node(
             is_failed: false,
             cache_location: 0,
             has_abandoned_cache: false,
+            supported_features: FeatureSet::SUPPORTED,
         },
     };
     let decide = |registration: &Registration| match registration {

@@ -111,7 +111,7 @@ async fn collect_evidence(
     let mut tally = Tally {
         owner,
         witnesses: &manifest.witnesses,
-        max_clock_skew: node.engine.get_config().max_clock_skew + MAX_CLOCK_LEAD,
+        max_clock_skew: node.engine.get_settings().max_clock_skew + MAX_CLOCK_LEAD,
         local_lease: node.config.read_lease.unwrap_or_default(),
         revoked_witnesses: BTreeSet::new(),
         witness_delay: Duration::ZERO,

@@ -99,7 +99,8 @@ impl Committer {
         let namespace = &self.namespace;
         let has_barrier = namespace.barrier_count.load(Ordering::SeqCst)
             > namespace.published.borrow().barrier_count;
-        if has_barrier || !namespace.changes.lock().is_empty() {
+        let lacks_features = !namespace.get_features().is_superset(namespace.engine.get_features());
+        if has_barrier || lacks_features || !namespace.changes.lock().is_empty() {
             return Some(now);
         }
         self.unmirrored_since.map(|time| time + MIRROR_DELAY)
@@ -149,7 +150,8 @@ impl Committer {
             clock_ms: namespace.get_time_ms(),
             ..Manifest::clone(&namespace.get_published())
         };
-        let request_floor_ms = namespace.engine.config.get_request_floor_ms(proposal.clock_ms);
+        let request_floor_ms =
+            namespace.engine.get_settings().get_request_floor_ms(proposal.clock_ms);
         proposal.request_floor_ms = proposal.request_floor_ms.max(request_floor_ms);
         let mut update = TreeUpdate::default();
         let results: Vec<_> = requests
@@ -237,7 +239,7 @@ impl Committer {
         self.head = swap_manifest(&namespace.engine, &self.head, proposal)
             .await
             .inspect_err(|_| namespace.fence())?;
-        namespace.set_published_sequence(self.head.manifest.sequence);
+        namespace.set_published_head(&self.head);
         namespace.engine.counters.swaps.add(1);
         Ok(())
     }

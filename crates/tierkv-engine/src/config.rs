@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::settings::ClusterSettings;
+
 /// How a batch reaches the store. `journal/commit-path.md` compares the modes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CommitMode {
@@ -45,12 +47,9 @@ pub struct EngineConfig {
     pub scrub_bytes_per_second: u64,
     /// The pause between two passes of the scrubber.
     pub scrub_interval: Duration,
-    pub erasure_deadline: Duration,
-    pub request_id_retention: Duration,
-    pub max_clock_skew: Duration,
+    /// The values of the settings that the cluster record does not hold.
+    pub default_settings: ClusterSettings,
 }
-
-const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 
 impl Default for EngineConfig {
     fn default() -> Self {
@@ -69,37 +68,8 @@ impl Default for EngineConfig {
             gc_grace: Duration::from_secs(60),
             orphan_scan_interval: Duration::from_secs(60 * 60),
             scrub_bytes_per_second: 1 << 20,
-            scrub_interval: DAY,
-            erasure_deadline: 14 * DAY,
-            request_id_retention: 7 * DAY,
-            max_clock_skew: Duration::from_millis(500),
+            scrub_interval: Duration::from_secs(24 * 60 * 60),
+            default_settings: ClusterSettings::default(),
         }
-    }
-}
-
-impl EngineConfig {
-    /// Returns `gc_grace`, limited so that it cannot delay erasure past the deadline.
-    pub(crate) fn get_gc_grace(&self) -> Duration {
-        self.gc_grace.min(self.erasure_deadline / 32)
-    }
-
-    /// Returns how long after it was sent an upload may apply without making `ERASURE` early. S3
-    /// accepts a signature for 15 minutes, and from a clock that is 15 minutes fast for 30.
-    pub fn get_max_upload_delay(&self) -> Duration {
-        Duration::from_secs(60 * 60).min(self.erasure_deadline / 16)
-    }
-
-    /// Returns how long compaction keeps expired data, so that a WATCH can see that it expired.
-    pub(crate) fn get_expiry_lag_ms(&self) -> u64 {
-        Duration::from_secs(60).min(self.erasure_deadline / 8).as_millis() as u64
-    }
-
-    /// Returns how long the reply of a request ID is kept at least.
-    pub(crate) fn get_reply_retention_ms(&self) -> u64 {
-        (self.erasure_deadline / 4).as_millis() as u64
-    }
-
-    pub(crate) fn get_request_floor_ms(&self, now_ms: u64) -> u64 {
-        now_ms.saturating_sub(self.request_id_retention.as_millis() as u64)
     }
 }

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tierkv_cache::RowCache;
-use tierkv_format::id::get_manifest_key;
-use tierkv_format::{ClusterRecord, NamespaceId};
+use tierkv_format::id::{CLUSTER_RECORD_KEY, get_manifest_key};
+use tierkv_format::{ClusterRecord, FeatureSet, NamespaceId};
 use tierkv_runtime::{Env, MemoryPool};
 use tierkv_store::Store;
 use tierkv_tree::{Tree, TreeContext};
@@ -16,6 +17,7 @@ use crate::config::EngineConfig;
 use crate::error::EngineError;
 use crate::manifest::{Head, read_head};
 use crate::namespace::Namespace;
+use crate::settings::{ClusterSettings, CurrentRevision};
 use crate::statistics::{Counters, EngineStatistics};
 
 pub struct Engine {
@@ -31,6 +33,7 @@ pub struct Engine {
     /// The namespaces that are not fenced.
     pub(crate) namespaces: Mutex<BTreeMap<NamespaceId, Weak<Namespace>>>,
     cluster_record: ClusterRecord,
+    revision: CurrentRevision,
 }
 
 impl Engine {
@@ -48,6 +51,7 @@ impl Engine {
             queue_memory: MemoryPool::new(config.write_queue_bytes),
             memtable_memory: MemoryPool::new(config.memtable_memory_bytes),
             compaction_permits: Semaphore::new(config.compaction_concurrency),
+            revision: CurrentRevision::new(&cluster_record, config.default_settings),
             config,
             counters: Counters::default(),
             namespaces: Mutex::default(),
@@ -75,8 +79,47 @@ impl Engine {
         &self.config
     }
 
+    /// Returns the record as it was at the start. The next two methods give what can change.
     pub fn get_cluster_record(&self) -> &ClusterRecord {
         &self.cluster_record
+    }
+
+    /// Returns the features that the cluster has enabled. Every node that can serve supports them.
+    #[inline]
+    pub fn get_features(&self) -> FeatureSet {
+        self.revision.get_features()
+    }
+
+    pub fn get_settings(&self) -> ClusterSettings {
+        self.revision.get_settings()
+    }
+
+    /// Sleeps for the duration that `get_duration` derives from the settings, also if they change.
+    pub async fn sleep_by_settings(&self, get_duration: impl Fn(&ClusterSettings) -> Duration) {
+        self.revision.sleep(get_duration).await;
+    }
+
+    /// Returns `gc_grace`, limited so that it cannot delay erasure past the deadline.
+    pub(crate) fn get_gc_grace(&self) -> Duration {
+        self.config.gc_grace.min(self.get_settings().erasure_deadline / 32)
+    }
+
+    pub fn adopt_cluster_record(&self, record: &ClusterRecord) -> Result<(), EngineError> {
+        if !record.is_same_cluster(&self.cluster_record) {
+            return Err(EngineError::Foreign { object: CLUSTER_RECORD_KEY.into() });
+        }
+        self.revision.adopt_settings(record);
+        self.adopt_features(record.features);
+        Ok(())
+    }
+
+    /// Makes every owned namespace publish `features`, which the cluster has enabled.
+    pub(crate) fn adopt_features(&self, features: FeatureSet) {
+        if self.revision.add_features(features) {
+            let namespaces: Vec<_> =
+                self.namespaces.lock().values().filter_map(Weak::upgrade).collect();
+            namespaces.iter().for_each(|namespace| namespace.commit_wakeup.notify_one());
+        }
     }
 
     pub fn get_statistics(&self) -> EngineStatistics {

@@ -20,6 +20,7 @@ mod memtable;
 mod namespace;
 mod read;
 mod scan;
+mod settings;
 mod sorted_batch;
 mod statistics;
 mod takeover;
@@ -33,10 +34,12 @@ pub use log::read_log;
 pub use maintenance::PeerPurger;
 pub use manifest::{
     Head, ManifestObject, initialize_cluster, read_cluster_record, read_head, read_manifest_object,
+    update_cluster_record,
 };
 pub use namespace::Namespace;
 pub use read::{Read, Snapshot};
 pub use scan::{ScanResult, StoredSnapshot};
+pub use settings::ClusterSettings;
 pub use statistics::{EngineStatistics, NamespaceStatistics};
 pub use takeover::{Activation, Claim};
 pub use write::{Admission, Outcome, Ticket, Transaction, Watch, WriteRequest};

@@ -7,7 +7,7 @@ use std::time::Duration;
 use crossbeam_utils::CachePadded;
 use parking_lot::{Mutex, Once, RwLock};
 use tierkv_format::id::get_manifest_key;
-use tierkv_format::{Manifest, NamespaceId};
+use tierkv_format::{Feature, FeatureSet, Manifest, NamespaceId};
 use tierkv_runtime::Placement;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_store::Priority;
@@ -53,6 +53,8 @@ pub struct Namespace {
     pub(crate) clock: NamespaceClock,
     published_clock_ms: AtomicU64,
     published_sequence: AtomicU64,
+    /// The features that both manifest objects require.
+    feature_bits: AtomicU64,
     /// `None` once the namespace is fenced.
     pub(crate) visible: CachePadded<RwLock<Option<Visible>>>,
     pub(crate) writer: CachePadded<Mutex<Writer>>,
@@ -83,6 +85,7 @@ impl Namespace {
             clock: NamespaceClock::new(manifest.clock_ms.max(engine.env.get_unix_ms())),
             published_clock_ms: manifest.clock_ms.into(),
             published_sequence: manifest.sequence.into(),
+            feature_bits: head.get_common_features().to_bits().into(),
             collector: Mutex::new(Collector::new(&manifest, visible.tree.clone())),
             visible: RwLock::new(Some(visible)).into(),
             writer: Mutex::new(Writer::new(&engine, manifest.last_batch + 1)).into(),
@@ -140,15 +143,27 @@ impl Namespace {
         self.published.borrow().manifest.clone()
     }
 
-    /// Announces a swap. The sequence number is announced first, by [`Self::set_published_sequence`].
+    /// Announces a swap. The sequence number is announced first, by [`Self::set_published_head`].
     pub(crate) fn set_published(&self, published: Published) {
         self.published_clock_ms.store(published.manifest.clock_ms, Ordering::SeqCst);
         self.published.send_replace(published);
         self.writer.lock().record_commit(self.get_time_ms());
     }
 
-    pub(crate) fn set_published_sequence(&self, sequence: u64) {
-        self.published_sequence.store(sequence, Ordering::SeqCst);
+    pub(crate) fn set_published_head(&self, head: &Head) {
+        self.published_sequence.store(head.manifest.sequence, Ordering::SeqCst);
+        self.feature_bits.fetch_or(head.get_common_features().to_bits(), Ordering::SeqCst);
+    }
+
+    #[inline]
+    pub fn get_features(&self) -> FeatureSet {
+        FeatureSet::from_bits(self.feature_bits.load(Ordering::SeqCst))
+    }
+
+    /// Returns whether both manifest objects require `feature`, so that stored data may use it.
+    #[inline]
+    pub fn has_feature(&self, feature: Feature) -> bool {
+        self.get_features().contains(feature)
     }
 
     pub(crate) fn get_tree(&self) -> Result<Arc<Tree>, ReadError> {

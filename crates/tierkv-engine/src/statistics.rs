@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use serde::Serialize;
-use tierkv_format::NamespaceId;
+use tierkv_format::{FeatureSet, NamespaceId};
 
 use crate::engine::Engine;
 use crate::namespace::Namespace;
@@ -81,6 +81,9 @@ pub struct NamespaceStatistics {
     pub namespace: NamespaceId,
     pub epoch: u64,
     pub manifest_sequence: u64,
+    pub format_version: u32,
+    /// Whether the namespace lacks a feature that `tierkv upgrade` enables.
+    pub is_upgrade_pending: bool,
     /// The memory of the writes whose upload has not begun.
     pub unsent_bytes: u64,
     pub log_segment_count: u64,
@@ -123,6 +126,8 @@ impl Namespace {
             namespace: self.id,
             epoch: self.epoch,
             manifest_sequence: manifest.sequence,
+            format_version: self.get_features().get_format_version(),
+            is_upgrade_pending: !self.get_features().is_superset(FeatureSet::STABLE),
             unsent_bytes,
             log_segment_count: manifest.logs.len() as u64,
             run_count: manifest.tree.runs.len() as u64,

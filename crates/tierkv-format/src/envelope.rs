@@ -13,6 +13,7 @@ const CHECKSUM_BYTES: usize = 8;
 pub struct Envelope {
     pub name: &'static str,
     pub magic: [u8; 4],
+    /// The version that `encode` writes. `decode` also accepts earlier ones.
     pub version: u32,
 }
 
@@ -45,7 +46,7 @@ impl Envelope {
             return Err(FormatError::Malformed(self.name));
         }
         let version = (&bytes[4..]).get_u32_le();
-        if version != self.version {
+        if !(1..=self.version).contains(&version) {
             return Err(FormatError::UnknownVersion { format: self.name, version });
         }
         M::decode(bytes.slice(HEADER_BYTES..bytes.len() - CHECKSUM_BYTES))

@@ -11,4 +11,13 @@ pub enum FormatError {
     Malformed(&'static str),
     #[error("{format} has format version {version}, which this release of tierkv cannot read")]
     UnknownVersion { format: &'static str, version: u32 },
+    #[error("{format} requires feature {feature}, which this release of tierkv does not have")]
+    UnknownFeature { format: &'static str, feature: u32 },
+}
+
+impl FormatError {
+    /// Returns whether a later release wrote the bytes. That is never damage.
+    pub fn is_unsupported(&self) -> bool {
+        matches!(self, Self::UnknownVersion { .. } | Self::UnknownFeature { .. })
+    }
 }

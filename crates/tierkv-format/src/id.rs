@@ -6,6 +6,7 @@ use crate::key::NamespaceId;
 
 /// The key of the cluster record.
 pub const CLUSTER_RECORD_KEY: &str = "cluster";
+pub const CLUSTER_RECORD_COPY_KEY: &str = "cluster-copy";
 
 /// The number of key prefixes over which a namespace spreads its table objects.
 const TABLE_PREFIX_COUNT: u64 = 16;

@@ -1,8 +1,10 @@
 //! The stored encodings of tierkv. This crate performs no I/O; `docs/formats/` describes each format.
 
 pub mod checksum;
+pub mod cluster_record;
 pub mod envelope;
 pub mod error;
+pub mod features;
 pub mod hash;
 pub mod heat_summary;
 pub mod id;
@@ -15,10 +17,12 @@ pub mod segment;
 pub mod tree_manifest;
 
 pub use checksum::compute_checksum;
+pub use cluster_record::{ClusterRecord, StoredSettings};
 pub use error::FormatError;
+pub use features::{Feature, FeatureSet};
 pub use id::{SegmentId, SegmentKind};
 pub use key::{Key, KeyHasher, NamespaceId, OwnedKey, Position, SLOT_COUNT, SlotMap, get_slot};
-pub use manifest::{ClusterRecord, LogEntry, Manifest, Owner};
+pub use manifest::{LogEntry, Manifest, Owner};
 pub use record::{Expiry, Record, RecordKind, RecordRef, Retention};
 pub use request::RequestId;
 pub use run_index::{ObjectInfo, RunIndex};

@@ -1,15 +1,14 @@
-//! The manifest of a namespace, and the cluster record. See `docs/formats/manifest.md`.
+//! The manifest of a namespace. See `docs/formats/manifest.md`.
 
 use bytes::Bytes;
 use serde::Serialize;
 
 use crate::envelope::Envelope;
 use crate::error::FormatError;
-use crate::key::{KeyHasher, SLOT_COUNT, SlotMap};
+use crate::features::FeatureSet;
 use crate::{SegmentInfo, TreeManifest};
 
-const MANIFEST: Envelope = Envelope { name: "manifest", magic: *b"TKVM", version: 1 };
-const CLUSTER_RECORD: Envelope = Envelope { name: "cluster record", magic: *b"TKVC", version: 1 };
+const MANIFEST: Envelope = Envelope { name: "manifest", magic: *b"TKVM", version: 2 };
 
 /// The process that activated a namespace (T2, T3).
 #[derive(Clone, PartialEq, Eq, Serialize, prost::Message)]
@@ -77,15 +76,23 @@ pub struct Manifest {
     pub logs: Vec<LogEntry>,
     #[prost(message, required, tag = "14")]
     pub tree: TreeManifest,
+    /// The [`FeatureSet`] that a reader must support. It never loses a feature.
+    #[prost(uint64, tag = "15")]
+    pub feature_bits: u64,
 }
 
 impl Manifest {
+    pub fn get_features(&self) -> FeatureSet {
+        FeatureSet::from_bits(self.feature_bits)
+    }
+
     pub fn to_bytes(&self) -> Bytes {
-        MANIFEST.encode(self)
+        self.get_features().encode_object(MANIFEST, self)
     }
 
     pub fn from_bytes(bytes: &Bytes) -> Result<Self, FormatError> {
         let manifest: Self = MANIFEST.decode(bytes)?;
+        manifest.get_features().check_support(MANIFEST.name)?;
         let mut parts = manifest.tree.runs.iter().flat_map(|run| &run.parts);
         let is_valid = parts.all(|part| part.summary.is_within_limits(part.byte_count));
         if is_valid { Ok(manifest) } else { Err(FormatError::Malformed(MANIFEST.name)) }
@@ -99,60 +106,5 @@ impl std::fmt::Debug for Manifest {
             "Manifest(namespace {}, sequence {}, epoch {})",
             self.namespace, self.sequence, self.epoch
         )
-    }
-}
-
-/// The constants of a cluster, written once by `init`.
-#[derive(Clone, PartialEq, Eq)]
-pub struct ClusterRecord {
-    pub cluster_id: u64,
-    pub hash_seed: u64,
-    /// The key of peer message authentication and of request digests.
-    pub secret: [u8; 32],
-    pub namespace_count: u16,
-}
-
-#[derive(prost::Message)]
-#[prost(skip_debug)]
-struct StoredClusterRecord {
-    #[prost(fixed64, tag = "1")]
-    cluster_id: u64,
-    #[prost(fixed64, tag = "2")]
-    hash_seed: u64,
-    #[prost(bytes = "vec", tag = "3")]
-    secret: Vec<u8>,
-    #[prost(uint32, tag = "4")]
-    namespace_count: u32,
-}
-
-impl ClusterRecord {
-    pub fn get_hasher(&self) -> KeyHasher {
-        KeyHasher::new(self.hash_seed)
-    }
-
-    pub fn get_slot_map(&self) -> SlotMap {
-        SlotMap::new(self.namespace_count)
-    }
-
-    pub fn to_bytes(&self) -> Bytes {
-        CLUSTER_RECORD.encode(&StoredClusterRecord {
-            cluster_id: self.cluster_id,
-            hash_seed: self.hash_seed,
-            secret: self.secret.to_vec(),
-            namespace_count: self.namespace_count.into(),
-        })
-    }
-
-    pub fn from_bytes(bytes: &Bytes) -> Result<Self, FormatError> {
-        let stored: StoredClusterRecord = CLUSTER_RECORD.decode(bytes)?;
-        match stored.secret.try_into() {
-            Ok(secret) if (1..=SLOT_COUNT as u32).contains(&stored.namespace_count) => Ok(Self {
-                cluster_id: stored.cluster_id,
-                hash_seed: stored.hash_seed,
-                secret,
-                namespace_count: stored.namespace_count as u16,
-            }),
-            _ => Err(FormatError::Malformed(CLUSTER_RECORD.name)),
-        }
     }
 }

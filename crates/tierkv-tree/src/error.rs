@@ -25,7 +25,7 @@ impl ReadError {
     /// An unknown version needs an upgrade, so it must never be recorded as damage.
     pub(crate) fn from_format(object: String, error: FormatError) -> Self {
         match error {
-            FormatError::UnknownVersion { .. } => Self::Unavailable(format!("{object}: {error}")),
+            _ if error.is_unsupported() => Self::Unavailable(format!("{object}: {error}")),
             _ => Self::Corrupt { object },
         }
     }

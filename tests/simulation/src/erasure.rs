@@ -134,7 +134,7 @@ impl MarkerClient {
             record_probe("simulation.erasure_complete");
             marker.receipt = None;
             let world = &self.client.world;
-            let max_delay = world.parameters.node.engine.get_max_upload_delay();
+            let max_delay = world.parameters.node.engine.default_settings.get_max_upload_delay();
             let is_exempt = |key: &str| world.monitor.is_late_orphan(key, max_delay);
             if let Some(location) = find_marker(world, &marker.text, is_exempt) {
                 let message = format!("ERASURE is complete, but {location} has {}", marker.text);

@@ -193,7 +193,9 @@ impl Parameters {
     pub fn get_clock_tolerance_us(&self) -> u64 {
         match self.clock_mode {
             ClockMode::Exact => 5_000,
-            ClockMode::Skewed => self.node.engine.max_clock_skew.as_micros() as u64,
+            ClockMode::Skewed => {
+                self.node.engine.default_settings.max_clock_skew.as_micros() as u64
+            }
             ClockMode::Faulty => u64::MAX,
         }
     }
@@ -237,11 +239,11 @@ fn draw_node_config(random: &mut Random, config: &mut NodeConfig, has_markers: b
     engine.gc_grace = Duration::from_millis(random.choose(&[0, 0, 0, 500, 60_000]));
     engine.orphan_scan_interval = random.draw_duration(700, 30_000);
     engine.scrub_interval = random.draw_duration(1000, 100_000);
-    engine.request_id_retention = random.draw_duration(1000, 1_000_000);
+    engine.default_settings.request_id_retention = random.draw_duration(1000, 1_000_000);
     if has_markers {
-        engine.erasure_deadline = random.draw_duration(3000, 6000);
+        engine.default_settings.erasure_deadline = random.draw_duration(3000, 6000);
     }
-    engine.max_clock_skew = Duration::from_millis(random.choose(&[100, 500]));
+    engine.default_settings.max_clock_skew = Duration::from_millis(random.choose(&[100, 500]));
 
     let cluster = &mut config.cluster;
     cluster.standby_interval = random.draw_flag(0.8).then(|| random.draw_duration(1000, 30_000));

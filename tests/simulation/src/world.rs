@@ -89,12 +89,18 @@ impl World {
         let observer = monitor.clone();
         backend.set_observer(move |mutation, objects| observer.observe_mutation(mutation, objects));
         let store = backend.create_store(&true_time);
-        let record = initialize_cluster(&true_time, &store, parameters.namespace_count).await;
+        let record = initialize_cluster(
+            &true_time,
+            &store,
+            parameters.namespace_count,
+            tierkv_format::FeatureSet::STABLE,
+        )
+        .await;
         backend.set_latency(parameters.store_latency);
 
         let max_offset_ms = match parameters.clock_mode {
             ClockMode::Exact => 0,
-            _ => parameters.node.engine.max_clock_skew.as_millis() as i64 / 2 - 1,
+            _ => parameters.node.engine.default_settings.max_clock_skew.as_millis() as i64 / 2 - 1,
         };
         let create_machine = |_| Machine {
             clock: create_clock(random.draw(-max_offset_ms..=max_offset_ms)),

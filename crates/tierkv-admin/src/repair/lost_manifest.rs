@@ -10,8 +10,7 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use tierkv_format::{
-    DamageInfo, FormatError, Manifest, NamespaceId, SegmentId, SegmentInfo, SegmentKind,
-    decode_segment,
+    DamageInfo, Manifest, NamespaceId, SegmentId, SegmentInfo, SegmentKind, decode_segment,
 };
 
 use crate::{Admin, download_stored_bytes};
@@ -75,12 +74,7 @@ impl Admin {
                     keys.chain(decoded.damaged).collect()
                 }
                 // These bytes were damaged on upload, so the upload was never proven (W1).
-                Err(error)
-                    if object.is_etag_md5()
-                        && !matches!(error, FormatError::UnknownVersion { .. }) =>
-                {
-                    Vec::new()
-                }
+                Err(error) if object.is_etag_md5() && !error.is_unsupported() => Vec::new(),
                 Err(_) => vec![all_positions.clone()],
             };
             ranges.extend(positions.into_iter().map(|range| (range.into_inner(), id)));

@@ -24,7 +24,7 @@ fn get_state(cluster: &TestCluster, index: usize) -> NodeState {
 /// Returns a key's value after its owner reported it expired, and a node with a slower clock took over.
 async fn read_expired_key_after_takeover(node_count: usize) -> Option<u64> {
     let mut cluster = TestCluster::create(1, node_count as u16).await;
-    cluster.engine_config.max_clock_skew = 10 * SECOND;
+    cluster.engine_config.default_settings.max_clock_skew = 10 * SECOND;
     cluster.try_start_node(0, cluster.create_config(0), 9000).await.unwrap();
     cluster.start_nodes(1..node_count).await;
     let namespace = cluster.list_owned_namespaces(0)[0];

@@ -11,7 +11,7 @@ use crate::harness::{SECOND, TestCluster, wait_until};
 async fn erasure_stays_pending_until_a_dead_node_returns_or_is_forgotten() {
     for is_forgotten in [false, true] {
         let mut cluster = TestCluster::create(1, 4).await;
-        cluster.engine_config.erasure_deadline = 40 * SECOND;
+        cluster.engine_config.default_settings.erasure_deadline = 40 * SECOND;
         cluster.start_nodes(0..4).await;
         let namespace = cluster.get_node(0).cluster.list_owned_namespaces().remove(0);
         let receipt_ms = namespace.get_time_ms();
@@ -37,7 +37,7 @@ async fn erasure_stays_pending_after_a_start_with_an_unmounted_cache_directory()
     // The node is the owner of the namespace, or only a peer.
     for index in [0, 1] {
         let mut cluster = TestCluster::create(1, 3).await;
-        cluster.engine_config.erasure_deadline = 40 * SECOND;
+        cluster.engine_config.default_settings.erasure_deadline = 40 * SECOND;
         cluster.configure_node = |_, config| config.cache_location = 1;
         cluster.start_nodes(0..3).await;
         let is_erased_after_restart = async |cache_location, is_forgotten| {

@@ -15,7 +15,7 @@ use tierkv_cluster::{
     NamespaceStatus, Worker, forget_node,
 };
 use tierkv_engine::{Engine, EngineConfig, initialize_cluster};
-use tierkv_format::{ClusterRecord, NamespaceId};
+use tierkv_format::{ClusterRecord, FeatureSet, NamespaceId};
 use tierkv_runtime::{Env, MemoryPool, Placement};
 use tierkv_store::{Fault, FaultRule, Latency, MemoryBackend};
 use tierkv_tree::{TreeConfig, TreeContext};
@@ -28,6 +28,7 @@ pub const SECOND: Duration = Duration::from_secs(1);
 pub struct TestNode {
     pub env: Env,
     pub process: Arc<Process>,
+    pub engine: Arc<Engine>,
     pub cluster: Cluster,
     pub worker: Worker,
     /// This node's connection to the bucket.
@@ -84,10 +85,20 @@ impl Drop for StatusReport<'_> {
 
 impl TestCluster {
     pub async fn create(seed: u64, namespace_count: u16) -> Self {
+        Self::create_with_features(seed, namespace_count, FeatureSet::STABLE).await
+    }
+
+    pub async fn create_with_features(
+        seed: u64,
+        namespace_count: u16,
+        features: FeatureSet,
+    ) -> Self {
         let (env, backend, network) =
             (Env::for_test(seed), MemoryBackend::new(seed), MemoryNetwork::new(seed));
         let record =
-            initialize_cluster(&env, &backend.create_store(&env), namespace_count).await.unwrap();
+            initialize_cluster(&env, &backend.create_store(&env), namespace_count, features)
+                .await
+                .unwrap();
         backend.set_latency(Latency::S3);
         Self {
             env,
@@ -149,17 +160,25 @@ impl TestCluster {
         let engine = Engine::new(
             tree_context,
             RowCache::new(&env, 1 << 20),
-            self.record.clone(),
+            self.read_current_record(),
             self.engine_config.clone(),
         );
         let network = self.network.create_endpoint(config.peer_address);
-        let result = Cluster::start(ClusterContext { engine, network, directory }, config).await;
+        let result =
+            Cluster::start(ClusterContext { engine: engine.clone(), network, directory }, config)
+                .await;
         let cluster = result.inspect_err(|_| process.set_state(RunState::Killed))?;
         let worker = cluster.create_worker()?;
-        self.nodes
-            .lock()
-            .insert(index, Arc::new(TestNode { env, process, cluster, worker, store_client }));
+        self.nodes.lock().insert(
+            index,
+            Arc::new(TestNode { env, process, engine, cluster, worker, store_client }),
+        );
         Ok(())
+    }
+
+    pub fn read_current_record(&self) -> ClusterRecord {
+        let object = self.backend.read_object(tierkv_format::id::CLUSTER_RECORD_KEY).unwrap();
+        ClusterRecord::from_bytes(&object.bytes).unwrap()
     }
 
     pub fn get_disk(&self, index: usize) -> Arc<MemoryDisk> {

@@ -13,3 +13,4 @@ mod random_faults;
 mod reads;
 mod scale;
 mod store_access;
+mod upgrade;

@@ -14,7 +14,7 @@ const STORE_CLOCK_ERROR_MS: u64 = 2000;
 impl Namespace {
     pub(super) async fn run_clock_adjustment(self: Arc<Self>) {
         let engine = &self.engine;
-        let max_skew_ms = engine.config.max_clock_skew.as_millis() as u64;
+        let max_skew_ms = engine.get_settings().max_clock_skew.as_millis() as u64;
         loop {
             sleep(ADJUSTMENT_INTERVAL).await;
             let wall_ms = engine.env.get_unix_ms();

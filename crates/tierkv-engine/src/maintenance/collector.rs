@@ -173,8 +173,7 @@ impl Namespace {
     }
 
     fn get_deletion_interval(&self) -> Duration {
-        (self.engine.config.get_gc_grace() / 4)
-            .clamp(Duration::from_millis(100), Duration::from_secs(2))
+        (self.engine.get_gc_grace() / 4).clamp(Duration::from_millis(100), Duration::from_secs(2))
     }
 
     pub(super) async fn run_deletions(self: Arc<Self>) {
@@ -210,7 +209,7 @@ impl Namespace {
     }
 
     async fn delete_retired_objects(&self) -> Result<(), EngineError> {
-        let (sequence, grace) = (self.get_published().sequence, self.engine.config.get_gc_grace());
+        let (sequence, grace) = (self.get_published().sequence, self.engine.get_gc_grace());
         let (mut entry_count, mut object_keys) = (0, Vec::new());
         for entry in self.collector.lock().get_unpinned() {
             if entry.sequence >= sequence

@@ -36,11 +36,11 @@ pub(super) struct FullCompactionRequest {
 impl Namespace {
     /// Returns what compaction may discard, according to the published manifest alone (R4, W8).
     pub(super) fn get_retention(&self) -> Retention {
-        let (manifest, config) = (self.get_published(), &self.engine.config);
+        let (manifest, settings) = (self.get_published(), self.engine.get_settings());
         Retention {
-            now_ms: manifest.clock_ms.saturating_sub(config.get_expiry_lag_ms()),
+            now_ms: manifest.clock_ms.saturating_sub(settings.get_expiry_lag_ms()),
             request_floor_ms: manifest.request_floor_ms,
-            reply_cutoff_ms: manifest.clock_ms.saturating_sub(config.get_reply_retention_ms()),
+            reply_cutoff_ms: manifest.clock_ms.saturating_sub(settings.get_reply_retention_ms()),
         }
     }
 
@@ -161,7 +161,7 @@ impl Namespace {
         let table_bytes = statistics.table_bytes as f64;
         let step_bytes = table_bytes.min((config.step_segment_count * config.segment_bytes) as f64);
         let rate = MIN_ERASURE_RATE
-            .max(table_bytes * 16.0 / self.engine.config.erasure_deadline.as_secs_f64());
+            .max(table_bytes * 16.0 / self.engine.get_settings().erasure_deadline.as_secs_f64());
         Duration::from_secs_f64(step_bytes / rate)
     }
 }

@@ -33,15 +33,13 @@ impl Namespace {
         purger: Arc<dyn PeerPurger>,
         compactor: mpsc::Sender<FullCompactionRequest>,
     ) {
-        let deadline = self.engine.config.erasure_deadline;
         let phase = (get_table_hash(u64::from(self.id) + 1) % 1000) as f64 / 1000.0;
-        let start_age_ms = deadline.mul_f64(0.55 + 0.15 * phase).as_millis() as u64;
-        let check_interval =
-            (deadline / 64).clamp(Duration::from_millis(50), Duration::from_secs(60));
         // This advances even while a peer is unreachable, which only delays the published time.
         let mut locally_erased_ms = self.get_published().erased_before_ms;
         let mut is_complete = true;
         loop {
+            let deadline = self.engine.get_settings().erasure_deadline;
+            let start_age_ms = deadline.mul_f64(0.55 + 0.15 * phase).as_millis() as u64;
             if self.get_time_ms().saturating_sub(locally_erased_ms) >= start_age_ms {
                 (locally_erased_ms, is_complete) =
                     self.retry_until_done("erasure", || self.erase_locally(&compactor)).await;
@@ -55,7 +53,12 @@ impl Namespace {
                 record_probe("engine.erasure_completed");
                 let _ = self.publish_change(Change::ErasedBefore(locally_erased_ms)).await;
             }
-            tokio::time::sleep(check_interval).await;
+            self.engine
+                .sleep_by_settings(|settings| {
+                    (settings.erasure_deadline / 64)
+                        .clamp(Duration::from_millis(50), Duration::from_secs(60))
+                })
+                .await;
         }
     }
 
@@ -94,7 +97,7 @@ impl Namespace {
     /// Deletes what the store applied late, and what a former owner uploaded after a pause. Every
     /// former owner is fenced by now, because it has purged its caches.
     async fn delete_late_uploads(&self) -> Result<(), EngineError> {
-        tokio::time::sleep(self.engine.config.get_max_upload_delay()).await;
+        self.engine.sleep_by_settings(|settings| settings.get_max_upload_delay()).await;
         self.retire_orphans().await?;
         self.wait_for_deletions().await;
         Ok(())

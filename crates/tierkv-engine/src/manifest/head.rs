@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tierkv_format::envelope::Envelope;
 use tierkv_format::id::get_manifest_key;
-use tierkv_format::{FormatError, Manifest, NamespaceId};
+use tierkv_format::{FeatureSet, FormatError, Manifest, NamespaceId};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_store::{Priority, Store, StoreError};
 
@@ -102,6 +102,12 @@ pub struct Head {
 }
 
 impl Head {
+    /// Returns the features that both objects require.
+    pub fn get_common_features(&self) -> FeatureSet {
+        let other = self.other.manifest.as_ref().map(|manifest| manifest.get_features());
+        self.manifest.get_features().intersection(other.unwrap_or_default())
+    }
+
     fn from_snapshot(first: &ManifestObject, second: &ManifestObject) -> Option<Self> {
         let get_sequence =
             |object: &ManifestObject| object.manifest.as_ref().map(|manifest| manifest.sequence);

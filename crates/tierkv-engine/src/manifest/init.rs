@@ -3,10 +3,11 @@
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tierkv_format::id::{CLUSTER_RECORD_KEY, get_manifest_key};
-use tierkv_format::{ClusterRecord, FormatError, Manifest, NamespaceId};
+use tierkv_format::{ClusterRecord, FeatureSet, FormatError, Manifest, NamespaceId};
 use tierkv_runtime::Env;
 use tierkv_store::{Condition, PutOutcome, Store};
 
+use super::cluster_record::read_cluster_record;
 use super::head::{Enveloped, read_enveloped};
 use crate::backoff::Backoff;
 use crate::error::EngineError;
@@ -14,27 +15,24 @@ use crate::error::EngineError;
 const MAX_CREATE_ATTEMPT_COUNT: usize = 10;
 const CREATE_CONCURRENCY: usize = 32;
 
-pub async fn read_cluster_record(store: &Store) -> Result<ClusterRecord, EngineError> {
-    let object = read_enveloped(store, CLUSTER_RECORD_KEY, ClusterRecord::from_bytes).await?;
-    object.and_then(|object| object.content).ok_or(EngineError::NotInitialized)
-}
-
 /// Creates a cluster, or returns the existing one. It completes an interrupted or concurrent call,
 /// and never overwrites an intact object.
 pub async fn initialize_cluster(
     env: &Env,
     store: &Store,
     namespace_count: u16,
+    features: FeatureSet,
 ) -> Result<ClusterRecord, EngineError> {
     let record = match read_cluster_record(store).await {
-        Err(EngineError::NotInitialized) => match create_cluster(env, store, namespace_count).await
-        {
-            // A concurrent call may have finished, and its nodes started, since the first read.
-            Err(error @ EngineError::ClusterRecordLost { .. }) => {
-                read_cluster_record(store).await.map_err(|_| error)
+        Err(EngineError::NotInitialized) => {
+            match create_cluster(env, store, namespace_count, features).await {
+                // A concurrent call may have finished, and its nodes started, since the first read.
+                Err(error @ EngineError::ClusterRecordLost { .. }) => {
+                    read_cluster_record(store).await.map_err(|_| error)
+                }
+                result => result,
             }
-            result => result,
-        },
+        }
         result => result,
     }?;
     if record.namespace_count != namespace_count {
@@ -50,6 +48,7 @@ async fn create_cluster(
     env: &Env,
     store: &Store,
     namespace_count: u16,
+    features: FeatureSet,
 ) -> Result<ClusterRecord, EngineError> {
     // The first object decides the cluster ID among concurrent calls.
     let cluster_id = create_manifest(env, store, env.next_u64(), 0, 0).await?.cluster_id;
@@ -72,6 +71,8 @@ async fn create_cluster(
         hash_seed: env.next_u64(),
         secret: env.next_bytes(),
         namespace_count,
+        features,
+        ..ClusterRecord::default()
     };
     create_enveloped(
         env,

@@ -27,6 +27,8 @@ pub(crate) async fn swap_manifest(
     mut proposal: Manifest,
 ) -> Result<Head, EngineError> {
     proposal.sequence = parent.manifest.sequence + 1;
+    engine.adopt_features(parent.manifest.get_features());
+    proposal.feature_bits = engine.get_features().to_bits();
     let mut swap = Swap { engine, parent, proposal, nonces: Vec::new() };
     let mut replaced = parent.other.clone();
     let mut backoff = Backoff::new(Duration::from_secs(1));

@@ -228,7 +228,7 @@ impl Namespace {
             // The floor is read after the record, which compaction drops only below a published floor.
             let floor_ms = self
                 .engine
-                .config
+                .get_settings()
                 .get_request_floor_ms(now_ms)
                 .max(self.get_published().request_floor_ms);
             if request_id.id_time_ms.is_some_and(|time_ms| time_ms < floor_ms) {
@@ -254,9 +254,9 @@ impl Namespace {
         let now_ms = transaction.get_time_ms();
         let first_data_index = usize::from(request.request_id.is_some());
         let input_batch = inputs.iter().map(|input| input.batch).max();
-        let expiry_lag_ms = self.engine.config.get_expiry_lag_ms();
         transaction.has_watch_failed = (request.watches.iter().zip(&inputs[first_data_index..]))
             .any(|(watch, input)| {
+                let expiry_lag_ms = self.engine.get_settings().get_expiry_lag_ms();
                 watch.has_failed(self.epoch, &input.record, now_ms, expiry_lag_ms)
             });
         let mut required_clock_ms = 0;

@@ -12,7 +12,7 @@ use crate::harness::{Cluster, get_reply, sleep_seconds};
 async fn dead_bytes_are_gone_by_the_deadline_whenever_they_died() {
     for delay_seconds in (0..100).step_by(9) {
         let mut cluster = Cluster::create(delay_seconds).await;
-        cluster.config.erasure_deadline = Duration::from_secs(100);
+        cluster.config.default_settings.erasure_deadline = Duration::from_secs(100);
         cluster.config.gc_grace = Duration::from_secs(3600);
         let node = cluster.take_over().await;
         node.set("MARKER-key", "MARKER-deleted").await;
@@ -49,7 +49,7 @@ async fn dead_bytes_are_gone_by_the_deadline_whenever_they_died() {
 #[tokio::test(start_paused = true)]
 async fn erasure_is_pending_while_a_reader_or_a_peer_may_hold_a_copy() {
     let mut cluster = Cluster::create(1).await;
-    cluster.config.erasure_deadline = Duration::from_secs(100);
+    cluster.config.default_settings.erasure_deadline = Duration::from_secs(100);
     let node = cluster.take_over().await;
     node.set("key", "MARKER").await;
     node.namespace.flush_memtable().await.unwrap();
@@ -100,7 +100,7 @@ async fn abandoned_upload_is_collected_before_the_next_periodic_scan() {
 #[tokio::test(start_paused = true)]
 async fn erasure_outlasts_an_upload_that_applies_at_the_end_of_its_signature_validity() {
     let mut cluster = Cluster::create(4).await;
-    cluster.config.erasure_deadline = Duration::from_secs(16 * 3600);
+    cluster.config.default_settings.erasure_deadline = Duration::from_secs(16 * 3600);
     let node = cluster.take_over().await;
     node.set("key", "MARKER").await;
     node.delete("key").await;

@@ -42,7 +42,14 @@ impl Cluster {
     pub async fn create(seed: u64) -> Self {
         let (env, backend) = (Env::for_test(seed), MemoryBackend::new(seed));
         backend.set_latency(Latency::S3);
-        let record = initialize_cluster(&env, &backend.create_store(&env), 1).await.unwrap();
+        let record = initialize_cluster(
+            &env,
+            &backend.create_store(&env),
+            1,
+            tierkv_format::FeatureSet::STABLE,
+        )
+        .await
+        .unwrap();
         let config = EngineConfig { gc_grace: Duration::ZERO, ..EngineConfig::default() };
         let peers = Arc::new(Peers { is_reachable: true.into(), purge_count: 0.into() });
         Self {

@@ -67,7 +67,8 @@ async fn run_seed(seed: u64) {
     let mut cluster = Cluster::create(seed).await;
     cluster.config.flush_log_count = random.random_range(1..6);
     cluster.config.batch_bytes = random.random_range(200..8000);
-    cluster.config.erasure_deadline = Duration::from_secs(random.random_range(60..600));
+    cluster.config.default_settings.erasure_deadline =
+        Duration::from_secs(random.random_range(60..600));
     cluster.config.commit_mode =
         if seed.is_multiple_of(3) { CommitMode::Sequential } else { CommitMode::Embedded };
     cluster.tree_config.segment_bytes = random.random_range(500..8000);

@@ -28,8 +28,8 @@ async fn late_repeat_does_not_undo_a_delete_or_a_clear() {
 #[tokio::test(start_paused = true)]
 async fn old_request_ids_are_refused_and_never_run_again() {
     let mut cluster = Cluster::create(2).await;
-    cluster.config.erasure_deadline = Duration::from_secs(100);
-    cluster.config.request_id_retention = Duration::from_secs(50);
+    cluster.config.default_settings.erasure_deadline = Duration::from_secs(100);
+    cluster.config.default_settings.request_id_retention = Duration::from_secs(50);
     let node = cluster.take_over().await;
     let time_ms = node.namespace.get_time_ms();
     let uuid = format!("{:08x}-{:04x}-7000-8000-000000000000", time_ms >> 16, time_ms & 0xffff);

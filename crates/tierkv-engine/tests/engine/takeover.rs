@@ -9,15 +9,18 @@ use crate::harness::{Cluster, get_reply, sleep_seconds};
 async fn init_is_repeatable_and_never_replaces_a_lost_cluster_record() {
     let cluster = Cluster::create(1).await;
     let (env, store) = (&cluster.env, cluster.backend.create_store(&cluster.env));
-    assert!(initialize_cluster(env, &store, 1).await.unwrap() == cluster.record);
+    assert!(
+        initialize_cluster(env, &store, 1, tierkv_format::FeatureSet::STABLE).await.unwrap()
+            == cluster.record
+    );
     assert!(matches!(
-        initialize_cluster(env, &store, 2).await,
+        initialize_cluster(env, &store, 2, tierkv_format::FeatureSet::STABLE).await,
         Err(EngineError::NamespaceCountMismatch { .. })
     ));
     cluster.take_over().await.set("key", "value").await;
     cluster.backend.remove_object("cluster");
     assert!(matches!(
-        initialize_cluster(env, &store, 1).await,
+        initialize_cluster(env, &store, 1, tierkv_format::FeatureSet::STABLE).await,
         Err(EngineError::ClusterRecordLost { .. })
     ));
 }

@@ -26,7 +26,10 @@ impl Session {
         if subcommand != "get" || arguments.len() < 3 {
             return Err(refuse_subcommand("config", &subcommand, &["get"]));
         }
-        let settings = self.worker.server.config.settings.iter();
+        // The cluster's values come last, so they replace this node's flags.
+        let cluster_settings = (self.worker.server.engine.get_settings().list_values())
+            .map(|(name, value)| (name.to_owned(), humantime::format_duration(value).to_string()));
+        let settings = self.worker.server.config.settings.iter().chain(&cluster_settings);
         let settings =
             settings.map(|(name, value)| (&**name, &**value)).chain(COMPATIBILITY_SETTINGS);
         let mut matches = BTreeMap::new();

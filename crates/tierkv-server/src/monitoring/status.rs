@@ -74,7 +74,7 @@ impl Server {
         ServerStatistics {
             uptime_seconds: self.start_time.elapsed().as_secs(),
             is_ready: self.check_readiness().is_ok(),
-            erasure_deadline_seconds: self.engine.get_config().erasure_deadline.as_secs(),
+            erasure_deadline_seconds: self.engine.get_settings().erasure_deadline.as_secs(),
             threads: self.worker_metrics.lock().len(),
             connections: self.connections.len(),
             connection_limit: self.config.max_connections,

@@ -142,7 +142,8 @@ async fn flush_needs_its_flag_and_keeps_pipeline_order() {
 #[tokio::test(start_paused = true)]
 async fn erase_returns_a_receipt_that_completes_by_the_deadline() {
     let erasure_deadline = Duration::from_secs(60);
-    let engine_config = EngineConfig { erasure_deadline, ..EngineConfig::default() };
+    let mut engine_config = EngineConfig::default();
+    engine_config.default_settings.erasure_deadline = erasure_deadline;
     let [node] = Deployment { engine_config, ..Deployment::default() }.start_nodes().await;
     let mut client = node.connect();
     let replies = client.run_pipeline(&["SET card 4111", "ERASE card {card}:2", "GET card"]).await;

@@ -59,7 +59,10 @@ impl Deployment {
         let env = self.env.clone().unwrap_or_else(|| Env::for_test(index.into()));
         let backend = self.backend.create_client();
         let store = backend.create_store(&env);
-        let record = initialize_cluster(&env, &store, NAMESPACE_COUNT).await.unwrap();
+        let record =
+            initialize_cluster(&env, &store, NAMESPACE_COUNT, tierkv_format::FeatureSet::STABLE)
+                .await
+                .unwrap();
         let tree_context = TreeContext::new(
             env.clone(),
             store,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use tierkv_engine::initialize_cluster;
-use tierkv_format::{ClusterRecord, SLOT_COUNT};
+use tierkv_format::{ClusterRecord, FeatureSet, SLOT_COUNT};
 use tierkv_runtime::Env;
 use tierkv_s3::{S3Backend, check_store};
 use tierkv_store::{Store, StoreConfig};
@@ -31,7 +31,7 @@ pub async fn create_cluster(
     store: &Store,
     namespace_count: u16,
 ) -> Result<ClusterRecord> {
-    let record = initialize_cluster(env, store, namespace_count).await?;
+    let record = initialize_cluster(env, store, namespace_count, FeatureSet::STABLE).await?;
     tierkv_admin::store_record_copies(store, &record).await?;
     Ok(record)
 }

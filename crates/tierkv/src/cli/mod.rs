@@ -3,6 +3,7 @@
 mod admin;
 mod bulk;
 mod client;
+mod cluster_settings;
 mod dev;
 mod init;
 mod logging;
@@ -12,6 +13,7 @@ mod serve;
 mod settings;
 mod status;
 mod system;
+mod upgrade;
 mod values;
 
 use std::ffi::OsString;
@@ -34,6 +36,10 @@ enum Command {
     Serve(Box<serve::ServeArgs>),
     /// Show the nodes and namespaces of a running cluster
     Status(status::StatusArgs),
+    /// Show or change the settings that all nodes share
+    Configure(cluster_settings::ConfigureArgs),
+    /// Enable the newest format, once every node runs this release
+    Upgrade(options::StoreOptions),
     /// Remove a node from the cluster
     #[command(subcommand)]
     Node(node::NodeCommand),
@@ -70,6 +76,8 @@ pub fn run_command(arguments: Vec<OsString>) -> Result<()> {
             serve::run_serve(*args, settings::list_effective_settings(matches))
         }
         Command::Status(args) => status::run_status(args),
+        Command::Configure(args) => block_on(cluster_settings::run_configure(args)),
+        Command::Upgrade(location) => block_on(upgrade::run_upgrade(location)),
         Command::Node(command) => block_on(node::run_node_command(command)),
         Command::Verify(args) => block_on(admin::run_verify(args)),
         Command::Inspect(args) => block_on(admin::run_inspect(args)),

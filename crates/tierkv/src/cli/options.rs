@@ -18,6 +18,7 @@ use tierkv_store::{Store, StoreConfig};
 use tierkv_tree::TreeConfig;
 use tracing_subscriber::filter::LevelFilter;
 
+use super::cluster_settings::ClusterSettingOptions;
 use super::logging::LogFormat;
 use super::values::{
     parse_buffer_size, parse_cache_size, parse_count, parse_duration, parse_positive_duration,
@@ -209,19 +210,10 @@ pub struct ServeOptions {
     #[arg(long, help_heading = "Timeouts", value_name = "DURATION", value_parser = parse_positive_duration)]
     #[arg(default_value = format_duration(get_cluster_defaults().heartbeat_interval))]
     pub heartbeat_interval: Duration,
-    /// Largest tolerated difference between the nodes' clocks
-    #[arg(long, help_heading = "Timeouts", value_name = "DURATION", value_parser = parse_positive_duration)]
-    #[arg(default_value = format_duration(EngineConfig::default().max_clock_skew))]
-    pub max_clock_skew: Duration,
 
-    /// Time within which deleted, overwritten and expired data is physically erased
-    #[arg(long, help_heading = "Retention", value_name = "DURATION", value_parser = parse_positive_duration)]
-    #[arg(default_value = format_duration(EngineConfig::default().erasure_deadline))]
-    pub erasure_deadline: Duration,
-    /// How long a UUIDv7 or ULID request ID can be retried
-    #[arg(long, help_heading = "Retention", value_name = "DURATION", value_parser = parse_positive_duration)]
-    #[arg(default_value = format_duration(EngineConfig::default().request_id_retention))]
-    pub request_id_retention: Duration,
+    #[command(flatten)]
+    pub cluster_settings: ClusterSettingOptions,
+
     /// How long a replaced object remains, for verify and export
     #[arg(long, help_heading = "Retention", value_name = "DURATION", value_parser = parse_duration)]
     #[arg(default_value = format_duration(EngineConfig::default().gc_grace))]

@@ -15,7 +15,7 @@ const DEADLINE: Duration = Duration::from_secs(40);
 
 fn create_erasure_parameters(node_count: usize) -> Parameters {
     let mut parameters = create_parameters(node_count);
-    parameters.node.engine.erasure_deadline = DEADLINE;
+    parameters.node.engine.default_settings.erasure_deadline = DEADLINE;
     parameters.node.disk_cache_bytes = 1 << 20;
     parameters
 }
@@ -60,7 +60,7 @@ fn erasure_covers_the_uploads_of_a_resumed_former_owner() {
 fn erasure_waits_for_a_superseded_activation() {
     for seconds in 4..12 {
         let mut parameters = create_erasure_parameters(3);
-        parameters.node.engine.erasure_deadline = 6 * SECOND;
+        parameters.node.engine.default_settings.erasure_deadline = 6 * SECOND;
         let report = run_scenario(1, parameters, None, async move |world| {
             let (mut stage, mut markers) =
                 (Stage::start(world.clone()).await, MarkerClient::new(&world));
@@ -93,7 +93,7 @@ fn erasure_waits_for_a_superseded_activation() {
 #[test]
 fn erasure_waits_for_delayed_uploads() {
     let parameters = create_erasure_parameters(1);
-    let max_delay = parameters.node.engine.get_max_upload_delay();
+    let max_delay = parameters.node.engine.default_settings.get_max_upload_delay();
     for tenths in 1..10 {
         let report = run_scenario(1, parameters.clone(), None, async move |world| {
             let stage = Stage::start(world.clone()).await;

@@ -124,7 +124,7 @@ fn former_owner_is_harmless_wherever_it_was_paused() {
 #[test]
 fn no_read_command_returns_an_expired_value_or_the_value_below_it() {
     let mut parameters = create_keyed_parameters(1);
-    parameters.node.engine.erasure_deadline = 8 * SECOND;
+    parameters.node.engine.default_settings.erasure_deadline = 8 * SECOND;
     let report = run_scenario(1, parameters, None, async |world| {
         let mut stage = Stage::start(world.clone()).await;
         let process = world.get_process(0);
@@ -228,7 +228,7 @@ fn deletes_that_apply_after_a_restart_remove_no_live_segment() {
 fn crash_at_any_request_leaves_no_orphan_and_no_deleted_value() {
     for breakpoint @ ((method, key), poll_count) in list_breakpoints() {
         let mut parameters = create_keyed_parameters(1);
-        parameters.node.engine.erasure_deadline = 8 * SECOND;
+        parameters.node.engine.default_settings.erasure_deadline = 8 * SECOND;
         let report = run_scenario(1, parameters, None, async move |world| {
             let (stage, mut markers) =
                 (Stage::start(world.clone()).await, MarkerClient::new(&world));

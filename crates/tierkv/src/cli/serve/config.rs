@@ -84,6 +84,7 @@ impl ServeOptions {
             shutdown_timeout: self.shutdown_timeout,
             confirmation_spacing: self.confirmation_spacing,
             read_lease: Some(self.read_lease).filter(|lease| !lease.is_zero()),
+            requested_settings: self.cluster_settings.to_stored_settings(),
             witness_count: self.witness_count.into(),
             standby_interval: Some(self.standby_interval).filter(|interval| !interval.is_zero()),
             ..ClusterConfig::new(&self.node_id, address, peer_address)
@@ -94,9 +95,8 @@ impl ServeOptions {
         node.disk_cache_bytes = self.disk_cache as u64;
         node.store_location = self.location.store.trim_end_matches('/').to_owned();
         let NodeConfig { engine, tree, .. } = node;
-        engine.request_id_retention = self.request_id_retention;
-        engine.erasure_deadline = self.erasure_deadline;
-        engine.max_clock_skew = self.max_clock_skew;
+        engine.default_settings =
+            engine.default_settings.apply_stored(self.cluster_settings.to_stored_settings());
         engine.gc_grace = self.gc_grace;
         engine.orphan_scan_interval = self.orphan_scan_interval;
         engine.scrub_bytes_per_second = self.scrub_rate as u64;

@@ -58,6 +58,8 @@ pub struct Report {
     pub monthly_request_cost_dollars: f64,
     /// An upper bound on the age of the oldest delete that is not erased, in the served namespaces.
     pub erasure_lag_ms: u64,
+    /// Whether a served namespace lacks a feature that `tierkv upgrade` enables.
+    pub is_upgrade_pending: bool,
     pub nodes: Vec<NodeReport>,
     /// Each namespace's placement and statistics, as its owner reports them.
     pub namespaces: Vec<Value>,
@@ -171,6 +173,9 @@ impl Report {
                 * SECONDS_PER_MONTH
                 / 1e6,
             erasure_lag_ms: lags.max().unwrap_or(0),
+            is_upgrade_pending: namespaces
+                .iter()
+                .any(|entry| entry["statistics"]["is_upgrade_pending"] == true),
             nodes,
             namespaces,
         }

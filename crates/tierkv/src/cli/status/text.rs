@@ -122,6 +122,12 @@ impl fmt::Display for Report {
                 format_value(&entry["error"])
             )?;
         }
+        if self.is_upgrade_pending {
+            writeln!(
+                formatter,
+                "The cluster has an earlier format. Run `tierkv upgrade` once every node runs this release."
+            )?;
+        }
         let put_rate: f64 = self.nodes.iter().map(|node| node.rates.store_puts_per_second).sum();
         let get_rate: f64 = self.nodes.iter().map(|node| node.rates.store_gets_per_second).sum();
         write!(

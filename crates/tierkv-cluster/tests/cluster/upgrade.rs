@@ -1,0 +1,96 @@
+//! Enabling a format on a running cluster, and the cluster-wide settings.
+
+use tierkv_cluster::{UpgradeError, upgrade_cluster};
+use tierkv_engine::{read_cluster_record, read_head, update_cluster_record};
+use tierkv_format::{ClusterRecord, FeatureSet};
+use tierkv_store::{Fault, FaultRule};
+use tokio::time::sleep;
+
+use crate::client::Request;
+use crate::harness::{SECOND, TestCluster, wait_until};
+
+fn list_deadlines(cluster: &TestCluster) -> Vec<u64> {
+    let nodes = cluster.list_running_nodes();
+    nodes.iter().map(|node| node.engine.get_settings().erasure_deadline.as_secs()).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn running_nodes_adopt_an_upgrade_and_store_their_settings() {
+    let mut cluster = TestCluster::create_with_features(1, 6, FeatureSet::EMPTY).await;
+    cluster.configure_node =
+        |_, config| config.requested_settings.erasure_deadline_ms = Some(90_000);
+    cluster.start_nodes(0..3).await;
+    cluster.execute_everywhere(0, Request::Increment, Some(1)).await;
+    let store = cluster.backend.create_store(&cluster.env);
+    assert!(cluster.read_current_record() == cluster.record);
+    assert_eq!(read_head(&store, 0).await.unwrap().manifest.get_features(), FeatureSet::EMPTY);
+
+    for _ in 0..2 {
+        upgrade_cluster(&cluster.env, &store, FeatureSet::STABLE).await.unwrap();
+    }
+    for _ in 0..40 {
+        cluster.execute_everywhere(0, Request::Get, Some(1)).await;
+        sleep(SECOND / 4).await;
+    }
+    for namespace in 0..6 {
+        let head = read_head(&store, namespace).await.unwrap();
+        assert_eq!(head.get_common_features(), FeatureSet::STABLE);
+    }
+    assert_eq!(cluster.read_current_record().settings.erasure_deadline_ms, Some(90_000));
+}
+
+#[tokio::test(start_paused = true)]
+async fn upgrade_names_the_nodes_that_may_run_without_a_feature() {
+    let cluster = TestCluster::start(1, 3).await;
+    cluster.shut_down_node(0).await;
+    cluster.kill_node(1);
+    let store = cluster.backend.create_store(&cluster.env);
+    let result = upgrade_cluster(&cluster.env, &store, FeatureSet::from_bits(1 << 63)).await;
+    assert!(matches!(result, Err(UpgradeError::OutdatedNodes(ids)) if ids == ["node1", "node2"]));
+    assert!(cluster.read_current_record() == cluster.record);
+}
+
+#[tokio::test(start_paused = true)]
+async fn strictest_erasure_deadline_applies_on_every_node() {
+    let mut cluster = TestCluster::create(1, 6).await;
+    cluster.configure_node = |index, config| {
+        config.requested_settings.erasure_deadline_ms = [None, Some(40_000), Some(900_000)][index];
+    };
+    for index in 0..3 {
+        cluster.start_nodes([index]).await;
+    }
+    let namespaces =
+        [0, 2].map(|index| cluster.get_node(index).cluster.list_owned_namespaces().remove(0));
+    let receipt_ms = namespaces[0].get_time_ms();
+    sleep(40 * SECOND).await;
+    assert!(namespaces.iter().all(|namespace| namespace.is_erased(receipt_ms)));
+    assert_eq!(list_deadlines(&cluster), [40; 3]);
+
+    let store = cluster.backend.create_store(&cluster.env);
+    let relax = |record: &mut ClusterRecord| record.settings.erasure_deadline_ms = Some(60_000);
+    update_cluster_record(&cluster.env, &store, relax).await.unwrap();
+    wait_until("the relaxed deadline", || list_deadlines(&cluster) == [60; 3]).await;
+    sleep(20 * SECOND).await;
+    assert_eq!(list_deadlines(&cluster), [60; 3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn interrupted_and_torn_changes_leave_the_last_completed_one_readable() {
+    let cluster = TestCluster::create(1, 1).await;
+    let store = cluster.backend.create_store(&cluster.env);
+    let (mut completed_value, mut interrupted_count) = (None, 0);
+    for value in 1..200 {
+        let rule = FaultRule::new(Fault::TornWrite { is_acknowledged: true });
+        cluster.backend.set_faults([FaultRule { probability: 0.4, ..rule }]);
+        let change = |record: &mut ClusterRecord| record.settings.max_clock_skew_ms = Some(value);
+        let update = update_cluster_record(&cluster.env, &store, change);
+        match tokio::time::timeout(SECOND * (value % 20) as u32 / 10, update).await {
+            Ok(Ok(_)) => completed_value = Some(value),
+            _ => interrupted_count += 1,
+        }
+        sleep(SECOND).await;
+        let record = read_cluster_record(&store).await.unwrap();
+        assert!(record.settings.max_clock_skew_ms >= completed_value);
+    }
+    assert!(completed_value.is_some() && interrupted_count > 20);
+}

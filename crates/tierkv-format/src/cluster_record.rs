@@ -1,0 +1,125 @@
+//! The cluster record. See `docs/formats/manifest.md`.
+
+use bytes::Bytes;
+
+use crate::envelope::Envelope;
+use crate::error::FormatError;
+use crate::features::FeatureSet;
+use crate::key::{KeyHasher, SLOT_COUNT, SlotMap};
+
+const CLUSTER_RECORD: Envelope = Envelope { name: "cluster record", magic: *b"TKVC", version: 2 };
+
+/// What all nodes of a cluster must agree on. Only the last three fields change after `init`.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct ClusterRecord {
+    pub cluster_id: u64,
+    pub hash_seed: u64,
+    /// The key of peer message authentication and of request digests.
+    pub secret: [u8; 32],
+    pub namespace_count: u16,
+    /// Increases with each change.
+    pub revision: u64,
+    /// Never loses a feature.
+    pub features: FeatureSet,
+    pub settings: StoredSettings,
+}
+
+/// The settings on which promises depend. `None` means that nobody has chosen a value.
+#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
+pub struct StoredSettings {
+    #[prost(uint64, optional, tag = "1")]
+    pub erasure_deadline_ms: Option<u64>,
+    #[prost(uint64, optional, tag = "2")]
+    pub request_id_retention_ms: Option<u64>,
+    #[prost(uint64, optional, tag = "3")]
+    pub max_clock_skew_ms: Option<u64>,
+}
+
+impl StoredSettings {
+    /// Returns these settings, with `other` supplying the missing ones.
+    pub fn or(self, other: Self) -> Self {
+        Self {
+            erasure_deadline_ms: self.erasure_deadline_ms.or(other.erasure_deadline_ms),
+            request_id_retention_ms: self.request_id_retention_ms.or(other.request_id_retention_ms),
+            max_clock_skew_ms: self.max_clock_skew_ms.or(other.max_clock_skew_ms),
+        }
+    }
+
+    /// Returns the settings that keep the promises of both `self` and `other`.
+    pub fn select_stricter(self, other: Self) -> Self {
+        let deadlines = [self.erasure_deadline_ms, other.erasure_deadline_ms];
+        Self {
+            erasure_deadline_ms: deadlines.into_iter().flatten().min(),
+            request_id_retention_ms: self
+                .request_id_retention_ms
+                .max(other.request_id_retention_ms),
+            max_clock_skew_ms: self.max_clock_skew_ms.max(other.max_clock_skew_ms),
+        }
+    }
+}
+
+#[derive(prost::Message)]
+#[prost(skip_debug)]
+struct StoredClusterRecord {
+    #[prost(fixed64, tag = "1")]
+    cluster_id: u64,
+    #[prost(fixed64, tag = "2")]
+    hash_seed: u64,
+    #[prost(bytes = "vec", tag = "3")]
+    secret: Vec<u8>,
+    #[prost(uint32, tag = "4")]
+    namespace_count: u32,
+    #[prost(uint64, tag = "5")]
+    revision: u64,
+    #[prost(uint64, tag = "6")]
+    feature_bits: u64,
+    #[prost(message, optional, tag = "7")]
+    settings: Option<StoredSettings>,
+}
+
+impl ClusterRecord {
+    pub fn get_hasher(&self) -> KeyHasher {
+        KeyHasher::new(self.hash_seed)
+    }
+
+    pub fn get_slot_map(&self) -> SlotMap {
+        SlotMap::new(self.namespace_count)
+    }
+
+    /// Returns whether `other` is a revision of this record.
+    pub fn is_same_cluster(&self, other: &Self) -> bool {
+        (self.cluster_id, self.hash_seed, self.secret, self.namespace_count)
+            == (other.cluster_id, other.hash_seed, other.secret, other.namespace_count)
+    }
+
+    pub fn to_bytes(&self) -> Bytes {
+        let stored = StoredClusterRecord {
+            cluster_id: self.cluster_id,
+            hash_seed: self.hash_seed,
+            secret: self.secret.to_vec(),
+            namespace_count: self.namespace_count.into(),
+            revision: self.revision,
+            feature_bits: self.features.to_bits(),
+            settings: Some(self.settings).filter(|settings| *settings != StoredSettings::default()),
+        };
+        self.features.encode_object(CLUSTER_RECORD, &stored)
+    }
+
+    pub fn from_bytes(bytes: &Bytes) -> Result<Self, FormatError> {
+        let stored: StoredClusterRecord = CLUSTER_RECORD.decode(bytes)?;
+        let features = FeatureSet::from_bits(stored.feature_bits);
+        features.check_support(CLUSTER_RECORD.name)?;
+        match stored.secret.try_into() {
+            Ok(secret) if (1..=SLOT_COUNT as u32).contains(&stored.namespace_count) => Ok(Self {
+                cluster_id: stored.cluster_id,
+                hash_seed: stored.hash_seed,
+                secret,
+                namespace_count: stored.namespace_count as u16,
+                revision: stored.revision,
+                features,
+                settings: stored.settings.unwrap_or_default(),
+            }),
+            _ => Err(FormatError::Malformed(CLUSTER_RECORD.name)),
+        }
+    }
+}

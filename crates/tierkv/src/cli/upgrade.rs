@@ -1,0 +1,21 @@
+//! `tierkv upgrade`.
+
+use anyhow::Result;
+use tierkv_cluster::upgrade_cluster;
+use tierkv_format::FeatureSet;
+use tierkv_runtime::Env;
+
+use super::options::StoreOptions;
+use super::print_line;
+
+pub async fn run_upgrade(location: StoreOptions) -> Result<()> {
+    let env = Env::for_current_runtime();
+    let store = location.open_store(&env).await?;
+    let record = upgrade_cluster(&env, &store, FeatureSet::STABLE).await?;
+    print_line(format!(
+        "Cluster {:016x} has format version {}. Running nodes adopt it within seconds; \
+         `tierkv status` shows when all have.",
+        record.cluster_id,
+        record.features.get_format_version()
+    ))
+}
