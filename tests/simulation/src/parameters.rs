@@ -3,11 +3,11 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use tierkv::memory::{MemoryBudget, MemoryOverrides};
-use tierkv::node::NodeConfig;
 use tierkv_cluster::ClusterConfig;
 use tierkv_engine::CommitMode;
 use tierkv_format::Compression;
+use tierkv_node::memory::{MemoryBudget, MemoryOverrides};
+use tierkv_node::node::NodeConfig;
 use tierkv_store::Latency;
 use tierkv_tree::MergePolicy;
 

@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::{Args, ValueEnum};
-use tierkv::node::DEFAULT_START_TIMEOUT;
 use tierkv_cluster::ClusterConfig;
 use tierkv_engine::EngineConfig;
+use tierkv_node::node::DEFAULT_START_TIMEOUT;
 use tierkv_runtime::Env;
 use tierkv_s3::{S3Backend, S3Config};
 use tierkv_server::ServerConfig;

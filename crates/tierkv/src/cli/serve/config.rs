@@ -3,10 +3,10 @@
 use std::net::SocketAddr;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use tierkv::memory::{MemoryBudget, MemoryOverrides};
-use tierkv::node::NodeConfig;
 use tierkv_cache::{ReadMethod, identify_location};
 use tierkv_cluster::ClusterConfig;
+use tierkv_node::memory::{MemoryBudget, MemoryOverrides};
+use tierkv_node::node::NodeConfig;
 use tierkv_server::{IoBackend, NetworkConfig, TlsConfig, Users};
 
 use crate::cli::options::{CommitMode, Compression, DiskIo, NetworkIo, ServeOptions};

@@ -6,9 +6,9 @@ mod resident_memory;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
-use tierkv::node::Node;
 use tierkv_cache::LocalDisk;
 use tierkv_cluster::UdpNetwork;
+use tierkv_node::node::Node;
 use tierkv_runtime::{Env, Placement, SystemExecutor};
 use tierkv_s3::S3Backend;
 use tierkv_server::Listeners;

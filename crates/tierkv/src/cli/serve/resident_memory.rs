@@ -7,8 +7,8 @@ use mimalloc::sys::{
     mi_option_arena_purge_immediate_size, mi_option_arena_purge_min_size, mi_option_purge_delay,
 };
 use procfs::process::Process;
-use tierkv::memory::MemoryBudget;
 use tierkv_engine::Engine;
+use tierkv_node::memory::MemoryBudget;
 use tierkv_store::Method;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
