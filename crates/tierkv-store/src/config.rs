@@ -58,6 +58,8 @@ pub struct StoreConfig {
     pub max_in_flight_request_count: usize,
     /// Commits aside. Reads get 2/8 of it, warm-up and compaction 3/8 each.
     pub max_in_flight_bytes: u64,
+    /// How long an object must fail every read before a node publishes it as damaged.
+    pub damage_confirmation_time: Duration,
     pub get_hedge: HedgeConfig,
     pub put_hedge: HedgeConfig,
 }
@@ -73,6 +75,7 @@ impl Default for StoreConfig {
             max_attempt_count: 8,
             max_in_flight_request_count: 320,
             max_in_flight_bytes: 256 << 20,
+            damage_confirmation_time: Duration::from_secs(6 * 3600),
             get_hedge: HedgeConfig { quantile: 0.4, min_delay, max_count: 4, budget_ratio: 0.8 },
             put_hedge: HedgeConfig { quantile: 0.85, min_delay, max_count: 4, budget_ratio: 0.4 },
         }

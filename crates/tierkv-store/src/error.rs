@@ -5,10 +5,11 @@ use crate::backend::BackendError;
 /// `key` is an object key, never a user's key.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StoreError {
-    /// The store answered that the object does not exist.
+    /// The store answered that the object does not exist. The answer can be wrong for a while.
     #[error("object {key} does not exist")]
     NotFound { key: String },
     /// Repeated downloads returned the same bytes, which failed verification or ended early.
+    /// The stored object may still be intact.
     #[error("object {key} is corrupt in bytes {start}..{end}")]
     Corrupt { key: String, start: u64, end: u64 },
     /// The key holds other bytes than those uploaded. Upload them under a new key.

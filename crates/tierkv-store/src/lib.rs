@@ -10,15 +10,16 @@ mod clock;
 mod config;
 mod digest;
 mod error;
+mod evidence;
 mod executor;
 mod memory;
 mod merge;
 mod probe;
-mod range_read;
 mod statistics;
 mod store;
 mod traffic;
 mod upload;
+mod verified_read;
 
 pub use backend::{
     Backend, BackendError, Condition, ETag, ListEntry, ListPage, MAX_DELETE_KEY_COUNT, Method,
@@ -27,8 +28,10 @@ pub use backend::{
 pub use clock::{ClockError, ClockSample, STORE_CLOCK_TOLERANCE_MS};
 pub use config::{HedgeConfig, HedgePolicy, Priority, StoreConfig};
 pub use error::StoreError;
+pub use evidence::DamageEvidence;
 pub use memory::{Fault, FaultRule, Latency, MemoryBackend, MemoryStatistics, Mutation, Objects};
 pub use probe::{ProbeError, UploadProof};
 pub use statistics::StoreStatistics;
 pub use store::Store;
 pub use upload::PutOutcome;
+pub use verified_read::Download;

@@ -29,6 +29,8 @@ pub struct StoreStatistics {
     /// Downloads that failed verification, and uploads that were stored with other bytes.
     pub invalid_downloads_total: u64,
     pub damaged_uploads_total: u64,
+    /// Verified reads that succeeded after a 404.
+    pub recovered_not_found_total: u64,
     /// Calls that failed without a request, because of overload or the circuit breaker.
     pub shed_calls_total: u64,
     pub breaker_refusals_total: u64,

@@ -28,6 +28,7 @@ impl Store {
     }
 
     /// Reads a whole object with a request that starts after this call. Never merged with another.
+    /// It retries neither a 404 nor a damaged download; [`Self::get_verified_object`] does.
     pub async fn get_object(&self, key: &str, priority: Priority) -> Result<Object, StoreError> {
         let call = self.executor.describe_call(Method::Get, key, priority);
         self.executor.run_call(call, |backend, key| async move { backend.get(&key).await }).await
@@ -147,6 +148,10 @@ impl Store {
     /// Returns whether an upload has shown that the bucket keeps deleted versions, which defeats erasure.
     pub fn is_bucket_versioned(&self) -> bool {
         self.executor.backend.is_versioned()
+    }
+
+    pub fn get_damage_confirmation_time(&self) -> Duration {
+        self.executor.config.damage_confirmation_time
     }
 
     pub fn get_statistics(&self) -> StoreStatistics {

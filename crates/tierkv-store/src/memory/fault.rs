@@ -70,6 +70,12 @@ pub enum Fault {
     FlipDownload,
     /// A GET reply is shortened; the object is intact.
     TruncateDownload,
+    /// The middle byte of a GET reply is changed, so repeated downloads are equal; the object is intact.
+    RepeatedFlipDownload,
+    /// A GET or HEAD gets 404; the object exists.
+    NotFound,
+    /// A page of a listing lacks one random entry; the object exists.
+    OmitListEntry,
 }
 
 impl Fault {
@@ -87,6 +93,9 @@ impl Fault {
             Self::FlipUpload { .. } => "flip_upload",
             Self::FlipDownload => "flip_download",
             Self::TruncateDownload => "truncate_download",
+            Self::RepeatedFlipDownload => "repeated_flip_download",
+            Self::NotFound => "not_found",
+            Self::OmitListEntry => "omit_list_entry",
         }
     }
 
@@ -95,7 +104,11 @@ impl Fault {
             Self::Conflict => request.is_conditional,
             Self::LostAck | Self::DelayedApply(_) => !request.method.is_read(),
             Self::TornWrite { .. } | Self::FlipUpload { .. } => request.method == Method::Put,
-            Self::FlipDownload | Self::TruncateDownload => request.method == Method::Get,
+            Self::FlipDownload | Self::TruncateDownload | Self::RepeatedFlipDownload => {
+                request.method == Method::Get
+            }
+            Self::NotFound => matches!(request.method, Method::Get | Method::Head),
+            Self::OmitListEntry => request.method == Method::List,
             _ => true,
         }
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use rand::Rng;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
 
@@ -57,6 +58,11 @@ impl State {
         match fault {
             Some(Fault::FlipDownload) => flip_random_bit(bytes, &mut self.random),
             Some(Fault::TruncateDownload) => truncate_randomly(bytes, &mut self.random),
+            Some(Fault::RepeatedFlipDownload) if !bytes.is_empty() => {
+                let mut damaged = bytes.to_vec();
+                damaged[bytes.len() / 2] ^= 0x10;
+                damaged.into()
+            }
             _ => bytes.clone(),
         }
     }
@@ -90,6 +96,7 @@ impl MemoryBackend {
             Some(Fault::Denied) => BackendError::Denied("403 AccessDenied".into()),
             Some(Fault::Throttle { .. }) => BackendError::Throttled,
             Some(Fault::Conflict) => BackendError::Conflict,
+            Some(Fault::NotFound) => BackendError::NotFound,
             _ => return Ok(plan),
         };
         wait_until(plan.reply_time).await;
@@ -192,8 +199,14 @@ impl Backend for MemoryBackend {
     }
 
     async fn list(&self, prefix: &str, token: Option<&str>) -> Result<ListPage, BackendError> {
-        self.run_read(Method::List, prefix, |state, _| Ok(state.bucket.list_page(prefix, token)))
-            .await
+        self.run_read(Method::List, prefix, |state, fault| {
+            let mut page = state.bucket.list_page(prefix, token);
+            if fault == Some(Fault::OmitListEntry) && !page.entries.is_empty() {
+                page.entries.remove(state.random.random_range(0..page.entries.len()));
+            }
+            Ok(page)
+        })
+        .await
     }
 
     async fn delete(&self, keys: &[String]) -> Result<Vec<String>, BackendError> {

@@ -2,7 +2,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tierkv_store::{Fault, FaultRule, Method, Priority, Store, StoreError};
+use tierkv_store::{
+    DamageEvidence, Download, Fault, FaultRule, Method, Priority, Store, StoreError,
+};
 use tokio::time::Instant;
 
 use crate::{KEY, create_content, create_store};
@@ -81,4 +83,51 @@ async fn chance_repeats_of_a_damaged_download_are_not_corruption() {
             store.get_range("object", 0..16, Priority::Read, None, |bytes| bytes == [0; 16]);
         assert!(matches!(result.await, Err(StoreError::Unavailable { .. })));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn wrong_replies_are_retried_and_their_errors_end_with_the_fault() {
+    for fault in [Fault::NotFound, Fault::RepeatedFlipDownload] {
+        let (backend, store) = create_store(5);
+        backend.write_object(KEY, create_content(100));
+        let read_object = || {
+            store.get_verified_object(KEY, Priority::Commit, |object| {
+                object.bytes == create_content(100)
+            })
+        };
+        backend.set_faults([FaultRule::new(fault).with_count(3)]);
+        assert_eq!(read_verified(&store, 0..10).await, Ok(create_content(10)));
+        backend.set_faults([FaultRule::new(fault).with_count(3)]);
+        assert!(matches!(read_object().await, Ok(Download::Intact(_))));
+
+        backend.set_faults([fault.into()]);
+        let results = (fault, read_verified(&store, 0..10).await, read_object().await);
+        assert!(matches!(
+            results,
+            (Fault::NotFound, Err(StoreError::NotFound { .. }), Ok(Download::NotFound))
+                | (
+                    Fault::RepeatedFlipDownload,
+                    Err(StoreError::Corrupt { .. }),
+                    Ok(Download::Invalid(_))
+                )
+        ));
+
+        backend.clear_faults();
+        assert_eq!(read_verified(&store, 0..10).await, Ok(create_content(10)));
+        assert!(matches!(read_object().await, Ok(Download::Intact(_))));
+    }
+}
+
+#[test]
+fn damage_is_confirmed_only_by_failures_throughout_the_confirmation_time() {
+    let (start, minute) = (Instant::now(), Duration::from_secs(60));
+    let mut evidence = DamageEvidence::new(360 * minute, start);
+    let mut paused_evidence = evidence;
+    for minute_count in 1..=360 {
+        assert!(!evidence.is_confirmed());
+        evidence.record_failure(start + minute_count * minute);
+        paused_evidence.record_failure(start + 10_000 * minute);
+    }
+    assert!(evidence.is_confirmed());
+    assert!(!paused_evidence.is_confirmed());
 }
