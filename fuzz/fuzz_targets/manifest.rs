@@ -14,7 +14,7 @@ fuzz_target!(init: write_seeds("manifest", create_seeds()), |input: &[u8]| {
     if let Ok(manifest) = Manifest::from_bytes(&object) {
         assert_eq!(Manifest::from_bytes(&manifest.to_bytes()).as_ref(), Ok(&manifest));
         for log in manifest.logs {
-            decode_segment(&log.segment, log.embedded_copy.unwrap_or_default());
+            let _ = decode_segment(&log.segment, log.embedded_copy.unwrap_or_default());
         }
     }
 });

@@ -38,7 +38,7 @@ fn describe_record(record: &Record) -> Value {
 
 fn describe_segment(id: SegmentId, bytes: Bytes, includes_keys: bool) -> Result<Value> {
     let info = SegmentInfo::from_footer(id, &bytes)?;
-    let decoded = decode_segment(&info, bytes);
+    let decoded = decode_segment(&info, bytes)?;
     let mut description = json!({
         "slots": format_slots(&convert_to_slots([info.get_positions()])),
         "readable_record_count": decoded.records.len(),

@@ -141,9 +141,13 @@ impl<'a> Verification<'a> {
             stored => (Problem::Corrupt, stored?.bytes),
         };
         let find_damage = |segment: &SegmentInfo| {
-            decode_blocks(info.id, &segment.get_data_extent(), &bytes).damaged
+            decode_blocks(info.id, &segment.get_data_extent(), &bytes)
+                .map(|decoded| decoded.damaged)
         };
-        Ok(Err((problem, object.segment.as_ref().map(find_damage).unwrap_or_default())))
+        Ok(Err((
+            problem,
+            object.segment.as_ref().map(find_damage).transpose()?.unwrap_or_default(),
+        )))
     }
 
     async fn check_objects(&mut self, objects: &[NamedObject]) -> Result<()> {

@@ -1,6 +1,6 @@
 //! The arguments and the reply header of `SCAN` and `HSCAN`.
 
-use tierkv_format::{RecordKind, RecordRef};
+use tierkv_format::RecordRef;
 
 use crate::arguments::Arguments;
 use crate::data::keys::get_type_name;
@@ -63,9 +63,9 @@ impl ScanOptions {
     }
 
     /// Returns whether `record` is a string or hash that passes the `MATCH` and `TYPE` filters.
-    /// The caller must report a [`RecordKind::Damaged`] record as an error.
+    /// The caller must report a `Damaged` record as an error.
     pub fn matches_record(&self, record: RecordRef<'_>) -> bool {
-        matches!(record.get_kind(), RecordKind::String | RecordKind::Hash)
+        record.get_kind().is_value()
             && self.type_name.is_none_or(|name| name == get_type_name(Some(record)))
             && self.matches_name(record.get_key().bytes)
     }

@@ -26,6 +26,9 @@ impl ReadError {
 
 impl From<FormatError> for ReadError {
     fn from(error: FormatError) -> Self {
+        if error.is_unsupported() {
+            return Self::Tree(TreeError::Unavailable(error.to_string()));
+        }
         Self::for_corrupt_object(format!("a record ({error})"))
     }
 }

@@ -112,7 +112,8 @@ pub async fn read_log(
             }
         }
     };
-    let decoded = decode_segment(info, bytes);
+    let decoded =
+        decode_segment(info, bytes).map_err(|cause| EngineError::Unreadable { object, cause })?;
     let damage = decoded
         .damaged
         .into_iter()

@@ -13,11 +13,18 @@ pub enum FormatError {
     UnknownVersion { format: &'static str, version: u32 },
     #[error("{format} requires feature {feature}, which this release of tierkv does not have")]
     UnknownFeature { format: &'static str, feature: u32 },
+    #[error("{format} has kind {kind}, which this release of tierkv cannot read")]
+    UnknownKind { format: &'static str, kind: u8 },
 }
 
 impl FormatError {
     /// Returns whether a later release wrote the bytes. That is never damage.
     pub fn is_unsupported(&self) -> bool {
-        matches!(self, Self::UnknownVersion { .. } | Self::UnknownFeature { .. })
+        match self {
+            Self::UnknownVersion { .. }
+            | Self::UnknownFeature { .. }
+            | Self::UnknownKind { .. } => true,
+            Self::Truncated(_) | Self::ChecksumMismatch(_) | Self::Malformed(_) => false,
+        }
     }
 }

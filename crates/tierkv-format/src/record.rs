@@ -15,7 +15,6 @@ pub const MAX_VALUE_BYTES: usize = 16 << 20;
 pub const RECORD_HEADER_BYTES: usize = 15;
 const VALUE_LENGTH_OFFSET: usize = 11;
 
-const KIND_MASK: u8 = 0x07;
 const HAS_KEY_EXPIRY: u8 = 0x08;
 const HAS_FIELD_EXPIRY: u8 = 0x10;
 
@@ -30,6 +29,36 @@ pub enum RecordKind {
     Request = 3,
     /// A version that damaged data may have superseded. Reading it is an error.
     Damaged = 4,
+}
+
+impl RecordKind {
+    #[inline]
+    fn from_flags(flags: u8) -> Result<Self, FormatError> {
+        match flags & !(HAS_KEY_EXPIRY | HAS_FIELD_EXPIRY) {
+            0 => Ok(Self::Tombstone),
+            1 => Ok(Self::String),
+            2 => Ok(Self::Hash),
+            3 => Ok(Self::Request),
+            4 => Ok(Self::Damaged),
+            kind => Err(FormatError::UnknownKind { format: "a record", kind }),
+        }
+    }
+
+    /// Returns the name that `TYPE` gives to a client's value, or `None` for an internal record.
+    #[inline]
+    pub fn get_type_name(self) -> Option<&'static str> {
+        match self {
+            Self::String => Some("string"),
+            Self::Hash => Some("hash"),
+            Self::Tombstone | Self::Request | Self::Damaged => None,
+        }
+    }
+
+    /// Returns whether the record holds a client's value, which SCAN and export list.
+    #[inline]
+    pub fn is_value(self) -> bool {
+        self.get_type_name().is_some()
+    }
 }
 
 /// Expiry times in Unix milliseconds. A key or field is expired once the clock is past its time.
@@ -75,10 +104,7 @@ impl<'a> RecordRef<'a> {
     pub fn parse(bytes: &'a [u8]) -> Result<(Self, &'a [u8]), FormatError> {
         let header =
             Self(bytes.get(..RECORD_HEADER_BYTES).ok_or(FormatError::Truncated("record"))?);
-        let flags = header.get_flags();
-        if flags & !(HAS_KEY_EXPIRY | HAS_FIELD_EXPIRY) > RecordKind::Damaged as u8 {
-            return Err(FormatError::Malformed("record kind"));
-        }
+        RecordKind::from_flags(header.get_flags())?;
         let length = header.get_value_offset()
             + u32::from_le_bytes(read_array(bytes, VALUE_LENGTH_OFFSET)) as usize;
         let (record, rest) =
@@ -128,13 +154,7 @@ impl<'a> RecordRef<'a> {
 
     #[inline]
     pub fn get_kind(self) -> RecordKind {
-        match self.get_flags() & KIND_MASK {
-            0 => RecordKind::Tombstone,
-            1 => RecordKind::String,
-            2 => RecordKind::Hash,
-            3 => RecordKind::Request,
-            _ => RecordKind::Damaged,
-        }
+        RecordKind::from_flags(self.get_flags()).expect("the record is well-formed")
     }
 
     #[inline]

@@ -64,7 +64,7 @@ proptest! {
         if let Ok(manifest) = Manifest::from_bytes(&mutate_object(&create_manifest().to_bytes(), &mutations)) {
             prop_assert_eq!(&Manifest::from_bytes(&manifest.to_bytes()).unwrap(), &manifest);
             for log in manifest.logs {
-                let records = decode_segment(&log.segment, log.embedded_copy.unwrap_or_default()).records;
+                let records = decode_segment(&log.segment, log.embedded_copy.unwrap_or_default()).unwrap_or_default().records;
                 prop_assert!(records.iter().all(|record| log.segment.get_positions().contains(&record.get_position())));
             }
         }

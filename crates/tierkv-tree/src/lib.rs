@@ -19,6 +19,7 @@ mod heat;
 mod inherited_heat;
 mod lookup;
 mod merge;
+mod output_check;
 mod reader;
 mod run;
 mod scan;

@@ -164,7 +164,8 @@ impl PartitionRead {
             let verify = |bytes: &[u8]| are_frames_intact(id, extent.bytes.start, bytes);
             match self.source.fetch(id, extent.bytes.clone(), self.access, verify).await {
                 Ok(bytes) => {
-                    let decoded = decode_blocks(id, &extent, &bytes);
+                    let decoded = decode_blocks(id, &extent, &bytes)
+                        .map_err(|error| self.source.convert_error(id, error))?;
                     Ok((decoded.blocks, decoded.damaged))
                 }
                 Err(ReadError::Corrupt { .. }) if block_indexes.len() > 1 => {

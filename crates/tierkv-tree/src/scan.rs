@@ -1,7 +1,7 @@
 //! Iteration in record order. It reads from the store, and adds no rows to the caches.
 
 use futures::future::try_join_all;
-use tierkv_format::{Position, Record, RecordKind};
+use tierkv_format::{Position, Record};
 use tokio::time::Instant;
 
 use crate::error::{ReadError, catch_damage};
@@ -41,9 +41,7 @@ impl Tree {
         let mut page = ScanPage { records: Vec::new(), next: last.checked_add(1) };
         while merger.advance().await? {
             let record = merger.get_record();
-            if matches!(record.get_kind(), RecordKind::String | RecordKind::Hash)
-                && merger.get_status() == Status::Current
-            {
+            if record.get_kind().is_value() && merger.get_status() == Status::Current {
                 page.records.push(record.to_record());
             }
         }

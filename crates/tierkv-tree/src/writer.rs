@@ -4,12 +4,12 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tierkv_format::segment::{BlockRecords, decode_blocks};
+use tierkv_format::segment::BlockRecords;
 use tierkv_format::{
-    Compression, DamageInfo, ObjectInfo, Record, RecordRef, RunIndex, RunPart, SegmentBuilder,
-    SegmentId, SegmentInfo, SegmentKind, SegmentOptions, decode_segment,
+    Compression, DamageInfo, FormatError, ObjectInfo, Record, RecordRef, RunIndex, RunPart,
+    SegmentBuilder, SegmentId, SegmentInfo, SegmentKind, SegmentOptions,
 };
-use tierkv_runtime::instrument::record_probe;
+use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_runtime::{Placement, Task};
 use tierkv_store::{Priority, StoreError};
 
@@ -18,6 +18,7 @@ use crate::context::SegmentAllocator;
 use crate::damage::DamagedRange;
 use crate::edit::{Change, TreeEdit};
 use crate::error::{ReadError, catch_damage};
+use crate::output_check::{RecordDigest, verify_segment};
 use crate::run::{Part, Run};
 use crate::source::{Access, Source};
 use crate::tree::Tree;
@@ -78,25 +79,34 @@ impl Uploader {
         Err(Self::create_upload_error())
     }
 
-    /// Uploads a segment and puts it in the caches. `heats` has one element for each record.
+    /// Reports that a new object does not decode to what was encoded. The caller's step is repeated.
+    fn reject_output(&self, error: FormatError) -> ReadError {
+        self.source.context.counters.rejected_outputs_total.add(1);
+        tracing::error!(namespace = self.source.namespace, %error, "a new table object failed verification");
+        ReadError::Unavailable(format!("a new table object failed verification: {error}"))
+    }
+
+    /// Uploads and verifies a segment, and puts it in the caches. `heats` has one element for each record.
     async fn upload_segment(
         self,
         builder: SegmentBuilder,
         options: SegmentOptions,
+        digest: RecordDigest,
         heats: Vec<u8>,
     ) -> Result<Arc<SegmentInfo>, ReadError> {
         let (mut bytes, mut segment) = builder.finish();
         for _ in 0..MAX_UPLOAD_COUNT {
-            if self.try_create(segment.id, bytes.clone()).await? {
-                self.source.cache_segment(&segment, &bytes, heats).await?;
+            let is_stored = self.try_create(segment.id, bytes.clone()).await?;
+            // Verifying first would keep the decompressed blocks in memory during the upload.
+            let blocks = verify_segment(&segment, &bytes, digest)
+                .map_err(|error| self.reject_output(error))?;
+            if is_stored {
+                self.source.cache_segment(&segment, &bytes, &blocks, heats).await?;
                 return Ok(Arc::new(segment));
             }
             // The checksums cover the ID.
             let mut builder = SegmentBuilder::new(self.allocator.allocate(), options);
-            decode_segment(&segment, bytes)
-                .records
-                .iter()
-                .for_each(|record| builder.add(record.view()));
+            BlockRecords::new(&blocks).for_each(|record| builder.add(record));
             (bytes, segment) = builder.finish();
         }
         Err(Self::create_upload_error())
@@ -127,6 +137,9 @@ impl Uploader {
                 info.inline_segments = index.segments;
             } else {
                 let bytes = index.to_bytes();
+                if RunIndex::from_bytes(&bytes).as_ref() != Ok(&index) {
+                    return Err(self.reject_output(FormatError::Malformed("the run index")));
+                }
                 let uploads = [(); INDEX_COPY_COUNT].map(|()| self.upload_object(bytes.clone()));
                 info.index_copies = futures::future::try_join_all(uploads).await?;
                 self.source.cache_metadata(info.index_copies[0].id, 0, &bytes);
@@ -166,14 +179,14 @@ impl Source {
         &self,
         segment: &SegmentInfo,
         bytes: &Bytes,
+        blocks: &[Bytes],
         heats: Vec<u8>,
     ) -> Result<(), ReadError> {
         self.cache_partitions(segment, &bytes[segment.data_length as usize..], true)?;
         if !self.context.has_disk_cache() {
             return Ok(());
         }
-        let blocks = decode_blocks(segment.id, &segment.get_data_extent(), bytes).blocks;
-        let rows = BlockRecords::new(&blocks).zip(heats);
+        let rows = BlockRecords::new(blocks).zip(heats);
         self.context.disk_cache.write_extract(self.namespace, segment.id, rows).await;
         if self.warm_up.lock().is_finished {
             self.mark_as_warm(segment.id, 0);
@@ -195,6 +208,7 @@ pub(crate) struct RunWriter {
     options: SegmentOptions,
     segment_bytes: usize,
     builder: Option<SegmentBuilder>,
+    digest: RecordDigest,
     heats: Vec<u8>,
     /// The size of the records in `builder` before compression.
     record_bytes: usize,
@@ -243,6 +257,7 @@ impl RunWriter {
             uploader,
             options,
             builder: None,
+            digest: RecordDigest::default(),
             heats: Vec::new(),
             record_bytes: 0,
             uploads: VecDeque::new(),
@@ -264,6 +279,10 @@ impl RunWriter {
                 != Some(record.get_position())
         {
             self.finish_segment().await?;
+        }
+        self.digest.add_record(record);
+        if is_bug_planted("writer_loses_records") && self.builder.is_some() {
+            return Ok(());
         }
         let create_builder =
             || SegmentBuilder::new(self.uploader.allocator.allocate(), self.options);
@@ -288,8 +307,9 @@ impl RunWriter {
         self.wait_for_uploads(self.max_upload_count - 1).await?;
         self.record_bytes = 0;
         self.uploads.extend(self.builder.take().map(|builder| {
-            let heats = std::mem::take(&mut self.heats);
-            let upload = self.uploader.clone().upload_segment(builder, self.options, heats);
+            let (digest, heats) =
+                (std::mem::take(&mut self.digest), std::mem::take(&mut self.heats));
+            let upload = self.uploader.clone().upload_segment(builder, self.options, digest, heats);
             self.uploader.source.context.env.spawn(Placement::Background, upload)
         }));
         Ok(())

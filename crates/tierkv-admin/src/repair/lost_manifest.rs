@@ -66,7 +66,7 @@ impl Admin {
                     .await?;
             let positions = match SegmentInfo::from_footer(id, &object.bytes) {
                 Ok(info) => {
-                    let decoded = decode_segment(&info, object.bytes);
+                    let decoded = decode_segment(&info, object.bytes)?;
                     let keys = decoded
                         .records
                         .iter()

@@ -1,6 +1,6 @@
 //! Commands that apply to a key of any type.
 
-use tierkv_format::{RecordKind, RecordRef};
+use tierkv_format::RecordRef;
 
 use super::WriteContext;
 use super::options::ExpireConditions;
@@ -9,11 +9,7 @@ use crate::error::CommandResult;
 use crate::reply::ReplyWriter;
 
 pub(crate) fn get_type_name(record: Option<RecordRef<'_>>) -> &'static str {
-    match record.map(RecordRef::get_kind) {
-        Some(RecordKind::String) => "string",
-        Some(RecordKind::Hash) => "hash",
-        _ => "none",
-    }
+    record.and_then(|record| record.get_kind().get_type_name()).unwrap_or("none")
 }
 
 /// `TYPE`

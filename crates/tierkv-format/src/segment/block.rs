@@ -69,6 +69,7 @@ fn decompress_block(buffer: &Bytes, frame: &Frame<'_>) -> Result<Bytes, FormatEr
     if frame.kind == frame::KIND_BLOCK {
         return Ok(buffer.slice_ref(payload));
     }
+    frame.check_kind()?;
     let length = payload.try_get_u32_le().map_err(|_| MALFORMED)? as usize;
     if length > MAX_COMPRESSIBLE_BYTES {
         return Err(MALFORMED);
@@ -141,8 +142,12 @@ pub struct DecodedBlocks {
 }
 
 /// Decodes the intact blocks of `extent`. `bytes` start at the extent's offset, and may be damaged,
-/// truncated or longer than the extent.
-pub fn decode_blocks(id: SegmentId, extent: &Extent, bytes: &Bytes) -> DecodedBlocks {
+/// truncated or longer than the extent. Fails only for an intact block that this release cannot read.
+pub fn decode_blocks(
+    id: SegmentId,
+    extent: &Extent,
+    bytes: &Bytes,
+) -> Result<DecodedBlocks, FormatError> {
     let expected_length = extent.get_length();
     let end = expected_length.min(bytes.len() as u64) as usize;
     let mut decoded = DecodedBlocks::default();
@@ -157,8 +162,13 @@ pub fn decode_blocks(id: SegmentId, extent: &Extent, bytes: &Bytes) -> DecodedBl
         };
         let follows_damage = start != intact_end;
         start += frame.get_length();
-        let Ok(block) = decompress_block(bytes, &frame) else { continue };
-        let Ok((first, last)) = validate_records(&block) else { continue };
+        let block = decompress_block(bytes, &frame);
+        let ((first, last), block) =
+            match block.and_then(|block| Ok((validate_records(&block)?, block))) {
+                Ok(validated) => validated,
+                Err(error) if error.is_unsupported() => return Err(error),
+                Err(_) => continue,
+            };
         let Some(lowest) = next_position else { continue };
         if first < lowest || last > *extent.positions.end() {
             continue;
@@ -174,5 +184,5 @@ pub fn decode_blocks(id: SegmentId, extent: &Extent, bytes: &Bytes) -> DecodedBl
     {
         decoded.damaged.push(lowest..=*extent.positions.end());
     }
-    decoded
+    Ok(decoded)
 }

@@ -22,6 +22,13 @@ pub(super) struct Frame<'a> {
 }
 
 impl Frame<'_> {
+    pub fn check_kind(&self) -> Result<(), FormatError> {
+        match self.kind {
+            KIND_BLOCK..=KIND_FOOTER => Ok(()),
+            kind => Err(FormatError::UnknownKind { format: "a segment frame", kind }),
+        }
+    }
+
     pub fn get_length(&self) -> usize {
         self.payload.len() + OVERHEAD_BYTES
     }

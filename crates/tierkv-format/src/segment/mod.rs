@@ -21,6 +21,7 @@ pub use frame::{are_frames_intact, is_frame_intact};
 pub use info::{Extent, PartitionInfo, RecordSummary, SEGMENT_VERSION, SegmentInfo};
 pub use partition::Partition;
 
+use crate::error::FormatError;
 use crate::key::Position;
 use crate::record::Record;
 
@@ -35,14 +36,16 @@ pub struct DecodedSegment {
 
 /// Decodes every intact block of a segment, whose `bytes` may be damaged or truncated.
 ///
-/// Callers check [`SegmentInfo::check_version`] first: an unknown version is not damage.
-pub fn decode_segment(info: &SegmentInfo, bytes: Bytes) -> DecodedSegment {
-    let DecodedBlocks { blocks, damaged } = decode_blocks(info.id, &info.get_data_extent(), &bytes);
+/// Fails only for a version, or a kind of frame or record, that this release cannot read.
+pub fn decode_segment(info: &SegmentInfo, bytes: Bytes) -> Result<DecodedSegment, FormatError> {
+    info.check_version()?;
+    let DecodedBlocks { blocks, damaged } =
+        decode_blocks(info.id, &info.get_data_extent(), &bytes)?;
     let mut records = Vec::new();
     for mut block in blocks {
         while let Ok(record) = Record::split_from(&mut block) {
             records.push(record);
         }
     }
-    DecodedSegment { records, damaged }
+    Ok(DecodedSegment { records, damaged })
 }

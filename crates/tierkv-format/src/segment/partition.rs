@@ -59,6 +59,7 @@ impl Partition {
     /// Verifies and decodes partition `index` of `segment`, copying it out of `bytes`.
     pub fn decode(segment: &SegmentInfo, index: usize, bytes: &[u8]) -> Result<Self, FormatError> {
         let frame = parse_frame(segment.id, segment.get_metadata_range(index).start, bytes)?;
+        frame.check_kind()?;
         let mut input = Bytes::copy_from_slice(frame.payload);
         let filter = Filter::decode(&mut input)?;
         let block_count = input.try_get_u32_le().map_err(|_| TRUNCATED)? as usize;

@@ -62,10 +62,10 @@ fn damage_at_any_offset_is_detected_and_confined_to_one_block() {
                 let result = Partition::decode(&info, index, &flipped[range.start as usize..]);
                 assert_eq!(result.is_err(), range.contains(&(offset as u64)));
             }
-            let flipped = decode_segment(&info, flipped.into());
+            let flipped = decode_segment(&info, flipped.into()).unwrap();
             assert_eq!(flipped.damaged.len(), usize::from((offset as u64) < info.data_length));
             assert!(flipped.records.len() >= records.len() - 7);
-            for decoded in [flipped, decode_segment(&info, bytes.slice(..offset))] {
+            for decoded in [flipped, decode_segment(&info, bytes.slice(..offset)).unwrap()] {
                 let is_damaged = |record: &&Record| {
                     decoded.damaged.iter().any(|range| range.contains(&record.get_position()))
                 };
@@ -79,7 +79,7 @@ fn damage_at_any_offset_is_detected_and_confined_to_one_block() {
 fn bytes_of_another_segment_are_damage() {
     let (bytes, info) = build_segment(&create_records(10, 1), SegmentOptions::LOG);
     let other = SegmentInfo { id: SegmentId { epoch: 4, ..ID }, ..info };
-    let decoded = decode_segment(&other, bytes);
+    let decoded = decode_segment(&other, bytes).unwrap();
     assert_eq!((decoded.records.len(), decoded.damaged), (0, vec![other.get_positions()]));
 }
 
@@ -132,7 +132,7 @@ fn version_1_segment_is_readable() {
     let bytes = Bytes::from_static(include_bytes!("version-1.segment"));
     let info = SegmentInfo::from_footer(ID, &bytes).unwrap();
     let (records, partitions) = (create_records(40, 20), decode_partitions(&bytes, &info));
-    assert_eq!(decode_segment(&info, bytes).records, records);
+    assert_eq!(decode_segment(&info, bytes).unwrap().records, records);
     for position in records.iter().map(Record::get_position) {
         let partition = &partitions[info.find_partition(position)];
         let index = partition.find_block(position);
@@ -180,7 +180,7 @@ proptest! {
         let (bytes, info) = build_segment(&records, options);
         prop_assert!(info.is_intact(&bytes) && (records.is_empty() || info.is_valid_table()));
         prop_assert_eq!(&SegmentInfo::from_footer(ID, &bytes).unwrap(), &info);
-        let decoded = decode_segment(&info, bytes.clone());
+        let decoded = decode_segment(&info, bytes.clone()).unwrap();
         prop_assert!(decoded.damaged.is_empty() && decoded.records == records);
         let partitions = decode_partitions(&bytes, &info);
         for record in &records {
@@ -208,7 +208,7 @@ proptest! {
             mutations.iter().for_each(|(index, byte)| *index.get_mut(&mut payload) = *byte);
             create_frame(offset, frame.kind, &payload)
         };
-        let decoded = decode_segment(&info, mutate_frame(0));
+        let decoded = decode_segment(&info, mutate_frame(0)).unwrap_or_default();
         prop_assert!(decoded.records.is_sorted_by_key(Record::get_position));
         if let Ok(partition) = Partition::decode(&info, 0, &mutate_frame(info.data_length)) {
             partition.may_contain(position);

@@ -42,7 +42,8 @@ async fn read_lost_records(
         let download = source.context.store.get_object(&key, Priority::Compaction).await;
         let Some(object) = catch_damage(download.map_err(ReadError::from))? else { break };
         let Ok(info) = SegmentInfo::from_footer(damage.object, &object.bytes) else { continue };
-        let mut decoded = decode_segment(&info, object.bytes);
+        let mut decoded = decode_segment(&info, object.bytes)
+            .map_err(|error| source.convert_error(damage.object, error))?;
         if !decoded.damaged.iter().any(|range| overlaps(range, &damage.get_positions()))
             && info.first_position <= damage.first_position
             && damage.last_position <= info.last_position

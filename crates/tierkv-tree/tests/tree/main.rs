@@ -5,5 +5,6 @@ mod compaction;
 mod damage;
 mod harness;
 mod model;
+mod outputs;
 mod reads;
 mod warm_up;

@@ -38,7 +38,9 @@ fn search_objects(cluster: &Cluster) -> Locations {
         let info = SegmentId::parse_object_key(&key)
             .and_then(|id| SegmentInfo::from_footer(id, &bytes).ok());
         let mut indexes = list_marker_indexes(&bytes);
-        for record in info.iter().flat_map(|info| decode_segment(info, bytes.clone()).records) {
+        for record in
+            info.iter().flat_map(|info| decode_segment(info, bytes.clone()).unwrap().records)
+        {
             indexes.extend(list_marker_indexes(record.as_bytes()));
         }
         (key, indexes)
