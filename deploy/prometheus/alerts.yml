@@ -131,6 +131,15 @@ groups:
         annotations:
           summary: >-
             {{ $labels.instance }} is close to --max-connections.
+      - alert: TierkvClientsAbandonWrites
+        expr: >-
+          increase(tierkv_server_abandoned_write_connections_total[10m]) > 10
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            Clients of {{ $labels.instance }} close connections with unanswered
+            writes, so their retries can apply twice. The node's log names them.
+            Use client timeouts of 5 s or more, or ONCE.
       - alert: TierkvAuthenticationFailures
         expr: >-
           rate(tierkv_server_authentication_failures_total[5m]) > 1

@@ -1,6 +1,18 @@
 # Run with: promtool test rules alerts_test.yml
 rule_files: [alerts.yml]
 tests:
+  - name: abandoned writes alert only if they recur
+    interval: 1m
+    input_series:
+      - series: tierkv_server_abandoned_write_connections_total{job="tierkv", instance="unhealthy"}
+        values: 0+5x30
+      - series: tierkv_server_abandoned_write_connections_total{job="tierkv", instance="healthy"}
+        values: 0x15 1x15
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="TierkvClientsAbandonWrites", instance="unhealthy"}', value: 1}
   - name: alerts fire only for the unhealthy node
     interval: 1m
     input_series:

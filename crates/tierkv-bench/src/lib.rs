@@ -4,6 +4,7 @@
 
 pub mod client;
 mod dataset;
+mod earlier_writes;
 mod generator;
 pub mod options;
 mod oracle;
@@ -75,6 +76,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let report = run_benchmark(&args)?;
     let text = if args.json { serde_json::to_string_pretty(&report)? } else { report.to_string() };
     writeln!(std::io::stdout(), "{text}")?;
+    if args.json {
+        for example in report.iterate_phases().flat_map(|phase| &phase.wrong_answer_examples) {
+            eprintln!("wrong answer: {example}");
+        }
+    }
     let hint = if report.load.is_none() {
         "; were the rows loaded with the same data set options?"
     } else {
@@ -103,6 +109,8 @@ pub fn run_benchmark(args: &Args) -> anyhow::Result<Report> {
         .map(|address| resolve_address(address))
         .collect::<Result<Vec<_>, _>>()?;
     let generator = Generator::connect(&seeds, args.data.clone(), args.generator.clone())?;
+    let initial_nodes = generator.topology.get_topology().nodes.clone();
+    earlier_writes::wait_for_earlier_writes(&initial_nodes, &args.generator.credentials);
     let create_observer = |name: &'static str| {
         move |interval: &Summary| {
             if !args.quiet {

@@ -2,7 +2,7 @@
 //!
 //! Invariants:
 //! - One process writes a row, one write at a time, with increasing versions: even for a value, odd for a delete.
-//!   Version 0 is the value from before this run.
+//!   Version 0 is the value from before this run; the run starts once earlier writes are resolved.
 //! - Versions apply in order. `INDETERMINATE` promises that. A write without a reply could apply at any later time,
 //!   so its row is not written again until a read has observed that write.
 //! - A row's *floor* is the highest version known to be applied, from an acknowledgement or a read. A read must
@@ -24,6 +24,8 @@ pub enum Violation {
     Stale,
     /// A newer delete had been acknowledged or read.
     Resurrected,
+    /// The value of another run replaced a newer state. That run may have abandoned its write.
+    OtherRun,
     /// The row is absent and no delete explains it.
     Lost,
     /// The value of another key.
@@ -224,7 +226,9 @@ impl Oracle {
     fn check_changed_value(&self, row: u32, floor: u32, stamp: Stamp) -> Result<(), Violation> {
         let is_from_this_run = stamp.run_id == self.run_id;
         let version = if is_from_this_run { stamp.version } else { 0 };
-        if version < floor {
+        if version < floor && !is_from_this_run && stamp != Stamp::LOADED {
+            return Err(Violation::OtherRun);
+        } else if version < floor {
             return Err(if is_deleted(floor) { Violation::Resurrected } else { Violation::Stale });
         }
         if !is_from_this_run {

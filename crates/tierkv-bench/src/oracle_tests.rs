@@ -34,6 +34,14 @@ fn acknowledged_write_makes_older_values_stale_only_for_later_reads() {
 }
 
 #[test]
+fn late_value_of_another_run_is_a_wrong_answer_of_its_own_kind() {
+    let oracle = create_oracle();
+    write_row(&oracle, true, Acknowledged);
+    let stamp = Stamp { run_id: RUN_ID + 1, version: 2 };
+    assert_eq!(read_row(&oracle, Some(stamp)), Err(Violation::OtherRun));
+}
+
+#[test]
 fn deleted_row_must_not_return() {
     for outcome in [Acknowledged, Indeterminate, Unanswered] {
         let oracle = create_oracle();

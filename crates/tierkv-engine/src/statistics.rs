@@ -86,6 +86,8 @@ pub struct NamespaceStatistics {
     pub is_upgrade_pending: bool,
     /// The memory of the writes whose upload has not begun.
     pub unsent_bytes: u64,
+    /// The age of the oldest write that is not yet committed, or 0.
+    pub queue_age_ms: u64,
     pub log_segment_count: u64,
     pub run_count: u64,
     pub table_segment_count: u64,
@@ -122,6 +124,7 @@ impl Namespace {
             .flat_map(|run| &run.damage)
             .filter(|damage| !damage.is_dropped);
         let unsent_bytes = self.writer.lock().queue.get_unsent_bytes() as u64;
+        let oldest_queued_ms = self.writer.lock().queue.get_oldest_evaluation_ms();
         NamespaceStatistics {
             namespace: self.id,
             epoch: self.epoch,
@@ -129,6 +132,8 @@ impl Namespace {
             format_version: self.get_features().get_format_version(),
             is_upgrade_pending: !self.get_features().is_superset(FeatureSet::STABLE),
             unsent_bytes,
+            queue_age_ms: oldest_queued_ms
+                .map_or(0, |time_ms| self.get_time_ms().saturating_sub(time_ms)),
             log_segment_count: manifest.logs.len() as u64,
             run_count: manifest.tree.runs.len() as u64,
             table_segment_count: parts().map(|part| u64::from(part.segment_count)).sum(),

@@ -27,6 +27,12 @@ pub(crate) enum Failure {
     Unavailable(Arc<str>),
     /// A read used up `read_timeout` partly before it started.
     Overdue,
+    /// A write used up `write_timeout` before it started, or follows one that did.
+    WriteExpired,
+    /// A later write to the key overtook a write whose client has closed the connection.
+    WriteSuperseded,
+    /// The connection predates a failover, so its client may have repeated its writes elsewhere.
+    StaleConnection,
     Corrupt(String),
     WriteQueueFull,
     ClientBuffersFull,
@@ -57,9 +63,9 @@ impl Failure {
     /// Returns an index into [`FAILURE_CODES`].
     pub fn get_code_index(&self) -> usize {
         match self {
-            Self::Redirect(Redirect::TryAgain) => 1,
+            Self::Redirect(Redirect::TryAgain) | Self::StaleConnection => 1,
             Self::Redirect(_) => 0,
-            Self::Unavailable(_) | Self::Overdue => 2,
+            Self::Unavailable(_) | Self::Overdue | Self::WriteExpired | Self::WriteSuperseded => 2,
             Self::Corrupt(_) => 3,
             Self::WriteQueueFull | Self::ClientBuffersFull => 4,
             Self::Indeterminate(_) => 5,
@@ -82,6 +88,13 @@ impl Failure {
                 },
                 Self::Unavailable(reason) => reason,
                 Self::Overdue => "the read did not finish within read_timeout of its arrival",
+                Self::WriteExpired => {
+                    "a write did not start within write_timeout of its arrival; reconnect"
+                }
+                Self::WriteSuperseded => {
+                    "the connection is closed, and a later write to the key ran first"
+                }
+                Self::StaleConnection => "this connection predates a failover; reconnect",
                 Self::Corrupt(reason) | Self::Invalid(reason) => reason,
                 Self::WriteQueueFull => "the write queue is full; the write was not applied",
                 Self::ClientBuffersFull => {

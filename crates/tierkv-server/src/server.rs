@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::config::ServerConfig;
-use crate::connection::WriteScheduler;
+use crate::connection::{PollMonitor, RecentWrites, WriteScheduler};
 use crate::handlers::ClientInfo;
 use crate::monitoring::{SlowLog, WorkerMetrics};
 use crate::worker::Worker;
@@ -38,11 +38,14 @@ pub struct Server {
     pub(crate) slot_map: SlotMap,
     pub(crate) start_time: Instant,
     pub(crate) client_memory: MemoryPool,
+    pub(crate) recent_writes: RecentWrites,
     pub(crate) draining: CancellationToken,
     /// Mirrors `draining`, whose state is behind a lock that all threads would share.
     is_draining: AtomicBool,
     pub(crate) drain_request: CancellationToken,
     pub(crate) connections: TaskTracker,
+    /// Each connection that its client closed with an unanswered write holds a clone.
+    pub(crate) abandonment_token: Arc<()>,
     connection_permits: Arc<Semaphore>,
     pub(crate) refused_connection_count: AtomicU64,
     pub(crate) last_client_id: AtomicU64,
@@ -58,6 +61,7 @@ impl Server {
             env,
             key_hasher: engine.get_cluster_record().get_hasher(),
             slot_map: engine.get_cluster_record().get_slot_map(),
+            recent_writes: RecentWrites::new(engine.get_config().write_queue_bytes),
             engine,
             cluster,
             start_time: Instant::now(),
@@ -66,6 +70,7 @@ impl Server {
             is_draining: AtomicBool::new(false),
             drain_request: CancellationToken::new(),
             connections: TaskTracker::new(),
+            abandonment_token: Arc::default(),
             connection_permits: Arc::new(Semaphore::new(permit_count)),
             refused_connection_count: AtomicU64::new(0),
             last_client_id: AtomicU64::new(0),
@@ -82,7 +87,13 @@ impl Server {
         let metrics = Arc::new(Mutex::new(WorkerMetrics::default()));
         self.worker_metrics.lock().push(metrics.clone());
         let write_scheduler = WriteScheduler::new();
-        Ok(Arc::new(Worker { server: self.clone(), routes, metrics, write_scheduler }))
+        Ok(Arc::new(Worker {
+            server: self.clone(),
+            routes,
+            metrics,
+            write_scheduler,
+            poll_monitor: PollMonitor::start(&self.env),
+        }))
     }
 
     /// Returns once `TIERKV DRAIN` has handed over this node's namespaces.

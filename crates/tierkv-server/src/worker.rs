@@ -1,6 +1,7 @@
 //! The state that the connections of one thread share, and the asynchronous steps of their commands.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tierkv_cluster::{ConfirmError, Confirmation, NamespaceGuard, Route};
@@ -10,10 +11,13 @@ use tierkv_runtime::instrument::record_probe;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::Instant;
 
-use crate::connection::{Connection, SendMode, WriteScheduler};
+use crate::connection::{Connection, PollMonitor, SendMode, Transport, WriteScheduler};
 use crate::failure::{Failure, Redirect};
 use crate::monitoring::WorkerMetrics;
 use crate::server::{CONNECTION_LIMIT_REPLY, Server};
+
+/// A thread warns of abandoned writes at most once in this interval.
+const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Only one thread writes to a worker's locks and reference counts, apart from a metrics scrape.
 #[repr(align(128))]
@@ -22,21 +26,31 @@ pub struct Worker {
     pub(crate) routes: tierkv_cluster::Worker,
     pub(crate) metrics: Arc<Mutex<WorkerMetrics>>,
     pub(crate) write_scheduler: Arc<WriteScheduler>,
+    pub(crate) poll_monitor: PollMonitor,
 }
 
 impl Worker {
-    /// Serves `stream` until it closes. The future is `Send` if the stream is.
-    pub async fn serve_connection(
+    /// Serves `stream`, which counts as connected from this call, until it closes. The future is
+    /// `Send` if the stream is.
+    pub fn serve_connection(
         self: Arc<Self>,
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
         peer_address: String,
-    ) {
-        match self.server.admit_connection() {
-            Some(_permit) => self.run_connection(stream, peer_address, SendMode::Immediate).await,
-            None => {
-                let timeout = self.server.config.authentication_timeout;
-                let _ =
-                    tokio::time::timeout(timeout, stream.write_all(CONNECTION_LIMIT_REPLY)).await;
+    ) -> impl Future<Output = ()> {
+        let transport = Transport {
+            peer_address,
+            send_mode: SendMode::Immediate,
+            connect_time: Instant::now(),
+            probe_socket: Box::new(|| None),
+        };
+        async move {
+            match self.server.admit_connection() {
+                Some(_permit) => self.run_connection(stream, transport).await,
+                None => {
+                    let timeout = self.server.config.authentication_timeout;
+                    let refuse = stream.write_all(CONNECTION_LIMIT_REPLY);
+                    let _ = tokio::time::timeout(timeout, refuse).await;
+                }
             }
         }
     }
@@ -45,11 +59,27 @@ impl Worker {
     pub(crate) async fn run_connection(
         self: &Arc<Self>,
         stream: impl AsyncRead + AsyncWrite + Unpin,
-        peer_address: String,
-        send_mode: SendMode,
+        transport: Transport,
     ) {
         let _token = self.server.connections.token();
-        Connection::new(self.clone(), stream, peer_address.into(), send_mode).run().await;
+        Connection::new(self.clone(), stream, transport).run().await;
+    }
+
+    /// Counts a connection that its client closed while a write was unanswered.
+    #[cold]
+    pub(crate) fn record_abandoned_connection(&self, peer_address: &str) {
+        let (mut metrics, now) = (self.metrics.lock(), Instant::now());
+        metrics.counters.abandoned_write_connections_total += 1;
+        if metrics.abandoned_write_warning_time.is_none_or(|time| now >= time + WARNING_INTERVAL) {
+            metrics.abandoned_write_warning_time = Some(now);
+            drop(metrics);
+            tracing::warn!(
+                peer_address,
+                write_timeout = ?self.server.config.write_timeout,
+                "a client closed its connection with an unanswered write; a retry without ONCE can \
+                 apply twice, so set the client's timeout above write_timeout"
+            );
+        }
     }
 
     /// Holds a request that this node could not finish until it knows where to send the client.

@@ -4,10 +4,25 @@ use std::fmt::Debug;
 
 use crate::checker::{Case, Protocol};
 use crate::ownership::{self, Ownership};
-use crate::{clock, init, repair, requests, runs};
+use crate::{abandoned_writes, clock, init, repair, requests, runs};
 
 pub fn list_cases() -> Vec<Case> {
     let mut cases = list_ownership_cases();
+    cases.extend(list_small_cases("abandoned writes", abandoned_writes::AbandonedWrites, {
+        use abandoned_writes::Defect::*;
+        &[
+            ConnectionOutlivesFailover,
+            ConnectionOutlivesFailure,
+            ConnectionAgeFromAccept,
+            NoDeadline,
+            DeadlineFromRead,
+            NoOvertakingCheck,
+            IgnorePreviousOwner,
+            CheckOutsideSlotLock,
+            DropEveryWriteAfterClose,
+            NoResetOfSilentPeer,
+        ]
+    }));
     cases.extend(list_small_cases("init", init::Init, {
         use init::Defect::*;
         &[

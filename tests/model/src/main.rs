@@ -2,6 +2,7 @@
 //!
 //! Each model is also checked with single rules removed, and must then find a violation.
 
+mod abandoned_writes;
 mod cases;
 mod checker;
 mod clock;

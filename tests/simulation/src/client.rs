@@ -100,7 +100,10 @@ impl Client {
                 _ => return Some(replies),
             }
         }
-        self.connections.insert(process.id, connection);
+        let requests_reconnect = |(reply, _): &TimedReply| matches!(reply, Reply::Error(error) if error.ends_with("; reconnect"));
+        if !replies.iter().any(requests_reconnect) {
+            self.connections.insert(process.id, connection);
+        }
         Some(replies)
     }
 

@@ -1,6 +1,7 @@
 //! A deterministic simulation of whole clusters: the real nodes, on one thread, from one seed.
 //! `docs/testing.md` lists its faults and checks.
 
+pub mod abandonment;
 pub mod client;
 pub mod erasure;
 pub mod failure;

@@ -56,6 +56,11 @@ impl Connection {
         self.stream.write_all(&output).await.is_ok()
     }
 
+    /// Ends the node's input, as a FIN does, while its replies can still be delivered.
+    pub async fn close_sending_half(&mut self) {
+        self.stream.shutdown().await.expect("an in-memory stream shuts down without I/O");
+    }
+
     /// Returns `None` once the node has closed the connection.
     pub async fn receive_reply(&mut self) -> Option<Reply> {
         loop {

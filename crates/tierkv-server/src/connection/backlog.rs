@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Backlog {
     pub(super) start_time: Option<Instant>,
     /// Since when the first request waits for an owner.

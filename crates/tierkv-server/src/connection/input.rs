@@ -12,6 +12,7 @@ use tierkv_commands::{
 use tierkv_format::{Key, KeyHasher, Position};
 use tokio::io::AsyncRead;
 
+use super::request_batch::RequestBatch;
 use crate::server::Server;
 
 const INITIAL_CAPACITY: usize = 4 * 1024;
@@ -27,21 +28,21 @@ pub(crate) struct Request<'a> {
     pub arguments: Arguments<'a>,
     pub first_key: Option<Key<'a>>,
     pub key_count: usize,
+    pub batch: &'a RequestBatch,
 }
 
 impl<'a> Request<'a> {
     #[inline]
-    pub fn resolve(arguments: Arguments<'a>, hasher: KeyHasher) -> Result<Self, CommandError> {
+    pub fn resolve(
+        arguments: Arguments<'a>,
+        hasher: KeyHasher,
+        batch: &'a RequestBatch,
+    ) -> Result<Self, CommandError> {
         let command = resolve_command(arguments)?;
         let mut keys = command.get_keys(arguments);
         let key_count = keys.len();
         let first_key = keys.next().map(|key| hasher.hash_key(key));
-        Ok(Self { command, arguments, first_key, key_count })
-    }
-
-    #[inline]
-    pub fn may_write(self) -> bool {
-        self.command.role == Role::Write || self.command.id == CommandId::Exec
+        Ok(Self { command, arguments, first_key, key_count, batch })
     }
 
     pub fn hash_keys(self, hasher: KeyHasher) -> impl Iterator<Item = Key<'a>> {
@@ -200,10 +201,11 @@ impl Input {
             let mut parsed = ParsedRequest { frame, command: None, first_position: None };
             let arguments = self.parser.get_arguments(frame, &self.buffer[offset..]);
             if !frame.is_empty()
-                && let Ok(request) = Request::resolve(arguments, server.key_hasher)
+                && let Ok(command) = resolve_command(arguments)
             {
-                parsed.command = Some(request.command);
-                if let Some(key) = request.first_key {
+                parsed.command = Some(command);
+                if let Some(key) = command.get_keys(arguments).next() {
+                    let key = server.key_hasher.hash_key(key);
                     parsed.first_position = Some(key.position);
                     server.engine.get_row_cache().prefetch(key.position);
                 }
@@ -213,9 +215,18 @@ impl Input {
         }
     }
 
+    /// If the first request of a filled window may write, returns the position of its first key and the
+    /// number of buffered bytes that follow the request.
+    #[inline]
+    pub fn peek_write(&self) -> Option<(Option<Position>, usize)> {
+        let ParsedRequest { frame, command, first_position } = &self.window[self.next_index];
+        command.filter(|command| command.role == Role::Write || command.id == CommandId::Exec)?;
+        Some((*first_position, self.get_length() - frame.get_length()))
+    }
+
     /// Returns the first request of a filled window.
     #[inline]
-    pub fn peek_request(&self) -> Next<'_> {
+    pub fn peek_request<'a>(&'a self, batch: &'a RequestBatch) -> Next<'a> {
         let ParsedRequest { frame, command, first_position } = self.window[self.next_index];
         let arguments = self.parser.get_arguments(frame, &self.buffer[self.start..]);
         let Some(command) = command else {
@@ -226,7 +237,7 @@ impl Input {
         let key_count = keys.len();
         let first_key =
             first_position.zip(keys.next()).map(|(position, bytes)| Key { position, bytes });
-        Next::Request(Request { command, arguments, first_key, key_count })
+        Next::Request(Request { command, arguments, first_key, key_count, batch })
     }
 
     #[inline]

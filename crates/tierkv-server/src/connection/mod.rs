@@ -3,14 +3,21 @@
 //! A connection is one task. It never waits for a single command: it starts commands until a limit
 //! applies, and [`ReplyQueue`] restores the order of their replies.
 
+mod arrivals;
 mod backlog;
 mod byte_queue;
 mod input;
 mod pending_writes;
+mod poll_monitor;
+mod recent_writes;
 mod release_condition;
 mod reply_queue;
+mod request_batch;
 mod router;
 mod timers;
+mod transport;
+mod write_gate;
+mod write_kind;
 mod write_scheduler;
 
 use std::future::poll_fn;
@@ -20,20 +27,29 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use tierkv_commands::CommandKind;
 use tierkv_runtime::Reservation;
 use tierkv_runtime::instrument::record_probe;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, timeout};
 
-pub(crate) use self::backlog::Backlog;
+use self::arrivals::ArrivalTracker;
+use self::backlog::Backlog;
 use self::byte_queue::ByteQueue;
 pub(crate) use self::input::Request;
 use self::input::{Input, Next, STREAMING_CAPACITY};
 pub(crate) use self::pending_writes::KeyUse;
+pub(crate) use self::poll_monitor::PollMonitor;
+pub(crate) use self::recent_writes::RecentWrites;
 pub(crate) use self::release_condition::ReleaseCondition;
 pub(crate) use self::reply_queue::{Cost, OperationResult, ReplyQueue};
+use self::request_batch::RequestBatch;
 pub(crate) use self::router::{HeldNamespace, Router, Routing};
 use self::timers::Timers;
+use self::transport::SocketProbe;
+pub(crate) use self::transport::{PeerState, SendMode, SocketState, Transport};
+pub(crate) use self::write_gate::{Rejection, Write, WriteGate, WritePermit};
+pub(crate) use self::write_kind::WriteKind;
 pub(crate) use self::write_scheduler::{WriteScheduler, WriteTurn};
 use crate::failure::Failure;
 use crate::handlers::{Flow, Session};
@@ -46,6 +62,13 @@ const PIPELINE_GAP: Duration = Duration::from_millis(50);
 /// Work between two polls of the other connections: at most this many steps of this many commands.
 const STEPS_PER_TURN: usize = 3;
 const COMMANDS_PER_STEP: usize = 256;
+
+/// A connection whose commands wait keeps reading up to this much input, which dates short requests
+/// exactly and reveals a close.
+const STALLED_READ_AHEAD_BYTES: usize = STREAMING_CAPACITY / 4;
+/// A check for a close reads up to this much input. It is the largest default send buffer of Linux,
+/// and so the most that can precede the FIN of a closed socket.
+const CLOSE_CHECK_READ_AHEAD_BYTES: usize = 4 << 20;
 
 /// The limits at which a connection stops starting commands.
 struct Limits {
@@ -93,15 +116,6 @@ enum Stall {
     Commands,
 }
 
-/// When a connection sends replies that are ready.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum SendMode {
-    Immediate,
-    /// After the other runnable connections have read their requests. Sends in a burst wake a client
-    /// less often. A stream that batches sends itself does not need this.
-    Batched,
-}
-
 enum Turn {
     Yield,
     Close,
@@ -111,11 +125,16 @@ pub(crate) struct Connection<S> {
     /// The session's worker, to borrow while the session changes.
     worker: Arc<Worker>,
     stream: S,
+    probe_socket: SocketProbe,
     input: Input,
+    arrivals: ArrivalTracker,
+    backlog: Backlog,
     session: Session,
     output: ByteQueue,
     stall: Stall,
     is_end_of_input: bool,
+    /// Present once the client has closed the connection with an unanswered write.
+    abandonment_token: Option<Arc<()>>,
     needs_flush: bool,
     send_mode: SendMode,
     /// Input has arrived since the last postponed send.
@@ -125,14 +144,15 @@ pub(crate) struct Connection<S> {
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
-    pub fn new(
-        worker: Arc<Worker>,
-        stream: S,
-        peer_address: Arc<str>,
-        send_mode: SendMode,
-    ) -> Self {
+    pub fn new(worker: Arc<Worker>, stream: S, transport: Transport) -> Self {
+        let Transport { peer_address, send_mode, connect_time, probe_socket } = transport;
+        let session = Session::new(worker.clone(), peer_address.into(), connect_time);
         Self {
             stream,
+            probe_socket,
+            arrivals: ArrivalTracker::new(connect_time),
+            backlog: Backlog::default(),
+            abandonment_token: None,
             input: Input::new(),
             output: ByteQueue::default(),
             stall: Stall::Input,
@@ -140,9 +160,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             needs_flush: false,
             send_mode,
             may_postpone_send: false,
-            timers: Timers::new(&worker.server),
+            timers: Timers::new(&worker.server, session.write_gate.get_incarnation()),
             reservation: worker.server.client_memory.force_reserve(0),
-            session: Session::new(worker.clone(), peer_address),
+            session,
             worker,
         }
     }
@@ -168,15 +188,18 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
     async fn close_gracefully(self) {
         const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
         const LINGER_IDLE_TIMEOUT: Duration = Duration::from_millis(200);
-        let Self { mut stream, session, input, .. } = self;
+        let Self { mut stream, session, input, worker, .. } = self;
         drop((session, input));
+        // With io_uring, the shutdown waits until the client has made room for the last send.
+        if !matches!(
+            timeout(worker.server.config.client_timeout, stream.shutdown()).await,
+            Ok(Ok(()))
+        ) {
+            return;
+        }
         let linger = async {
             let mut buffer = vec![0; 16 * 1024];
-            if stream.shutdown().await.is_ok() {
-                while let Ok(Ok(1..)) = timeout(LINGER_IDLE_TIMEOUT, stream.read(&mut buffer)).await
-                {
-                }
-            }
+            while let Ok(Ok(1..)) = timeout(LINGER_IDLE_TIMEOUT, stream.read(&mut buffer)).await {}
         };
         let _ = timeout(LINGER_TIMEOUT, linger).await;
     }
@@ -184,8 +207,13 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
     fn poll_turn(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Turn>> {
         self.session.write_turn.poll_wait(context);
         for _ in 0..STEPS_PER_TURN {
-            let mut has_progress = self.poll_input(context)?;
+            let mut has_progress = self.poll_input(context);
+            if self.session.write_gate.needs_close_check() && !has_progress {
+                self.check_for_close();
+            }
             has_progress |= self.start_commands(context);
+            has_progress |= self.session.write_gate.needs_close_check();
+            self.report_abandoned_write();
             self.session.write_turn.end_batch();
             has_progress |= self.session.router.poll_wait(context);
             has_progress |= self.session.replies.poll_operations(context);
@@ -194,13 +222,15 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
                 context.waker().wake_by_ref();
                 return Poll::Pending;
             }
-            has_progress |= self.poll_output(context)?;
+            has_progress |= self.poll_output(context);
             if has_progress {
                 continue;
             }
             let has_more_commands =
                 !self.session.is_closing && (!self.is_end_of_input || self.stall != Stall::Input);
-            if !has_more_commands && self.session.replies.is_empty() && !self.has_unsent_output() {
+            let owes_replies = self.arrivals.get_peer_state() != PeerState::Reset
+                && (!self.session.replies.is_empty() || self.has_unsent_output());
+            if !has_more_commands && !owes_replies {
                 return Poll::Ready(Ok(Turn::Close));
             }
             if !self.poll_timers(context)? {
@@ -236,14 +266,17 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
 
     /// Reads once, and returns whether anything happened.
     #[inline]
-    fn poll_input(&mut self, context: &mut Context<'_>) -> io::Result<bool> {
+    fn poll_input(&mut self, context: &mut Context<'_>) -> bool {
         if self.session.is_closing {
             self.input.discard();
-        } else if self.stall == Stall::Commands {
-            return Ok(false);
+        } else if self.stall == Stall::Commands
+            && self.input.get_length() >= self.get_read_ahead_bytes()
+        {
+            self.pause_reading();
+            return false;
         }
         if self.is_end_of_input {
-            return Ok(false);
+            return false;
         }
         let is_authenticated = self.session.is_authenticated();
         let limits = if is_authenticated { &DEFAULT_LIMITS } else { &RESTRICTED_LIMITS };
@@ -262,16 +295,18 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
                 self.session.is_closing = true;
                 self.finish_batch(Instant::now());
             }
-            return Ok(self.session.is_closing);
+            self.pause_reading();
+            return self.session.is_closing;
         }
         let is_between_bursts = self.input.get_length() == 0 && !self.input.is_streaming;
-        let Poll::Ready(byte_count) = self.input.poll_read(&mut self.stream, context)? else {
+        let Poll::Ready(result) = self.input.poll_read(&mut self.stream, context) else {
+            self.arrivals.record_empty_socket(Instant::now);
             if self.stall == Stall::Input {
-                self.session.backlog = Backlog::default();
+                self.backlog = Backlog::default();
             }
-            return Ok(false);
+            return false;
         };
-        self.is_end_of_input = byte_count == 0;
+        self.record_read(result);
         self.may_postpone_send = self.send_mode == SendMode::Batched && is_between_bursts;
         if is_between_bursts {
             self.session.router.close_moving_namespaces();
@@ -279,7 +314,61 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         if !self.session.is_closing {
             self.timers.record_input(self.input.is_streaming);
         }
-        Ok(true)
+        true
+    }
+
+    #[inline]
+    fn record_read(&mut self, result: io::Result<usize>) {
+        self.is_end_of_input = !matches!(result, Ok(1..));
+        match result {
+            Ok(0) => self.arrivals.record_peer_state(PeerState::Closed),
+            Ok(byte_count) => {
+                let now = Instant::now();
+                let earliest_time = self.worker.poll_monitor.estimate_arrival_time(now);
+                self.arrivals.record_read(byte_count, earliest_time, now);
+            }
+            Err(error) => self.record_reset(&error),
+        }
+    }
+
+    /// The writes that have arrived still run: a client may send deletes and close without reading.
+    #[cold]
+    fn record_reset(&mut self, error: &io::Error) {
+        tracing::debug!(peer_address = %self.session.peer_address, %error, "connection lost");
+        self.arrivals.record_peer_state(PeerState::Reset);
+    }
+
+    fn get_read_ahead_bytes(&self) -> usize {
+        match self.session.write_gate.needs_close_check() && !self.is_memory_scarce() {
+            true => CLOSE_CHECK_READ_AHEAD_BYTES,
+            false => STALLED_READ_AHEAD_BYTES,
+        }
+    }
+
+    fn pause_reading(&mut self) {
+        self.arrivals.start_burst(self.worker.poll_monitor.estimate_arrival_time(Instant::now()));
+    }
+
+    /// Determines whether the client has closed the connection. Call it once reading has stopped.
+    #[cold]
+    fn check_for_close(&mut self) {
+        record_probe("server.close_checked");
+        let now = Instant::now();
+        self.arrivals.record_probe((self.probe_socket)(), now);
+        self.arrivals.record_close_check(now);
+        self.session.write_gate.finish_close_check();
+    }
+
+    #[inline]
+    fn report_abandoned_write(&mut self) {
+        let Session { replies, write_gate, .. } = &self.session;
+        if self.arrivals.get_peer_state() != PeerState::Open
+            && self.abandonment_token.is_none()
+            && (replies.writes.has_writes() || write_gate.has_write_after_close())
+        {
+            self.abandonment_token = Some(self.worker.server.abandonment_token.clone());
+            self.worker.record_abandoned_connection(&self.session.peer_address);
+        }
     }
 
     /// Starts a batch of commands, and returns whether anything changed.
@@ -292,16 +381,15 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         let (start_time, old_stall) = (Instant::now(), self.stall);
         let (old_length, old_sequence) =
             (self.input.get_length(), self.session.replies.get_next_sequence());
-        let Session { backlog, router, replies, .. } = &mut self.session;
+        let (backlog, replies) = (&mut self.backlog, &self.session.replies);
         backlog.record_resumption(start_time);
-        router.backlog_start_time = backlog.start_time;
         backlog.is_store_overloaded = backlog.start_time.is_some()
             && replies.get_running_cost().read_count > 0
             && self.worker.server.engine.get_store().is_overloaded();
         self.session.write_turn.begin_batch(start_time);
-        self.stall = self.run_requests(context);
+        self.stall = self.run_requests(context, start_time);
         if self.stall == Stall::Commands {
-            self.session.backlog.record_stall(start_time, self.session.router.is_blocked());
+            self.backlog.record_stall(start_time, self.session.router.is_blocked());
         }
         let has_entries = self.session.replies.get_next_sequence() > old_sequence;
         if has_entries {
@@ -313,13 +401,19 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
     }
 
     #[inline]
-    fn run_requests(&mut self, context: &mut Context<'_>) -> Stall {
+    fn run_requests(&mut self, context: &mut Context<'_>, start_time: Instant) -> Stall {
         let limits = self.get_limits();
         let session = &mut self.session;
         let server = &self.worker.server;
         let cache_guard = server.engine.get_row_cache().pin();
         let unsent_bytes = self.output.get_length();
-        for _ in 0..COMMANDS_PER_STEP {
+        let (arrivals, backlog) = (&mut self.arrivals, self.backlog);
+        let create_batch =
+            |arrival| RequestBatch::new(&server.config, start_time, arrival, backlog);
+        let is_reset = arrivals.get_peer_state() == PeerState::Reset;
+        arrivals.select_request(self.input.get_length() - 1);
+        let (mut batch, mut has_write) = (create_batch(arrivals.get_arrival()), false);
+        for command_count in 0.. {
             match self.input.fill_window(session.is_authenticated(), server, &cache_guard) {
                 Ok(true) => {}
                 Ok(false) => return Stall::Input,
@@ -328,24 +422,39 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
                     return Stall::Input;
                 }
             }
+            let write = self.input.peek_write();
+            let is_continuation = (write.and_then(|(position, _)| position))
+                .is_some_and(|position| session.write_gate.is_continuation(position));
             let cost = session.replies.get_running_cost();
-            if unsent_bytes >= limits.reply_bytes {
+            if is_continuation {
+                // A delay could let the deadline pass between an `HSET` and its `EXPIRE`.
+            } else if unsent_bytes >= limits.reply_bytes {
                 return Stall::Output;
-            } else if unsent_bytes + session.replies.get_reply_bytes() >= limits.reply_bytes
+            } else if command_count >= COMMANDS_PER_STEP
+                || unsent_bytes + session.replies.get_reply_bytes() >= limits.reply_bytes
                 || session.replies.get_entry_count() >= limits.unanswered_command_count
                 || cost.request_bytes >= limits.request_bytes
                 || cost.read_count >= limits.read_count
             {
-                return Stall::Commands;
+                break;
             }
-            match self.input.peek_request() {
-                Next::Request(request) => {
-                    let is_write = request.may_write();
-                    if is_write && !session.write_turn.try_start_write(context) {
-                        return Stall::Commands;
+            if let Some((_, following_bytes)) = write {
+                if !is_continuation && !session.write_turn.try_start_write(context) {
+                    break;
+                }
+                if arrivals.select_request(following_bytes) || !has_write {
+                    if arrivals.needs_probe(start_time) {
+                        arrivals.record_probe((self.probe_socket)(), start_time);
                     }
+                    (batch, has_write) = (create_batch(arrivals.get_arrival()), true);
+                }
+            }
+            match self.input.peek_request(&batch) {
+                Next::Request(request) if is_reset && request.command.kind == CommandKind::Read => {
+                }
+                Next::Request(request) => {
                     let flow = session.start_command(request, &cache_guard);
-                    if is_write {
+                    if write.is_some() {
                         session.write_turn.charge_write(session.replies.get_next_sequence());
                     }
                     if let Flow::Blocked = flow {
@@ -384,7 +493,21 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
 
     /// Writes once, and returns whether the stream took any bytes.
     #[inline]
-    fn poll_output(&mut self, context: &mut Context<'_>) -> io::Result<bool> {
+    fn poll_output(&mut self, context: &mut Context<'_>) -> bool {
+        if self.arrivals.get_peer_state() != PeerState::Reset {
+            match self.send_output(context) {
+                Ok(has_progress) => return has_progress,
+                Err(error) => self.record_reset(&error),
+            }
+        }
+        let had_output = self.has_unsent_output();
+        self.output.consume(self.output.get_length());
+        self.needs_flush = false;
+        had_output
+    }
+
+    #[inline]
+    fn send_output(&mut self, context: &mut Context<'_>) -> io::Result<bool> {
         let mut has_progress = false;
         if !self.output.is_empty()
             && let Poll::Ready(byte_count) =
@@ -395,6 +518,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             }
             self.output.consume(byte_count);
             self.timers.record_output();
+            self.arrivals.record_reply(Instant::now);
             (has_progress, self.needs_flush) = (true, true);
         }
         if self.needs_flush && self.output.is_empty() {
@@ -403,12 +527,16 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         Ok(has_progress)
     }
 
+    #[inline]
+    fn is_memory_scarce(&self) -> bool {
+        let memory = &self.worker.server.client_memory;
+        memory.get_used_bytes() > memory.get_limit_bytes() / 2
+    }
+
     /// Keeps warm buffers for the next pipeline while the node has memory to spare.
     #[inline]
     fn shrink_buffers(&mut self) {
-        let memory = &self.worker.server.client_memory;
-        let is_scarce = memory.get_used_bytes() > memory.get_limit_bytes() / 2;
-        let capacity = if is_scarce { 4 * 1024 } else { STREAMING_CAPACITY };
+        let capacity = if self.is_memory_scarce() { 4 * 1024 } else { STREAMING_CAPACITY };
         self.input.shrink_to(capacity);
         self.output.shrink_to(capacity);
         self.session.replies.shrink_to(capacity);
@@ -418,6 +546,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
     fn update_reservation(&mut self) {
         let byte_count = CONNECTION_OVERHEAD_BYTES
             + self.input.get_size_bytes()
+            + self.arrivals.get_size_bytes()
             + self.output.buffer.capacity()
             + self.session.get_size_bytes();
         resize_reservation(&mut self.reservation, byte_count);

@@ -21,6 +21,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::PIPELINE_GAP;
 use super::reply_queue::FailedConfirmations;
+use super::request_batch::RequestBatch;
 use crate::failure::{Failure, Redirect};
 use crate::worker::Worker;
 
@@ -74,8 +75,6 @@ pub(crate) struct Router {
     has_wait_timed_out: bool,
     wait: Option<BoxFuture<'static, (NamespaceId, Route)>>,
     is_blocked: bool,
-    /// Since when the connection has had requests that wait to start.
-    pub(super) backlog_start_time: Option<Instant>,
 }
 
 impl Router {
@@ -91,12 +90,11 @@ impl Router {
             has_wait_timed_out: false,
             wait: None,
             is_blocked: false,
-            backlog_start_time: None,
         }
     }
 
     #[inline]
-    pub fn route_command(&mut self, slot: u16) -> Routing<'_> {
+    pub fn route_command(&mut self, batch: &RequestBatch, slot: u16) -> Routing<'_> {
         let namespace = self.slot_map.get_namespace(slot);
         if !self.redirects.is_empty()
             && let Some(redirect) = self.repeat_redirect(namespace, slot)
@@ -110,7 +108,7 @@ impl Router {
                 self.is_blocked = held.is_closed || !held.guard.get_namespace().is_serving();
                 if self.is_blocked { Routing::Blocked } else { Routing::Local(held) }
             }
-            Err(route) => self.refuse_or_wait(namespace, slot, route),
+            Err(route) => self.refuse_or_wait(batch, namespace, slot, route),
         }
     }
 
@@ -146,12 +144,18 @@ impl Router {
     }
 
     #[cold]
-    fn refuse_or_wait(&mut self, namespace: NamespaceId, slot: u16, route: Route) -> Routing<'_> {
+    fn refuse_or_wait(
+        &mut self,
+        batch: &RequestBatch,
+        namespace: NamespaceId,
+        slot: u16,
+        route: Route,
+    ) -> Routing<'_> {
         let failure = match (route, self.wait_results.get(&namespace)) {
             (Route::Moved(address), _) => Failure::Redirect(Redirect::Moved(address)),
             (_, Some(failure)) => failure.clone(),
             (_, None) => {
-                self.start_wait(namespace);
+                self.start_wait(batch, namespace);
                 return Routing::Blocked;
             }
         };
@@ -162,7 +166,7 @@ impl Router {
         Routing::Refused(failure)
     }
 
-    fn start_wait(&mut self, namespace: NamespaceId) {
+    fn start_wait(&mut self, batch: &RequestBatch, namespace: NamespaceId) {
         self.is_blocked = true;
         if self.wait.is_none() {
             record_probe("server.request_held");
@@ -174,7 +178,7 @@ impl Router {
             };
             // With an overloaded store, takeovers and loads take seconds. A request must then not wait
             // for several takeovers in turn, and needs time for its load.
-            let short_deadline = self.backlog_start_time.unwrap_or(now) + hold_timeout / 2;
+            let short_deadline = batch.backlog.start_time.unwrap_or(now) + hold_timeout / 2;
             let wait = async move {
                 let is_overloaded = || worker.server.engine.get_store().is_overloaded();
                 let mut wait = pin!(worker.routes.wait_for_route(namespace, now + hold_timeout));

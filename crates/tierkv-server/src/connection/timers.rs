@@ -5,6 +5,7 @@ use std::pin::Pin;
 use std::task::{Context, Waker};
 use std::time::Duration;
 
+use tierkv_cluster::Incarnation;
 use tierkv_runtime::instrument::record_probe;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::{Instant, Sleep, sleep_until};
@@ -25,9 +26,12 @@ const DRAIN_IDLE_TIME: Duration = Duration::from_millis(500);
 pub(super) struct Timers {
     sleep: Pin<Box<Sleep>>,
     drain_signal: Pin<Box<WaitForCancellationFutureOwned>>,
-    /// The waker that `drain_signal` holds. Polling it takes a lock that all threads share.
-    drain_waker: Waker,
+    incarnation_end_signal: Pin<Box<WaitForCancellationFutureOwned>>,
+    /// The waker that both signals hold. Polling one takes a lock that all threads share.
+    signal_waker: Waker,
     drain_deadline: Option<Instant>,
+    /// When a connection that takes no more writes closes although it is not idle.
+    close_deadline: Option<Instant>,
     pub last_command_time: Instant,
     /// Since when no input has arrived, while the pipeline has refusals.
     quiet_since: Option<Instant>,
@@ -38,13 +42,15 @@ pub(super) struct Timers {
 }
 
 impl Timers {
-    pub fn new(server: &Server) -> Self {
+    pub fn new(server: &Server, incarnation: &Incarnation) -> Self {
         let now = Instant::now();
         Self {
             sleep: Box::pin(sleep_until(now)),
             drain_signal: Box::pin(server.draining.clone().cancelled_owned()),
-            drain_waker: Waker::noop().clone(),
+            incarnation_end_signal: Box::pin(incarnation.wait_for_end()),
+            signal_waker: Waker::noop().clone(),
             drain_deadline: None,
+            close_deadline: None,
             last_command_time: now,
             quiet_since: None,
             refusal_expiry: None,
@@ -88,12 +94,14 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
     /// Called when nothing else can progress. Returns whether a deadline changed that.
     #[inline]
     pub(super) fn poll_timers(&mut self, context: &mut Context<'_>) -> io::Result<bool> {
-        if !self.timers.drain_waker.will_wake(context.waker()) {
-            self.timers.drain_waker = context.waker().clone();
+        if !self.timers.signal_waker.will_wake(context.waker()) {
+            self.timers.signal_waker = context.waker().clone();
             let _ = self.timers.drain_signal.as_mut().poll(context);
+            let _ = self.timers.incarnation_end_signal.as_mut().poll(context);
         }
         let session = &self.session;
         let has_deadline = session.worker.server.is_draining()
+            || session.write_gate.is_closed()
             || session.authentication_deadline.is_some()
             || self.has_refusals()
             || self.is_waiting_for_client();
@@ -113,7 +121,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
     fn poll_deadlines(&mut self, context: &mut Context<'_>) -> io::Result<bool> {
         let mut schedule = Schedule { now: Instant::now(), next_deadline: None };
         self.check_client_timeouts(&mut schedule)?;
-        if self.check_pipeline_end(&mut schedule) || self.check_drain(&mut schedule) {
+        if self.check_pipeline_end(&mut schedule)
+            || self.check_drain(&mut schedule)
+            || self.check_write_gate(&mut schedule)
+        {
             return Ok(true);
         }
         let Some(deadline) = schedule.next_deadline else { return Ok(false) };
@@ -176,6 +187,19 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         }
         self.session.replies.get_entry_count() < entry_count
             || (was_withholding && !self.session.replies.is_withholding())
+    }
+
+    /// Closes a connection that takes no more writes, so that its client opens a new one (A1-A3).
+    fn check_write_gate(&mut self, schedule: &mut Schedule) -> bool {
+        if !self.session.write_gate.is_closed() || self.session.is_closing {
+            return false;
+        }
+        let write_timeout = self.worker.server.config.write_timeout;
+        let deadline = *self.timers.close_deadline.get_or_insert(schedule.now + write_timeout);
+        let is_idle = self.input.get_length() == 0 && self.session.replies.is_empty();
+        self.session.is_closing =
+            is_idle || (self.stall == Stall::Input && schedule.check_deadline(deadline));
+        self.session.is_closing
     }
 
     fn check_drain(&mut self, schedule: &mut Schedule) -> bool {

@@ -23,8 +23,9 @@ use tokio::time::Instant;
 pub(crate) use self::client::ClientInfo;
 use self::transaction::{OpenTransaction, WatchedKeys};
 use crate::connection::{
-    Backlog, HeldNamespace, ReleaseCondition, ReplyQueue, Request, Router, Routing, WriteTurn,
+    HeldNamespace, ReleaseCondition, ReplyQueue, Request, Router, Routing, WriteGate, WriteTurn,
 };
+use crate::failure::Failure;
 use crate::monitoring::CommandLabel;
 use crate::security::{User, UserRole};
 use crate::worker::Worker;
@@ -56,7 +57,7 @@ pub(crate) struct Session {
     pub peer_address: Arc<str>,
     pub replies: ReplyQueue,
     pub router: Router,
-    pub backlog: Backlog,
+    pub write_gate: WriteGate,
     pub write_turn: WriteTurn,
     /// No further command starts; the connection closes once the earlier ones are answered.
     pub is_closing: bool,
@@ -75,15 +76,17 @@ pub(crate) struct Session {
 }
 
 impl Session {
-    pub fn new(worker: Arc<Worker>, peer_address: Arc<str>) -> Self {
+    pub fn new(worker: Arc<Worker>, peer_address: Arc<str>, connect_time: Instant) -> Self {
+        let client_id = client::register_client(&worker, &peer_address);
+        let incarnation = worker.server.cluster.get_incarnation();
         let mut session = Self {
-            client_id: client::register_client(&worker, &peer_address),
+            client_id,
+            write_gate: WriteGate::new(client_id, connect_time, incarnation),
             router: Router::new(worker.clone()),
             write_turn: WriteTurn::new(worker.write_scheduler.clone()),
             worker,
             peer_address,
             replies: ReplyQueue::default(),
-            backlog: Backlog::default(),
             is_closing: false,
             authentication_deadline: None,
             user: None,
@@ -116,6 +119,10 @@ impl Session {
             return Flow::Blocked;
         }
         self.is_behind_barrier = false;
+        if self.write_gate.is_fenced() {
+            self.replies.push_failure(CommandLabel::new(request, None), Failure::StaleConnection);
+            return Flow::Started;
+        }
         let result = match self.check_permission(request) {
             Err(refusal) => Err(refusal),
             Ok(()) if self.transaction.is_some() => self.start_in_transaction(request),
@@ -165,7 +172,9 @@ impl Session {
             CommandId::Watch => self.watch_keys(request),
             CommandId::Scan => self.start_scan(request),
             CommandId::DbSize => self.start_key_count(request),
-            CommandId::FlushAll | CommandId::FlushDb => self.start_flush(request),
+            CommandId::FlushAll | CommandId::FlushDb => {
+                self.start_node_wide_write(request, Self::start_flush)
+            }
             CommandId::Tierkv => self.start_tierkv_command(request),
             _ => {
                 self.run_immediate_command(request)?;
@@ -243,7 +252,7 @@ fn route_request<'a>(
     request: Request<'_>,
     slot: u16,
 ) -> Result<&'a mut HeldNamespace, Flow> {
-    match router.route_command(slot) {
+    match router.route_command(request.batch, slot) {
         Routing::Local(held) => Ok(held),
         Routing::Blocked => Err(Flow::Blocked),
         Routing::Refused(failure) => {

@@ -80,7 +80,8 @@ impl Session {
         let cost = Cost { request_bytes: arguments.get_size_bytes(), read_count: keys.len() };
         let label = CommandLabel::new(request, Some(slot));
         let read_timeout = worker.server.config.read_timeout;
-        let deadline = self.backlog.get_load_deadline(read_timeout, self.replies.last_load_failure);
+        let deadline =
+            request.batch.backlog.get_load_deadline(read_timeout, self.replies.last_load_failure);
         self.replies.push_operation(label, cost, async move {
             let result = match (read, deadline) {
                 (Read::Pending(load), Some(deadline)) => {

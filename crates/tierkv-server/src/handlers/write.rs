@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use tierkv_cluster::NamespaceGuard;
 use tierkv_commands::{
     Command, CommandError, CommandId, CommandKind, Keyspace, MAX_REPLY_BYTES, OwnedArguments,
-    Protocol, ReplyWriter, execute,
+    Protocol, ReplyWriter, Role, execute,
 };
 use tierkv_engine::{Admission, Outcome, Ticket, Transaction, Watch, WriteError, WriteRequest};
 use tierkv_format::hash::HashPatch;
@@ -17,7 +17,9 @@ use tokio::time::{Instant, timeout_at};
 
 use super::client::run_stateless_command;
 use super::{Flow, HandlerResult, Refusal, Session, get_common_slot, route_request};
-use crate::connection::{Cost, OperationResult, ReleaseCondition, Request};
+use crate::connection::{
+    Cost, OperationResult, Rejection, ReleaseCondition, Request, Write, WriteKind, WritePermit,
+};
 use crate::failure::Failure;
 use crate::monitoring::CommandLabel;
 use crate::worker::Worker;
@@ -40,6 +42,8 @@ pub(super) struct Script {
     read_keys: Vec<OwnedKey>,
     /// The position of each key, and whether it may be written.
     positions: SmallVec<[(Position, bool); 1]>,
+    /// `None` if no command writes.
+    write_kind: Option<WriteKind>,
     pub size_bytes: usize,
     /// Some reply may hold a stored value, so it can be large and must not be recorded.
     returns_values: bool,
@@ -72,6 +76,10 @@ impl Script {
                 self.size_bytes += size_of::<OwnedKey>() + key.bytes.len();
                 self.read_keys.push(key.to_owned_key());
             }
+        }
+        if is_write {
+            let kind = WriteKind::from_command(command.id);
+            self.write_kind = Some(self.write_kind.map_or(kind, |other| other.merge_with(kind)));
         }
         let arguments = arguments.to_owned_arguments();
         self.size_bytes += size_of::<Step>() + arguments.get_size_bytes();
@@ -251,10 +259,25 @@ impl Session {
             Ok(held) => held.guard.clone(),
             Err(flow) => return Ok(flow),
         };
-        let hasher = self.worker.server.key_hasher;
-        if let Some(ticket) = self.try_submit_request(request, slot, &guard) {
-            let positions: SmallVec<[_; 4]> =
-                request.hash_keys(hasher).map(|key| (key.position, true)).collect();
+        let worker = self.worker.clone();
+        let hasher = worker.server.key_hasher;
+        let positions: SmallVec<[_; 4]> =
+            request.hash_keys(hasher).map(|key| (key.position, true)).collect();
+        // A read comes here if it follows a write to its key.
+        let write = (request.command.role == Role::Write).then(|| {
+            let kind = WriteKind::from_command(request.command.id);
+            Write { batch: request.batch, slot, kind, positions: &positions }
+        });
+        let permit = write.map(|write| self.admit_write(&worker, request, &guard, write));
+        let permit = match permit.transpose() {
+            Ok(permit) => permit,
+            Err(flow) => return Ok(flow),
+        };
+        if let Some(admission) = permit.as_ref().map(|permit| permit.admission)
+            && let Some(ticket) = self.try_submit_request(request, slot, &guard, admission)
+            && let Some(permit) = permit
+        {
+            self.write_gate.record_submission(permit, &ticket);
             let size_bytes = size_of::<Step>() + request.arguments.get_size_bytes();
             let submission =
                 Submission { slot, positions: &positions, size_bytes, ..Default::default() };
@@ -262,7 +285,7 @@ impl Session {
         } else {
             let mut script = Script::default();
             script.add_command(request, hasher)?;
-            self.submit_routed_script(request, slot, guard, script);
+            self.submit_routed_script(request, slot, guard, script, permit);
         }
         Ok(Flow::Started)
     }
@@ -273,6 +296,7 @@ impl Session {
         request: Request<'_>,
         slot: u16,
         guard: &NamespaceGuard,
+        admission: Admission,
     ) -> Option<Ticket> {
         let Request { command, arguments, first_key: known_key, .. } = request;
         if command.kind != CommandKind::Write || !command.is_reply_storable(arguments) {
@@ -281,7 +305,7 @@ impl Session {
         let hasher = self.worker.server.key_hasher;
         let read_count = if command.needs_old_value(arguments) { request.key_count } else { 0 };
         let read_keys = request.hash_keys(hasher).take(read_count);
-        guard.get_namespace().try_submit(slot, Admission::Admitted, read_keys, |transaction| {
+        guard.get_namespace().try_submit(slot, admission, read_keys, |transaction| {
             let mut reply = Vec::with_capacity(SHORT_REPLY_BYTES);
             let mut keyspace = TransactionKeyspace { transaction, hasher, known_key };
             let mut writer = ReplyWriter::new(&mut reply, self.protocol);
@@ -298,7 +322,7 @@ impl Session {
                 "ERR ONCE needs a command, unless it directly follows MULTI",
             ));
         }
-        let inner = Request::resolve(request.arguments.skip(3), hasher)?;
+        let inner = Request::resolve(request.arguments.skip(3), hasher, request.batch)?;
         if inner.command.kind != CommandKind::Write && inner.command.id != CommandId::Erase {
             let name = inner.command.name;
             return Err(Refusal::Formatted(format!("ERR ONCE needs a write, not '{name}'")));
@@ -314,7 +338,7 @@ impl Session {
         Ok(self.submit_script(request, slot, &mut script))
     }
 
-    /// Takes `script` unless routing blocks it.
+    /// Takes `script` unless the request is blocked.
     pub(super) fn submit_script(
         &mut self,
         request: Request<'_>,
@@ -325,16 +349,74 @@ impl Session {
             Ok(held) => held.guard.clone(),
             Err(flow) => return flow,
         };
-        self.submit_routed_script(request, slot, guard, std::mem::take(script));
+        let positions = script.positions.clone();
+        // `ONCE` writes its request record even around commands that only read.
+        let kind = script.write_kind.or(script.once.as_ref().map(|_| WriteKind::Store));
+        let write =
+            kind.map(|kind| Write { batch: request.batch, slot, kind, positions: &positions });
+        let worker = self.worker.clone();
+        match write.map(|write| self.admit_write(&worker, request, &guard, write)).transpose() {
+            Ok(permit) => {
+                self.submit_routed_script(request, slot, guard, std::mem::take(script), permit);
+                Flow::Started
+            }
+            Err(flow) => flow,
+        }
+    }
+
+    /// Runs `start`, which deletes every key of the node, unless the request is too old.
+    pub(super) fn start_node_wide_write(
+        &mut self,
+        request: Request<'_>,
+        start: fn(&mut Self, Request<'_>) -> HandlerResult,
+    ) -> HandlerResult {
+        let batch = request.batch;
+        if let Err(failure) = self.write_gate.check_age(batch.start_time, batch.deadline) {
+            return Ok(self.refuse_write(CommandLabel::new(request, None), failure));
+        }
+        let flow = start(self, request)?;
+        if let Flow::Started = flow {
+            self.worker.server.recent_writes.record_clear(batch.start_time);
+        }
+        Ok(flow)
+    }
+
+    /// Returns the permit to submit `write`, or else the command's outcome.
+    #[inline]
+    fn admit_write<'a>(
+        &mut self,
+        worker: &'a Worker,
+        request: Request<'_>,
+        guard: &NamespaceGuard,
+        write: Write<'a>,
+    ) -> Result<WritePermit<'a>, Flow> {
+        match self.write_gate.admit_write(&worker.server, guard, &self.replies, write) {
+            Ok(permit) => Ok(permit),
+            Err(Rejection::NeedsCloseCheck) => Err(Flow::Blocked),
+            Err(Rejection::Refused(failure)) => {
+                Err(self.refuse_write(CommandLabel::new(request, Some(write.slot)), failure))
+            }
+        }
+    }
+
+    /// Counts the refusal here, because the reply to a closed connection may never be released.
+    #[cold]
+    fn refuse_write(&mut self, label: CommandLabel, failure: Failure) -> Flow {
+        let counters = &mut self.worker.metrics.lock().counters;
+        counters.expired_writes_total += u64::from(matches!(failure, Failure::WriteExpired));
+        counters.superseded_writes_total += u64::from(matches!(failure, Failure::WriteSuperseded));
+        self.replies.push_failure(label, failure);
         Flow::Started
     }
 
+    /// A script that only reads has no `permit`.
     fn submit_routed_script(
         &mut self,
         request: Request<'_>,
         slot: u16,
         guard: NamespaceGuard,
         mut script: Script,
+        permit: Option<WritePermit<'_>>,
     ) {
         let server = &self.worker.server;
         let request_id = script.create_request_id(&server.engine.get_cluster_record().secret, slot);
@@ -354,14 +436,19 @@ impl Session {
             hasher: server.key_hasher,
             reply_memory: reply_memory.clone(),
         };
-        let ticket = guard.get_namespace().submit(WriteRequest {
+        let write_request = WriteRequest {
             slot,
             read_keys: script.read_keys,
             size_bytes: script.size_bytes,
             request_id,
             watches: script.watches,
             evaluate: Box::new(move |transaction| evaluator.evaluate(transaction)),
-        });
+        };
+        let admission = permit.as_ref().map_or(Admission::Continued, |permit| permit.admission);
+        let ticket = guard.get_namespace().submit_with_admission(write_request, admission);
+        if let Some(permit) = permit {
+            self.write_gate.record_submission(permit, &ticket);
+        }
         let Script { size_bytes, is_transaction, ref positions, .. } = script;
         let submission =
             Submission { slot, positions, size_bytes, is_transaction, is_recorded, reply_memory };
@@ -379,6 +466,10 @@ impl Session {
             submission;
         let server = &self.worker.server;
         let is_write = positions.iter().any(|(_, is_written)| *is_written);
+        let deadline = match is_write {
+            true => request.batch.deadline,
+            false => request.batch.start_time + server.config.write_timeout,
+        };
         let read_count = usize::from(ticket.is_loading());
         let sequence = self.replies.get_next_sequence();
         if !is_recorded
@@ -390,8 +481,7 @@ impl Session {
                 (guard.get_namespace().get_id(), guard.get_namespace().get_epoch(), batch);
             let label = CommandLabel::new(request, Some(slot));
             self.replies.push_queued_write(label, size_bytes, &reply, commit_id, || {
-                let (worker, deadline) =
-                    (self.worker.clone(), Instant::now() + server.config.write_timeout);
+                let worker = self.worker.clone();
                 async move {
                     finish_write(
                         &worker,
@@ -414,7 +504,6 @@ impl Session {
             true => ReleaseCondition::Committed,
             false => ReleaseCondition::Completed,
         };
-        let deadline = Instant::now() + server.config.write_timeout;
         let (worker, protocol) = (self.worker.clone(), self.protocol);
         let label = CommandLabel::new(request, Some(slot));
         let cost = Cost { request_bytes: size_bytes, read_count };

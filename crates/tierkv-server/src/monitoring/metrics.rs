@@ -72,11 +72,18 @@ pub struct ConnectionCounters {
     pub protocol_errors_total: u64,
     /// Connections that were closed because they did not authenticate, send or read in time.
     pub client_timeouts_total: u64,
+    /// Connections that their client closed while a write was unanswered.
+    pub abandoned_write_connections_total: u64,
+    /// Writes that were refused because they, or an earlier write, did not start in `write_timeout`.
+    pub expired_writes_total: u64,
+    /// Writes of closed connections that were dropped because a later write had overtaken them.
+    pub superseded_writes_total: u64,
 }
 
 #[repr(align(128))]
 pub(crate) struct WorkerMetrics {
     pub counters: ConnectionCounters,
+    pub abandoned_write_warning_time: Option<Instant>,
     pub(super) failure_counts: [u64; FAILURE_CODES.len()],
     histograms: Box<[[Histogram; TIER_NAMES.len()]]>,
 }
@@ -85,6 +92,7 @@ impl Default for WorkerMetrics {
     fn default() -> Self {
         Self {
             counters: ConnectionCounters::default(),
+            abandoned_write_warning_time: None,
             failure_counts: Default::default(),
             histograms: vec![Default::default(); COMMANDS.len() + 1].into(),
         }
@@ -98,6 +106,9 @@ impl WorkerMetrics {
         total.tls_handshake_failures_total += counters.tls_handshake_failures_total;
         total.protocol_errors_total += counters.protocol_errors_total;
         total.client_timeouts_total += counters.client_timeouts_total;
+        total.abandoned_write_connections_total += counters.abandoned_write_connections_total;
+        total.expired_writes_total += counters.expired_writes_total;
+        total.superseded_writes_total += counters.superseded_writes_total;
         add_counts(&mut self.failure_counts, &other.failure_counts);
         let totals = self.histograms.as_flattened_mut().iter_mut();
         for (total, histogram) in totals.zip(other.histograms.as_flattened()) {

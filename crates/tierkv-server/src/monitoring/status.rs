@@ -1,6 +1,7 @@
 //! The statistics of all layers of a node, as one JSON document.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use serde::Serialize;
@@ -18,6 +19,8 @@ pub struct ServerStatistics {
     pub threads: usize,
     pub erasure_deadline_seconds: u64,
     pub connections: usize,
+    /// Those that their client closed with an unanswered write, and whose writes may still apply.
+    pub abandoned_connections: usize,
     pub connection_limit: usize,
     pub connections_total: u64,
     pub refused_connections_total: u64,
@@ -77,6 +80,7 @@ impl Server {
             erasure_deadline_seconds: self.engine.get_settings().erasure_deadline.as_secs(),
             threads: self.worker_metrics.lock().len(),
             connections: self.connections.len(),
+            abandoned_connections: Arc::strong_count(&self.abandonment_token) - 1,
             connection_limit: self.config.max_connections,
             connections_total: self.last_client_id.load(Ordering::Relaxed),
             refused_connections_total: self.refused_connection_count.load(Ordering::Relaxed),

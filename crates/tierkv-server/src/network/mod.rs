@@ -2,6 +2,7 @@
 
 mod ring;
 mod ring_stream;
+mod tcp_state;
 mod worker_thread;
 
 use std::io::{self, Write};
@@ -9,7 +10,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use socket2::{Domain, Socket, TcpKeepalive, Type};
+use socket2::{Domain, Socket, Type};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::task::AbortOnDropHandle;
@@ -21,8 +22,6 @@ use crate::security::{TlsConfig, TlsError, Users};
 use crate::server::CONNECTION_LIMIT_REPLY;
 
 const LISTEN_BACKLOG: i32 = 4096;
-/// Lets the kernel detect a client machine that vanished, so that it releases its connection.
-const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(300);
 
 /// How worker threads wait for sockets. See journal/network-io.md.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -152,7 +151,7 @@ fn bind_socket(address: &mut SocketAddr) -> Result<Socket, NetworkError> {
         socket.set_nonblocking(true)?;
         // Accepted sockets inherit these two options.
         socket.set_tcp_nodelay(true)?;
-        socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_IDLE_TIME))?;
+        socket.set_tcp_keepalive(&tcp_state::KEEPALIVE)?;
         socket.bind(&requested_address.into())?;
         *address = socket.local_addr()?.as_socket().unwrap_or(requested_address);
         Ok(socket)

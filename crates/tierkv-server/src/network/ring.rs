@@ -284,6 +284,7 @@ impl RingState {
         if result == 0 {
             socket.is_end_of_input = true;
         } else if result < 0 && ![libc::ENOBUFS, libc::ECANCELED].contains(&-result) {
+            socket.is_end_of_input = true;
             socket.error_code.get_or_insert(-result);
         }
         if let Some(waker) = socket.read_waker.take() {

@@ -63,9 +63,9 @@ impl AsyncRead for RingStream {
             }
             return Poll::Ready(Ok(()));
         }
-        check_error(socket)?;
+        // After a failed send, the kernel still delivers the input that it had received.
         if socket.is_end_of_input {
-            return Poll::Ready(Ok(()));
+            return Poll::Ready(check_error(socket));
         }
         // A connection takes `Pending` to mean that it has caught up with its client.
         if let Poll::Ready(result) = socket.read_directly(buffer) {

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::{SocketAddr, TcpStream};
+use std::os::fd::AsRawFd;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -14,7 +15,8 @@ use tokio_rustls::TlsAcceptor;
 use super::IoBackend;
 use super::ring::Ring;
 use super::ring_stream::RingStream;
-use crate::connection::SendMode;
+use super::tcp_state::{PeerMonitor, read_connect_time, read_socket_state};
+use crate::connection::{SendMode, Transport};
 use crate::server::ConnectionPermit;
 use crate::{Server, Worker};
 
@@ -93,12 +95,14 @@ async fn serve_assignments(
             .inspect_err(|error| tracing::info!(%error, "io_uring is unavailable; using epoll"))
             .ok(),
     };
+    let peer_monitor = PeerMonitor::start();
     while let Some(assignment) = receiver.recv().await {
         spawn_local(serve_assignment(
             assignment,
             worker.clone(),
             tls_acceptor.clone(),
             ring.clone(),
+            peer_monitor.clone(),
         ));
     }
 }
@@ -108,41 +112,43 @@ async fn serve_assignment(
     worker: Arc<Worker>,
     tls_acceptor: Option<TlsAcceptor>,
     ring: Option<Rc<Ring>>,
+    peer_monitor: Rc<PeerMonitor>,
 ) {
     let Assignment { stream, peer_address, _permit, _load_token } = assignment;
+    let descriptor = stream.as_raw_fd();
+    // SAFETY: the stream is closed in the poll in which this function returns, or later.
+    let _registration = unsafe { peer_monitor.register_socket(descriptor) };
+    let transport = Transport {
+        peer_address: peer_address.to_string(),
+        send_mode: if ring.is_some() { SendMode::Immediate } else { SendMode::Batched },
+        connect_time: read_connect_time(descriptor),
+        probe_socket: Box::new(move || read_socket_state(descriptor)),
+    };
     if let Some(ring) = ring {
-        serve_stream(
-            RingStream::new(ring, stream),
-            peer_address,
-            worker,
-            tls_acceptor,
-            SendMode::Immediate,
-        )
-        .await;
+        serve_stream(RingStream::new(ring, stream), transport, worker, tls_acceptor).await;
     } else if let Ok(stream) = tokio::net::TcpStream::from_std(stream) {
-        serve_stream(stream, peer_address, worker, tls_acceptor, SendMode::Batched).await;
+        serve_stream(stream, transport, worker, tls_acceptor).await;
     }
 }
 
 async fn serve_stream(
     stream: impl AsyncRead + AsyncWrite + Unpin,
-    peer_address: SocketAddr,
+    transport: Transport,
     worker: Arc<Worker>,
     tls_acceptor: Option<TlsAcceptor>,
-    send_mode: SendMode,
 ) {
     let Some(tls_acceptor) = tls_acceptor else {
-        return worker.run_connection(stream, peer_address.to_string(), send_mode).await;
+        return worker.run_connection(stream, transport).await;
     };
     let timeout = worker.server.config.authentication_timeout;
     // Boxed, so that connections without TLS do not carry its state.
     Box::pin(async {
         let handshake = tokio::time::timeout(timeout, tls_acceptor.accept(stream));
         match handshake.await.unwrap_or_else(|elapsed| Err(elapsed.into())) {
-            Ok(stream) => worker.run_connection(stream, peer_address.to_string(), send_mode).await,
+            Ok(stream) => worker.run_connection(stream, transport).await,
             Err(error) => {
                 worker.metrics.lock().counters.tls_handshake_failures_total += 1;
-                tracing::debug!(%peer_address, %error, "TLS handshake failed");
+                tracing::debug!(peer_address = transport.peer_address, %error, "TLS handshake failed");
             }
         }
     })

@@ -93,7 +93,8 @@ async fn former_owner_never_serves_a_deleted_key() {
 
     deployment.network.heal();
     sleep(Duration::from_secs(2)).await;
-    assert!(client.call(&read).await.starts_with("-MOVED"));
+    assert_eq!(client.receive().await, CLOSED, "the connection predates the node's failure");
+    assert!(former.connect().call(&read).await.starts_with("-MOVED"));
 }
 
 #[tokio::test(start_paused = true)]

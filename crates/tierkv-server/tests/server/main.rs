@@ -1,5 +1,7 @@
 //! Tests of the server with the real engine and cluster, on an in-memory store and peer network.
 
+mod abandoned_writes;
+mod admission;
 mod client;
 mod commands;
 mod compatibility;
@@ -10,4 +12,5 @@ mod monitoring;
 mod network;
 mod pipelines;
 mod security;
+mod sockets;
 mod transactions;

@@ -17,16 +17,16 @@ use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 use crate::client::{CLOSED, Client, encode_commands};
 use crate::harness::{Node, start_single_node, wait_until};
 
-const IO_BACKENDS: [IoBackend; 2] = [IoBackend::Epoll, IoBackend::IoUring];
+pub const IO_BACKENDS: [IoBackend; 2] = [IoBackend::Epoll, IoBackend::IoUring];
 
-struct ListeningNode {
-    node: Node,
-    client_address: SocketAddr,
+pub struct ListeningNode {
+    pub node: Node,
+    pub client_address: SocketAddr,
     http_address: SocketAddr,
     _network: RunningNetwork,
 }
 
-async fn start_listening_node(network_config: NetworkConfig) -> ListeningNode {
+pub async fn start_listening_node(network_config: NetworkConfig) -> ListeningNode {
     // These tests run in real time, possibly on a loaded machine.
     let write_timeout = std::time::Duration::from_secs(60);
     let node = start_single_node(ServerConfig { write_timeout, ..ServerConfig::default() }).await;

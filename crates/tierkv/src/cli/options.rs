@@ -186,7 +186,7 @@ pub struct ServeOptions {
     #[arg(long, help_heading = "Timeouts", value_name = "DURATION", value_parser = parse_positive_duration)]
     #[arg(default_value = format_duration(EngineConfig::default().read_timeout))]
     pub read_timeout: Duration,
-    /// Time after which a write gets INDETERMINATE
+    /// Time from its arrival after which a write gets INDETERMINATE, or is refused if it has not started
     #[arg(long, help_heading = "Timeouts", value_name = "DURATION", value_parser = parse_positive_duration)]
     #[arg(default_value = format_duration(ServerConfig::default().write_timeout))]
     pub write_timeout: Duration,

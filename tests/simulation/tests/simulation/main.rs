@@ -2,6 +2,7 @@
 // Probes and planted bugs exist only with debug assertions.
 #![cfg(debug_assertions)]
 
+mod abandoned_writes;
 mod clocks;
 mod erasure;
 mod heap;

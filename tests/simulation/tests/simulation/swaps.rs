@@ -68,6 +68,8 @@ fn delayed_duplicate_does_not_restore_an_etag() {
         let successor = take_over_and_tear(&mut stage, sequence).await;
         sleep_until(duplicate_time).await;
         world.get_process(stage.owner).resume();
+        // A write that the node finds on resuming counts from the start of the pause, and expires.
+        sleep(Duration::from_millis(1)).await;
         stage.write_at(stage.owner).await;
         read_from_successor(&mut stage, successor).await;
     }

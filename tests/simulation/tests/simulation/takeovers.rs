@@ -104,7 +104,9 @@ fn late_activation_reply_does_not_undo_a_revocation() {
 fn pipeline_stays_redirected_after_its_first_redirect() {
     async fn run(world: Arc<World>) {
         let mut stage = Stage::start(world.clone()).await;
-        world.kill_node(stage.owner);
+        // After a failover, the successor would refuse the connection's writes in any case (A1).
+        let (shutdown_world, owner) = (world.clone(), stage.owner);
+        let _shutdown = world.spawn(async move { shutdown_world.shut_down_node(owner).await });
         let process = world.get_process(pause_claimant(&stage).await);
         let delay = create_rule(Fault::Latency(SECOND / 4), Method::Put, "/manifest/");
         stage.set_store_faults(process.node_index, [delay]);

@@ -114,6 +114,17 @@ impl fmt::Display for Report {
         {
             writeln!(formatter, "Node {}: {error}", node.node_id)?;
         }
+        for node in &self.nodes {
+            let server = &node.statistics["server"];
+            if let Some(count @ 1..) = server["abandoned_write_connections_total"].as_u64() {
+                writeln!(
+                    formatter,
+                    "Node {}: connections that clients closed with an unanswered write: {count}. \
+                     A retry can apply twice; use client timeouts of 5 s or more, or ONCE.",
+                    node.node_id
+                )?;
+            }
+        }
         for entry in self.namespaces.iter().filter(|entry| !entry["error"].is_null()) {
             writeln!(
                 formatter,

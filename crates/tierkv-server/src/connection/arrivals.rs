@@ -1,0 +1,231 @@
+//! Tracks when a connection's input arrived, and until when its client was connected (A3).
+//!
+//! A *burst* is the input between two times at which the socket was empty. Bytes that waited in the
+//! socket count from the start of their burst. See `journal/abandoned-writes.md`.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::poll_monitor::MAX_UNNOTICED_DELAY;
+use super::transport::{PeerState, SocketState};
+
+/// A burst of this size may have filled the TCP window, which delays the client's FIN.
+const MIN_WINDOW_BYTES: u64 = 32 * 1024;
+/// An upper bound for the round trip to a client.
+const ROUND_TRIP_TIME: Duration = Duration::from_millis(20);
+/// The resolution of the kernel's TCP timestamps at 250 Hz.
+const KERNEL_TICK: Duration = Duration::from_millis(4);
+/// Two arrivals that are closer than this count as concurrent.
+const ARRIVAL_TOLERANCE: Duration = Duration::from_millis(12);
+/// Further reads extend the last chunk, and so get its earlier arrival time.
+const MAX_CHUNK_COUNT: usize = 256;
+
+/// When a request arrived, and what that implies for writes of other connections that overtook it.
+#[derive(Clone, Copy)]
+pub(crate) struct Arrival {
+    /// `write_timeout` runs from this time.
+    pub time: Instant,
+    /// The request had certainly arrived by this time.
+    pub latest_time: Instant,
+    pub is_connection_closed: bool,
+    /// A write that arrived after this time may have followed a close of this connection.
+    pub earliest_close_time: Instant,
+    /// A write that arrived after this time is not concurrent with the request, and may have followed
+    /// a close of this connection.
+    pub concurrency_end_time: Instant,
+    /// A write that arrived after this time certainly followed all input of this connection.
+    pub input_end_time: Instant,
+}
+
+/// The bytes of one read.
+struct Chunk {
+    end_offset: u64,
+    burst_offset: u64,
+    burst_time: Instant,
+    read_time: Instant,
+    /// A window of input precedes it, so it belongs to a pipeline that flow control paces.
+    is_behind_window: bool,
+}
+
+pub(super) struct ArrivalTracker {
+    chunks: VecDeque<Chunk>,
+    read_offset: u64,
+    burst_offset: u64,
+    burst_time: Instant,
+    /// The socket was empty at the last read, and the connection waits for input.
+    is_socket_empty: bool,
+    /// When a burst that may have filled the window first found the socket empty. The bytes that
+    /// the window held back follow within a round trip.
+    window_open_time: Option<Instant>,
+    peer_state: PeerState,
+    /// The client had not closed the connection by this time.
+    open_time: Instant,
+    /// The send time of the latest reply that caused no reset within a round trip.
+    accepted_reply_time: Instant,
+    unverified_reply_time: Option<Instant>,
+    /// `read_offset` at the latest probe, and the time of the last data that it reported.
+    last_data: Option<(u64, Instant)>,
+}
+
+impl ArrivalTracker {
+    pub fn new(connect_time: Instant) -> Self {
+        Self {
+            chunks: VecDeque::new(),
+            read_offset: 0,
+            burst_offset: 0,
+            burst_time: connect_time,
+            is_socket_empty: false,
+            window_open_time: None,
+            peer_state: PeerState::Open,
+            open_time: connect_time,
+            accepted_reply_time: connect_time,
+            unverified_reply_time: None,
+            last_data: None,
+        }
+    }
+
+    #[inline]
+    pub fn get_size_bytes(&self) -> usize {
+        self.chunks.capacity() * size_of::<Chunk>()
+    }
+
+    #[inline]
+    pub fn get_peer_state(&self) -> PeerState {
+        self.peer_state
+    }
+
+    /// Records a read at `now`. Input for an empty socket arrived at `earliest_time` or later.
+    #[inline]
+    pub fn record_read(&mut self, byte_count: usize, earliest_time: Instant, now: Instant) {
+        self.start_burst(earliest_time);
+        let Self { burst_offset, burst_time, .. } = *self;
+        let first_offset =
+            self.chunks.front().map_or(burst_offset, |first| first.end_offset.min(burst_offset));
+        let is_behind_window = self.read_offset - first_offset >= MIN_WINDOW_BYTES;
+        self.read_offset += byte_count as u64;
+        let (end_offset, read_time) = (self.read_offset, now);
+        if let Some(last) = self.chunks.get_mut(MAX_CHUNK_COUNT - 1) {
+            (last.end_offset, last.read_time) = (end_offset, read_time);
+        } else {
+            let chunk = Chunk { end_offset, burst_offset, burst_time, read_time, is_behind_window };
+            self.chunks.push_back(chunk);
+        }
+    }
+
+    /// Makes the next input count from `time`, if the socket was empty until then. Call it when the
+    /// connection stops waiting for input.
+    #[inline]
+    pub fn start_burst(&mut self, time: Instant) {
+        if std::mem::take(&mut self.is_socket_empty)
+            && self.window_open_time.is_none_or(|open_time| time >= open_time + ROUND_TRIP_TIME)
+        {
+            (self.burst_offset, self.window_open_time) = (self.read_offset, None);
+            self.burst_time = self.burst_time.max(time);
+        }
+    }
+
+    #[inline]
+    pub fn record_empty_socket(&mut self, get_time: impl FnOnce() -> Instant) {
+        self.is_socket_empty = true;
+        if self.read_offset - self.burst_offset >= MIN_WINDOW_BYTES {
+            self.window_open_time.get_or_insert_with(get_time);
+        }
+    }
+
+    /// Records that the socket took replies. A closed client answers them with a reset.
+    #[inline]
+    pub fn record_reply(&mut self, get_time: impl FnOnce() -> Instant) {
+        if self.chunks.front().is_some_and(|chunk| self.may_hide_close(chunk)) {
+            self.unverified_reply_time.get_or_insert_with(get_time);
+        }
+    }
+
+    pub fn record_peer_state(&mut self, peer_state: PeerState) {
+        self.peer_state = self.peer_state.max(peer_state);
+    }
+
+    /// Records a probe that started at `now`. A stream that is no socket has no `socket_state`.
+    pub fn record_probe(&mut self, socket_state: Option<SocketState>, now: Instant) {
+        if let Some(SocketState { peer_state, last_data_time }) = socket_state {
+            self.record_peer_state(peer_state);
+            self.last_data = Some((self.read_offset, last_data_time));
+        }
+        if let Some(reply_time) =
+            self.unverified_reply_time.take_if(|time| now >= *time + ROUND_TRIP_TIME)
+            && self.peer_state != PeerState::Reset
+        {
+            self.accepted_reply_time = reply_time;
+            self.open_time = self.open_time.max(reply_time);
+        }
+    }
+
+    /// Records that a close before `time` would have been seen, because no input is in front of it.
+    pub fn record_close_check(&mut self, time: Instant) {
+        if self.peer_state == PeerState::Open {
+            self.open_time = time;
+        }
+    }
+
+    /// Selects the request after which `following_bytes` have been read, and forgets earlier input.
+    /// Returns whether it arrived in a later read than the request that was selected before.
+    #[inline]
+    pub fn select_request(&mut self, following_bytes: usize) -> bool {
+        let (end_offset, chunk_count) =
+            (self.read_offset - following_bytes as u64, self.chunks.len());
+        while self.chunks.pop_front_if(|chunk| chunk.end_offset < end_offset).is_some() {}
+        self.chunks.len() < chunk_count
+    }
+
+    /// Returns whether a probe would narrow the [`Arrival`] of the selected request. It does only for
+    /// a request that waited, or whose connection has closed.
+    #[inline]
+    pub fn needs_probe(&self, now: Instant) -> bool {
+        let chunk = &self.chunks[0];
+        let is_uncertain = chunk.read_time > chunk.burst_time + ARRIVAL_TOLERANCE
+            || self.peer_state != PeerState::Open;
+        (is_uncertain && self.get_last_data_time(chunk).is_none())
+            || self.unverified_reply_time.is_some_and(|time| now >= time + ROUND_TRIP_TIME)
+    }
+
+    /// Returns the arrival of the selected request.
+    #[inline]
+    pub fn get_arrival(&self) -> Arrival {
+        let chunk = &self.chunks[0];
+        let last_data_time = self.get_last_data_time(chunk);
+        // A close follows the last data, unless a full window delayed that data.
+        let (send_time, send_time_error) = match last_data_time {
+            Some(time) if !self.may_hide_close(chunk) => (time, KERNEL_TICK),
+            _ => (chunk.burst_time, MAX_UNNOTICED_DELAY),
+        };
+        let earliest_send_time = send_time.checked_sub(send_time_error).unwrap_or(self.open_time);
+        Arrival {
+            // A client that still takes replies has not given up, so a pipeline of any length can run.
+            time: match chunk.is_behind_window {
+                true => chunk.burst_time.max(self.accepted_reply_time),
+                false => chunk.burst_time,
+            },
+            latest_time: last_data_time
+                .map_or(chunk.read_time, |time| chunk.read_time.min(time + KERNEL_TICK)),
+            is_connection_closed: self.peer_state != PeerState::Open,
+            earliest_close_time: self.open_time.max(earliest_send_time),
+            concurrency_end_time: self.open_time.max(send_time + ARRIVAL_TOLERANCE),
+            input_end_time: last_data_time.unwrap_or(chunk.read_time).max(self.open_time)
+                + MAX_UNNOTICED_DELAY
+                + KERNEL_TICK,
+        }
+    }
+
+    fn may_hide_close(&self, chunk: &Chunk) -> bool {
+        self.read_offset - chunk.burst_offset >= MIN_WINDOW_BYTES
+    }
+
+    fn get_last_data_time(&self, chunk: &Chunk) -> Option<Instant> {
+        self.last_data.and_then(|(offset, time)| (offset >= chunk.end_offset).then_some(time))
+    }
+}
+
+#[cfg(test)]
+#[path = "arrivals_tests.rs"]
+mod tests;

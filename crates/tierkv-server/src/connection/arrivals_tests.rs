@@ -1,0 +1,70 @@
+use super::*;
+
+const WINDOW_BYTES: usize = MIN_WINDOW_BYTES as usize;
+
+/// Returns the tracker of an idle connection, and a function from milliseconds to instants.
+fn create_tracker() -> (ArrivalTracker, impl Fn(u64) -> Instant) {
+    let start_time = Instant::now();
+    let mut tracker = ArrivalTracker::new(start_time);
+    tracker.record_empty_socket(|| start_time);
+    (tracker, move |time_ms| start_time + Duration::from_millis(time_ms))
+}
+
+fn read_request(tracker: &mut ArrivalTracker, byte_count: usize, now: Instant) -> Arrival {
+    tracker.record_read(byte_count, now, now);
+    tracker.select_request(0);
+    tracker.get_arrival()
+}
+
+#[test]
+fn request_that_did_not_wait_needs_no_probe() {
+    let (mut tracker, get_time) = create_tracker();
+    for time in [100, 200, 5000].map(get_time) {
+        assert_eq!(read_request(&mut tracker, 100, time).time, time);
+        assert!(!tracker.needs_probe(time));
+        tracker.record_reply(|| time);
+        tracker.record_empty_socket(|| time);
+    }
+}
+
+#[test]
+fn bytes_behind_a_full_window_count_from_the_start_of_their_burst() {
+    let (mut tracker, get_time) = create_tracker();
+    read_request(&mut tracker, WINDOW_BYTES, get_time(100));
+    assert_eq!(read_request(&mut tracker, 100, get_time(2000)).time, get_time(100));
+    tracker.record_empty_socket(|| get_time(2000));
+    assert_eq!(read_request(&mut tracker, 100, get_time(2002)).time, get_time(100));
+    tracker.record_empty_socket(|| get_time(2002));
+    assert_eq!(read_request(&mut tracker, 100, get_time(2021)).time, get_time(2021));
+}
+
+#[test]
+fn reply_renews_the_timeout_only_behind_a_window_and_without_a_reset() {
+    for (first_bytes, peer_state, expected_ms) in [
+        (WINDOW_BYTES, PeerState::Open, 1000),
+        (WINDOW_BYTES, PeerState::Closed, 1000),
+        (WINDOW_BYTES, PeerState::Reset, 100),
+        (100, PeerState::Open, 100),
+    ] {
+        let (mut tracker, get_time) = create_tracker();
+        read_request(&mut tracker, first_bytes, get_time(100));
+        tracker.record_reply(|| get_time(1000));
+        let socket_state = SocketState { peer_state, last_data_time: get_time(100) };
+        tracker.record_probe(Some(socket_state), get_time(2000));
+        assert_eq!(read_request(&mut tracker, 100, get_time(2000)).time, get_time(expected_ms));
+    }
+}
+
+#[test]
+fn time_of_the_last_data_bounds_a_close_only_if_the_window_was_not_full() {
+    for (byte_count, expected_ms) in [(100, 896), (WINDOW_BYTES, 68)] {
+        let (mut tracker, get_time) = create_tracker();
+        tracker.record_read(byte_count, get_time(100), get_time(1000));
+        assert!(tracker.needs_probe(get_time(1000)));
+        let socket_state =
+            SocketState { peer_state: PeerState::Closed, last_data_time: get_time(900) };
+        tracker.record_probe(Some(socket_state), get_time(1000));
+        assert_eq!(tracker.get_arrival().earliest_close_time, get_time(expected_ms));
+        assert_eq!(tracker.get_arrival().latest_time, get_time(904));
+    }
+}

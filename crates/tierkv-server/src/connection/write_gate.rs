@@ -1,0 +1,295 @@
+//! Decides whether a connection's next write may enter the write queue (A1-A3).
+//!
+//! Invariants:
+//! - A write from a closed connection is not queued behind a write to its key that arrived later.
+//! - Once a write is refused for its age or for that of its connection, no later write is queued.
+//! - A full queue never refuses the expiry time of a row that it took from the same connection.
+
+use std::sync::Arc;
+
+use parking_lot::MutexGuard;
+use tierkv_cluster::{Incarnation, NamespaceGuard};
+use tierkv_engine::{Admission, Ticket};
+use tierkv_format::Position;
+use tierkv_runtime::instrument::{is_bug_planted, record_probe};
+use tokio::time::Instant;
+
+use super::arrivals::Arrival;
+use super::pending_writes::KeyUse;
+use super::recent_writes::{KeyHistory, RecentWrites};
+use super::reply_queue::ReplyQueue;
+use super::request_batch::RequestBatch;
+use super::write_kind::WriteKind;
+use crate::failure::Failure;
+use crate::server::Server;
+
+/// At most this many consecutive writes to a key share the admission of the write before them.
+const MAX_CONTINUATION_COUNT: u32 = 3;
+/// The last part of `write_timeout`, one over this, is left for the continuations of a write.
+const CONTINUATION_TIME_DIVISOR: u32 = 16;
+
+/// A routed request that writes at least one key.
+#[derive(Clone, Copy)]
+pub(crate) struct Write<'a> {
+    pub batch: &'a RequestBatch,
+    pub slot: u16,
+    pub kind: WriteKind,
+    /// The position of each key, and whether the request may write it.
+    pub positions: &'a [(Position, bool)],
+}
+
+impl Write<'_> {
+    fn list_written_positions(&self) -> impl Iterator<Item = Position> {
+        self.positions.iter().filter_map(|(position, is_written)| is_written.then_some(*position))
+    }
+}
+
+pub(crate) enum Rejection {
+    Refused(Failure),
+    /// Another connection has overtaken the write. Offer it again after checking for a close.
+    NeedsCloseCheck,
+}
+
+/// The right to submit one write. It excludes other connections' writes to the slot.
+pub(crate) struct WritePermit<'a> {
+    pub admission: Admission,
+    write: Write<'a>,
+    recent_writes: &'a RecentWrites,
+    _slot_lock: MutexGuard<'a, ()>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    Open,
+    /// A write missed its deadline. Later writes are refused.
+    Expired,
+    /// The connection predates a failover. All later commands are refused.
+    Fenced,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Outcome {
+    Queued,
+    QueueFull,
+    Superseded,
+}
+
+#[derive(Clone, Copy)]
+struct PreviousWrite {
+    position: Position,
+    reply_sequence: u64,
+    deadline: Instant,
+    continuation_count: u32,
+    outcome: Outcome,
+}
+
+pub(crate) struct WriteGate {
+    client_id: u64,
+    connect_time: Instant,
+    incarnation: Arc<Incarnation>,
+    /// The connection waited in the accept queue while the previous incarnation ended.
+    predates_incarnation: bool,
+    state: State,
+    previous: Option<PreviousWrite>,
+    needs_close_check: bool,
+    has_write_after_close: bool,
+}
+
+impl WriteGate {
+    pub fn new(client_id: u64, connect_time: Instant, incarnation: Arc<Incarnation>) -> Self {
+        Self {
+            client_id,
+            connect_time,
+            predates_incarnation: Some(connect_time) < incarnation.get_start_time(),
+            incarnation,
+            state: State::Open,
+            previous: None,
+            needs_close_check: false,
+            has_write_after_close: false,
+        }
+    }
+
+    pub(super) fn get_incarnation(&self) -> &Incarnation {
+        &self.incarnation
+    }
+
+    #[inline]
+    fn has_incarnation_ended(&self) -> bool {
+        (self.predates_incarnation || self.incarnation.has_ended())
+            && !is_bug_planted("connections_outlive_failure")
+    }
+
+    /// Returns whether the connection takes no more writes, and so closes once it is idle.
+    #[inline]
+    pub(super) fn is_closed(&self) -> bool {
+        self.state != State::Open || self.has_incarnation_ended()
+    }
+
+    /// Returns whether every command gets [`Failure::StaleConnection`].
+    #[inline]
+    pub fn is_fenced(&self) -> bool {
+        self.state == State::Fenced
+    }
+
+    #[inline]
+    pub(super) fn needs_close_check(&self) -> bool {
+        self.needs_close_check
+    }
+
+    pub(super) fn finish_close_check(&mut self) {
+        self.needs_close_check = false;
+    }
+
+    /// Returns whether a write was offered after the client had closed the connection.
+    #[inline]
+    pub(super) fn has_write_after_close(&self) -> bool {
+        self.has_write_after_close
+    }
+
+    /// Returns whether a write to `position` completes the previous write, so that no limit of the
+    /// connection may delay it.
+    #[inline]
+    pub(super) fn is_continuation(&self, position: Position) -> bool {
+        self.find_previous(position).is_some_and(|previous| previous.outcome == Outcome::Queued)
+    }
+
+    #[inline]
+    fn find_previous(&self, position: Position) -> Option<PreviousWrite> {
+        self.previous.filter(|previous| {
+            previous.position == position && previous.continuation_count < MAX_CONTINUATION_COUNT
+        })
+    }
+
+    /// Refuses a write that starts at `start_time`, if it or its connection is too old.
+    #[inline]
+    pub fn check_age(&mut self, start_time: Instant, deadline: Instant) -> Result<(), Failure> {
+        if self.has_incarnation_ended() {
+            record_probe("server.write_from_failed_incarnation");
+            self.state = State::Fenced;
+        } else if self.state == State::Open
+            && start_time >= deadline
+            && !is_bug_planted("no_write_deadline")
+        {
+            record_probe("server.write_expired");
+            self.state = State::Expired;
+        }
+        match self.state {
+            State::Open => Ok(()),
+            State::Expired => Err(Failure::WriteExpired),
+            State::Fenced => Err(Failure::StaleConnection),
+        }
+    }
+
+    /// Returns the permit for `write`, which `guard` routes. Its reply is the next one of `replies`.
+    #[inline]
+    pub fn admit_write<'a>(
+        &mut self,
+        server: &'a Server,
+        guard: &NamespaceGuard,
+        replies: &ReplyQueue,
+        write: Write<'a>,
+    ) -> Result<WritePermit<'a>, Rejection> {
+        let Write { batch, kind, .. } = write;
+        let position = write.list_written_positions().next().expect("a write has a written key");
+        self.has_write_after_close |= batch.arrival.is_connection_closed;
+        if guard.is_after_failover()
+            && self.connect_time < guard.get_activation_time()
+            && !is_bug_planted("connections_outlive_failover")
+        {
+            record_probe("server.write_from_before_failover");
+            self.state = State::Fenced;
+        }
+        let is_unanswered =
+            |write: &PreviousWrite| write.reply_sequence >= replies.get_first_sequence();
+        // A pipeline can be split so that its `EXPIRE` arrives after the reply to its `HSET`.
+        let previous = self.find_previous(position).filter(|previous| {
+            is_unanswered(previous)
+                || (kind == WriteKind::Expiry && batch.arrival.time < previous.deadline)
+        });
+        let deadline = match previous {
+            Some(_) => batch.deadline,
+            None => batch.deadline - server.config.write_timeout / CONTINUATION_TIME_DIVISOR,
+        };
+        self.check_age(batch.start_time, deadline).map_err(Rejection::Refused)?;
+
+        let recent_writes = &server.recent_writes;
+        let slot_lock = recent_writes.lock_slot(write.slot);
+        let mut history = recent_writes.get_history(self.client_id, write.list_written_positions());
+        // The table lacks the writes that the previous owner took.
+        if !is_bug_planted("no_conflict_after_move") {
+            let activation_time = recent_writes.to_timestamp(guard.get_activation_time());
+            history.unknown_time = history.unknown_time.max(activation_time);
+        }
+        let is_overtaken = is_overtaken(recent_writes, &history, kind, &batch.arrival);
+        if is_overtaken && !batch.arrival.is_connection_closed {
+            self.needs_close_check = true;
+            return Err(Rejection::NeedsCloseCheck);
+        }
+
+        let inherited = previous.map(|previous| previous.outcome);
+        let is_superseded =
+            is_overtaken || (kind == WriteKind::Expiry && inherited == Some(Outcome::Superseded));
+        self.previous = Some(PreviousWrite {
+            position,
+            reply_sequence: replies.get_next_sequence(),
+            deadline: batch.deadline,
+            continuation_count: previous.map_or(0, |previous| match is_unanswered(&previous) {
+                true => previous.continuation_count + 1,
+                // The next write may be a retry of this one, which needs its own decision.
+                false => MAX_CONTINUATION_COUNT,
+            }),
+            outcome: if is_superseded { Outcome::Superseded } else { Outcome::QueueFull },
+        });
+        if is_superseded {
+            record_probe("server.write_superseded");
+            return Err(Rejection::Refused(Failure::WriteSuperseded));
+        }
+        let is_continued = inherited == Some(Outcome::Queued)
+            || (kind == WriteKind::Expiry
+                && (history.is_awaiting_expiry
+                    || replies.writes.get_key_use(position) == KeyUse::Written));
+        let admission = if is_continued && !is_bug_planted("separate_expiry_admission") {
+            Admission::Continued
+        } else if inherited == Some(Outcome::QueueFull) && kind != WriteKind::Delete {
+            Admission::Refused
+        } else {
+            batch.get_admission(&server.engine)
+        };
+        Ok(WritePermit { admission, write, recent_writes, _slot_lock: slot_lock })
+    }
+
+    /// Records that the write of `permit` was submitted, with `ticket` as its result.
+    #[inline]
+    pub fn record_submission(&mut self, permit: WritePermit<'_>, ticket: &Ticket) {
+        if ticket.is_queue_full() {
+            return;
+        }
+        let WritePermit { write, recent_writes, .. } = &permit;
+        let arrival_time = recent_writes.to_timestamp(write.batch.arrival.latest_time);
+        for position in write.list_written_positions() {
+            recent_writes.record_write(self.client_id, position, write.kind, arrival_time);
+        }
+        self.previous.as_mut().expect("admit_write recorded the write").outcome = Outcome::Queued;
+    }
+}
+
+/// Returns whether `history` has a write that a request of `kind` must not follow, if its connection
+/// is closed. Arrival times are inexact, and each doubt is resolved in favor of the delete.
+#[inline]
+fn is_overtaken(
+    recent_writes: &RecentWrites,
+    history: &KeyHistory,
+    kind: WriteKind,
+    arrival: &Arrival,
+) -> bool {
+    let to_timestamp = |time| recent_writes.to_timestamp(time);
+    if is_bug_planted("no_overtaking_check") {
+        false
+    } else if arrival.is_connection_closed && !kind.stores_data() {
+        history.store_time > to_timestamp(arrival.input_end_time)
+    } else {
+        history.store_time > to_timestamp(arrival.concurrency_end_time)
+            || history.delete_time.max(history.unknown_time)
+                > to_timestamp(arrival.earliest_close_time)
+    }
+}

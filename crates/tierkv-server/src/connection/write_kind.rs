@@ -1,0 +1,40 @@
+//! The effect of a write, as far as admission and the ordering of abandoned writes depend on it.
+
+use tierkv_commands::CommandId;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum WriteKind {
+    Store,
+    Delete,
+    /// Sets an expiry time, which can shorten or extend the life of data.
+    Expiry,
+    /// A transaction that stores data, and also deletes or expires some.
+    Mixed,
+}
+
+impl WriteKind {
+    #[inline]
+    pub fn from_command(id: CommandId) -> Self {
+        use CommandId::*;
+        match id {
+            Del | Unlink | GetDel | DelIfEq | HDel | HGetDel | Erase => Self::Delete,
+            Expire | PExpire | ExpireAt | PExpireAt | HExpire | HPExpire | HExpireAt
+            | HPExpireAt => Self::Expiry,
+            _ => Self::Store,
+        }
+    }
+
+    /// Returns the kind of a transaction that has commands of both kinds.
+    pub fn merge_with(self, other: Self) -> Self {
+        match (self == other, self.stores_data() || other.stores_data()) {
+            (true, _) => self,
+            (false, true) => Self::Mixed,
+            (false, false) => Self::Expiry,
+        }
+    }
+
+    #[inline]
+    pub fn stores_data(self) -> bool {
+        matches!(self, Self::Store | Self::Mixed)
+    }
+}

@@ -1,0 +1,136 @@
+//! Reads the kernel's state of client sockets, and resets those whose peer has stopped
+//! acknowledging (A4).
+//!
+//! After a partition, a client's kernel retransmits the requests of a socket that the application
+//! closed long before. Only a connection that no longer exists here is sure to discard them.
+
+use std::cell::RefCell;
+use std::net::Shutdown;
+use std::os::fd::{BorrowedFd, RawFd};
+use std::rc::Rc;
+use std::time::Duration;
+
+use slab::Slab;
+use socket2::{SockRef, TcpKeepalive};
+use tokio::time::{Instant, sleep};
+
+use crate::connection::{PeerState, SocketState};
+
+/// The kernel resets an idle connection 3 s after its last segment, once two probes are unanswered.
+pub(super) const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(1))
+    .with_interval(Duration::from_secs(1))
+    .with_retries(2);
+
+/// Keepalive is inactive while replies are unacknowledged. `TCP_USER_TIMEOUT` would cover that case,
+/// but it also ends the connection of a client that acknowledges and is merely slow to read.
+const ACKNOWLEDGEMENT_TIMEOUT_MS: u32 = 2500;
+/// The time that the peer has to acknowledge the latest retransmission.
+const RETRANSMISSION_TIMEOUT_MS: u32 = 100;
+const SCAN_INTERVAL: Duration = Duration::from_millis(400);
+const SOCKETS_PER_TURN: usize = 64;
+
+/// Values of `tcpi_state`.
+const TCP_ESTABLISHED: u8 = 1;
+const TCP_CLOSE_WAIT: u8 = 8;
+
+fn read_tcp_info(descriptor: RawFd) -> Option<libc::tcp_info> {
+    let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: `tcp_info` consists of integers, and the kernel writes at most `length` bytes of it.
+    unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        let value = (&raw mut info).cast();
+        let status =
+            libc::getsockopt(descriptor, libc::IPPROTO_TCP, libc::TCP_INFO, value, &mut length);
+        (status == 0).then_some(info)
+    }
+}
+
+fn subtract_from_now(age_ms: u32) -> Instant {
+    let now = Instant::now();
+    now.checked_sub(Duration::from_millis(age_ms.into())).unwrap_or(now)
+}
+
+/// Returns when the TCP handshake ended. Nothing may have been sent on the socket yet.
+pub(super) fn read_connect_time(descriptor: RawFd) -> Instant {
+    subtract_from_now(read_tcp_info(descriptor).map_or(0, |info| info.tcpi_last_data_sent))
+}
+
+pub(super) fn read_socket_state(descriptor: RawFd) -> Option<SocketState> {
+    let info = read_tcp_info(descriptor)?;
+    let peer_state = match info.tcpi_state {
+        TCP_ESTABLISHED => PeerState::Open,
+        TCP_CLOSE_WAIT => PeerState::Closed,
+        _ => PeerState::Reset,
+    };
+    Some(SocketState { peer_state, last_data_time: subtract_from_now(info.tcpi_last_data_recv) })
+}
+
+fn is_peer_unresponsive(info: &libc::tcp_info) -> bool {
+    let is_retransmission_unanswered =
+        info.tcpi_retransmits > 0 && info.tcpi_last_data_sent >= RETRANSMISSION_TIMEOUT_MS;
+    // `tcpi_probes` also counts keepalive probes, which cause no backoff.
+    let is_window_probe_unanswered = info.tcpi_probes >= 2 && info.tcpi_backoff > 0;
+    info.tcpi_last_ack_recv >= ACKNOWLEDGEMENT_TIMEOUT_MS
+        && (is_retransmission_unanswered || is_window_probe_unanswered)
+}
+
+/// The client sockets of one thread.
+#[derive(Default)]
+pub(super) struct PeerMonitor(RefCell<Slab<RawFd>>);
+
+/// Removes a socket from its [`PeerMonitor`] when it is dropped.
+pub(super) struct Registration {
+    monitor: Rc<PeerMonitor>,
+    index: usize,
+}
+
+impl Drop for Registration {
+    fn drop(&mut self) {
+        self.monitor.0.borrow_mut().remove(self.index);
+    }
+}
+
+impl PeerMonitor {
+    /// Spawns the monitor's task on the current `LocalRuntime`.
+    pub fn start() -> Rc<Self> {
+        let monitor = Rc::<Self>::default();
+        tokio::task::spawn_local(monitor.clone().scan_sockets());
+        monitor
+    }
+
+    /// # Safety
+    ///
+    /// The caller must not suspend between closing `descriptor` and dropping the registration.
+    pub unsafe fn register_socket(self: Rc<Self>, descriptor: RawFd) -> Registration {
+        let index = self.0.borrow_mut().insert(descriptor);
+        Registration { monitor: self, index }
+    }
+
+    async fn scan_sockets(self: Rc<Self>) {
+        loop {
+            sleep(SCAN_INTERVAL).await;
+            let capacity = self.0.borrow().capacity();
+            for index in 0..capacity {
+                self.reset_if_unresponsive(index);
+                if (index + 1) % SOCKETS_PER_TURN == 0 {
+                    tokio::task::yield_now().await;
+                }
+            }
+        }
+    }
+
+    fn reset_if_unresponsive(&self, index: usize) {
+        if let Some(&descriptor) = self.0.borrow().get(index)
+            && read_tcp_info(descriptor).is_some_and(|info| is_peer_unresponsive(&info))
+        {
+            // SAFETY: a registered descriptor is open; see `register_socket`.
+            let descriptor = unsafe { BorrowedFd::borrow_raw(descriptor) };
+            let socket = SockRef::from(&descriptor);
+            // The connection sees the end of its input, and the kernel answers later data with a
+            // reset. The calls fail only if the connection has already ended.
+            let _ = socket.set_linger(Some(Duration::ZERO));
+            let _ = socket.shutdown(Shutdown::Both);
+        }
+    }
+}

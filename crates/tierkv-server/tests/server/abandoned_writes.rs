@@ -1,0 +1,135 @@
+//! Writes whose client has closed the connection, or that waited longer than `write_timeout`.
+
+use std::time::Duration;
+
+use tierkv_server::ServerConfig;
+use tierkv_store::Latency;
+use tokio::io::AsyncWriteExt;
+use tokio::time::{Instant, sleep};
+
+use crate::client::{CLOSED, Client};
+use crate::harness::{Deployment, Node, start_single_node, wait_until};
+
+const SLOW_STORE: Latency = Latency::Fixed(Duration::from_millis(400));
+const CLIENT_TIMEOUT: Duration = Duration::from_millis(100);
+/// `WATCH` waits for the commit of the `SET`, and holds back the commands that follow it.
+const BLOCKING_COMMANDS: [&str; 2] = ["SET blocker 1", "WATCH blocker"];
+
+async fn send_delayed_commands(node: &Node, commands: &[&str]) -> Client {
+    node.backend.set_latency(SLOW_STORE);
+    let mut client = node.connect();
+    client.send(&[&BLOCKING_COMMANDS, commands].concat()).await;
+    sleep(CLIENT_TIMEOUT).await;
+    client
+}
+
+/// Returns the value of `key` once all other connections have ended and their writes are committed.
+async fn read_final_value(node: &Node, key: &str) -> String {
+    wait_until(|| node.server.get_statistics().connections == 0).await;
+    sleep(Duration::from_secs(5)).await;
+    node.connect().call(&format!("GET {key}")).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn abandoned_write_never_follows_a_later_write_to_its_key() {
+    for (abandoned, later, expected) in [
+        (&["SET key old"][..], "DEL key", "$null"),
+        (&["SET key old"], "ERASE key", "$null"),
+        (&["SET key old"], "PEXPIREAT key 1", "$null"),
+        (&["SET key old"], "FLUSHALL", "$null"),
+        (&["SET key old"], "SET key new", "$new"),
+        (&["DEL key"], "SET key new", "$new"),
+        (&["DEL key", "SET key old"], "DEL key", "$null"),
+        (&["MSET {key}2 old key old"], "DEL key", "$null"),
+        (&["ONCE key id SET key old"], "DEL key", "$null"),
+        (&["MULTI", "SET {blocker} old", "EXEC"], "DEL {blocker}", "$null"),
+    ] {
+        let node =
+            start_single_node(ServerConfig { allow_flush: true, ..Default::default() }).await;
+        let key = later.split(' ').nth(1).unwrap_or("key");
+        node.connect().call(&format!("SET {key} initial")).await;
+        drop(send_delayed_commands(&node, abandoned).await);
+        assert!(!node.connect().call(later).await.starts_with('-'));
+        assert_eq!(read_final_value(&node, key).await, expected, "{abandoned:?}, then {later}");
+        let counters = node.server.get_statistics().counters;
+        assert_eq!(
+            (counters.abandoned_write_connections_total, counters.superseded_writes_total),
+            (1, 1)
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_of_a_client_that_closes_without_reading_apply() {
+    let node = start_single_node(ServerConfig::default()).await;
+    node.connect().call("SET deleted 1").await;
+    drop(send_delayed_commands(&node, &["GET deleted", "DEL deleted", "SET stored 2"]).await);
+    assert_eq!(read_final_value(&node, "deleted").await, "$null");
+    assert_eq!(read_final_value(&node, "stored").await, "$2");
+}
+
+#[tokio::test(start_paused = true)]
+async fn overtaken_write_applies_if_its_client_still_waits() {
+    let node = start_single_node(ServerConfig::default()).await;
+    let mut client = send_delayed_commands(&node, &["SET key 1"]).await;
+    assert_eq!(node.connect().call("DEL key").await, ":0");
+    assert_eq!(client.receive_replies(3).await, ["+OK"; 3]);
+    drop(client);
+    assert_eq!(read_final_value(&node, "key").await, "$1");
+    assert_eq!(node.server.get_statistics().counters.abandoned_write_connections_total, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn half_closed_client_learns_which_write_was_dropped() {
+    let node = start_single_node(ServerConfig::default()).await;
+    let mut client = send_delayed_commands(&node, &["SET key 1", "SET other 1"]).await;
+    client.0.shutdown().await.unwrap();
+    node.connect().call("DEL key").await;
+    let replies = client.receive_replies(5).await;
+    assert!(replies[2].starts_with("-UNAVAILABLE the connection is closed"), "{replies:?}");
+    assert_eq!(replies[3..], ["+OK", CLOSED]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn close_behind_unread_input_is_found() {
+    let node = start_single_node(ServerConfig::default()).await;
+    let commands = [&["SET key 1"][..], &["PING"; 5000]].concat();
+    drop(send_delayed_commands(&node, &commands).await);
+    node.connect().call("DEL key").await;
+    assert_eq!(read_final_value(&node, "key").await, "$null");
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_timeout_runs_from_arrival_and_ends_the_connection() {
+    let node = start_single_node(ServerConfig::default()).await;
+    node.cut_off_store();
+    let start_time = Instant::now();
+    let mut client = send_delayed_commands(&node, &["SET expired 1"]).await;
+    sleep(Duration::from_secs(2)).await;
+    client.send(&["SET later 1", "PING"]).await;
+    let replies = client.receive_replies(6).await;
+    let codes: Vec<_> = replies.iter().map(|reply| reply.split(' ').next().unwrap()).collect();
+    assert_eq!(codes, ["-INDETERMINATE", "+OK", "-UNAVAILABLE", "-UNAVAILABLE", "+PONG", CLOSED]);
+    assert!(start_time.elapsed() < Duration::from_millis(3100));
+    node.backend.set_client_faults([]);
+    assert_eq!(read_final_value(&node, "expired").await, "$null");
+    assert_eq!(read_final_value(&node, "later").await, "$null");
+    assert_eq!(node.server.get_statistics().counters.expired_writes_total, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn pipeline_that_makes_progress_may_outlast_write_timeout() {
+    let node = start_single_node(ServerConfig::default()).await;
+    let (write, start_time) = (format!("SET key {}", "x".repeat(4000)), Instant::now());
+    let replies = node.connect().run_pipeline(&[&write, "WATCH key"].repeat(400)).await;
+    assert_eq!(replies.iter().find(|reply| *reply != "+OK"), None);
+    assert!(start_time.elapsed() > 2 * ServerConfig::default().write_timeout);
+}
+
+#[tokio::test(start_paused = true)]
+async fn planned_move_leaves_earlier_connections_usable() {
+    let [leaving, successor] = Deployment::default().start_nodes().await;
+    let (key, mut client) = (leaving.find_owned_key(), successor.connect());
+    leaving.cluster.drain().await.unwrap();
+    assert_eq!(client.call(&format!("SET {key} 1")).await, "+OK");
+}

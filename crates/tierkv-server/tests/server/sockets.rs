@@ -1,0 +1,67 @@
+//! Clients on real sockets that stop acknowledging, or that read late.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use socket2::{SockFilter, SockRef};
+use tierkv_server::{IoBackend, NetworkConfig};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpSocket, TcpStream};
+use tokio::time::sleep;
+
+use crate::client::{Client, encode_commands};
+use crate::harness::wait_until;
+use crate::network::{IO_BACKENDS, ListeningNode, start_listening_node};
+
+async fn start_node(io_backend: IoBackend) -> ListeningNode {
+    start_listening_node(NetworkConfig { io_backend, ..NetworkConfig::default() }).await
+}
+
+/// Makes the client's own socket drop every packet that it receives, as a partition would.
+fn drop_incoming_packets(stream: &TcpStream) {
+    const RETURN_CONSTANT: u16 = 0x06;
+    SockRef::from(stream).attach_filter(&[SockFilter::new(RETURN_CONSTANT, 0, 0, 0)]).unwrap();
+}
+
+#[tokio::test]
+async fn connection_is_reset_when_its_peer_stops_acknowledging() {
+    join_all(IO_BACKENDS.map(async |io_backend| {
+        let listening = start_node(io_backend).await;
+        let count_connections = || listening.node.server.get_statistics().connections;
+        let idle = TcpStream::connect(listening.client_address).await.unwrap();
+        let mut unacknowledged = TcpStream::connect(listening.client_address).await.unwrap();
+        let mut healthy = Client::new(TcpStream::connect(listening.client_address).await.unwrap());
+        wait_until(|| count_connections() == 3).await;
+        drop_incoming_packets(&idle);
+        drop_incoming_packets(&unacknowledged);
+        unacknowledged.write_all(&encode_commands(&["PING"])).await.unwrap();
+        wait_until(|| count_connections() == 1).await;
+        assert_eq!(healthy.call("PING").await, "+PONG");
+    }))
+    .await;
+}
+
+/// The sizes step across the kernel's send buffer, so that for some the last send is in flight when
+/// the connection closes. The clients' windows stay closed for longer than an unresponsive peer gets.
+#[tokio::test]
+async fn late_reader_gets_the_last_replies_of_a_closing_connection() {
+    const VALUE_BYTES: usize = 100_000;
+    join_all(IO_BACKENDS.map(async |io_backend| {
+        let listening = start_node(io_backend).await;
+        let write = format!("SET key {}", "x".repeat(VALUE_BYTES));
+        assert_eq!(listening.node.connect().call(&write).await, "+OK");
+        join_all((20..50).map(async |read_count| {
+            let socket = TcpSocket::new_v4().unwrap();
+            socket.set_recv_buffer_size(64 * 1024).unwrap();
+            let mut stream = socket.connect(listening.client_address).await.unwrap();
+            let commands = [vec!["GET key"; read_count], vec!["QUIT"]].concat();
+            stream.write_all(&encode_commands(&commands)).await.unwrap();
+            sleep(Duration::from_secs(5)).await;
+            let byte_count = stream.read_to_end(&mut Vec::new()).await.unwrap();
+            let reply_bytes = format!("${VALUE_BYTES}\r\n\r\n").len() + VALUE_BYTES;
+            assert_eq!(byte_count, read_count * reply_bytes + "+OK\r\n".len(), "{io_backend:?}");
+        }))
+        .await;
+    }))
+    .await;
+}
