@@ -28,6 +28,7 @@ groups:
             restored.
       - alert: TierkvDataDamaged
         expr: >-
+          increase(tierkv_engine_unreadable_logs_total[10m]) > 0 or
           tierkv_namespace_damaged_ranges > 0 or increase(tierkv_server_errors_total{code="CORRUPT"}[10m]) > 0
         labels: {severity: critical}
         annotations:

@@ -3,13 +3,13 @@
 
 use bytes::Bytes;
 use libfuzzer_sys::fuzz_target;
-use tierkv_format::segment::{Filter, Partition};
+use tierkv_format::segment::{DamageFilter, Partition};
 use tierkv_format::{Compression, RunIndex};
 use tierkv_fuzz::{build_segment, create_records, fix_envelope_length, write_seeds};
 
 fuzz_target!(init: write_seeds("run_index", create_seeds()), |input: &[u8]| {
     let object = fix_envelope_length(input);
-    if let Ok(filter) = Filter::from_bytes(&object) {
+    if let Ok(filter) = DamageFilter::from_bytes(&object) {
         (0..16).for_each(|position| _ = filter.may_contain(position));
     }
     for segment in RunIndex::from_bytes(&object).unwrap_or_default().segments {

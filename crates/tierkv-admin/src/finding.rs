@@ -25,6 +25,8 @@ pub enum Problem {
     Corrupt,
     /// The manifest records ranges that this object held, or may have changed, as lost.
     Recorded,
+    /// A log segment of a later owner shows that the manifest is an old copy.
+    RolledBack,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -76,6 +78,7 @@ impl fmt::Display for Finding {
             Problem::Missing => "is missing",
             Problem::Corrupt => "is corrupt",
             Problem::Recorded => "is recorded as damaged",
+            Problem::RolledBack => "was restored from an old copy",
         };
         write!(formatter, "namespace {}: {} {problem}; ", self.namespace, self.object)?;
         match self.slots.is_empty() {

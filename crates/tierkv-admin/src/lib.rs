@@ -4,6 +4,7 @@
 //! a missing object counts as damage.
 
 mod cluster_record;
+mod continuation;
 mod finding;
 mod inspect;
 mod manifests;
@@ -12,10 +13,11 @@ mod verify;
 
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
+use tierkv_format::envelope::Envelope;
 use tierkv_format::id::list_segment_prefixes;
-use tierkv_format::{ClusterRecord, NamespaceId};
+use tierkv_format::{ClusterRecord, NamespaceId, SegmentId, SegmentInfo};
 use tierkv_runtime::Env;
-use tierkv_store::{Object, Priority, Store, StoreError};
+use tierkv_store::{Download, Object, Priority, Store, StoreError};
 
 pub use cluster_record::store_record_copies;
 pub use finding::{Finding, ObjectKind, Problem};
@@ -23,19 +25,22 @@ pub use inspect::format_outline;
 pub use repair::{RepairOptions, RepairPlan};
 pub use verify::VerifyReport;
 
-/// Returns an object whose bytes match their ETag, or were the same in two downloads.
+/// Downloads a segment or an enveloped object; see [`Store::get_uploaded_object`].
+async fn download_object(store: &Store, key: &str) -> Result<Download, StoreError> {
+    let id = SegmentId::parse_object_key(key);
+    let is_intact = |bytes: &[u8]| {
+        Envelope::is_intact(bytes)
+            || id.and_then(|id| SegmentInfo::from_intact_object(id, bytes)).is_some()
+    };
+    store.get_uploaded_object(key, Priority::Compaction, is_intact).await
+}
+
+/// Returns an object that is intact, or that repeated downloads returned with the same damage.
 async fn download_stored_bytes(store: &Store, key: &str) -> Result<Object, StoreError> {
-    const MAX_DOWNLOAD_COUNT: usize = 8;
-    let mut previous_bytes = None;
-    for _ in 0..MAX_DOWNLOAD_COUNT {
-        let object = store.get_object(key, Priority::Compaction).await?;
-        if object.is_etag_md5() || previous_bytes.as_ref() == Some(&object.bytes) {
-            return Ok(object);
-        }
-        previous_bytes = Some(object.bytes);
+    match download_object(store, key).await? {
+        Download::Intact(object) | Download::Invalid(object) => Ok(object),
+        Download::NotFound => Err(StoreError::NotFound { key: key.to_owned() }),
     }
-    let cause = format!("{MAX_DOWNLOAD_COUNT} downloads all differed");
-    Err(StoreError::Unavailable { key: key.to_owned(), cause })
 }
 
 /// A cluster's objects.

@@ -14,7 +14,7 @@ use crate::finding::Problem;
 #[derive(Clone, PartialEq)]
 pub(crate) enum ManifestState {
     Intact(Arc<Manifest>),
-    /// A damaged upload, which was never published (H1).
+    /// A damaged upload (H1).
     Void,
     /// It may have held a published manifest.
     Lost(Problem),
@@ -50,6 +50,13 @@ impl ManifestPair {
 
     pub fn get_newest(&self) -> Option<&Arc<Manifest>> {
         self.list_intact().first().copied()
+    }
+
+    /// Returns the index of the other object if it is not the newest manifest's predecessor.
+    pub fn find_overwritten(&self) -> Option<u64> {
+        let sequence = self.get_newest()?.sequence;
+        let other = self.0[(sequence as usize + 1) % 2].get_intact();
+        other.is_none_or(|other| other.sequence + 1 != sequence).then_some((sequence + 1) % 2)
     }
 
     /// Returns the index and problem of each object that stops a node from reading the head.

@@ -16,6 +16,7 @@ use tierkv_format::{
 use tierkv_store::{Priority, StoreError};
 
 use crate::Admin;
+use crate::continuation::Continuation;
 use crate::finding::{Finding, ObjectKind, Problem, convert_to_slots, format_slots, join_ranges};
 use crate::manifests::ManifestPair;
 
@@ -32,6 +33,8 @@ pub struct VerifyReport {
     pub byte_count: u64,
     /// Objects that neither manifest names: uploads in progress, and garbage that awaits deletion.
     pub unreferenced_objects: usize,
+    /// Log segments that follow a head which no running owner advances. The next owner adopts them.
+    pub following_logs: Vec<String>,
     /// `cluster` or `cluster-copy`, if it is missing or corrupt.
     pub lost_cluster_records: Vec<&'static str>,
     pub findings: Vec<Finding>,
@@ -50,6 +53,12 @@ impl fmt::Display for VerifyReport {
             writeln!(formatter, "{key} is missing or corrupt; no data is lost")?;
         }
         self.findings.iter().try_for_each(|finding| writeln!(formatter, "{finding}"))?;
+        for key in &self.following_logs {
+            writeln!(
+                formatter,
+                "{key} follows the newest manifest, after a crash or an overwritten manifest; the next owner adopts it"
+            )?;
+        }
         if !self.affected_slots.is_empty() {
             writeln!(formatter, "Affected slots: {}", format_slots(&self.affected_slots))?;
         }
@@ -233,6 +242,8 @@ impl<'a> Verification<'a> {
         self.check_objects(&objects).await?;
         self.named_ids.extend(objects.iter().map(|object| object.info.id));
         self.named_ids.extend(manifest.logs.iter().map(|log| log.segment.id));
+        let source_logs = manifest.tree.runs.iter().flat_map(|run| &run.source_logs);
+        self.named_ids.extend(source_logs.map(|log| log.segment.id));
         let mut findings = Vec::new();
         for NamedObject { info, kind, segment, positions } in objects {
             let Some((problem, blocks)) = self.results[&info.id].clone() else { continue };
@@ -302,28 +313,71 @@ impl<'a> Verification<'a> {
         Ok(findings)
     }
 
-    /// A running owner deletes objects that its manifests no longer name, so an object counts as
-    /// missing only if a manifest that was read after the failed download still names it.
+    /// Reports the logs that follow the current head, and what they show about it.
+    async fn check_continuation(&mut self, report: &mut VerifyReport) -> Result<()> {
+        let (admin, namespace) = (self.admin, self.namespace);
+        let pair = admin.read_manifest_pair(namespace).await?;
+        let Continuation { following, unreadable_log } =
+            admin.read_continuation(namespace, &pair).await?;
+        let all_positions = admin.cluster_record.get_slot_map().get_positions(namespace);
+        let mut add_finding = |object, kind, problem, stops_takeover: bool| {
+            let positions = stops_takeover.then(|| all_positions.clone());
+            report.findings.push(self.create_finding(object, kind, problem, positions));
+        };
+        if let Some(index) = pair.find_overwritten().filter(|_| !following.logs.is_empty()) {
+            add_finding(
+                get_manifest_key(namespace, index),
+                ObjectKind::Manifest,
+                Problem::Corrupt,
+                false,
+            );
+        }
+        if let Some(head) = pair.get_newest().filter(|_| following.later_owner_log.is_some()) {
+            add_finding(
+                get_manifest_key(namespace, head.sequence),
+                ObjectKind::Manifest,
+                Problem::RolledBack,
+                true,
+            );
+        }
+        if let Some(object) = unreadable_log {
+            add_finding(object, ObjectKind::LogSegment, Problem::Corrupt, true);
+        }
+        for id in following.logs.iter().map(|log| log.entry.segment.id) {
+            self.named_ids.insert(id);
+            report.following_logs.push(id.get_object_key(namespace, SegmentKind::Log));
+        }
+        Ok(())
+    }
+
     async fn run(mut self) -> Result<VerifyReport> {
         let keys = self.admin.list_segment_keys(self.namespace).await?;
+        let (_, findings) =
+            self.repeat_until_confirmed(async |this, pair| this.check_pair(pair).await).await?;
+        let (object_count, byte_count) = (self.results.len() as u64 + 2, self.byte_count);
+        let mut report = VerifyReport { object_count, byte_count, findings, ..Default::default() };
+        self.check_continuation(&mut report).await?;
+        let is_named = |key: &&String| {
+            SegmentId::parse_object_key(key).is_some_and(|id| self.named_ids.contains(&id))
+        };
+        report.unreferenced_objects = keys.iter().filter(|key| !is_named(key)).count();
+        Ok(report)
+    }
+
+    /// Returns the manifests and what `check` finds in them. A running owner deletes objects that
+    /// its manifests no longer name, so an object counts as missing only if a manifest that was read
+    /// after the failed download still names it.
+    pub async fn repeat_until_confirmed(
+        &mut self,
+        check: impl AsyncFn(&mut Self, &ManifestPair) -> Result<Vec<Finding>>,
+    ) -> Result<(ManifestPair, Vec<Finding>)> {
         for _ in 0..MAX_PASS_COUNT {
             self.named_ids.clear();
             let damaged_count = self.results.values().flatten().count();
-            let findings =
-                self.check_pair(&self.admin.read_manifest_pair(self.namespace).await?).await?;
+            let pair = self.admin.read_manifest_pair(self.namespace).await?;
+            let findings = check(self, &pair).await?;
             if self.results.values().flatten().count() == damaged_count {
-                let (object_count, byte_count) = (self.results.len() as u64 + 2, self.byte_count);
-                let is_named = |key: &&String| {
-                    SegmentId::parse_object_key(key).is_some_and(|id| self.named_ids.contains(&id))
-                };
-                let unreferenced_objects = keys.iter().filter(|key| !is_named(key)).count();
-                return Ok(VerifyReport {
-                    object_count,
-                    byte_count,
-                    unreferenced_objects,
-                    findings,
-                    ..Default::default()
-                });
+                return Ok((pair, findings));
             }
         }
         bail!("namespace {} changes faster than it can be read; raise gc_grace", self.namespace)
@@ -343,6 +397,7 @@ impl Admin {
             total.object_count += report.object_count;
             total.byte_count += report.byte_count;
             total.unreferenced_objects += report.unreferenced_objects;
+            total.following_logs.extend(report.following_logs);
             total.findings.extend(report.findings);
         }
         total.affected_slots =

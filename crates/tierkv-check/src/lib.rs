@@ -4,6 +4,7 @@
 
 mod deployment;
 mod erasure;
+mod misreads;
 mod nemesis;
 mod recorder;
 mod report;

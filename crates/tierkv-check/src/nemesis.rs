@@ -62,6 +62,12 @@ pub enum Fault {
     BadUploads,
     /// Truncated and bit-flipped downloads
     BadDownloads,
+    /// 404 for objects that exist
+    WrongNotFound,
+    /// Downloads that are all damaged in the same bit
+    RepeatedBadDownloads,
+    /// Listings that omit or misspell a name
+    BadListings,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -81,7 +87,8 @@ impl Fault {
             Isolate | IsolateFully | HoldStore | OneWay | Split | Lossy | ResetClients => {
                 Layer::Network
             }
-            StoreOutage | StoreErrors | LostAcks | BadUploads | BadDownloads => Layer::Store,
+            StoreOutage | StoreErrors | LostAcks | BadUploads | BadDownloads | WrongNotFound
+            | RepeatedBadDownloads | BadListings => Layer::Store,
         }
     }
 }
@@ -243,6 +250,23 @@ impl<'a> Nemesis<'a> {
                 {"fault": "flip_upload", "reply": "ok", "probability": probability / 2.0},
                 {"fault": "flip_upload", "reply": "error", "probability": probability / 2.0},
             ]),
+            // Only several wrong replies in a row outlast a node's retries.
+            Fault::WrongNotFound | Fault::RepeatedBadDownloads => {
+                let name = if fault == Fault::WrongNotFound {
+                    "not_found"
+                } else {
+                    "repeated_flip_download"
+                };
+                let create_rule = |key| json!({"fault": name, "key_contains": key, "probability": 1.0 - probability});
+                json!(
+                    ["/manifest/", "/log/", "/table/"].map(create_rule)
+                        [self.random.random_range(0..2)..]
+                )
+            }
+            Fault::BadListings => json!([
+                {"fault": "omit_list_entry", "probability": probability},
+                {"fault": "flip_list_entry", "probability": probability},
+            ]),
             _ => json!([
                 {"fault": "flip_download", "probability": probability},
                 {"fault": "truncate_download", "probability": probability / 2.0},
@@ -254,6 +278,8 @@ impl<'a> Nemesis<'a> {
     fn inject_store_fault(&mut self, fault: Fault, store: &StoreControl) -> anyhow::Result<()> {
         let rules = self.choose_store_rules(fault);
         log_progress(self.start, format_args!("{fault:?}: {}", rules[0]));
+        let is_misreading = matches!(fault, Fault::WrongNotFound | Fault::RepeatedBadDownloads);
+        let _episode = is_misreading.then(|| store.misreads.start_episode());
         store.set_faults(&rules)?;
         self.sleep_between(2.0, 7.0);
         store.clear_faults()

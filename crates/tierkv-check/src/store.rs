@@ -4,14 +4,21 @@ use anyhow::Context;
 use serde_json::{Value, json};
 use tierkv_bench::resources::{StoreTotals, create_http_agent};
 
+use crate::misreads::Misreads;
+
 pub const BUCKET: &str = "check";
 
 #[derive(Clone)]
 pub struct StoreControl {
     pub endpoint: String,
+    pub misreads: Misreads,
 }
 
 impl StoreControl {
+    pub fn new(endpoint: String) -> Self {
+        Self { endpoint, misreads: Misreads::default() }
+    }
+
     /// Replaces all fault rules with the JSON list `rules`.
     pub fn set_faults(&self, rules: &Value) -> anyhow::Result<()> {
         let response = create_http_agent()

@@ -51,7 +51,7 @@ impl Target {
                 store: args
                     .store_endpoint
                     .as_ref()
-                    .map(|url| StoreControl { endpoint: url.trim_end_matches('/').into() }),
+                    .map(|url| StoreControl::new(url.trim_end_matches('/').into())),
                 deployment: None,
             }
         };

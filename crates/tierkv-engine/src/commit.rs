@@ -165,12 +165,16 @@ impl Committer {
             tree = tree.apply(&TreeEdit::clear(clearing_batch - 1))?;
         }
         proposal.tree = tree.get_manifest();
-        proposal.last_batch = batches.last().map_or(proposal.last_batch, |batch| batch.number);
+        for batch in &batches {
+            proposal.last_batch += 1;
+            assert_eq!(batch.number, proposal.last_batch, "batch numbers must be consecutive");
+        }
         if is_bug_planted("gc_unpublished") {
             namespace.delete_tables_early(&update.removed_tables).await;
         }
 
         proposal.logs.extend(logs.into_iter().flatten());
+        batches.iter().for_each(|batch| batch.remove_stored_digests(&mut proposal.logs));
         let abandoned_log = match batches.first().filter(|_| is_embedded) {
             Some(batch) => self.swap_with_embedded_copy(proposal, batch).await?,
             None => self.swap(proposal).await.map(|()| None)?,
@@ -267,13 +271,7 @@ fn apply_change(
             update.is_flushed |= flushed_through_batch.is_some();
             let flushed_logs =
                 proposal.logs.extract_if(.., |log| Some(log.batch) <= *flushed_through_batch);
-            // A damaged log segment stays, as evidence.
-            let damage = tree.get_damage();
-            update.removed_logs.extend(
-                flushed_logs
-                    .map(|log| log.segment.id)
-                    .filter(|id| damage.iter().all(|damage| damage.object != *id)),
-            );
+            update.removed_logs.extend(flushed_logs.map(|log| log.segment.id));
         }
         Change::Witnesses(witnesses) => proposal.witnesses.clone_from(witnesses),
         Change::ErasedBefore(time_ms) => {

@@ -1,6 +1,6 @@
 //! Errors, divided by what the caller must do.
 
-use tierkv_format::FormatError;
+use tierkv_format::{FormatError, NamespaceId, SegmentId, SegmentKind};
 use tierkv_store::StoreError;
 pub use tierkv_tree::ReadError as TreeError;
 
@@ -70,6 +70,15 @@ pub enum EngineError {
     Missing { object: String },
     #[error("{object} is unreadable: {cause}")]
     Unreadable { object: String, cause: FormatError },
+    #[error(
+        "{object} may hold acknowledged writes, and is missing or corrupt; see `tierkv repair`"
+    )]
+    UnreadableFollowingLog { object: String },
+    #[error(
+        "{object} is from a later owner than the manifest names; the manifest objects were restored \
+         from an old copy; see `tierkv repair`"
+    )]
+    LaterOwnerLog { object: String },
     #[error("{object} belongs to another cluster or namespace")]
     Foreign { object: String },
     #[error("the store holds no cluster; run `tierkv init` first")]
@@ -84,6 +93,12 @@ pub enum EngineError {
     Conflict(#[from] tierkv_tree::EditConflict),
     #[error("cannot purge the SSD cache: {0}")]
     Cache(String),
+}
+
+impl EngineError {
+    pub(crate) fn for_later_owner_log(namespace: NamespaceId, id: SegmentId) -> Self {
+        Self::LaterOwnerLog { object: id.get_object_key(namespace, SegmentKind::Log) }
+    }
 }
 
 impl From<TreeError> for EngineError {

@@ -12,13 +12,17 @@ mod commit;
 mod config;
 mod engine;
 mod error;
+mod following_logs;
 mod log;
+mod log_chain;
+mod log_replay;
 mod log_uploader;
 mod maintenance;
 mod manifest;
 mod memtable;
 mod namespace;
 mod read;
+mod recovery;
 mod scan;
 mod settings;
 mod sorted_batch;
@@ -30,7 +34,8 @@ mod write;
 pub use config::{CommitMode, EngineConfig};
 pub use engine::Engine;
 pub use error::{EngineError, ReadError, TreeError, WriteError};
-pub use log::read_log;
+pub use following_logs::{FollowingLogs, list_following_logs};
+pub use log_replay::{LogReread, read_logs, reread_source_logs};
 pub use maintenance::PeerPurger;
 pub use manifest::{
     Head, ManifestObject, initialize_cluster, read_cluster_record, read_head, read_manifest_object,
@@ -38,6 +43,7 @@ pub use manifest::{
 };
 pub use namespace::Namespace;
 pub use read::{Read, Snapshot};
+pub use recovery::EpochAllocator;
 pub use scan::{ScanResult, StoredSnapshot};
 pub use settings::ClusterSettings;
 pub use statistics::{EngineStatistics, NamespaceStatistics};

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
+use tierkv_format::segment::{LogMetadata, PositionDigest};
 use tierkv_format::{LogEntry, SegmentInfo};
 use tierkv_runtime::instrument::record_probe;
 use tierkv_runtime::{Placement, Reservation, Task};
@@ -12,6 +14,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::CommitMode;
 use crate::log::LogSegment;
+use crate::log_chain::{LogChain, PendingDigests};
 use crate::maintenance::UploadScope;
 use crate::namespace::Namespace;
 use crate::sorted_batch::SortedBatch;
@@ -34,17 +37,35 @@ pub(crate) struct SentBatch {
     pub is_clearing: bool,
     /// `None` if the batch has no record.
     pub segment: Option<LogSegment>,
+    digest: PositionDigest,
     /// Protects the segment until a published manifest names it (G1).
     pub uploads: Arc<UploadScope>,
     _reservation: Reservation,
 }
 
 impl SentBatch {
-    fn encode(namespace: &Arc<Namespace>, batch: Arc<Batch>) -> Self {
+    fn encode(
+        namespace: &Arc<Namespace>,
+        batch: Arc<Batch>,
+        required_batch: u64,
+        pending_digests: &Mutex<PendingDigests>,
+    ) -> Self {
         let (engine, uploads) = (&namespace.engine, namespace.create_upload_scope());
-        let segment = (batch.get_key_count() > 0).then(|| {
-            let records = batch.sort_records();
-            LogSegment::encode(uploads.allocate_log(batch.number), records.into_iter())
+        let records = batch.sort_records();
+        let digest = PositionDigest::new(records.iter().map(|record| record.get_position()));
+        let segment = (!records.is_empty()).then(|| {
+            let clock_ms = namespace.get_time_ms();
+            let mut metadata = LogMetadata { required_batch, clock_ms, ..LogMetadata::default() };
+            let published = namespace.get_published();
+            let mut pending_digests = pending_digests.lock();
+            pending_digests.remove_flushed(&published);
+            pending_digests.add_digest(batch.number, digest.clone(), &mut metadata);
+            drop(pending_digests);
+            LogSegment::encode(
+                uploads.allocate_log(batch.number),
+                records.into_iter(),
+                metadata.into(),
+            )
         });
         let byte_count = segment.as_ref().map_or(0, |segment| segment.info.length);
         engine.counters.batches.add(segment.is_some().into());
@@ -55,6 +76,7 @@ impl SentBatch {
             number: batch.number,
             is_clearing: batch.is_clearing,
             segment,
+            digest,
             uploads,
             _reservation,
         }
@@ -71,8 +93,21 @@ impl SentBatch {
         self.segment.as_ref().map(|segment| &segment.records)
     }
 
+    /// Removes from `logs` the digests that this batch's segment holds.
+    pub fn remove_stored_digests(&self, logs: &mut [LogEntry]) {
+        let Some(LogSegment { metadata, .. }) = &self.segment else { return };
+        for log in logs.iter_mut().filter(|log| metadata.earlier_digests.contains_key(&log.batch)) {
+            log.digest = None;
+        }
+    }
+
     pub fn create_log_entry(&self, segment: SegmentInfo) -> LogEntry {
-        LogEntry { batch: self.number, segment, embedded_copy: None }
+        LogEntry {
+            batch: self.number,
+            segment,
+            embedded_copy: None,
+            digest: Some(self.digest.clone()),
+        }
     }
 }
 
@@ -81,6 +116,9 @@ pub(crate) type UploadedBatch = (SentBatch, Option<LogEntry>);
 
 pub(crate) struct LogUploader {
     namespace: Arc<Namespace>,
+    chain: LogChain,
+    /// Shared with the tasks that encode batches.
+    pending_digests: Arc<Mutex<PendingDigests>>,
     /// In batch order.
     running: FuturesOrdered<Task<UploadedBatch>>,
     /// The batches before `running` that no swap has taken.
@@ -95,9 +133,11 @@ pub(crate) struct LogUploader {
 
 impl LogUploader {
     pub fn new(namespace: Arc<Namespace>) -> Self {
-        let now = Instant::now();
+        let (now, published) = (Instant::now(), namespace.get_published());
         Self {
             namespace,
+            chain: LogChain::new(published.last_batch),
+            pending_digests: Arc::new(PendingDigests::new(&published).into()),
             running: FuturesOrdered::new(),
             uploaded: Vec::new(),
             partial_batch: 0,
@@ -127,8 +167,9 @@ impl LogUploader {
         (self.get_sendable_state() == state).then_some(self.earliest_batch)
     }
 
-    /// Takes the next batch if it has `state`. The higher the compaction debt, the later the next.
-    fn take_batch(&mut self, state: UnsentState) -> Option<Arc<Batch>> {
+    /// Takes the next batch if it has `state`, with its [`LogMetadata::required_batch`]. The higher
+    /// the compaction debt, the later the next.
+    fn take_batch(&mut self, state: UnsentState) -> Option<(Arc<Batch>, u64)> {
         let now = Instant::now();
         self.get_send_time(state).filter(|time| *time <= now)?;
         let debt = self.namespace.get_tree().ok()?.get_debt().min(1.0);
@@ -150,13 +191,15 @@ impl LogUploader {
             engine.counters.write_delay_ms.add(added_delay.as_millis() as u64);
             self.earliest_batch = now + delay;
         }
-        Some(batch)
+        let required_batch =
+            self.chain.add_batch(batch.number, batch.get_key_count() > 0, batch.is_clearing);
+        Some((batch, required_batch))
     }
 
-    fn start_upload(&mut self, batch: Arc<Batch>) {
-        let namespace = self.namespace.clone();
+    fn start_upload(&mut self, batch: Arc<Batch>, required_batch: u64) {
+        let (namespace, pending_digests) = (self.namespace.clone(), self.pending_digests.clone());
         self.running.push_back(self.namespace.engine.env.spawn(Placement::Control, async move {
-            let batch = SentBatch::encode(&namespace, batch);
+            let batch = SentBatch::encode(&namespace, batch, required_batch, &pending_digests);
             let log = batch.upload(&namespace).await.map(|info| batch.create_log_entry(info));
             (batch, log)
         }));
@@ -165,16 +208,21 @@ impl LogUploader {
     /// Sends the next batch although it is not full. Returns it instead if the caller must upload it
     /// beside a swap that embeds it (E1).
     pub fn send_partial_batch(&mut self) -> Option<SentBatch> {
-        let batch = self.take_batch(UnsentState::Partial)?;
+        let (batch, required_batch) = self.take_batch(UnsentState::Partial)?;
         self.partial_batch = batch.number;
         if self.namespace.engine.config.commit_mode == CommitMode::Embedded
             && self.running.is_empty()
             && self.uploaded.is_empty()
             && batch.count_record_bytes() <= MAX_EMBEDDED_BYTES
         {
-            return Some(SentBatch::encode(&self.namespace, batch));
+            return Some(SentBatch::encode(
+                &self.namespace,
+                batch,
+                required_batch,
+                &self.pending_digests,
+            ));
         }
-        self.start_upload(batch);
+        self.start_upload(batch, required_batch);
         None
     }
 
@@ -200,9 +248,9 @@ impl LogUploader {
     /// Sends the full batches that may be sent, and waits for an upload to end or for a wakeup of
     /// the commit task. The future is safe to cancel.
     pub async fn wait_for_event(&mut self) {
-        while let Some(batch) = self.take_batch(UnsentState::Full) {
+        while let Some((batch, required_batch)) = self.take_batch(UnsentState::Full) {
             record_probe("engine.full_batch_sent_early");
-            self.start_upload(batch);
+            self.start_upload(batch, required_batch);
         }
         let send_time = self.get_send_time(UnsentState::Full);
         tokio::select! {

@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use tierkv_format::{NamespaceId, Position, Record, SegmentKind};
+use tierkv_format::{NamespaceId, Position, Record};
 use tierkv_tree::{Tree, TreeContext};
 use tokio::time::Instant;
 
 use crate::error::{EngineError, ReadError};
-use crate::log::replay_logs;
-use crate::manifest::read_head;
+use crate::following_logs::read_head_with_following_logs;
+use crate::log_replay::read_data_batches;
 use crate::memtable::is_request;
 use crate::namespace::Namespace;
 use crate::read::get_live_record;
@@ -35,9 +35,6 @@ impl Namespace {
         let (batches, tree) = {
             let guard = self.visible.read();
             let visible = guard.as_ref().ok_or(ReadError::NotOwner)?;
-            visible.check_damage(self.id, |damage| {
-                !damage.is_request_only && damage.last_position >= cursor
-            })?;
             let batches: Vec<_> = visible
                 .get_memtables()
                 .flat_map(|memtable| memtable.get_batches())
@@ -76,18 +73,10 @@ impl StoredSnapshot {
         context: Arc<TreeContext>,
         namespace: NamespaceId,
     ) -> Result<Self, EngineError> {
-        let manifest = read_head(&context.store, namespace).await?.manifest;
-        let replay = replay_logs(context.store.clone(), manifest.clone()).await?;
-        if let Some(damage) = replay.damage.iter().find(|damage| !damage.is_request_only) {
-            let object = damage.object.get_object_key(namespace, SegmentKind::Log);
-            return Err(ReadError::for_corrupt_object(object).into());
-        }
+        let manifest = read_head_with_following_logs(&context.store, namespace).await?;
+        let batches = read_data_batches(&context.store, &manifest).await?;
         let now_ms = manifest.clock_ms.max(context.env.get_unix_ms());
-        Ok(Self {
-            tree: Tree::open(context, namespace, manifest.tree.clone()),
-            batches: replay.batches,
-            now_ms,
-        })
+        Ok(Self { tree: Tree::open(context, namespace, manifest.tree.clone()), batches, now_ms })
     }
 
     /// Returns the live records from `cursor` on, and the cursor of the next page.

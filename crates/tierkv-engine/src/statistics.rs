@@ -26,6 +26,8 @@ pub(crate) struct Counters {
     pub swaps: Counter,
     pub batches: Counter,
     pub log_bytes: Counter,
+    pub adopted_logs: Counter,
+    pub unreadable_logs: Counter,
     pub flushes: Counter,
     pub compaction_steps: Counter,
     pub replaced_table_objects: Counter,
@@ -44,6 +46,10 @@ pub struct EngineStatistics {
     pub swaps_total: u64,
     pub batches_total: u64,
     pub log_bytes_total: u64,
+    /// Log segments of a former owner that no manifest named, and that a takeover published.
+    pub adopted_logs_total: u64,
+    /// Log segments that were missing or corrupt when a takeover read them.
+    pub unreadable_logs_total: u64,
     pub flushes_total: u64,
     pub compaction_steps_total: u64,
     pub replaced_table_objects_total: u64,
@@ -64,6 +70,8 @@ impl EngineStatistics {
             swaps_total: counters.swaps.get(),
             batches_total: counters.batches.get(),
             log_bytes_total: counters.log_bytes.get(),
+            adopted_logs_total: counters.adopted_logs.get(),
+            unreadable_logs_total: counters.unreadable_logs.get(),
             flushes_total: counters.flushes.get(),
             compaction_steps_total: counters.compaction_steps.get(),
             replaced_table_objects_total: counters.replaced_table_objects.get(),
@@ -107,14 +115,13 @@ impl Namespace {
     pub fn get_statistics(&self) -> NamespaceStatistics {
         let manifest = self.get_published();
         let parts = || manifest.tree.runs.iter().flat_map(|run| &run.parts);
-        let (estimated_key_count, compaction_debt, log_damage_count) =
-            self.visible.read().as_ref().map_or((0, 0.0, 0), |visible| {
+        let (estimated_key_count, compaction_debt) =
+            self.visible.read().as_ref().map_or((0, 0.0), |visible| {
                 let memtable_key_count: usize =
                     visible.get_memtables().map(|memtable| memtable.get_key_count()).sum();
                 (
                     memtable_key_count as u64 + visible.tree.estimate_key_count(),
                     visible.tree.get_debt(),
-                    visible.damage.len(),
                 )
             });
         let run_damage = manifest
@@ -140,7 +147,7 @@ impl Namespace {
             table_bytes: parts().map(|part| part.byte_count).sum(),
             estimated_key_count,
             compaction_debt,
-            damaged_range_count: (log_damage_count + run_damage.count()) as u64,
+            damaged_range_count: run_damage.count() as u64,
             retired_object_count: self.collector.lock().get_retired_object_count() as u64,
             erasure_lag_ms: self.get_time_ms().saturating_sub(manifest.erased_before_ms),
         }

@@ -3,19 +3,25 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::try_join;
+use tierkv_format::segment::LogMetadata;
 use tierkv_format::{LogEntry, Manifest, NamespaceId, Owner, Record, SegmentId, SegmentKind};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_runtime::{Placement, Task};
-use tierkv_tree::Tree;
+use tierkv_store::Priority;
+use tierkv_tree::{LogContent, Tree};
 use tokio::time::timeout;
 
 use crate::engine::Engine;
 use crate::error::EngineError;
-use crate::log::{LogSegment, Replay, read_log, replay_logs};
+use crate::following_logs::FollowingLogs;
+use crate::log::LogSegment;
+use crate::log_replay::{convert_to_batches, read_logs};
 use crate::maintenance::PeerPurger;
 use crate::manifest::{Head, swap_manifest};
 use crate::memtable::Memtable;
 use crate::namespace::Namespace;
+use crate::recovery::{find_adopted_logs, flush_unreadable_logs};
 use crate::visible::Visible;
 
 const STEP_TIMEOUT: Duration = Duration::from_secs(20);
@@ -24,7 +30,8 @@ const STEP_TIMEOUT: Duration = Duration::from_secs(20);
 pub struct Claim {
     engine: Arc<Engine>,
     head: Head,
-    replay: Task<Result<Replay, EngineError>>,
+    replay: Task<Result<Vec<LogContent>, EngineError>>,
+    adoption: Task<Result<FollowingLogs, EngineError>>,
 }
 
 pub struct Activation {
@@ -39,24 +46,29 @@ impl Engine {
     /// Publishes a copy of `head` with the next epoch (T1). Fails with `Fenced` if `head` is superseded.
     pub async fn claim(self: &Arc<Self>, head: Head) -> Result<Claim, EngineError> {
         self.check_cluster_id(&head)?;
-        let mut proposal =
-            Manifest { epoch: head.manifest.epoch + 1, ..Manifest::clone(&head.manifest) };
+        let mut proposal = Manifest {
+            epoch: head.manifest.epoch + 1,
+            owner_epoch: Some(head.manifest.get_owner_epoch()),
+            ..Manifest::clone(&head.manifest)
+        };
         if is_bug_planted("embed_no_carry") {
             proposal.logs.iter_mut().for_each(|log| log.embedded_copy = None);
         }
-        let head = timeout(STEP_TIMEOUT, swap_manifest(self, &head, proposal))
-            .await
-            .map_err(|_| EngineError::Timeout("the claim"))??;
+        let head = run_step("the claim", swap_manifest(self, &head, proposal)).await?;
         if let Some(former) = self.get_namespace(head.manifest.namespace as NamespaceId)
             && former.get_epoch() < head.manifest.epoch
         {
             former.fence();
         }
         // Until now the former owner could delete these logs.
-        let replay = self
-            .env
-            .spawn(Placement::Control, replay_logs(self.store.clone(), head.manifest.clone()));
-        Ok(Claim { engine: self.clone(), head, replay })
+        let (store, manifest) = (self.store.clone(), head.manifest.clone());
+        let adoption =
+            self.env.spawn(Placement::Control, find_adopted_logs(store.clone(), manifest.clone()));
+        let replay = self.env.spawn(Placement::Control, async move {
+            read_logs(&store, manifest.namespace as NamespaceId, &manifest.logs, Priority::Commit)
+                .await
+        });
+        Ok(Claim { engine: self.clone(), head, replay, adoption })
     }
 }
 
@@ -68,7 +80,7 @@ impl Claim {
 
     /// Publishes this process as the owner (T3), and starts the namespace's tasks.
     pub async fn activate(self, activation: Activation) -> Result<Arc<Namespace>, EngineError> {
-        let Self { engine, head: claim, replay } = self;
+        let Self { engine, head: claim, replay, adoption } = self;
         let id = claim.manifest.namespace as NamespaceId;
         let clock_ms =
             activation.clock_ms.max(claim.manifest.clock_ms).max(engine.env.get_unix_ms());
@@ -76,6 +88,7 @@ impl Claim {
             owner: Some(activation.owner),
             witnesses: activation.witnesses,
             is_released: false,
+            owner_epoch: None,
             clock_ms,
             // Only a manifest from `init` has no clock, and its namespace has nothing to erase.
             erased_before_ms: if claim.manifest.clock_ms > 0 {
@@ -85,7 +98,7 @@ impl Claim {
             },
             ..Manifest::clone(&claim.manifest)
         };
-        let publish = async {
+        let upload_copies = async {
             let mut replaced_logs = Vec::new();
             for log in proposal.logs.iter_mut().filter(|log| log.embedded_copy.is_some()) {
                 if !is_bug_planted("embed_no_rewrite") {
@@ -94,21 +107,32 @@ impl Claim {
                 }
                 log.embedded_copy = None;
             }
-            if is_bug_planted("serve_before_activation") {
-                return Ok((claim.clone(), replaced_logs));
-            }
-            Ok((swap_manifest(&engine, &claim, proposal).await?, replaced_logs))
+            Ok(replaced_logs)
         };
-        let ((head, replaced_logs), replay) =
-            timeout(STEP_TIMEOUT, futures::future::try_join(publish, replay))
-                .await
-                .map_err(|_| EngineError::Timeout("the activation"))??;
+        let (replaced_logs, adopted) =
+            run_step("the adoption of logs", try_join(upload_copies, adoption)).await?;
+        adopted.append_to(&mut proposal);
+        let publish = async {
+            if is_bug_planted("serve_before_activation") {
+                return Ok(claim.clone());
+            }
+            swap_manifest(&engine, &claim, proposal).await
+        };
+        let (head, mut logs) = run_step("the activation", try_join(publish, replay)).await?;
+        if !adopted.logs.is_empty() {
+            record_probe("engine.following_log_adopted");
+            engine.counters.adopted_logs.add(adopted.logs.len() as u64);
+            tracing::info!(namespace = id, log_count = adopted.logs.len(), "adopted log segments");
+        }
+        logs.extend(adopted.logs);
+        let flush = flush_unreadable_logs(&engine, head, &mut logs);
+        let head = run_step("the flush of unreadable logs", flush).await?;
+        let batches = convert_to_batches(logs, head.manifest.tree.cleared_through_batch);
 
         let tree = Tree::open(engine.tree_context.clone(), id, head.manifest.tree.clone());
         let visible = Visible {
-            active: Memtable::from_batches(&engine.memtable_memory, replay.batches),
+            active: Memtable::from_batches(&engine.memtable_memory, batches),
             frozen: None,
-            damage: replay.damage,
             tree: tree.clone(),
             change_count: 0,
             removal_count: 0,
@@ -125,6 +149,13 @@ impl Claim {
     }
 }
 
+async fn run_step<T>(
+    name: &'static str,
+    step: impl Future<Output = Result<T, EngineError>>,
+) -> Result<T, EngineError> {
+    timeout(STEP_TIMEOUT, step).await.map_err(|_| EngineError::Timeout(name))?
+}
+
 /// Uploads an embedded batch under a new name, because its own upload may never finish (E3).
 async fn upload_embedded_copy(
     engine: &Engine,
@@ -133,8 +164,13 @@ async fn upload_embedded_copy(
     log: &mut LogEntry,
 ) -> Result<(), EngineError> {
     record_probe("engine.embedded_copy_adopted");
-    let (records, damage) = read_log(&engine.store, namespace, log).await?;
-    if !damage.is_empty() {
+    let read = read_logs(&engine.store, namespace, std::slice::from_ref(log), Priority::Commit);
+    let LogContent { records, damaged, .. } = read.await?.remove(0);
+    let copy = log.embedded_copy.as_deref().unwrap_or_default();
+    // Release 0.1.0 wrote no metadata, so the batch may start with a FLUSHALL.
+    let metadata = LogMetadata::from_segment(&log.segment, copy)
+        .unwrap_or(LogMetadata { required_batch: log.batch, ..LogMetadata::default() });
+    if !damaged.is_empty() {
         let cause = tierkv_format::FormatError::ChecksumMismatch("the embedded copy");
         return Err(EngineError::Unreadable {
             object: log.segment.id.get_object_key(namespace, SegmentKind::Log),
@@ -143,8 +179,9 @@ async fn upload_embedded_copy(
     }
     let batch = log.batch;
     let allocate_id = || SegmentId::for_log(epoch, batch, engine.env.next_u64());
-    log.segment = LogSegment::encode(allocate_id(), records.iter().map(Record::view))
-        .upload(engine, namespace, allocate_id)
-        .await;
+    log.segment =
+        LogSegment::encode(allocate_id(), records.iter().map(Record::view), metadata.into())
+            .upload(engine, namespace, allocate_id)
+            .await;
     Ok(())
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use tierkv_format::key::get_position_slot;
-use tierkv_format::{DamageInfo, Key, NamespaceId, Record, RecordKind};
+use tierkv_format::{Key, Record};
 use tierkv_tree::Tree;
 
 use crate::error::ReadError;
@@ -26,8 +26,6 @@ pub(crate) struct Visible {
     pub active: Memtable,
     /// The memtable that is being flushed.
     pub frozen: Option<Arc<Memtable>>,
-    /// The unreadable ranges of the log segments that the takeover replayed, until their flush.
-    pub damage: Vec<DamageInfo>,
     pub tree: Arc<Tree>,
     /// Increases whenever a key's visible record can change.
     pub change_count: u64,
@@ -44,20 +42,6 @@ impl Visible {
     /// Returns the memtables, oldest first.
     pub fn get_memtables(&self) -> impl Iterator<Item = &Memtable> {
         self.frozen.as_deref().into_iter().chain([&self.active])
-    }
-
-    /// Returns the error for the first damaged log range that `is_affected` selects.
-    pub fn check_damage(
-        &self,
-        namespace: NamespaceId,
-        is_affected: impl Fn(&DamageInfo) -> bool,
-    ) -> Result<(), ReadError> {
-        match self.damage.iter().find(|damage| is_affected(damage)) {
-            Some(damage) => Err(ReadError::for_corrupt_object(
-                damage.object.get_object_key(namespace, damage.get_object_kind()),
-            )),
-            None => Ok(()),
-        }
     }
 }
 
@@ -78,23 +62,11 @@ impl Namespace {
         if let Some(record) = row_cache.get(&row_cache.pin(), self.get_generation(), key) {
             return Ok(Lookup::Cached(record.to_record()));
         }
-        match visible.get_from_memtables(key) {
-            Some(record) if record.get_kind() != RecordKind::Damaged => {
-                Ok(Lookup::Uncached(record))
-            }
-            record => {
-                visible.check_damage(self.id, |damage| damage.contains_position(key.position))?;
-                if record.is_some() {
-                    return Err(ReadError::for_damaged_record());
-                }
-                let is_absent = visible.tree.is_absent(key);
-                Ok(if is_absent {
-                    Lookup::Uncached(Record::new_tombstone(key))
-                } else {
-                    Lookup::NeedsIo
-                })
-            }
-        }
+        Ok(match visible.get_from_memtables(key) {
+            Some(record) => Lookup::Uncached(record),
+            None if visible.tree.is_absent(key) => Lookup::Uncached(Record::new_tombstone(key)),
+            None => Lookup::NeedsIo,
+        })
     }
 
     /// Makes a published batch visible. The changes to one slot appear atomically.
@@ -145,7 +117,6 @@ impl Namespace {
         let visible = guard.as_mut().filter(|visible| !Arc::ptr_eq(&visible.tree, &tree))?;
         let _flushed_memtable = visible.frozen.take_if(|_| is_flushed);
         if is_flushed {
-            visible.damage.clear();
             visible.removal_count += 1;
         }
         let old_tree = std::mem::replace(&mut visible.tree, tree);
@@ -164,7 +135,6 @@ impl Namespace {
         let visible = guard.as_mut()?;
         std::mem::swap(&mut visible.active, &mut active);
         std::mem::swap(&mut visible.frozen, &mut frozen);
-        visible.damage.iter_mut().for_each(|damage| damage.is_request_only = true);
         visible.change_count += 1;
         visible.removal_count += 1;
         let old_tree = std::mem::replace(&mut visible.tree, tree);

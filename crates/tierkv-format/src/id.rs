@@ -30,7 +30,7 @@ pub enum SegmentKind {
 
 impl SegmentId {
     /// Returns the ID of a log segment. Its upper 32 bits are the low bits of `batch`, so that
-    /// `repair` can tell which batch an object holds that no intact manifest names.
+    /// a listing shows which batch an object holds that no intact manifest names.
     pub fn for_log(epoch: u64, batch: u64, random: u64) -> Self {
         Self { epoch, random: batch << 32 | random >> 32 }
     }
@@ -65,7 +65,7 @@ impl serde::Serialize for SegmentId {
     }
 }
 
-fn get_log_prefix(namespace: NamespaceId) -> String {
+pub fn get_log_prefix(namespace: NamespaceId) -> String {
     format!("n{namespace:05}/log/")
 }
 

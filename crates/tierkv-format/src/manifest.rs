@@ -6,6 +6,7 @@ use serde::Serialize;
 use crate::envelope::Envelope;
 use crate::error::FormatError;
 use crate::features::FeatureSet;
+use crate::segment::PositionDigest;
 use crate::{SegmentInfo, TreeManifest};
 
 const MANIFEST: Envelope = Envelope { name: "manifest", magic: *b"TKVM", version: 2 };
@@ -24,7 +25,7 @@ pub struct Owner {
 }
 
 /// One group commit that is not yet in a sorted run.
-#[derive(Clone, PartialEq, Serialize, prost::Message)]
+#[derive(Clone, PartialEq, Eq, Serialize, prost::Message)]
 pub struct LogEntry {
     #[prost(uint64, tag = "1")]
     pub batch: u64,
@@ -34,6 +35,10 @@ pub struct LogEntry {
     #[prost(bytes = "bytes", optional, tag = "3")]
     #[serde(skip)]
     pub embedded_copy: Option<Bytes>,
+    /// Limits damage of the segment to its own keys. Absent once a later log holds it.
+    #[prost(message, optional, tag = "25")]
+    #[serde(skip)]
+    pub digest: Option<PositionDigest>,
 }
 
 /// The published state of a namespace.
@@ -79,6 +84,9 @@ pub struct Manifest {
     /// The [`FeatureSet`] that a reader must support. It never loses a feature.
     #[prost(uint64, tag = "15")]
     pub feature_bits: u64,
+    /// In a claim, the epoch of the last activation.
+    #[prost(uint64, optional, tag = "25")]
+    pub owner_epoch: Option<u64>,
 }
 
 impl Manifest {
@@ -96,6 +104,11 @@ impl Manifest {
         let mut parts = manifest.tree.runs.iter().flat_map(|run| &run.parts);
         let is_valid = parts.all(|part| part.summary.is_within_limits(part.byte_count));
         if is_valid { Ok(manifest) } else { Err(FormatError::Malformed(MANIFEST.name)) }
+    }
+
+    /// Returns the epoch in which `owner` served.
+    pub fn get_owner_epoch(&self) -> u64 {
+        self.owner_epoch.unwrap_or(self.epoch)
     }
 }
 

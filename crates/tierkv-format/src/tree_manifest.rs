@@ -7,6 +7,7 @@ use serde::Serialize;
 use crate::heat_summary::HeatInfo;
 use crate::id::{SegmentId, SegmentKind};
 use crate::key::Position;
+use crate::manifest::LogEntry;
 use crate::run_index::ObjectInfo;
 use crate::segment::{RecordSummary, SegmentInfo};
 
@@ -48,6 +49,9 @@ pub struct RunInfo {
     /// Set if an erasure started the merge into this run: the time before which it erases.
     #[prost(uint64, optional, tag = "8")]
     pub erasure_ms: Option<u64>,
+    /// If not empty, the run is provisional: it stands in for these logs, of which some were unreadable.
+    #[prost(message, repeated, tag = "25")]
+    pub source_logs: Vec<LogEntry>,
 }
 
 /// Consecutive segments of a run, listed either inline or in a run index.
@@ -91,6 +95,9 @@ pub struct DamageInfo {
     /// A copy of the object's filter. A position that it excludes is not affected.
     #[prost(message, optional, tag = "7")]
     pub filter: Option<ObjectInfo>,
+    /// It is unknown whether the log's records are the newest versions, so reading it ends nothing.
+    #[prost(bool, tag = "25")]
+    pub is_uncertain: bool,
 }
 
 impl DamageInfo {
@@ -103,6 +110,7 @@ impl DamageInfo {
             is_request_only: false,
             is_dropped: false,
             filter: None,
+            is_uncertain: false,
         }
     }
 

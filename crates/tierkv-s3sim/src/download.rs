@@ -105,6 +105,8 @@ fn attach_body(
     if let Some(fault) = service.faults.draw_fault(Stage::Download, request) {
         if fault.kind == FaultKind::FlipDownload {
             transfer.flipped_bit = Some(range.start * 8 + fault.random % (length * 8));
+        } else if fault.kind == FaultKind::RepeatedFlipDownload {
+            transfer.flipped_bit = Some((range.start + length / 2) * 8);
         } else {
             transfer.end = range.start + fault.random % length;
             is_connection_closed = fault.reply == Reply::Error;

@@ -30,6 +30,10 @@ pub(crate) enum FaultKind {
     FlipUpload,
     FlipDownload,
     TruncateDownload,
+    RepeatedFlipDownload,
+    NotFound,
+    OmitListEntry,
+    FlipListEntry,
 }
 
 /// A point in a request's processing. At most one fault occurs at each.
@@ -39,10 +43,11 @@ pub(crate) enum Stage {
     Upload,
     Delivery,
     Download,
+    Listing,
 }
 
 impl FaultKind {
-    const ALL: [Self; 11] = [
+    const ALL: [Self; 15] = [
         Self::Latency,
         Self::Unavailable,
         Self::Timeout,
@@ -54,17 +59,26 @@ impl FaultKind {
         Self::FlipUpload,
         Self::FlipDownload,
         Self::TruncateDownload,
+        Self::RepeatedFlipDownload,
+        Self::NotFound,
+        Self::OmitListEntry,
+        Self::FlipListEntry,
     ];
 
     fn get_stage(self) -> Option<Stage> {
         match self {
             Self::Latency => None,
-            Self::Unavailable | Self::Timeout | Self::Throttle | Self::Conflict => {
-                Some(Stage::Admission)
-            }
+            Self::Unavailable
+            | Self::Timeout
+            | Self::Throttle
+            | Self::Conflict
+            | Self::NotFound => Some(Stage::Admission),
             Self::TornWrite | Self::FlipUpload => Some(Stage::Upload),
             Self::LostAck | Self::DelayedApply => Some(Stage::Delivery),
-            Self::FlipDownload | Self::TruncateDownload => Some(Stage::Download),
+            Self::FlipDownload | Self::TruncateDownload | Self::RepeatedFlipDownload => {
+                Some(Stage::Download)
+            }
+            Self::OmitListEntry | Self::FlipListEntry => Some(Stage::Listing),
         }
     }
 }
@@ -126,7 +140,10 @@ impl Rule {
             *method == class || (*method == RequestClass::Post && request.is_post)
         };
         let is_conditional_put = class == RequestClass::Put && !request.conditions.is_empty();
+        let is_object_read =
+            matches!(class, RequestClass::Get | RequestClass::Head) && !request.key.is_empty();
         self.count != Some(0)
+            && (self.fault != FaultKind::NotFound || is_object_read)
             && (self.fault != FaultKind::Conflict || is_conditional_put)
             && self.methods.as_ref().is_none_or(|methods| methods.iter().any(is_selected))
             && (self.key_contains.as_ref())

@@ -6,6 +6,7 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
 use crate::bucket::Bucket;
 use crate::error::{Result, S3Error};
+use crate::faults::{Fault, FaultKind, Faults, Stage};
 use crate::request::S3Request;
 use crate::response::{Response, Xml, format_timestamp};
 
@@ -49,7 +50,25 @@ impl Selection<'_> {
     }
 }
 
-pub(crate) fn list_objects(bucket: &Bucket, request: &S3Request) -> Result<Response> {
+/// Removes one of `objects`, or flips one of the low five bits of a character of its key.
+fn damage_page<T>(objects: &mut Vec<(String, T)>, fault: Fault) {
+    let index = fault.random as usize % objects.len();
+    if fault.kind == FaultKind::OmitListEntry {
+        objects.remove(index);
+        return;
+    }
+    let mut characters: Vec<char> = objects[index].0.chars().collect();
+    let offset = (fault.random >> 32) as usize % characters.len();
+    let flipped = u32::from(characters[offset]) ^ 1 << ((fault.random >> 56) % 5);
+    characters[offset] = char::from_u32(flipped).expect("the low bits cannot make a surrogate");
+    objects[index].0 = characters.into_iter().collect();
+}
+
+pub(crate) fn list_objects(
+    faults: &Faults,
+    bucket: &Bucket,
+    request: &S3Request,
+) -> Result<Response> {
     let selection = Selection {
         prefix: request.get_parameter("prefix").unwrap_or(""),
         delimiter: request.get_parameter("delimiter").filter(|delimiter| !delimiter.is_empty()),
@@ -74,17 +93,24 @@ pub(crate) fn list_objects(bucket: &Bucket, request: &S3Request) -> Result<Respo
         if selection.find_common_prefix(&entry).is_some() {
             common_prefixes.push(Xml::default().add_text("Prefix", encode(&entry)));
         } else if let Some(object) = bucket.open_object(&entry)? {
-            objects.push(
-                Xml::default()
-                    .add_text("Key", encode(&entry))
-                    .add_text("LastModified", format_timestamp(object.modified))
-                    .add_text("ETag", object.identity.get_quoted_etag())
-                    .add_text("Size", object.length)
-                    .add_text("StorageClass", "STANDARD"),
-            );
+            let etag = object.identity.get_quoted_etag();
+            objects.push((entry.clone(), (object.modified, etag, object.length)));
         }
         previous = entry;
     }
+    if !objects.is_empty()
+        && let Some(fault) = faults.draw_fault(Stage::Listing, request)
+    {
+        damage_page(&mut objects, fault);
+    }
+    let objects = objects.into_iter().map(|(key, (modified, etag, length))| {
+        Xml::default()
+            .add_text("Key", encode(&key))
+            .add_text("LastModified", format_timestamp(modified))
+            .add_text("ETag", etag)
+            .add_text("Size", length)
+            .add_text("StorageClass", "STANDARD")
+    });
 
     let xml = Xml::default()
         .add_text("Name", &bucket.name)

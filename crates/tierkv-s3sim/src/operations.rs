@@ -81,7 +81,7 @@ pub(crate) fn apply_request(
             Ok(create_response(StatusCode::NO_CONTENT, ""))
         }
         Operation::DeleteObjects => delete_objects(service, bucket, &document),
-        Operation::ListObjects => listing::list_objects(bucket, request),
+        Operation::ListObjects => listing::list_objects(&service.faults, bucket, request),
         Operation::CreateUpload => multipart::create_upload(bucket, request),
         Operation::CompleteUpload => multipart::complete_upload(bucket, request, &document),
         Operation::AbortUpload => multipart::abort_upload(bucket, request),

@@ -74,6 +74,7 @@ async fn process_request(
         let (status, code) = match fault.kind {
             FaultKind::Timeout => return Ok(Outcome::Hang),
             FaultKind::Throttle => (StatusCode::SERVICE_UNAVAILABLE, "SlowDown"),
+            FaultKind::NotFound => (StatusCode::NOT_FOUND, "NoSuchKey"),
             FaultKind::Conflict => (StatusCode::CONFLICT, "ConditionalRequestConflict"),
             _ => (StatusCode::SERVICE_UNAVAILABLE, "ServiceUnavailable"),
         };

@@ -187,6 +187,32 @@ fn damaged_downloads_leave_the_object_intact() {
 }
 
 #[test]
+fn wrong_read_replies_leave_the_object_intact() {
+    let client = &StandIn::start().client;
+    let bytes = generate_bytes(1000);
+    client.set_faults(json!([{"fault": "not_found", "count": 2}, {"fault": "repeated_flip_download", "count": 2}]));
+    assert_eq!(client.put("a", &bytes).status, 200);
+    client.get("a").assert_error(404, "NoSuchKey");
+    assert_eq!(client.send("HEAD", "/bucket/a", &[], b"").status, 404);
+    let damaged = client.get("a").body;
+    assert_eq!(count_different_bits(&damaged, &bytes), 1);
+    assert!(client.get("a").body == damaged);
+    assert!(client.get("a").body == bytes);
+}
+
+#[test]
+fn listing_omits_or_misspells_one_key() {
+    let client = &StandIn::start().client;
+    client.put("key", b"x");
+    client.set_faults(
+        json!([{"fault": "omit_list_entry", "count": 1}, {"fault": "flip_list_entry", "count": 1}]),
+    );
+    assert!(client.list("").get_elements("Key").is_empty());
+    assert_eq!(count_different_bits(client.list("").get_elements("Key")[0].as_bytes(), b"key"), 1);
+    assert_eq!(client.list("").get_elements("Key"), ["key"]);
+}
+
+#[test]
 fn rules_select_by_method_key_and_count() {
     let client = &StandIn::start().client;
     client.set_faults(json!([

@@ -6,11 +6,14 @@ use bytes::Bytes;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::sync::mpsc;
 
-use crate::backend::{Backend, BackendError, Condition, ETag, Method, ObjectMetadata, Upload};
+use crate::backend::{
+    Backend, BackendError, Condition, ETag, Method, Object, ObjectMetadata, Upload,
+};
 use crate::config::{HedgePolicy, Priority};
 use crate::error::StoreError;
 use crate::executor::Call;
 use crate::store::Store;
+use crate::verified_read::Download;
 
 /// How often an object is read back before its upload counts as damaged.
 const READ_BACK_COUNT: usize = 3;
@@ -132,6 +135,35 @@ impl Store {
             }
         };
         self.executor.run_call(Call { byte_count: upload.bytes.len() as u64, ..call }, send).await
+    }
+
+    /// Reads an object whose upload nobody may have proven. Here [`Download::Intact`] has the bytes
+    /// that the upload stored: if `is_intact` rejects them, the upload itself was damaged.
+    pub async fn get_uploaded_object(
+        &self,
+        key: &str,
+        priority: Priority,
+        is_intact: impl Fn(&[u8]) -> bool,
+    ) -> Result<Download, StoreError> {
+        let mut is_etag_md5 = false;
+        let verify = |object: &Object| {
+            is_etag_md5 = object.is_etag_md5();
+            is_etag_md5 || is_intact(&object.bytes)
+        };
+        let mut download = self.get_verified_object(key, priority, verify).await?;
+        // A damaged download can undo the damage of an upload. The ETag rules that out, or else a
+        // second download.
+        if matches!(download, Download::Intact(_)) && !is_etag_md5 {
+            let verify = |object: &Object| is_intact(&object.bytes);
+            download = self.get_verified_object(key, priority, verify).await?;
+        }
+        let Download::Invalid(object) = download else { return Ok(download) };
+        // Under SSE-KMS the ETag is no MD5, but the stored CRC still describes the upload.
+        let call = self.executor.describe_call(Method::Head, key, priority);
+        let metadata = self.head_object(call).await?;
+        let is_uploaded = metadata.etag == object.etag
+            && Upload::new(object.bytes.clone()).is_proven_by(&metadata);
+        Ok(if is_uploaded { Download::Intact(object) } else { Download::Invalid(object) })
     }
 
     /// Returns whether the object holds `upload`, and reads it back only if `metadata` does not tell.

@@ -6,7 +6,7 @@
 use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock};
 
-use tierkv_format::segment::Filter;
+use tierkv_format::segment::{DamageFilter, Filter};
 use tierkv_format::{DamageInfo, Position, SegmentId, SegmentKind};
 
 use crate::error::ReadError;
@@ -17,7 +17,7 @@ use crate::source::{Access, Source};
 pub(crate) struct DamagedRange {
     pub info: DamageInfo,
     /// Set once `info.filter` is loaded, or before the filter of newly found damage is uploaded.
-    filter: Arc<OnceLock<Filter>>,
+    filter: Arc<OnceLock<DamageFilter>>,
 }
 
 impl DamagedRange {
@@ -32,16 +32,21 @@ impl DamagedRange {
         filter: Option<Filter>,
     ) -> Self {
         let info = DamageInfo::new(positions, object, SegmentKind::Table);
-        Self { info, filter: Arc::new(filter.map_or_else(OnceLock::new, OnceLock::from)) }
+        Self {
+            info,
+            filter: Arc::new(
+                filter.map(DamageFilter::from).map_or_else(OnceLock::new, OnceLock::from),
+            ),
+        }
     }
 
-    pub fn get_filter(&self) -> Option<&Filter> {
+    pub fn get_filter(&self) -> Option<&DamageFilter> {
         self.filter.get()
     }
 
     pub async fn load_filter(&self, source: &Source, access: Access) -> Result<(), ReadError> {
         if let (Some(object), None) = (&self.info.filter, self.get_filter()) {
-            let filter = source.load_object(object, access, Filter::from_bytes).await?;
+            let filter = source.load_object(object, access, DamageFilter::from_bytes).await?;
             self.filter.get_or_init(|| filter);
         }
         Ok(())

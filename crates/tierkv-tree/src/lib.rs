@@ -20,6 +20,7 @@ mod inherited_heat;
 mod lookup;
 mod merge;
 mod output_check;
+mod provisional;
 mod reader;
 mod run;
 mod scan;
@@ -35,6 +36,7 @@ pub use context::{SegmentAllocator, TreeConfig, TreeContext};
 
 pub use edit::TreeEdit;
 pub use error::{EditConflict, ReadError};
+pub use provisional::{LogContent, ProvisionalRun};
 pub use scan::ScanPage;
 pub use scrub::{DamagedObject, ScrubCursor, ScrubStep};
 pub use statistics::{TreeShape, TreeStatistics};

@@ -5,7 +5,9 @@ use std::sync::{Arc, OnceLock};
 
 use tierkv_format::run_index::validate_segments;
 use tierkv_format::segment::RecordSummary;
-use tierkv_format::{Position, RunIndex, RunInfo, RunPart, SegmentId, SegmentInfo, SegmentKind};
+use tierkv_format::{
+    LogEntry, Position, RunIndex, RunInfo, RunPart, SegmentId, SegmentInfo, SegmentKind,
+};
 use tierkv_runtime::instrument::record_probe;
 
 use crate::damage::DamagedRange;
@@ -115,6 +117,7 @@ pub(crate) struct Run {
     pub damage: Vec<DamagedRange>,
     pub pending_input_count: usize,
     pub erasure_ms: Option<u64>,
+    pub source_logs: Vec<LogEntry>,
 }
 
 impl Run {
@@ -127,6 +130,7 @@ impl Run {
             parts: Vec::new(),
             damage: Vec::new(),
             erasure_ms: None,
+            source_logs: Vec::new(),
             pending_input_count: 0,
         }
     }
@@ -138,6 +142,7 @@ impl Run {
             damage: info.damage.into_iter().map(DamagedRange::new).collect(),
             pending_input_count: info.pending_input_count as usize,
             erasure_ms: info.erasure_ms,
+            source_logs: info.source_logs,
             ..Self::new(info.id, info.first_batch..=info.last_batch)
         }
     }
@@ -152,6 +157,7 @@ impl Run {
             damage: self.damage.iter().map(|range| range.info).collect(),
             pending_input_count: self.pending_input_count as u32,
             erasure_ms: self.erasure_ms,
+            source_logs: self.source_logs.clone(),
         }
     }
 
@@ -179,6 +185,7 @@ impl Run {
             parts: self.get_parts_from(first_position).to_vec(),
             damage: self.damage.iter().filter_map(|range| range.clip(&positions)).collect(),
             pending_input_count: 0,
+            source_logs: Vec::new(),
             ..*self
         }
     }
@@ -216,6 +223,8 @@ impl Run {
     pub fn list_known_objects(&self) -> impl Iterator<Item = SegmentId> {
         let index_ids = self.parts.iter().flat_map(|part| part.list_index_ids());
         let damage_ids = self.damage.iter().flat_map(DamagedRange::list_objects);
-        self.list_loaded_segments().map(|segment| segment.id).chain(index_ids).chain(damage_ids)
+        let log_ids = self.source_logs.iter().map(|log| log.segment.id);
+        let segment_ids = self.list_loaded_segments().map(|segment| segment.id);
+        segment_ids.chain(index_ids).chain(damage_ids).chain(log_ids)
     }
 }

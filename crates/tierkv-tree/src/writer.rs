@@ -50,6 +50,10 @@ impl Uploader {
         Self { source, allocator, priority: Priority::Compaction }
     }
 
+    pub fn for_flush(source: Arc<Source>, allocator: Arc<dyn SegmentAllocator>) -> Self {
+        Self { source, allocator, priority: Priority::Warmup }
+    }
+
     /// Returns false if the store holds other bytes, so that the object needs a new ID.
     async fn try_create(&self, id: SegmentId, bytes: Bytes) -> Result<bool, ReadError> {
         let key = self.source.get_object_key(id, SegmentKind::Table);
@@ -340,18 +344,20 @@ impl Tree {
         allocator: Arc<dyn SegmentAllocator>,
         input: FlushInput,
     ) -> Result<TreeEdit, ReadError> {
-        let uploader =
-            Uploader { source: self.source.clone(), allocator, priority: Priority::Warmup };
-        let task = write_run(self.clone(), uploader, input);
-        self.source.context.env.spawn(Placement::Background, task).await
+        let (tree, uploader) = (self.clone(), Uploader::for_flush(self.source.clone(), allocator));
+        let task = async move { write_run(&tree, &uploader, input).await };
+        let (run, added) = self.source.context.env.spawn(Placement::Background, task).await?;
+        let changes = if run.is_empty() { vec![] } else { vec![Change::AddRun(Arc::new(run))] };
+        Ok(TreeEdit { added, removed: Vec::new(), changes })
     }
 }
 
-async fn write_run(
-    tree: Tree,
-    uploader: Uploader,
+/// Returns the run of `input`, and the objects that were uploaded for it.
+pub(crate) async fn write_run(
+    tree: &Tree,
+    uploader: &Uploader,
     input: FlushInput,
-) -> Result<TreeEdit, ReadError> {
+) -> Result<(Run, Vec<SegmentId>), ReadError> {
     let mut heats = tree.inherit_heat(&input.records).await.into_iter();
     let older_bytes = tree.get_record_bytes();
     let context = &uploader.source.context;
@@ -373,6 +379,5 @@ async fn write_run(
     uploader.source.save_schedule.record_use();
     context.counters.flushes_total.add(1);
     context.counters.flush_written_bytes_total.add(run.estimate_total(|part| part.byte_count));
-    let changes = if run.is_empty() { vec![] } else { vec![Change::AddRun(Arc::new(run))] };
-    Ok(TreeEdit { added, removed: Vec::new(), changes })
+    Ok((run, added))
 }

@@ -55,6 +55,19 @@ pub fn list_cases() -> Vec<Case> {
             WatchIgnoresEpoch,
         ]
     }));
+    cases.extend(list_small_cases("following logs", crate::following_logs::FollowingLogs, {
+        use crate::following_logs::Defect::*;
+        &[
+            DiscardFollowingLogs,
+            ListBeforeClaim,
+            ClaimForgetsOwnerEpoch,
+            AdoptSupersededLogs,
+            AdoptPastGap,
+            AdoptClearingBatch,
+            ClearInOneObject,
+            OverwriteUndoesFencing,
+        ]
+    }));
     cases.extend(list_small_cases("runs", runs::Runs, {
         use runs::Defect::*;
         &[

@@ -6,6 +6,7 @@ mod abandoned_writes;
 mod cases;
 mod checker;
 mod clock;
+mod following_logs;
 mod init;
 mod ownership;
 mod repair;

@@ -19,6 +19,8 @@ struct History {
     /// The keys of the objects that the head needs, and that its predecessor needed.
     head_keys: BTreeSet<String>,
     previous_keys: BTreeSet<String>,
+    /// The two manifests before the head, newest first.
+    predecessors: [Option<Arc<Manifest>>; 2],
 }
 
 /// What was sent for one immutable object.
@@ -94,6 +96,22 @@ impl BucketMonitor {
     /// Stops the checks, before a fault replaces or damages the manifests.
     pub fn disable(&self) {
         self.state.lock().is_disabled = true;
+    }
+
+    /// Makes the head's predecessor the head, before a fault overwrites the head, if `other_object`
+    /// holds that predecessor. Returns the manifest that the head replaced in its object.
+    pub fn rewind_head(&self, namespace: NamespaceId, other_object: &Bytes) -> Option<Bytes> {
+        let mut state = self.state.lock();
+        let history = state.namespaces.get_mut(&namespace)?;
+        let [Some(previous), Some(replaced)] = history.predecessors.clone() else { return None };
+        // The loss of an activation stops takeovers until an operator accepts it.
+        let is_activation = previous.owner_epoch.is_some() && history.head.owner_epoch.is_none();
+        if previous.to_bytes() != *other_object || is_activation {
+            return None;
+        }
+        (history.head, history.predecessors) = (previous, [None, None]);
+        history.head_keys = std::mem::take(&mut history.previous_keys);
+        Some(replaced.to_bytes())
     }
 
     pub fn list_heads(&self) -> Vec<Arc<Manifest>> {
@@ -188,12 +206,16 @@ impl State {
         );
         let head_keys = self.list_needed_keys(namespace, &manifest);
         let previous = self.namespaces.remove(&namespace);
+        let predecessors = previous
+            .as_ref()
+            .map(|history| [Some(history.head.clone()), history.predecessors[0].clone()])
+            .unwrap_or_default();
         let previous_keys = previous.map(|history| history.head_keys).unwrap_or_default();
         let result = head_keys
             .difference(&previous_keys)
             .try_for_each(|key| self.check_object(key, objects));
         let head = Arc::new(manifest);
-        self.namespaces.insert(namespace, History { head, head_keys, previous_keys });
+        self.namespaces.insert(namespace, History { head, head_keys, previous_keys, predecessors });
         result
     }
 

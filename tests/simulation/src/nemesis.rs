@@ -18,6 +18,7 @@ use crate::workload::read_keys_from;
 use crate::world::World;
 
 mod environment;
+mod head_overwrite;
 mod processes;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,6 +57,8 @@ pub enum FaultKind {
     DelayedReplies,
     /// Manifests are torn to no bytes.
     EmptyManifests,
+    /// Every node crashes with its disk, and an outside write replaces a head.
+    OverwrittenHead,
     DiskErrors,
     ClockJump,
     ClockFreeze,
@@ -154,6 +157,7 @@ impl Injection {
             }
             InterruptedTakeover => self.interrupt_takeover(index).await,
             CrashAll => self.crash_all_nodes().await,
+            OverwrittenHead => self.overwrite_head().await,
             TaskStalls => self.stall_tasks().await,
             Isolate => self.isolate_node(index).await,
             Partition => self.partition_network().await,

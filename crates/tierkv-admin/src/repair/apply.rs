@@ -2,17 +2,16 @@
 //!
 //! Nothing changes until the first manifest write, so an interrupted repair can be run again.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use tierkv_cache::{DiskCache, MetadataCache};
-use tierkv_engine::read_log;
+use tierkv_engine::{EpochAllocator, LogReread, read_logs, reread_source_logs};
 use tierkv_format::id::get_manifest_key;
 use tierkv_format::{Manifest, NamespaceId, SegmentId};
-use tierkv_runtime::{Env, MemoryPool};
-use tierkv_store::Condition;
-use tierkv_tree::{FlushInput, SegmentAllocator, Tree, TreeConfig, TreeContext};
+use tierkv_runtime::MemoryPool;
+use tierkv_store::{Condition, Priority};
+use tierkv_tree::{FlushInput, Tree, TreeConfig, TreeContext};
 
 use super::{NamespacePlan, RepairOptions, RepairPlan};
 use crate::finding::{ObjectKind, Problem};
@@ -22,17 +21,6 @@ use crate::{Admin, store_record_copies};
 const METADATA_CACHE_BYTES: usize = 64 << 20;
 const COMPACTION_MEMORY_BYTES: usize = 1 << 30;
 const MAX_WRITE_ATTEMPT_COUNT: usize = 10;
-
-struct Allocator {
-    env: Env,
-    epoch: u64,
-}
-
-impl SegmentAllocator for Allocator {
-    fn allocate(&self) -> SegmentId {
-        SegmentId { epoch: self.epoch, random: self.env.next_u64() }
-    }
-}
 
 impl Admin {
     /// Applies `plan`. The caller ensures that no node runs: the lost manifest may have named an
@@ -65,6 +53,8 @@ impl Admin {
         // A lost manifest may have published a later clock, and been a claim of the next epoch.
         manifest.clock_ms = manifest.clock_ms.max(now_ms);
         manifest.epoch += 2;
+        manifest.owner_epoch = None;
+        plan.continuation.following.append_to(&mut manifest);
         if options.accepts_rollback || plan.base.is_none() {
             // Nodes remember unknown later numbers. No namespace has an epoch for each millisecond
             // since 1970, nor a manifest for each microsecond. The sequence keeps its parity.
@@ -103,8 +93,16 @@ impl Admin {
         if has_finding(ObjectKind::HeatSummary) {
             manifest.tree.heat_summaries.clear();
         }
-        let allocator = Arc::new(Allocator { env: self.env.clone(), epoch: manifest.epoch });
+        let allocator = Arc::new(EpochAllocator { env: self.env.clone(), epoch: manifest.epoch });
         let mut tree = self.open_tree(plan.namespace, manifest);
+        for run in tree.list_provisional_runs() {
+            if let LogReread::Improved(logs) =
+                reread_source_logs(&self.store, plan.namespace, &run).await?
+            {
+                tree = tree
+                    .apply(&tree.rebuild_provisional_run(allocator.clone(), &run, logs).await?)?;
+            }
+        }
         let is_in_run = |kind| !matches!(kind, ObjectKind::HeatSummary | ObjectKind::LogSegment);
         for finding in findings
             .iter()
@@ -120,53 +118,29 @@ impl Admin {
         }
         // Only runs can record damage, and a run is older than every log.
         if has_finding(ObjectKind::LogSegment) || !plan.uncertain.is_empty() {
-            let mut inputs = self.convert_logs(plan.namespace, manifest).await?;
-            manifest.logs.clear();
-            if !plan.uncertain.is_empty() {
-                manifest.last_batch += 1;
-                let (first_batch, last_batch) = (manifest.last_batch, manifest.last_batch);
-                let damage = plan.uncertain.clone();
-                inputs.push(FlushInput { records: Vec::new(), damage, first_batch, last_batch });
-            }
-            for input in inputs {
-                tree = tree.apply(&tree.flush(allocator.clone(), input).await?)?;
-            }
+            let logs = std::mem::take(&mut manifest.logs);
+            let logs = read_logs(&self.store, plan.namespace, &logs, Priority::Compaction).await?;
+            tree = tree.apply(&tree.flush_logs(allocator.clone(), logs).await?)?;
+        }
+        if !plan.uncertain.is_empty() {
+            manifest.last_batch += 1;
+            let (first_batch, last_batch) = (manifest.last_batch, manifest.last_batch);
+            let input = FlushInput {
+                records: Vec::new(),
+                damage: plan.uncertain.clone(),
+                first_batch,
+                last_batch,
+            };
+            tree = tree.apply(&tree.flush(allocator.clone(), input).await?)?;
         }
         if options.drops_damaged {
+            for run in tree.list_provisional_runs() {
+                tree = tree.apply(&run.confirm_damage())?;
+            }
             tree = tree.apply(&tree.drop_damage(|_| true))?;
         }
         manifest.tree = tree.get_manifest();
         Ok(())
-    }
-
-    /// Returns the logs as runs, oldest first. A new run starts at each damaged log, so that its
-    /// damage hides the older logs, and at a FLUSHALL, which applies to whole runs.
-    async fn convert_logs(
-        &self,
-        namespace: NamespaceId,
-        manifest: &Manifest,
-    ) -> Result<Vec<FlushInput>> {
-        let is_cleared = |batch| Some(batch) <= manifest.tree.cleared_through_batch;
-        let mut runs: Vec<(FlushInput, BTreeMap<_, _>)> = Vec::new();
-        for log in &manifest.logs {
-            let (records, damage) = read_log(&self.store, namespace, log).await?;
-            let is_continuation =
-                |(run, _): &(FlushInput, _)| is_cleared(run.last_batch) == is_cleared(log.batch);
-            if !damage.is_empty() || !runs.last().is_some_and(is_continuation) {
-                let run = FlushInput { damage, first_batch: log.batch, ..Default::default() };
-                runs.push((run, BTreeMap::new()));
-            }
-            let (run, latest_records) = runs.last_mut().expect("the first log starts a run");
-            run.last_batch = log.batch;
-            latest_records.extend(
-                records.into_iter().map(|record| (record.get_key().to_owned_key(), record)),
-            );
-        }
-        let finish = |(run, records): (_, BTreeMap<_, _>)| FlushInput {
-            records: records.into_values().collect(),
-            ..run
-        };
-        Ok(runs.into_iter().map(finish).collect())
     }
 
     /// Replaces `replaced`, and reads the object back until it holds one of this call's uploads.

@@ -2,28 +2,22 @@
 //!
 //! The lost object held either the predecessor or the successor of the surviving manifest, and
 //! nothing tells which. Every write that a successor acknowledged is in a log segment whose batch
-//! follows the survivor's last one (E1, G1). Such a segment may equally never have been published,
-//! so it is not adopted: its keys become errors. If the batch numbers of these segments have a gap,
+//! follows the survivor's last one (E1, G1). The lost manifest may equally have been an
+//! activation that rejected such a segment, so it is not adopted: its keys become errors.
+//! If the batch numbers of these segments have a gap,
 //! a segment may be lost too, and all keys become errors.
 
 use std::collections::BTreeMap;
 
-use anyhow::Result;
-use tierkv_format::{
-    DamageInfo, Manifest, NamespaceId, SegmentId, SegmentInfo, SegmentKind, decode_segment,
-};
+use anyhow::{Result, bail};
+use tierkv_engine::list_following_logs;
+use tierkv_format::{DamageInfo, Manifest, NamespaceId, SegmentInfo, SegmentKind, decode_segment};
+use tierkv_store::Download;
 
-use crate::{Admin, download_stored_bytes};
+use crate::{Admin, download_object};
 
 /// Ranges are stored in the manifest. Above this count, neighbouring ones are joined.
 const MAX_RANGE_COUNT: usize = 4096;
-
-/// Returns by how many batches the log segment `id` follows `manifest`, if it does.
-fn get_batch_distance(id: SegmentId, manifest: &Manifest) -> Option<i32> {
-    // The ID holds the low 32 bits of the batch number.
-    let distance = ((id.random >> 32) as u32).wrapping_sub(manifest.last_batch as u32) as i32;
-    (id.epoch >= manifest.epoch && distance > 0).then_some(distance)
-}
 
 /// Joins the ranges with the smallest gaps until at most `max_count` remain. `ranges` is sorted.
 fn limit_range_count(mut ranges: Vec<DamageInfo>, max_count: usize) -> Vec<DamageInfo> {
@@ -49,21 +43,18 @@ impl Admin {
         namespace: NamespaceId,
         survivor: &Manifest,
     ) -> Result<Vec<DamageInfo>> {
-        let keys = self.list_segment_keys(namespace).await?;
-        let log_keys = keys.iter().filter(|key| key.contains("/log/"));
-        let ids = log_keys.filter_map(|key| SegmentId::parse_object_key(key));
-        let mut logs: Vec<_> =
-            ids.filter_map(|id| Some((get_batch_distance(id, survivor)?, id))).collect();
-        logs.sort_unstable();
         let all_positions = self.cluster_record.get_slot_map().get_positions(namespace);
-        let (mut ranges, mut previous_distance) = (BTreeMap::new(), 0);
-        for (distance, id) in logs {
-            if distance - std::mem::replace(&mut previous_distance, distance) > 1 {
+        let (mut ranges, mut previous_batch) = (BTreeMap::new(), survivor.last_batch);
+        for (batch, id) in list_following_logs(&self.store, survivor).await? {
+            if batch - std::mem::replace(&mut previous_batch, batch) > 1 {
                 ranges.insert(all_positions.clone().into_inner(), id);
             }
-            let object =
-                download_stored_bytes(&self.store, &id.get_object_key(namespace, SegmentKind::Log))
-                    .await?;
+            let key = id.get_object_key(namespace, SegmentKind::Log);
+            let (object, is_as_uploaded) = match download_object(&self.store, &key).await? {
+                Download::Intact(object) => (object, true),
+                Download::Invalid(object) => (object, false),
+                Download::NotFound => bail!("{key} is listed, but its download gets 404"),
+            };
             let positions = match SegmentInfo::from_footer(id, &object.bytes) {
                 Ok(info) => {
                     let decoded = decode_segment(&info, object.bytes)?;
@@ -74,20 +65,23 @@ impl Admin {
                     keys.chain(decoded.damaged).collect()
                 }
                 // These bytes were damaged on upload, so the upload was never proven (W1).
-                Err(error) if object.is_etag_md5() && !error.is_unsupported() => Vec::new(),
+                Err(error) if is_as_uploaded && !error.is_unsupported() => Vec::new(),
                 Err(_) => vec![all_positions.clone()],
             };
             ranges.extend(positions.into_iter().map(|range| (range.into_inner(), id)));
         }
-        let ranges = ranges
-            .into_iter()
-            .map(|((first, last), object)| DamageInfo::new(first..=last, object, SegmentKind::Log));
+        let ranges = ranges.into_iter().map(|((first, last), object)| DamageInfo {
+            is_uncertain: true,
+            ..DamageInfo::new(first..=last, object, SegmentKind::Log)
+        });
         Ok(limit_range_count(ranges.collect(), MAX_RANGE_COUNT))
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use tierkv_format::SegmentId;
+
     use super::*;
 
     #[test]
@@ -101,15 +95,5 @@ mod tests {
         };
         assert_eq!(join(5), [1..=1, 3..=20, 100..=100, 110..=110]);
         assert_eq!(join(2), [1..=20, 100..=110]);
-    }
-
-    #[test]
-    fn batch_comparison_survives_wraparound() {
-        let manifest = Manifest { epoch: 2, last_batch: u32::MAX.into(), ..Manifest::default() };
-        let is_after = |epoch, batch| {
-            get_batch_distance(SegmentId::for_log(epoch, batch, 7), &manifest).is_some()
-        };
-        assert!(is_after(2, manifest.last_batch + 1));
-        assert!(!is_after(2, manifest.last_batch) && !is_after(1, manifest.last_batch + 1));
     }
 }

@@ -11,10 +11,12 @@ use std::fmt;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
+use tierkv_engine::{LogReread, reread_source_logs};
 use tierkv_format::id::get_manifest_key;
 use tierkv_format::{DamageInfo, Manifest, NamespaceId, SegmentId, SegmentKind};
 
 use crate::Admin;
+use crate::continuation::Continuation;
 use crate::finding::{Finding, ObjectKind, Problem, convert_to_slots, format_slots};
 use crate::manifests::ManifestPair;
 use crate::verify::Verification;
@@ -37,10 +39,13 @@ struct NamespacePlan {
     stored: ManifestPair,
     /// The newest intact manifest.
     base: Option<Arc<Manifest>>,
+    continuation: Continuation,
     /// What a lost manifest may have changed.
     uncertain: Vec<DamageInfo>,
     /// Segments that the manifest records as damaged, and that are intact again.
     restorable: BTreeSet<SegmentId>,
+    /// The keys of those segments, and of the logs of provisional runs that are intact again.
+    restorable_keys: Vec<String>,
     findings: Vec<Finding>,
 }
 
@@ -56,18 +61,32 @@ impl NamespacePlan {
     /// that out.
     fn needs_trusted_logs(&self, options: &RepairOptions) -> bool {
         self.base.is_some()
-            && !self.stored.list_lost().is_empty()
+            && self.has_lost_commit()
             && !(options.trusts_logs || options.accepts_rollback)
+    }
+
+    /// Returns whether an object that may hold the last commit is unreadable.
+    fn has_lost_commit(&self) -> bool {
+        !self.stored.list_lost().is_empty() || self.continuation.unreadable_log.is_some()
+    }
+
+    fn needs_accepted_rollback(&self, options: &RepairOptions) -> bool {
+        self.continuation.following.later_owner_log.is_some() && !options.accepts_rollback
     }
 
     fn has_changes(&self, options: &RepairOptions) -> bool {
         match self.base {
             None => options.drops_damaged,
-            Some(_) if self.needs_trusted_logs(options) => false,
+            Some(_)
+                if self.needs_trusted_logs(options) || self.needs_accepted_rollback(options) =>
+            {
+                false
+            }
             Some(_) => {
                 options.accepts_rollback
-                    || !self.stored.list_lost().is_empty()
-                    || !self.restorable.is_empty()
+                    || self.has_lost_commit()
+                    || !self.continuation.following.logs.is_empty()
+                    || !self.restorable_keys.is_empty()
                     || self.list_treated_findings(options).next().is_some()
             }
         }
@@ -88,7 +107,24 @@ impl NamespacePlan {
                 "the affected keys return CORRUPT until they are overwritten, erased or dropped"
             }
         };
+        if self.needs_accepted_rollback(options) {
+            let step = "its manifests were restored from an old copy: it stays unavailable without --accept-rollback";
+            return vec![step.to_owned()];
+        }
         let mut steps = Vec::new();
+        if let Some(object) = &self.continuation.unreadable_log {
+            let step = format!("{object} follows the newest manifest and is damaged");
+            if self.needs_trusted_logs(options) {
+                return vec![format!(
+                    "{step}: the namespace stays unavailable unless you restore it, or --trust-logs gives it up"
+                )];
+            }
+            steps.push(format!("{step}: give it up"));
+        }
+        for log in &self.continuation.following.logs {
+            let object = log.entry.segment.id.get_object_key(self.namespace, SegmentKind::Log);
+            steps.push(format!("{object} follows the newest manifest: publish its writes"));
+        }
         for (index, _) in self.stored.list_lost() {
             let object = get_manifest_key(self.namespace, index);
             if self.needs_trusted_logs(options) {
@@ -113,8 +149,7 @@ impl NamespacePlan {
                 "it may have changed {count} keys or key ranges in slots {slots}: {outcome}"
             ));
         }
-        for id in &self.restorable {
-            let object = id.get_object_key(self.namespace, SegmentKind::Table);
+        for object in &self.restorable_keys {
             steps.push(format!(
                 "{object} is intact again: serve its keys, unless other damage overlaps them"
             ));
@@ -188,6 +223,56 @@ impl fmt::Display for RepairPlan {
 }
 
 impl Admin {
+    async fn plan_namespace(
+        &self,
+        namespace: NamespaceId,
+        options: &RepairOptions,
+    ) -> Result<NamespacePlan> {
+        let mut verification = Verification::new(self, namespace);
+        let confirmation =
+            verification.repeat_until_confirmed(async |verification, pair| {
+                match pair.get_newest() {
+                    Some(base) => verification.check_manifest(base).await,
+                    None => Ok(Vec::new()),
+                }
+            });
+        let (stored, findings) = confirmation.await?;
+        let mut plan = NamespacePlan {
+            namespace,
+            base: stored.get_newest().cloned(),
+            continuation: self.read_continuation(namespace, &stored).await?,
+            stored,
+            uncertain: Vec::new(),
+            restorable: BTreeSet::new(),
+            restorable_keys: Vec::new(),
+            findings,
+        };
+        let Some(base) = &plan.base else { return Ok(plan) };
+        let tree = self.open_tree(namespace, base);
+        plan.restorable = tree.list_restorable_objects().await?;
+        let mut intact_ids = plan.restorable.clone();
+        for run in tree.list_provisional_runs() {
+            if let LogReread::Improved(logs) =
+                reread_source_logs(&self.store, namespace, &run).await?
+            {
+                let intact_logs = logs.iter().filter(|log| log.damaged.is_empty());
+                intact_ids.extend(intact_logs.map(|log| log.entry.segment.id));
+            }
+        }
+        let restored = plan.findings.extract_if(.., |finding| {
+            finding.problem == Problem::Recorded
+                && SegmentId::parse_object_key(&finding.object)
+                    .is_some_and(|id| intact_ids.contains(&id))
+        });
+        plan.restorable_keys = restored.map(|finding| finding.object).collect();
+        if !plan.stored.list_lost().is_empty()
+            || (plan.has_lost_commit() && !options.accepts_rollback)
+        {
+            plan.uncertain = self.find_uncertain_ranges(namespace, base).await?;
+        }
+        Ok(plan)
+    }
+
     /// Reads every object of the selected namespaces, and changes nothing.
     pub async fn plan_repair(&self, options: RepairOptions) -> Result<RepairPlan> {
         ensure!(
@@ -196,30 +281,7 @@ impl Admin {
         );
         let mut namespaces = Vec::new();
         for namespace in self.select_namespaces(&options.namespaces)? {
-            let stored = self.read_manifest_pair(namespace).await?;
-            let base = stored.get_newest().cloned();
-            let (mut uncertain, mut restorable, mut findings) =
-                (Vec::new(), BTreeSet::new(), Vec::new());
-            if let Some(base) = &base {
-                findings = Verification::new(self, namespace).check_manifest(base).await?;
-                restorable = self.open_tree(namespace, base).list_restorable_objects().await?;
-                findings.retain(|finding| {
-                    finding.problem != Problem::Recorded
-                        || SegmentId::parse_object_key(&finding.object)
-                            .is_none_or(|id| !restorable.contains(&id))
-                });
-                if !stored.list_lost().is_empty() {
-                    uncertain = self.find_uncertain_ranges(namespace, base).await?;
-                }
-            }
-            namespaces.push(NamespacePlan {
-                namespace,
-                stored,
-                base,
-                uncertain,
-                restorable,
-                findings,
-            });
+            namespaces.push(self.plan_namespace(namespace, &options).await?);
         }
         Ok(RepairPlan {
             options,

@@ -2,5 +2,6 @@
 
 mod bucket;
 mod inspect;
+mod logs;
 mod lost_manifest;
 mod lost_segment;

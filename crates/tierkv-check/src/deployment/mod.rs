@@ -116,7 +116,7 @@ impl Deployment {
         let deployment = Self {
             store_process: spawner.spawn(command, &directory.join("store.log"))?,
             nodes,
-            store: StoreControl { endpoint: format!("http://{store_address}") },
+            store: StoreControl::new(format!("http://{store_address}")),
             store_directory,
             network,
             disk_restored_at: Mutex::default(),

@@ -21,6 +21,7 @@ use tierkv_history::Event;
 
 pub use self::keys::{Key, MAX_TTL, Step};
 pub use self::session::{Session, create_command};
+use crate::misreads::Misreads;
 use crate::target::Target;
 
 const WRITER_COUNT: usize = 36;
@@ -48,6 +49,8 @@ pub struct Recorder {
     pub counts: Mutex<BTreeMap<String, u64>>,
     /// Replies that contradict the interface whatever the history is.
     pub protocol_errors: Mutex<Vec<String>>,
+    misreads: Misreads,
+    /// The `CORRUPT` replies that `misreads` does not explain.
     pub corrupt_replies: Mutex<Vec<String>>,
 }
 
@@ -67,6 +70,7 @@ impl Recorder {
             events: Mutex::default(),
             counts: Mutex::default(),
             protocol_errors: Mutex::default(),
+            misreads: target.store.as_ref().map(|store| store.misreads.clone()).unwrap_or_default(),
             corrupt_replies: Mutex::default(),
         })
     }

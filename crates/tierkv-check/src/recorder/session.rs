@@ -162,7 +162,7 @@ impl Recorder {
     ) -> Event {
         let (outcome, note) = match reply {
             Reply::Error(message) => (
-                self.interpret_error(step, address, message),
+                self.interpret_error(step, address, start_us, message),
                 format!("{address} {}", get_error_code(message.as_bytes())),
             ),
             _ => match step.interpret_reply(reply) {
@@ -180,10 +180,18 @@ impl Recorder {
         }
     }
 
-    fn interpret_error(&self, step: &Step, address: SocketAddr, message: &str) -> Outcome {
+    fn interpret_error(
+        &self,
+        step: &Step,
+        address: SocketAddr,
+        start_us: u64,
+        message: &str,
+    ) -> Outcome {
         let code = get_error_code(message.as_bytes());
         self.increment_count(code);
+        let send_time = self.start + Duration::from_micros(start_us);
         match code {
+            "CORRUPT" if self.misreads.explains_reply(message, send_time) => Outcome::Refused,
             "CORRUPT" => {
                 self.corrupt_replies.lock().push(format!(
                     "{:.3} {address}: {message}",

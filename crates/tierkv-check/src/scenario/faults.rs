@@ -74,6 +74,7 @@ fn run_phases(
     record_under_faults(args, report, target, recorder, &mut probe)?;
     let healed_at = Instant::now();
     target.wait_until_settled()?;
+    target.store.iter().for_each(|store| store.misreads.wait_for_recovery());
     let keys = recorder.list_keys();
     check_progress(report, recorder, &keys, healed_at);
     if let Some(deadline) = erasure_deadline {

@@ -42,7 +42,6 @@ impl Namespace {
         let is_due = manifest.logs.len() >= config.flush_log_count
             || visible.active.get_byte_count() >= config.memtable_bytes.min(share_bytes / 2)
             || pool.get_used_bytes() >= pool.get_limit_bytes()
-            || !visible.damage.is_empty()
             || first_log.batch <= self.requested_flush_batch.load(Ordering::SeqCst);
         if !is_due {
             return;
@@ -53,8 +52,7 @@ impl Namespace {
         let Some(visible) = guard.as_mut() else { return };
         let memtable = Arc::new(std::mem::replace(&mut visible.active, next));
         visible.frozen = Some(memtable.clone());
-        let (damage, first_batch, last_batch) =
-            (visible.damage.clone(), first_log.batch, manifest.last_batch);
+        let (first_batch, last_batch) = (first_log.batch, manifest.last_batch);
         drop(guard);
 
         let namespace = self.clone();
@@ -64,7 +62,7 @@ impl Namespace {
             let _ = namespace.wait_until_published(has_room).await;
             let create_input = || {
                 let records = merge_batches(memtable.get_batches(), 0..=Position::MAX);
-                FlushInput { records, damage: damage.clone(), first_batch, last_batch }
+                FlushInput { records, damage: Vec::new(), first_batch, last_batch }
             };
             namespace.retry_until_done("flush", || namespace.flush_records(create_input())).await;
         });

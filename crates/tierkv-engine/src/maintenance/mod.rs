@@ -5,6 +5,7 @@ mod collector;
 mod compaction;
 mod erasure;
 mod flush;
+mod log_recovery;
 mod upkeep;
 
 use std::sync::Arc;
@@ -32,6 +33,7 @@ impl Namespace {
             self.clone().run_erasure(purger, full_compaction_sender),
         );
         self.spawn_task(Placement::Control, self.clone().run_clock_adjustment());
+        self.spawn_task(Placement::Control, self.clone().run_log_recovery());
         self.start_upkeep();
     }
 

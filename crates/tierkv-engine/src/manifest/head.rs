@@ -7,13 +7,10 @@ use tierkv_format::envelope::Envelope;
 use tierkv_format::id::get_manifest_key;
 use tierkv_format::{FeatureSet, FormatError, Manifest, NamespaceId};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
-use tierkv_store::{Priority, Store, StoreError};
+use tierkv_store::{Download, Priority, Store};
 
 use crate::error::EngineError;
 
-const MAX_DOWNLOAD_COUNT: usize = 8;
-/// The same damaged bytes this many times show that the stored object has rotted.
-const ROTTEN_DOWNLOAD_COUNT: usize = 3;
 /// A busy owner can change an object between any two reads of it.
 const MAX_HEAD_READ_COUNT: usize = 24;
 
@@ -32,35 +29,26 @@ pub(crate) async fn read_enveloped<T>(
     decode: fn(&Bytes) -> Result<T, FormatError>,
 ) -> Result<Option<Enveloped<T>>, EngineError> {
     let create_error = |cause| EngineError::Unreadable { object: key.to_owned(), cause };
-    let mut damaged_downloads = Vec::new();
-    let mut was_intact = false;
-    for _ in 0..MAX_DOWNLOAD_COUNT {
-        let object = match store.get_object(key, Priority::Commit).await {
-            Err(StoreError::NotFound { .. }) => return Ok(None),
-            result => result?,
-        };
-        if Envelope::is_intact(&object.bytes) {
-            // A damaged download can undo the damage of an upload. The ETag rules that out, or else
-            // a second download.
-            if !object.is_etag_md5() && !std::mem::replace(&mut was_intact, true) {
-                continue;
-            }
-            let content = Some(decode(&object.bytes).map_err(create_error)?);
-            return Ok(Some(Enveloped { content, etag: object.etag }));
+    let is_intact = |bytes: &[u8]| {
+        let is_intact = Envelope::is_intact(bytes);
+        if !is_intact {
+            record_probe("engine.damaged_manifest_download");
         }
-        if object.is_etag_md5() || is_bug_planted("no_etag_void_test") {
-            record_probe("engine.void_manifest");
-            return Ok(Some(Enveloped { content: None, etag: object.etag }));
-        }
-        record_probe("engine.damaged_manifest_download");
-        let repeat_count = damaged_downloads.iter().filter(|bytes| **bytes == object.bytes).count();
-        if repeat_count + 1 == ROTTEN_DOWNLOAD_COUNT {
+        is_intact || is_bug_planted("no_etag_void_test")
+    };
+    let object = match store.get_uploaded_object(key, Priority::Commit, is_intact).await? {
+        Download::NotFound => return Ok(None),
+        Download::Intact(object) => object,
+        Download::Invalid(_) => {
             return Err(create_error(FormatError::ChecksumMismatch("the envelope")));
         }
-        damaged_downloads.push(object.bytes);
+    };
+    if !Envelope::is_intact(&object.bytes) {
+        record_probe("engine.void_manifest");
+        return Ok(Some(Enveloped { content: None, etag: object.etag }));
     }
-    let cause = format!("{MAX_DOWNLOAD_COUNT} downloads in a row were damaged");
-    Err(StoreError::Unavailable { key: key.to_owned(), cause }.into())
+    let content = Some(decode(&object.bytes).map_err(create_error)?);
+    Ok(Some(Enveloped { content, etag: object.etag }))
 }
 
 /// One of the two manifest objects.

@@ -29,6 +29,7 @@ pub(crate) async fn swap_manifest(
     proposal.sequence = parent.manifest.sequence + 1;
     engine.adopt_features(parent.manifest.get_features());
     proposal.feature_bits = engine.get_features().to_bits();
+    assert_valid_successor(&parent.manifest, &proposal);
     let mut swap = Swap { engine, parent, proposal, nonces: Vec::new() };
     let mut replaced = parent.other.clone();
     let mut backoff = Backoff::new(Duration::from_secs(1));
@@ -49,6 +50,27 @@ pub(crate) async fn swap_manifest(
         }
         backoff.wait(&engine.env).await;
     }
+}
+
+/// # Panics
+/// If publishing `proposal` would undo a part of `parent`, or disorder the logs.
+fn assert_valid_successor(parent: &Manifest, proposal: &Manifest) {
+    let list_counters = |manifest: &Manifest| {
+        [
+            ("epoch", manifest.epoch),
+            ("owner_epoch", manifest.get_owner_epoch()),
+            ("last_batch", manifest.last_batch),
+            ("clock_ms", manifest.clock_ms),
+            ("request_floor_ms", manifest.request_floor_ms),
+            ("erased_before_ms", manifest.erased_before_ms),
+            ("cleared_through_batch", manifest.tree.cleared_through_batch.unwrap_or(0)),
+        ]
+    };
+    for ((name, old), (_, new)) in list_counters(parent).into_iter().zip(list_counters(proposal)) {
+        assert!(old <= new, "{proposal:?} lowers {name} from {old} to {new}");
+    }
+    let batches = proposal.logs.iter().map(|log| log.batch).chain([proposal.last_batch + 1]);
+    assert!(batches.is_sorted_by(|left, right| left < right), "{proposal:?} has unordered logs");
 }
 
 struct Swap<'a> {
@@ -133,5 +155,28 @@ impl<'a> Swap<'a> {
                 }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tierkv_format::LogEntry;
+
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "lowers last_batch from 2 to 0")]
+    fn lower_counter_is_refused() {
+        assert_valid_successor(
+            &Manifest { last_batch: 2, ..Manifest::default() },
+            &Manifest::default(),
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "unordered logs")]
+    fn log_after_the_last_batch_is_refused() {
+        let logs = vec![LogEntry { batch: 1, ..LogEntry::default() }];
+        assert_valid_successor(&Manifest::default(), &Manifest { logs, ..Manifest::default() });
     }
 }

@@ -2,9 +2,11 @@
 
 mod commit;
 mod erasure;
+mod following_logs;
 mod harness;
 mod model;
 mod reads;
 mod requests;
 mod takeover;
 mod threads;
+mod unreadable_logs;

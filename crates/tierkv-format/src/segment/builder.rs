@@ -6,6 +6,7 @@ use super::block::{BlockCompressor, Compression};
 use super::filter::MAX_FILTER_BITS;
 use super::frame::{HEADER_BYTES, KIND_PARTITION, finish_frame, start_frame};
 use super::info::{PartitionInfo, RecordSummary, SEGMENT_VERSION, SegmentInfo};
+use super::log_metadata::LogMetadata;
 use super::partition::{BlockEntry, Partition};
 use crate::id::SegmentId;
 use crate::key::Position;
@@ -153,7 +154,16 @@ impl SegmentBuilder {
         partitions
     }
 
-    pub fn finish(mut self) -> (Bytes, SegmentInfo) {
+    pub fn finish(self) -> (Bytes, SegmentInfo) {
+        self.finish_with_metadata(None)
+    }
+
+    pub fn finish_log(self, metadata: &LogMetadata) -> (Bytes, SegmentInfo) {
+        assert_eq!(self.options.filter_bits, 0, "a log segment has no partitions");
+        self.finish_with_metadata(Some(metadata))
+    }
+
+    fn finish_with_metadata(mut self, log_metadata: Option<&LogMetadata>) -> (Bytes, SegmentInfo) {
         self.finish_block();
         let mut info = SegmentInfo {
             id: self.id,
@@ -167,6 +177,9 @@ impl SegmentBuilder {
         if self.options.filter_bits > 0 {
             info.summary = self.summary;
             info.partitions = self.append_partitions();
+        }
+        if let Some(metadata) = log_metadata {
+            metadata.append_frame(self.id, &mut self.bytes);
         }
         info.append_footer(&mut self.bytes);
         (self.bytes.into(), info)

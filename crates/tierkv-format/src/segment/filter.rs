@@ -6,13 +6,11 @@
 use bytes::{Buf, BufMut, Bytes};
 
 use super::packed::{MALFORMED, PackedArray, TRUNCATED};
-use crate::envelope::Envelope;
 use crate::error::FormatError;
 use crate::key::Position;
 
 pub const MAX_FILTER_BITS: u8 = 16;
 const MAX_WINDOW_SHIFT: u8 = 18;
-const FILTER_OBJECT: Envelope = Envelope { name: "damage filter", magic: *b"TKVF", version: 1 };
 
 /// Maps a position to one cell in each of three consecutive windows of the fingerprint array.
 #[derive(Clone, Copy)]
@@ -156,13 +154,8 @@ impl Filter {
         Ok(Self { geometry, cells, encoded: encoded.slice(..encoded.len() - input.len()) })
     }
 
-    /// Encodes the filter as an object of its own, which outlives a damaged segment.
-    pub fn to_bytes(&self) -> Bytes {
-        FILTER_OBJECT.encode(&self.encoded)
-    }
-
-    pub fn from_bytes(bytes: &Bytes) -> Result<Self, FormatError> {
-        Self::decode(&mut FILTER_OBJECT.decode(bytes)?)
+    pub(super) fn get_encoded(&self) -> Bytes {
+        self.encoded.clone()
     }
 
     #[inline]

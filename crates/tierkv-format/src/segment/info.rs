@@ -6,7 +6,7 @@ use bytes::{Buf, BufMut};
 use prost::Message;
 use serde::Serialize;
 
-use super::frame::{KIND_FOOTER, finish_frame, parse_frame, start_frame};
+use super::frame::{KIND_FOOTER, are_frames_intact, finish_frame, parse_frame, start_frame};
 use crate::checksum::compute_checksum;
 use crate::error::FormatError;
 use crate::id::SegmentId;
@@ -236,6 +236,12 @@ impl SegmentInfo {
         segment.put_slice(&MAGIC);
         self.length = segment.len() as u64;
         self.checksum = compute_checksum(self.id, 0, segment);
+    }
+
+    /// Returns the description of segment `id` if `bytes` are the whole, undamaged object.
+    pub fn from_intact_object(id: SegmentId, bytes: &[u8]) -> Option<Self> {
+        let info = Self::from_footer(id, bytes).ok()?;
+        are_frames_intact(id, 0, &bytes[..bytes.len() - TRAILER_BYTES]).then_some(info)
     }
 
     /// Reads the description of segment `id` from the footer of the whole object, for tools that

@@ -5,9 +5,11 @@
 
 mod block;
 mod builder;
+mod digest;
 mod filter;
 mod frame;
 mod info;
+mod log_metadata;
 mod packed;
 mod partition;
 #[cfg(test)]
@@ -16,9 +18,11 @@ mod tests;
 pub use block::{BlockRecords, Compression, DecodedBlocks, decode_block, decode_blocks};
 pub use builder::{SegmentBuilder, SegmentOptions};
 use bytes::Bytes;
+pub use digest::{DamageFilter, PositionDigest};
 pub use filter::{Filter, MAX_FILTER_BITS};
 pub use frame::{are_frames_intact, is_frame_intact};
 pub use info::{Extent, PartitionInfo, RecordSummary, SEGMENT_VERSION, SegmentInfo};
+pub use log_metadata::LogMetadata;
 pub use partition::Partition;
 
 use crate::error::FormatError;

@@ -1,6 +1,7 @@
 //! Tests of `Store` on `MemoryBackend`, in paused time.
 
 mod hedging;
+mod listings;
 mod merging;
 mod outage;
 mod probe;

@@ -8,6 +8,7 @@ mod policy;
 mod range_merge;
 mod repair;
 mod restore;
+mod restore_logs;
 mod step;
 
 use std::sync::Arc;
@@ -98,6 +99,7 @@ impl Tree {
         if let Some(repair) = self.plan_repair(is_busy) {
             return Some(repair);
         }
+        let is_busy = |run: &Arc<Run>| is_busy(run) || !run.source_logs.is_empty();
         let groups: Vec<_> = self.list_run_groups().collect();
         let is_free = |group: &&[Arc<Run>]| group.len() == 1 && !is_busy(&group[0]);
         let busy_count = self.runs.iter().filter(|run| is_busy(run)).count();
@@ -161,7 +163,8 @@ impl Tree {
     /// Returns a merge of all runs, which discards everything that [`Self::needs_erasure`] names in
     /// them. It is never a resumed one. No other compaction may be running when it is planned.
     pub fn plan_full_compaction(&self) -> Option<Compaction> {
-        (!self.runs.is_empty()).then(|| self.create_compaction(&self.runs))
+        (!self.runs.is_empty() && self.list_provisional_runs().is_empty())
+            .then(|| self.create_compaction(&self.runs))
     }
 
     /// Like [`Self::plan_full_compaction`], for an erasure of what died before `erasure_ms`, but

@@ -1,8 +1,7 @@
 //! Ends recorded damage of table segments that an operator has restored from a backup.
 //!
 //! Within a recorded range, the run's own records are newer than the segment's, and its `Damaged`
-//! records are older. That gives the order only if no other range of the run overlaps it. Log
-//! segments are excluded: `repair` also records ranges for logs that were never published.
+//! records are older. That gives the order only if no other range of the run overlaps it.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -13,6 +12,7 @@ use tierkv_format::{
 use tierkv_runtime::instrument::record_probe;
 use tierkv_store::Priority;
 
+use super::restore_logs::IntactLogs;
 use crate::context::SegmentAllocator;
 use crate::edit::{Change, TreeEdit};
 use crate::error::{ReadError, catch_damage};
@@ -92,9 +92,11 @@ impl Tree {
     pub async fn list_restorable_objects(&self) -> Result<BTreeSet<SegmentId>, ReadError> {
         let (mut restorable, mut unrestorable) = (BTreeSet::new(), BTreeSet::new());
         for run in &self.runs {
+            let logs = IntactLogs::read(self, run).await?;
             for damage in run.damage.iter().map(|range| &range.info) {
-                let is_restorable = is_order_known(run, damage)
-                    && read_lost_records(&self.source, damage).await?.is_some();
+                let is_restorable = logs.contains(damage.object)
+                    || (is_order_known(run, damage)
+                        && read_lost_records(&self.source, damage).await?.is_some());
                 if is_restorable { &mut restorable } else { &mut unrestorable }
                     .insert(damage.object);
             }
@@ -115,7 +117,10 @@ impl Tree {
             let mut new_runs: Vec<Run> = Vec::new();
             let mut output_index = 0;
             for (index, run) in group.iter().enumerate() {
-                let runs = restore_run(&uploader, run, objects).await?;
+                let mut runs =
+                    IntactLogs::read(self, run).await?.restore_run(&uploader, run).await?;
+                let run = runs.pop().expect("the last run replaces `run`");
+                runs.extend(restore_run(&uploader, &run, objects).await?);
                 if index == 0 {
                     output_index = runs.len() - 1;
                 }

@@ -7,4 +7,5 @@ mod harness;
 mod model;
 mod outputs;
 mod reads;
+mod recorded_logs;
 mod warm_up;

@@ -120,7 +120,7 @@ pub async fn run_repair(args: RepairArgs) -> Result<()> {
     }
     ensure!(
         !plan.needs_trusted_logs(),
-        "a manifest object is lost; check that no log segment was lost with it, and add --trust-logs"
+        "the last commit is unreadable; check that no other log segment was lost, and add --trust-logs"
     );
     if plan.leaves_damage() {
         print_line(

@@ -5,6 +5,7 @@
 mod abandoned_writes;
 mod clocks;
 mod erasure;
+mod following_logs;
 mod heap;
 mod overload;
 mod planted_bugs;

@@ -40,6 +40,7 @@ macro_rules! define_tests {
 
 define_tests! {
     ack_before_publish: History, [Crash];
+    discard_following_logs: History, [OverwrittenHead];
     drop_any_tombstone: History, [];
     early_confirmation: History, [PauseAndIsolate];
     early_duplicate_reply: History, [Crash, StoreOutage];

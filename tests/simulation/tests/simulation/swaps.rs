@@ -83,18 +83,21 @@ fn replacing_a_void_object_proves_nothing() {
         let mut stage = Stage::start(world.clone()).await;
         let sequence = get_head_sequence(&world) + 1;
         tear_next_swap(&world);
+        // The log is stored only after the takeover, which would otherwise adopt it.
+        let log_rule = create_rule(Fault::Conflict, Method::Put, "/log/");
         stage.set_store_faults(
             stage.owner,
-            [create_rule(Fault::Latency(4 * SECOND), Method::Put, "/manifest/")],
+            [create_rule(Fault::Latency(4 * SECOND), Method::Put, "/manifest/"), log_rule.clone()],
         );
         let (mut client, process) = (Client::new(&world), world.get_process(stage.owner));
         let request = Request::new(8, stage.create_write());
         let write = world.spawn(async move { client.run_request(&process, request).await });
         // The first request is rejected, and the retry has the void object's ETag.
         sleep(4 * SECOND + SECOND / 2).await;
-        stage.set_store_faults(stage.owner, []);
+        stage.set_store_faults(stage.owner, [log_rule]);
         stage.isolate_owner();
         let successor = take_over_and_tear(&mut stage, sequence).await;
+        stage.set_store_faults(stage.owner, []);
         write.await;
         read_from_successor(&mut stage, successor).await;
         stage

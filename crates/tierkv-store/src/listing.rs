@@ -1,0 +1,78 @@
+//! Listings from which a caller may conclude that an object does not exist.
+//!
+//! A listing has no checksum, so one reply can omit or misspell any name.
+
+use std::collections::BTreeSet;
+
+use futures::future::try_join_all;
+use tierkv_runtime::instrument::{is_bug_planted, record_probe};
+
+use crate::config::Priority;
+use crate::error::StoreError;
+use crate::store::Store;
+
+/// A result counts once this many more listings have returned it than any other results together.
+const AGREEMENT_MARGIN: usize = 2;
+const MAX_LISTING_COUNT: usize = 12;
+
+/// What a listed name means to the caller of [`Store::list_confirmed`].
+pub enum ListedName<T> {
+    Selected(T),
+    /// A well-formed name that does not matter, so listings may differ in it.
+    Ignored,
+    Malformed,
+}
+
+impl Store {
+    /// Returns the selected names under `prefix` once repeated listings agree on them.
+    ///
+    /// `parse_name` gets each key without `prefix`. A malformed name invalidates its listing, unless
+    /// an object with that name exists.
+    pub async fn list_confirmed<T: Ord>(
+        &self,
+        prefix: &str,
+        priority: Priority,
+        parse_name: impl Fn(&str) -> ListedName<T>,
+    ) -> Result<BTreeSet<T>, StoreError> {
+        let margin = if is_bug_planted("single_listing") { 1 } else { AGREEMENT_MARGIN };
+        let mut listings = Vec::new();
+        for _ in 0..MAX_LISTING_COUNT / margin {
+            let round: Vec<_> =
+                (0..margin).map(|_| self.list_names(prefix, priority, &parse_name)).collect();
+            listings.extend(try_join_all(round).await?.into_iter().flatten());
+            let equal_count = listings.iter().filter(|each| Some(*each) == listings.last()).count();
+            if equal_count >= margin + (listings.len() - equal_count) {
+                return Ok(listings.pop().expect("equal_count is positive"));
+            }
+            record_probe("store.listing_repeated");
+        }
+        let cause = format!("{MAX_LISTING_COUNT} listings disagreed or had malformed names");
+        Err(StoreError::from_cause(prefix, cause))
+    }
+
+    /// Returns the selected names of one listing, or `None` if a name in it is damaged.
+    async fn list_names<T: Ord>(
+        &self,
+        prefix: &str,
+        priority: Priority,
+        parse_name: &impl Fn(&str) -> ListedName<T>,
+    ) -> Result<Option<BTreeSet<T>>, StoreError> {
+        let mut names = BTreeSet::new();
+        for entry in self.list_all(prefix, priority).await? {
+            match entry.key.strip_prefix(prefix).map(parse_name) {
+                None => return Ok(None),
+                Some(ListedName::Selected(name)) => drop(names.insert(name)),
+                Some(ListedName::Ignored) => {}
+                Some(ListedName::Malformed) => match self.get_etag(&entry.key, priority).await {
+                    Ok(_) => {}
+                    // A store refuses a key with characters that it does not allow.
+                    Err(StoreError::NotFound { .. } | StoreError::Denied { .. }) => {
+                        return Ok(None);
+                    }
+                    Err(error) => return Err(error),
+                },
+            }
+        }
+        Ok(Some(names))
+    }
+}

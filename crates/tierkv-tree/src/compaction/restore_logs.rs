@@ -1,0 +1,212 @@
+//! Ends the recorded damage of log segments that are intact again.
+//!
+//! Within a recorded range, the run's own records are newer than the log's. A `Damaged` record is
+//! older than the newest range that affects it, but may be newer than the others. So a key stays an
+//! error if it has such a record, and only the log of an older range holds it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use tierkv_format::segment::{BlockRecords, DamageFilter, PositionDigest, decode_blocks};
+use tierkv_format::{
+    DamageInfo, Key, OwnedKey, Position, Record, RecordKind, RecordRef, SegmentId, SegmentInfo,
+    SegmentKind,
+};
+use tierkv_runtime::instrument::record_probe;
+use tierkv_store::{Download, Object, Priority};
+
+use crate::damage::DamagedRange;
+use crate::error::{ReadError, catch_damage};
+use crate::merge::Merger;
+use crate::run::{Run, overlaps};
+use crate::source::Access;
+use crate::tree::Tree;
+use crate::writer::{RunSize, RunWriter, Uploader};
+
+/// The records of recorded logs that passed their checksums, each in record order.
+pub(super) struct IntactLogs(BTreeMap<SegmentId, Vec<Record>>);
+
+impl IntactLogs {
+    /// Downloads the logs that `run` of `tree` records, and keeps those whose ranges can be ended.
+    pub async fn read(tree: &Tree, run: &Run) -> Result<Self, ReadError> {
+        let infos = || run.damage.iter().map(|range| range.info);
+        let is_candidate = |info: &DamageInfo| {
+            info.is_log_segment
+                && !info.is_dropped
+                && !info.is_uncertain
+                && run.source_logs.is_empty()
+        };
+        let mut logs = BTreeMap::new();
+        for id in BTreeSet::from_iter(infos().filter(is_candidate).map(|info| info.object)) {
+            logs.extend(read_log(tree, id).await?.map(|records| (id, records)));
+        }
+        // Other damage that overlaps a range may hide versions on either side of the log's.
+        loop {
+            let is_ended =
+                |info: &DamageInfo| is_candidate(info) && logs.contains_key(&info.object);
+            let overlapped = infos().filter(is_ended).find(|info| {
+                infos().any(|other| {
+                    !is_ended(&other) && overlaps(&other.get_positions(), &info.get_positions())
+                })
+            });
+            let Some(overlapped) = overlapped else { return Ok(Self(logs)) };
+            logs.remove(&overlapped.object);
+        }
+    }
+
+    pub fn contains(&self, id: SegmentId) -> bool {
+        self.0.contains_key(&id)
+    }
+
+    /// Returns the newest record of `key` in the logs of `ranges`, which are newest first, and
+    /// whether no newer range affects the key.
+    fn find_record(&self, ranges: &[DamagedRange], key: Key<'_>) -> Option<(&Record, bool)> {
+        ranges.iter().filter(|range| range.affects(key.position)).enumerate().find_map(
+            |(age, range)| {
+                let records = &self.0[&range.info.object];
+                let index = records.binary_search_by(|record| record.get_key().cmp(&key)).ok()?;
+                Some((&records[index], age == 0))
+            },
+        )
+    }
+
+    /// Returns a run of the restored records, which is newer than `run`, and `run` without the ranges
+    /// of these logs. Returns only `run` if there are none, or if it has unrecorded damage in them.
+    pub async fn restore_run(&self, uploader: &Uploader, run: &Run) -> Result<Vec<Run>, ReadError> {
+        let source = &uploader.source;
+        let is_ended = |range: &DamagedRange| {
+            self.0.contains_key(&range.info.object)
+                && !range.info.is_uncertain
+                && !range.info.is_dropped
+        };
+        let (mut ranges, mut damage): (Vec<_>, Vec<_>) =
+            run.damage.iter().cloned().partition(is_ended);
+        // Release 0.1.0 listed the logs of one flush oldest first. An ID has its batch's low 32 bits.
+        ranges.sort_by_key(|range| {
+            (run.last_batch as u32).wrapping_sub((range.info.object.random >> 32) as u32)
+        });
+
+        let mut restored: BTreeMap<OwnedKey, Record> = BTreeMap::new();
+        for range in ranges.iter().rev() {
+            // Without its filter a range affects more keys, which is safe.
+            catch_damage(range.load_filter(source, Access::COMPACTION).await)?;
+            let records = self.0[&range.info.object].iter();
+            let records =
+                records.filter(|record| range.info.contains_position(record.get_position()));
+            restored
+                .extend(records.map(|record| (record.get_key().to_owned_key(), record.clone())));
+        }
+        let first_position = ranges.iter().map(|range| range.info.first_position).min();
+        let last_position = ranges.iter().map(|range| range.info.last_position).max();
+        let Some(positions) = first_position.zip(last_position).map(|(first, last)| first..=last)
+        else {
+            return Ok(vec![run.clone()]);
+        };
+
+        let inputs = [(Arc::new(Run { damage: Vec::new(), ..run.clone() }), false)];
+        let mut merger = Merger::open(source, &inputs, &positions, Access::COMPACTION).await?;
+        let run_size = RunSize { record_bytes: 0, older_bytes: run.get_record_bytes() };
+        let mut writer = RunWriter::new(uploader.clone(), run_size, 0);
+        let (mut restored, mut uncertain_positions) =
+            (restored.into_values().peekable(), Vec::new());
+        while merger.advance().await? {
+            let record = merger.get_record();
+            let key = record.get_key();
+            while let Some(earlier) = restored.next_if(|restored| restored.get_key() < key) {
+                writer.add(earlier.view(), 0).await?;
+            }
+            restored.next_if(|restored| restored.get_key() == key);
+            if record.get_kind() != RecordKind::Damaged
+                || !ranges.iter().any(|range| range.affects(key.position))
+            {
+                continue;
+            }
+            let wrapped = RecordRef::parse(record.get_value()).map_or(record, |(inner, _)| inner);
+            match self.find_record(&ranges, key) {
+                None => writer.add(wrapped, 0).await?,
+                Some((newest, true)) => writer.add(newest.view(), 0).await?,
+                Some((_, false)) => uncertain_positions.push(key.position),
+            }
+        }
+        for record in restored {
+            writer.add(record.view(), 0).await?;
+        }
+        if merger.list_damage().next().is_some() {
+            return Ok(vec![run.clone()]);
+        }
+
+        if let (Some(&first), Some(&last)) =
+            (uncertain_positions.first(), uncertain_positions.last())
+        {
+            let filter = DamageFilter::from(PositionDigest::new(uncertain_positions.into_iter()));
+            damage.push(DamagedRange::new(DamageInfo {
+                filter: Some(uploader.upload_object(filter.to_bytes()).await?),
+                is_uncertain: true,
+                ..DamageInfo::new(
+                    first..=last,
+                    ranges[ranges.len() - 1].info.object,
+                    SegmentKind::Log,
+                )
+            }));
+        }
+        let mut restored_run = Run {
+            first_position: run.first_position,
+            ..Run::new(source.context.env.next_u64(), run.first_batch..=run.last_batch)
+        };
+        uploader.append_segments(&mut restored_run, writer.finish().await?).await?;
+        record_probe("tree.recorded_log_restored");
+        let run = Run { damage, ..run.clone() };
+        Ok(if restored_run.is_empty() { vec![run] } else { vec![restored_run, run] })
+    }
+}
+
+/// Returns the records of log `id`, if it is intact and `tree` records whole blocks of it.
+///
+/// After the loss of a manifest, release 0.1.0 recorded single keys and wider ranges under the IDs of
+/// intact logs, without [`DamageInfo::is_uncertain`]. Those do not end at the limits of blocks.
+async fn read_log(tree: &Tree, id: SegmentId) -> Result<Option<Vec<Record>>, ReadError> {
+    let source = &tree.source;
+    let key = source.get_object_key(id, SegmentKind::Log);
+    let mut info = None;
+    let verify = |object: &Object| {
+        info = SegmentInfo::from_intact_object(id, &object.bytes);
+        info.is_some()
+    };
+    let download =
+        source.context.store.get_verified_object(&key, Priority::Compaction, verify).await?;
+    let (Download::Intact(object), Some(info)) = (download, info) else { return Ok(None) };
+    let decoded = decode_blocks(id, &info.get_data_extent(), &object.bytes)
+        .map_err(|error| ReadError::from_format(key, error))?;
+
+    let (mut starts, mut ends) = (vec![info.first_position], vec![info.last_position]);
+    let mut records: Vec<Record> = Vec::new();
+    for block in decoded.blocks.chunks(1) {
+        let block: Vec<_> = BlockRecords::new(block).map(RecordRef::to_record).collect();
+        if let Some(previous) = records.last() {
+            starts.push(previous.get_position() + 1);
+            ends.push(block[0].get_position() - 1);
+        }
+        records.extend(block);
+    }
+    let is_whole = |range: &RangeInclusive<Position>| {
+        starts.contains(range.start()) && ends.contains(range.end())
+    };
+    Ok((decoded.damaged.is_empty() && join_ranges(tree, id).iter().all(is_whole))
+        .then_some(records))
+}
+
+/// Returns the recorded ranges of `object`, joining those that an unfinished merge has divided.
+fn join_ranges(tree: &Tree, object: SegmentId) -> Vec<RangeInclusive<Position>> {
+    let infos = tree.get_damage().into_iter().filter(|info| info.object == object);
+    let mut ranges: Vec<_> = infos.map(|info| info.get_positions()).collect();
+    ranges.sort_by_key(|range| *range.start());
+    ranges.dedup_by(|next, joined| {
+        let is_continued = joined.end().checked_add(1) == Some(*next.start());
+        if is_continued {
+            *joined = *joined.start()..=*next.end();
+        }
+        is_continued
+    });
+    ranges
+}

@@ -1,0 +1,198 @@
+//! Runs that stand in for log segments which cannot be read at present.
+//!
+//! A provisional run holds what is readable of consecutive logs, and fails reads of the keys in the
+//! rest. It keeps naming the logs and no compaction merges it, so nothing irreversible has happened:
+//! it is built again when more of them is readable. See `journal/log-damage.md`.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use tierkv_format::segment::DamageFilter;
+use tierkv_format::{DamageInfo, LogEntry, Position, Record, SegmentId, SegmentKind};
+use tierkv_runtime::Placement;
+
+use crate::context::SegmentAllocator;
+use crate::edit::{Change, TreeEdit};
+use crate::error::ReadError;
+use crate::run::Run;
+use crate::source::Access;
+use crate::tree::Tree;
+use crate::writer::{FlushInput, Uploader, write_run};
+
+/// What a read of a log segment returned.
+#[derive(Clone)]
+pub struct LogContent {
+    pub entry: LogEntry,
+    /// In record order.
+    pub records: Vec<Record>,
+    /// The positions that unreadable blocks may have held.
+    pub damaged: Vec<RangeInclusive<Position>>,
+}
+
+/// A provisional run of some version of a tree.
+#[derive(Clone)]
+pub struct ProvisionalRun(Arc<Run>);
+
+impl ProvisionalRun {
+    /// Returns the logs that the run stands in for, oldest first.
+    pub fn get_source_logs(&self) -> &[LogEntry] {
+        &self.0.source_logs
+    }
+
+    pub fn lacks_blocks_of(&self, log: &LogEntry) -> bool {
+        !self.list_ranges(log.segment.id).is_empty()
+    }
+
+    fn list_ranges(&self, log: SegmentId) -> Vec<RangeInclusive<Position>> {
+        let ranges = self.0.damage.iter().filter(|range| range.info.object == log);
+        ranges.map(|range| range.info.get_positions()).collect()
+    }
+
+    /// Returns whether `log` has every block of it that this run has.
+    pub fn is_covered_by(&self, log: &LogContent) -> bool {
+        let ranges = self.list_ranges(log.entry.segment.id);
+        log.damaged.iter().all(|damaged| {
+            ranges
+                .iter()
+                .any(|range| range.contains(damaged.start()) && range.contains(damaged.end()))
+        })
+    }
+
+    /// Returns whether `log` also has a block that this run lacks.
+    pub fn is_extended_by(&self, log: &LogContent) -> bool {
+        self.is_covered_by(log) && log.damaged != self.list_ranges(log.entry.segment.id)
+    }
+
+    /// Returns the edit that gives the logs up. Their ranges become recorded damage of an ordinary
+    /// run, which compaction merges.
+    pub fn confirm_damage(&self) -> TreeEdit {
+        let new = vec![Arc::new(Run { source_logs: Vec::new(), ..Run::clone(&self.0) })];
+        let changes = vec![Change::ReplaceRuns { old: vec![self.0.clone()], new }];
+        TreeEdit { changes, ..TreeEdit::default() }
+    }
+}
+
+impl Tree {
+    pub fn list_provisional_runs(&self) -> Vec<ProvisionalRun> {
+        let runs = self.runs.iter().filter(|run| !run.source_logs.is_empty());
+        runs.cloned().map(ProvisionalRun).collect()
+    }
+
+    /// Uploads `logs`, which are oldest first, as runs that are newer than all others. Those from
+    /// the first to the last log with unreadable blocks form a provisional run.
+    pub async fn flush_logs(
+        &self,
+        allocator: Arc<dyn SegmentAllocator>,
+        mut logs: Vec<LogContent>,
+    ) -> Result<TreeEdit, ReadError> {
+        let is_unreadable = |log: &LogContent| !log.damaged.is_empty();
+        let later_logs =
+            logs.split_off(logs.iter().rposition(is_unreadable).map_or(0, |index| index + 1));
+        let provisional_logs = logs.split_off(logs.iter().position(is_unreadable).unwrap_or(0));
+        let mut edit = TreeEdit::default();
+        for logs in [logs, provisional_logs, later_logs].into_iter().filter(|logs| !logs.is_empty())
+        {
+            let unreadable = logs.iter().filter(|log| !log.damaged.is_empty());
+            let filters = unreadable
+                .filter_map(|log| Some((log.entry.segment.id, log.entry.digest.clone()?.into())))
+                .collect();
+            let (run, added) = self.write_logs(allocator.clone(), logs, filters).await?;
+            edit.added.extend(added);
+            edit.changes.extend(run.map(Arc::new).map(Change::AddRun));
+        }
+        Ok(edit)
+    }
+
+    /// Replaces `run` with one that is built from `logs`, a new read of all its source logs.
+    pub async fn rebuild_provisional_run(
+        &self,
+        allocator: Arc<dyn SegmentAllocator>,
+        ProvisionalRun(run): &ProvisionalRun,
+        logs: Vec<LogContent>,
+    ) -> Result<TreeEdit, ReadError> {
+        let log_ids = logs.iter().map(|log| log.entry.segment.id);
+        assert!(
+            log_ids.eq(run.source_logs.iter().map(|log| log.segment.id)),
+            "other logs were read"
+        );
+        let mut filters = BTreeMap::new();
+        for log in logs.iter().filter(|log| !log.damaged.is_empty()) {
+            let id = log.entry.segment.id;
+            if let Some(range) = run.damage.iter().find(|range| range.info.object == id) {
+                range.load_filter(&self.source, Access::COMPACTION).await?;
+                filters.extend(range.get_filter().map(|filter| (id, filter.clone())));
+            }
+        }
+        let (new_run, added) = self.write_logs(allocator, logs, filters).await?;
+        // The logs and the filters become orphans.
+        let index_ids = run.parts.iter().flat_map(|part| part.list_index_ids());
+        let tables = run.list_loaded_segments().map(|segment| segment.id).chain(index_ids);
+        let (old, new) = (vec![run.clone()], Vec::from_iter(new_run));
+        Ok(TreeEdit::replace_runs(self, old, new, added, tables.collect()))
+    }
+
+    /// Returns the run of `logs` unless it is empty, and the uploaded objects. `filters` has an entry
+    /// for each unreadable log whose digest is known.
+    async fn write_logs(
+        &self,
+        allocator: Arc<dyn SegmentAllocator>,
+        logs: Vec<LogContent>,
+        filters: BTreeMap<SegmentId, DamageFilter>,
+    ) -> Result<(Option<Run>, Vec<SegmentId>), ReadError> {
+        let (tree, uploader) = (self.clone(), Uploader::for_flush(self.source.clone(), allocator));
+        let task = async move {
+            let mut input = merge_logs(&logs, &filters, tree.cleared_through_batch);
+            let upload = async |(id, filter): (SegmentId, DamageFilter)| {
+                uploader.upload_object(filter.to_bytes()).await.map(|object| (id, object))
+            };
+            let uploads: Vec<_> = filters.into_iter().map(upload).collect();
+            let objects = BTreeMap::from_iter(futures::future::try_join_all(uploads).await?);
+            for damage in &mut input.damage {
+                damage.filter = objects.get(&damage.object).copied();
+            }
+            let (mut run, mut added) = write_run(&tree, &uploader, input).await?;
+            added.extend(objects.values().map(|object| object.id));
+            if !run.damage.is_empty() {
+                let entries = logs.into_iter().map(|log| log.entry);
+                run.source_logs = entries.map(|entry| LogEntry { digest: None, ..entry }).collect();
+            }
+            Ok(((!run.is_empty()).then_some(run), added))
+        };
+        self.source.context.env.spawn(Placement::Background, task).await
+    }
+}
+
+/// Returns the newest record of each key, marked if an unreadable block of a later log may
+/// supersede it.
+fn merge_logs(
+    logs: &[LogContent],
+    filters: &BTreeMap<SegmentId, DamageFilter>,
+    cleared_through_batch: Option<u64>,
+) -> FlushInput {
+    let (mut records, mut damage) = (BTreeMap::new(), Vec::<DamageInfo>::new());
+    for log in logs.iter().rev() {
+        let is_cleared = Some(log.entry.batch) <= cleared_through_batch;
+        for record in
+            log.records.iter().filter(|record| !is_cleared || record.get_position() & 1 == 1)
+        {
+            records.entry(record.get_key()).or_insert_with(|| {
+                let position = record.get_position();
+                let is_doubtful = damage.iter().any(|damage| {
+                    damage.contains_position(position)
+                        && filters
+                            .get(&damage.object)
+                            .is_none_or(|filter| filter.may_contain(position))
+                });
+                let marked = is_doubtful.then(|| record.view().mark_as_damaged()).flatten();
+                marked.unwrap_or_else(|| record.clone())
+            });
+        }
+        damage.extend(log.damaged.iter().map(|positions| DamageInfo {
+            is_request_only: is_cleared,
+            ..DamageInfo::new(positions.clone(), log.entry.segment.id, SegmentKind::Log)
+        }));
+    }
+    let (first_batch, last_batch) = (logs[0].entry.batch, logs[logs.len() - 1].entry.batch);
+    FlushInput { records: records.into_values().collect(), damage, first_batch, last_batch }
+}
