@@ -11,6 +11,7 @@ use tierkv_store::Method;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
+use crate::clients::ClientSupport;
 use crate::config::ClusterConfig;
 use crate::controller::{self, Planner};
 use crate::error::ClusterError;
@@ -144,6 +145,10 @@ impl Cluster {
     /// Returns the namespaces that this node serves, for statistics. Requests use a [`Worker`].
     pub fn list_owned_namespaces(&self) -> Vec<Arc<Namespace>> {
         self.0.node.list_owned().iter().map(|owned| owned.namespace.clone()).collect()
+    }
+
+    pub fn get_client_support(&self) -> ClientSupport<'_> {
+        ClientSupport(&self.0.node)
     }
 
     pub fn get_topology(&self) -> Topology {

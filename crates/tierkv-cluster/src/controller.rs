@@ -12,6 +12,7 @@ use tierkv_runtime::Placement;
 use tokio::time::{Instant, sleep};
 
 use crate::acquisition;
+use crate::clients::record_slot_map;
 use crate::member::{Member, NodeKey};
 use crate::node::Node;
 use crate::placement::{Homes, Roster};
@@ -75,6 +76,7 @@ impl Planner {
         } else {
             Arc::new(self.compute_layout(node, inputs.1))
         };
+        record_slot_map(node, &layout);
         for namespace in node.list_namespaces() {
             let destination = find_destination(node, &layout, namespace);
             if node.routes.read(namespace, |entry| entry.remote != destination) {

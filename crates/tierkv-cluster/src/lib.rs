@@ -9,6 +9,7 @@
 //! worker thread confirms its own reads through its own socket. Everything else is a control task.
 
 mod acquisition;
+mod clients;
 mod clock_check;
 mod cluster;
 mod config;
@@ -43,6 +44,7 @@ mod witness;
 mod witness_selection;
 mod worker;
 
+pub use clients::{ClientSupport, FlushError, ScanScope, SlotHealth, SlotMapVersion, WriteSummary};
 pub use cluster::{Cluster, ClusterContext};
 pub use config::ClusterConfig;
 pub use confirmation::Confirmation;

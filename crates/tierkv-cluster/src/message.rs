@@ -21,7 +21,10 @@ pub(crate) struct Message {
     pub stream: u64,
     #[prost(uint64, tag = "3")]
     pub number: u64,
-    #[prost(oneof = "Body", tags = "4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19")]
+    #[prost(
+        oneof = "Body",
+        tags = "4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 55, 56"
+    )]
     pub body: Option<Body>,
 }
 
@@ -67,6 +70,10 @@ pub(crate) enum Body {
     /// The same for its writes.
     #[prost(message, tag = "19")]
     CheckUpload(()),
+    #[prost(message, tag = "55")]
+    Client(crate::clients::ClientRequest),
+    #[prost(message, tag = "56")]
+    ClearToken(crate::clients::ClearToken),
 }
 
 /// A confirmation round (R1).

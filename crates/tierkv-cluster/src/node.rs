@@ -13,6 +13,7 @@ use tierkv_store::Store;
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::Instant;
 
+use crate::clients::ClientState;
 use crate::cluster::ClusterContext;
 use crate::config::ClusterConfig;
 use crate::controller::Layout;
@@ -54,6 +55,7 @@ pub(crate) struct Node {
     pub view_changed: Notify,
     pub layout: watch::Sender<Arc<Layout>>,
     pub routes: RouteTable,
+    pub clients: ClientState,
     pub witness_states: Box<[WitnessState]>,
     pub standby_namespaces: Mutex<Vec<NamespaceId>>,
 
@@ -104,6 +106,7 @@ impl Node {
             view_changed: Notify::new(),
             layout: watch::Sender::new(Arc::new(Layout::new())),
             routes: RouteTable::new(namespace_count),
+            clients: ClientState::new(&member, namespace_count),
             witness_states: (0..namespace_count).map(|_| WitnessState::default()).collect(),
             standby_namespaces: Mutex::default(),
             health: Mutex::default(),

@@ -80,6 +80,17 @@ impl RouteTable {
         }
     }
 
+    /// Returns once the entry of `namespace` is newer than `version`.
+    pub async fn wait_for_change(&self, namespace: NamespaceId, version: u64) {
+        loop {
+            let change = self.changed.notified();
+            if self.get_version(namespace) != version {
+                return;
+            }
+            change.await;
+        }
+    }
+
     pub fn read<T>(&self, namespace: NamespaceId, read: impl FnOnce(&RouteEntry) -> T) -> T {
         read(&self.entries[usize::from(namespace)].lock())
     }

@@ -17,6 +17,7 @@ use tierkv_runtime::{Placement, Task};
 use tierkv_store::Method;
 use tokio::sync::mpsc;
 
+use crate::clients::{self, PeerReply};
 use crate::message::{Body, Confirm, MAX_DATAGRAM_BYTES, Message, Pong, Verdict};
 use crate::node::Node;
 use crate::rpc::Origin;
@@ -76,7 +77,11 @@ impl PeerService {
     fn handle_message(&mut self, origin: Origin, body: Body) {
         let node = self.node.clone();
         match body {
-            Body::Pong(_) | Body::Outcome(_) | Body::Report(_) | Body::Verdicts(_) => {
+            Body::Pong(_)
+            | Body::Outcome(_)
+            | Body::Report(_)
+            | Body::Verdicts(_)
+            | Body::ClearToken(_) => {
                 node.silent_tick_count.store(0, Ordering::Relaxed);
                 node.rpc.deliver_reply(origin, body);
             }
@@ -139,6 +144,10 @@ impl PeerService {
                 };
                 self.start_task(origin, Placement::Control, purge);
             }
+            Body::Client(request) => match clients::handle_request(node, origin, request)? {
+                PeerReply::Immediate(reply) => return Some(reply),
+                PeerReply::Deferred(task) => self.start_task(origin, Placement::Control, task),
+            },
             Body::CheckStore(()) | Body::CheckUpload(()) => {
                 let method =
                     if matches!(body, Body::CheckStore(())) { Method::Get } else { Method::Put };

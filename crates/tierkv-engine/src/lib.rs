@@ -12,6 +12,7 @@ mod commit;
 mod config;
 mod engine;
 mod error;
+mod expiring_keys;
 mod following_logs;
 mod log;
 mod log_chain;

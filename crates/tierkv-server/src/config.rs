@@ -25,8 +25,8 @@ pub struct ServerConfig {
     pub topology_reload_timeout: Duration,
     /// How long [`Server::drain`](crate::Server::drain) then keeps taking requests on busy connections.
     pub drain_timeout: Duration,
-    /// Enables `FLUSHALL` and `FLUSHDB`. It is off because one command then deletes all keys of a
-    /// node, irreversibly. Turn it on for test clusters. See `journal/safe-defaults.md`.
+    /// Enables `FLUSHALL` and `FLUSHDB`. It is off because one command then deletes all keys of the
+    /// cluster, irreversibly. Turn it on for test clusters. See `journal/safe-defaults.md`.
     pub allow_flush: bool,
     /// The memory of all connections' buffers.
     pub client_buffer_bytes: usize,

@@ -39,6 +39,8 @@ pub struct Server {
     pub(crate) start_time: Instant,
     pub(crate) client_memory: MemoryPool,
     pub(crate) recent_writes: RecentWrites,
+    /// Limits the memory of the logs that scans of other nodes' namespaces replay.
+    pub(crate) stored_scan_permits: Semaphore,
     pub(crate) draining: CancellationToken,
     /// Mirrors `draining`, whose state is behind a lock that all threads would share.
     is_draining: AtomicBool,
@@ -57,6 +59,9 @@ pub struct Server {
 impl Server {
     pub fn new(env: Env, engine: Arc<Engine>, cluster: Cluster, config: ServerConfig) -> Arc<Self> {
         let permit_count = config.max_connections.min(Semaphore::MAX_PERMITS);
+        if config.allow_flush {
+            cluster.get_client_support().allow_flush();
+        }
         Arc::new(Self {
             env,
             key_hasher: engine.get_cluster_record().get_hasher(),
@@ -66,6 +71,7 @@ impl Server {
             cluster,
             start_time: Instant::now(),
             client_memory: MemoryPool::new(config.client_buffer_bytes),
+            stored_scan_permits: Semaphore::new(1),
             draining: CancellationToken::new(),
             is_draining: AtomicBool::new(false),
             drain_request: CancellationToken::new(),

@@ -82,12 +82,21 @@ impl Worker {
         }
     }
 
+    /// Holds a request until `deadline`, or until it can run here or go to a node that answers.
+    pub(crate) async fn wait_for_route(&self, namespace: NamespaceId, deadline: Instant) -> Route {
+        self.server
+            .cluster
+            .get_client_support()
+            .wait_for_live_route(&self.routes, namespace, deadline)
+            .await
+    }
+
     /// Holds a request that this node could not finish until it knows where to send the client.
     pub(crate) async fn find_redirect(&self, namespace: NamespaceId) -> Redirect {
         record_probe("server.ownership_lost_during_request");
         let deadline = Instant::now() + self.server.config.hold_timeout;
         // Boxed, so that this rare path does not enlarge the future of every request.
-        match Box::pin(self.routes.wait_for_route(namespace, deadline)).await {
+        match Box::pin(self.wait_for_route(namespace, deadline)).await {
             Route::Moved(address) => Redirect::Moved(address),
             Route::Local(_) | Route::Pending | Route::Unavailable(_) => Redirect::TryAgain,
         }

@@ -5,6 +5,7 @@ pub mod abandonment;
 pub mod client;
 pub mod erasure;
 pub mod failure;
+pub mod keyspace;
 mod memory;
 pub mod monitor;
 pub mod nemesis;

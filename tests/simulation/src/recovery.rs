@@ -16,9 +16,9 @@ use tokio::time::{Instant, sleep};
 use crate::client::Client;
 use crate::erasure::{MarkerClient, find_marker};
 use crate::failure::Check;
+use crate::keyspace::ClusterScan;
 use crate::monitor::is_segment_key;
 use crate::request::{KeyKind, Request, get_key_name};
-use crate::resp::Reply;
 use crate::workload::read_keys_from;
 use crate::world::{PROGRESS_TIMEOUT, World};
 
@@ -73,21 +73,12 @@ pub async fn check_service(world: &Arc<World>) {
 /// Checks that SCAN lists a key if it exists before and after the scan, and not if it does neither.
 pub async fn check_scan(world: &Arc<World>) {
     world.wait_until_converged().await;
-    let (mut client, mut listed_names) = (Client::new(world), BTreeSet::new());
+    let mut client = Client::new(world);
+    let mut scan = ClusterScan::new(&client);
     let (responses_before, heads_before) = (read_all_keys(world).await, list_epochs(world));
     for process in world.list_processes() {
-        let mut cursor = String::from("0");
-        loop {
-            let replies = client.send_commands(&process, &[format!("SCAN {cursor}")]).await;
-            let Some([(Reply::Array(page), _)]) = replies.as_deref() else { return };
-            let [Reply::Text(next), Reply::Array(names)] = &page[..] else {
-                return world.failures.report(Check::Reply, format!("SCAN returned {page:?}"));
-            };
-            listed_names.extend(names.iter().map(|name| format!("{name:?}")));
-            cursor.clone_from(next);
-            if cursor == "0" {
-                break;
-            }
+        if scan.scan_node(&mut client, &process).await.is_none() {
+            return;
         }
     }
     let responses_after = read_all_keys(world).await;
@@ -96,9 +87,9 @@ pub async fn check_scan(world: &Arc<World>) {
     }
     record_probe("simulation.scan_checked");
     for (key, (before, after)) in (0..).zip(responses_before.into_iter().zip(responses_after)) {
-        let name = format!("{:?}", Reply::Text(get_key_name(&world.parameters, key)));
+        let name = get_key_name(&world.parameters, key);
         if let Some(Response::Value(value)) = before.filter(|_| before == after)
-            && value.is_some() != listed_names.contains(&name)
+            && value.is_some() != scan.is_listed(&name)
         {
             world
                 .failures

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tierkv_history::{Event, Operation, Outcome, Response};
+use tierkv_history::{Operation, Outcome, Response};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use crate::client::Client;
+use crate::keyspace::{flush_keys, scan_cluster};
 use crate::process::Process;
 use crate::request::{KeyKind, Request, RequestId, get_key_name};
 use crate::resp::Reply;
@@ -53,7 +54,9 @@ impl Workload {
         };
         let Some(process) = process else { return };
         match self.client.random.draw(0..100) {
-            0..2 if world.parameters.node.server.allow_flush => self.flush_keys(&process).await,
+            0..2 if world.parameters.node.server.allow_flush => {
+                flush_keys(&mut self.client, &process).await;
+            }
             2..10 if KeyKind::from_key(key) == KeyKind::String => {
                 self.compare_and_swap(&process, key).await;
             }
@@ -62,6 +65,9 @@ impl Workload {
                 if let Some(process) = self.client.choose_process(request.key) {
                     self.client.run_request(&process, request).await;
                 }
+            }
+            20 => {
+                scan_cluster(&mut self.client, &process).await;
             }
             _ => self.run_random_pipeline(&process, key).await,
         }
@@ -136,28 +142,5 @@ impl Workload {
         if client.is_connected(process) {
             client.send_commands(process, &["UNWATCH".into()]).await;
         }
-    }
-
-    /// FLUSHALL deletes the keys of the namespaces that `process` owns. The client knows which
-    /// those are only if the cluster has one node, so elsewhere each delete is optional.
-    async fn flush_keys(&mut self, process: &Process) {
-        let world = self.client.world.clone();
-        let start_us = world.take_timestamp_us();
-        let Some(replies) = self.client.send_commands(process, &["FLUSHALL".into()]).await else {
-            return;
-        };
-        let outcome = match &replies[..] {
-            [(Reply::Text(_), _)] if world.machines.len() == 1 => {
-                Outcome::Completed(Response::Done)
-            }
-            [_] => Outcome::Indeterminate,
-            _ => Outcome::Unanswered,
-        };
-        tracing::info!(process = process.id, ?replies, "FLUSHALL");
-        let end_us = world.take_timestamp_us();
-        world.history.lock().extend((0..world.parameters.key_count).map(|key| Event {
-            note: "FLUSHALL".into(),
-            ..Event::new(key, start_us, end_us, Operation::Delete, outcome)
-        }));
     }
 }

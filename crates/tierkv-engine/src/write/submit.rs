@@ -331,6 +331,7 @@ impl Namespace {
             epoch: self.epoch,
             created_ms: self.get_time_ms(),
             is_changed,
+            clear: writer.watches.watch_clear(),
         }
     }
 
@@ -339,7 +340,7 @@ impl Namespace {
         let mut writer = self.writer.lock();
         let evaluation = if writer.is_accepting {
             let batch = writer.queue.append_clear(self.get_time_ms());
-            writer.watches.mark_all_changed();
+            writer.watches.mark_cleared();
             writer.slot_queues.values_mut().for_each(SlotQueue::clear_records);
             self.commit_wakeup.notify_one();
             self.finish_all_loads(&mut writer);

@@ -6,6 +6,8 @@ use std::sync::{Arc, Weak};
 
 use tierkv_format::{OwnedKey, Position, Record, RecordKind};
 
+use crate::namespace::Namespace;
+
 /// A watched key. It fails any transaction of another epoch.
 #[derive(Clone)]
 pub struct Watch {
@@ -13,6 +15,26 @@ pub struct Watch {
     pub(super) epoch: u64,
     pub(super) created_ms: u64,
     pub(super) is_changed: Arc<AtomicBool>,
+    pub(super) clear: Arc<ClearWatch>,
+}
+
+/// A FLUSHALL changes a watched key unless that is known to be absent.
+pub(super) struct ClearWatch {
+    is_cleared: Arc<AtomicBool>,
+    is_key_absent: AtomicBool,
+}
+
+impl Namespace {
+    /// Reads the key of `watch`, so that a FLUSHALL does not fail the watch if the key is absent.
+    pub async fn load_watched_key(self: &Arc<Self>, watch: &Watch) {
+        if let Ok(snapshot) = self.read(&[watch.key.view()]).wait().await
+            && snapshot.records[0].is_none()
+            && snapshot.required_clock_ms == 0
+            && !watch.clear.is_cleared.load(Ordering::SeqCst)
+        {
+            watch.clear.is_key_absent.store(true, Ordering::SeqCst);
+        }
+    }
 }
 
 impl Watch {
@@ -39,6 +61,8 @@ impl Watch {
             now_ms > self.created_ms + expiry_lag_ms && record.get_kind() != RecordKind::String;
         self.epoch != epoch
             || self.is_changed.load(Ordering::Relaxed)
+            || (self.clear.is_cleared.load(Ordering::SeqCst)
+                && !self.clear.is_key_absent.load(Ordering::SeqCst))
             || may_hide_expiry
             || get_required_clock_ms() > self.created_ms
     }
@@ -50,6 +74,8 @@ pub(super) struct WatchRegistry {
     flags: BTreeMap<Position, Weak<AtomicBool>>,
     /// The size at which the flags of dropped watches are removed.
     sweep_threshold: usize,
+    /// Set by the next FLUSHALL.
+    is_cleared: Arc<AtomicBool>,
 }
 
 impl WatchRegistry {
@@ -73,9 +99,11 @@ impl WatchRegistry {
         }
     }
 
-    pub fn mark_all_changed(&mut self) {
-        while let Some(position) = self.flags.keys().next() {
-            self.mark_changed(*position);
-        }
+    pub fn watch_clear(&self) -> Arc<ClearWatch> {
+        Arc::new(ClearWatch { is_cleared: self.is_cleared.clone(), is_key_absent: false.into() })
+    }
+
+    pub fn mark_cleared(&mut self) {
+        std::mem::take(&mut self.is_cleared).store(true, Ordering::SeqCst);
     }
 }

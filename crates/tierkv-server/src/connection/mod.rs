@@ -10,6 +10,7 @@ mod input;
 mod pending_writes;
 mod poll_monitor;
 mod recent_writes;
+mod redirect_filter;
 mod release_condition;
 mod reply_queue;
 mod request_batch;

@@ -27,6 +27,7 @@ use tokio::time::Instant;
 
 use super::byte_queue::ByteQueue;
 use super::pending_writes::PendingWrites;
+use super::redirect_filter::RedirectFilter;
 use super::release_condition::ReleaseCondition;
 use crate::failure::{Failure, Redirect};
 use crate::monitoring::{CommandLabel, LatencyRecorder};
@@ -104,6 +105,7 @@ pub(crate) struct ReplyQueue {
     open_commits: Vec<(CommitId, CommitGroup, BoxFuture<'static, OperationResult>)>,
     running_cost: Cost,
     pub writes: PendingWrites,
+    pub redirect_filter: RedirectFilter,
     /// When a load from the SSD or the store last failed.
     pub last_load_failure: Option<Instant>,
     /// Redirects that were decided after their command started, each with the sequence number below
@@ -447,6 +449,8 @@ impl ReplyQueue {
         match failure {
             None => output.buffer.extend_from_slice(reply),
             Some(failure) => {
+                let failure =
+                    self.redirect_filter.filter_failure(self.first_sequence - 1, slot, failure);
                 recorder.record_failure(&failure);
                 ReplyWriter::new(&mut output.buffer, Protocol::Resp2)
                     .write_error(failure.describe(slot.unwrap_or(0)));

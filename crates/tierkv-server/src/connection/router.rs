@@ -3,10 +3,10 @@
 //! Invariants:
 //! - While commands on a namespace are unanswered, later ones use the same guard, and so the same
 //!   epoch. A write that one epoch refuses is therefore never overtaken in the next epoch.
+//! - The first redirect of a pipeline names a node that has just answered.
 //! - After a redirect, later commands on that slot are redirected until the pipeline ends.
 
 use std::collections::BTreeMap;
-use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -75,6 +75,8 @@ pub(crate) struct Router {
     has_wait_timed_out: bool,
     wait: Option<BoxFuture<'static, (NamespaceId, Route)>>,
     is_blocked: bool,
+    /// The client gets no `TRYAGAIN`, so its commands are held twice as long.
+    pub has_extended_hold: bool,
 }
 
 impl Router {
@@ -90,6 +92,7 @@ impl Router {
             has_wait_timed_out: false,
             wait: None,
             is_blocked: false,
+            has_extended_hold: false,
         }
     }
 
@@ -152,7 +155,9 @@ impl Router {
         route: Route,
     ) -> Routing<'_> {
         let failure = match (route, self.wait_results.get(&namespace)) {
-            (Route::Moved(address), _) => Failure::Redirect(Redirect::Moved(address)),
+            (Route::Moved(address), Some(Failure::Redirect(Redirect::Moved(_)))) => {
+                Failure::Redirect(Redirect::Moved(address))
+            }
             (_, Some(failure)) => failure.clone(),
             (_, None) => {
                 self.start_wait(batch, namespace);
@@ -174,18 +179,22 @@ impl Router {
             let now = Instant::now();
             let hold_timeout = match self.has_wait_timed_out {
                 true => Duration::ZERO,
+                false if self.has_extended_hold => 2 * worker.server.config.hold_timeout,
                 false => worker.server.config.hold_timeout,
             };
             // With an overloaded store, takeovers and loads take seconds. A request must then not wait
             // for several takeovers in turn, and needs time for its load.
-            let short_deadline = batch.backlog.start_time.unwrap_or(now) + hold_timeout / 2;
+            let short_deadline = batch.backlog.start_time.unwrap_or(now)
+                + hold_timeout.min(worker.server.config.hold_timeout) / 2;
             let wait = async move {
                 let is_overloaded = || worker.server.engine.get_store().is_overloaded();
-                let mut wait = pin!(worker.routes.wait_for_route(namespace, now + hold_timeout));
+                let mut wait = Box::pin(worker.wait_for_route(namespace, now + hold_timeout));
                 let route = match timeout_at(short_deadline, &mut wait).await {
                     Ok(route) => route,
                     Err(_) if is_overloaded() => {
-                        worker.routes.wait_for_route(namespace, Instant::now()).await
+                        // It may hold the lock of a liveness check.
+                        drop(wait);
+                        worker.wait_for_route(namespace, Instant::now()).await
                     }
                     Err(_) => wait.await,
                 };

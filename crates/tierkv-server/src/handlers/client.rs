@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering;
 use tierkv_commands::{Arguments, CommandError, CommandId, Protocol, ReplyWriter, parse_integer};
 use tokio::time::Instant;
 
+use super::library::Library;
 use super::{HandlerResult, Refusal, Session, get_keyword, refuse_subcommand};
 use crate::monitoring::COMPATIBLE_REDIS_VERSION;
 use crate::security::{DEFAULT_USER_NAME, User, UserRole};
@@ -43,7 +44,8 @@ impl ClientInfo {
     /// Returns whether this is a connection of Valkey GLIDE, which loses the order of a pipeline if
     /// a node in its slot map stops. Users can rename the library, but not its management connection.
     pub fn needs_topology_reload(&self) -> bool {
-        self.library_name.starts_with("Glide") || self.name == "glide_management_connection"
+        Library::from_name(&self.library_name).splits_pipelines()
+            || self.name == "glide_management_connection"
     }
 
     fn write_line(&self, client_id: u64, text: &mut String) {
@@ -137,7 +139,8 @@ impl Session {
 
     /// Returns to the state of a new connection.
     pub(super) fn reset_state(&mut self) {
-        (self.protocol, self.transaction, self.watched_keys) = Default::default();
+        (self.protocol, self.transaction) = Default::default();
+        self.take_watches();
         self.update_client_info(|info| (info.name, info.protocol) = Default::default());
         self.set_user(self.worker.server.config.users.get_initial_user());
     }
@@ -271,7 +274,12 @@ impl Session {
                     }
                 };
                 let value = parse_attribute(arguments.get(3), &attribute_name)?;
-                self.update_client_info(|info| *select(info) = value);
+                self.library = self.update_client_info(|info| {
+                    *select(info) = value;
+                    Library::from_name(&info.library_name)
+                });
+                self.router.has_extended_hold = self.library.reorders_retries();
+                self.replies.redirect_filter.refuses_try_again = self.library.reorders_retries();
                 self.get_writer().write_ok();
             }
             // The options select how to name a replacement endpoint, which is never announced.

@@ -4,8 +4,10 @@
 
 mod administration;
 mod client;
-mod node_wide;
+mod keyspace;
+mod library;
 mod read;
+mod split_pipeline;
 mod topology;
 mod transaction;
 mod write;
@@ -14,6 +16,7 @@ use std::fmt::Display;
 use std::sync::Arc;
 
 use tierkv_cache::Guard;
+use tierkv_cluster::SlotMapVersion;
 use tierkv_commands::{
     Arguments, CommandError, CommandId, CommandKind, Protocol, ProtocolError, ReplyWriter, Role,
 };
@@ -21,6 +24,7 @@ use tierkv_format::get_slot;
 use tokio::time::Instant;
 
 pub(crate) use self::client::ClientInfo;
+use self::library::Library;
 use self::transaction::{OpenTransaction, WatchedKeys};
 use crate::connection::{
     HeldNamespace, ReleaseCondition, ReplyQueue, Request, Router, Routing, WriteGate, WriteTurn,
@@ -67,6 +71,10 @@ pub(crate) struct Session {
     user: Option<User>,
     authentication_failure_count: u32,
     protocol: Protocol,
+    library: Library,
+    /// The client may have loaded its slot map at any time since this version.
+    slot_map_version: SlotMapVersion,
+    has_sent_cluster_command: bool,
     /// Set by `CLIENT MAINT_NOTIFICATIONS ON`.
     accepts_notifications: bool,
     transaction: Option<Box<OpenTransaction>>,
@@ -83,6 +91,7 @@ impl Session {
             client_id,
             write_gate: WriteGate::new(client_id, connect_time, incarnation),
             router: Router::new(worker.clone()),
+            slot_map_version: worker.server.cluster.get_client_support().get_slot_map_version(),
             write_turn: WriteTurn::new(worker.write_scheduler.clone()),
             worker,
             peer_address,
@@ -92,6 +101,8 @@ impl Session {
             user: None,
             authentication_failure_count: 0,
             protocol: Protocol::Resp2,
+            library: Library::Unnamed,
+            has_sent_cluster_command: false,
             accepts_notifications: false,
             transaction: None,
             watched_keys: WatchedKeys::default(),
@@ -128,6 +139,13 @@ impl Session {
             Ok(()) if self.transaction.is_some() => self.start_in_transaction(request),
             Ok(()) if request.command.kind == CommandKind::Read => {
                 self.start_read(request, cache_guard)
+            }
+            Ok(())
+                if self.library.splits_pipelines()
+                    && request.command.role == Role::Write
+                    && request.key_count > 0 =>
+            {
+                self.start_order_checked_write(request)
             }
             Ok(()) => self.start_other_command(request),
         };
@@ -210,7 +228,7 @@ impl Session {
             }
             id => {
                 if id == CommandId::Unwatch {
-                    self.watched_keys = WatchedKeys::default();
+                    self.take_watches();
                 }
                 let now_ms = self.worker.server.env.get_unix_ms();
                 client::run_stateless_command(id, arguments, now_ms, &mut self.get_writer())?;

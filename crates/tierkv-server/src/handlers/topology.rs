@@ -2,23 +2,36 @@
 
 use std::fmt::Write;
 
-use tierkv_cluster::{NodeInfo, SlotRange, Topology};
+use tierkv_cluster::{NodeInfo, SlotHealth, SlotRange, Topology};
 use tierkv_commands::{Arguments, Protocol, ReplyWriter};
 use tierkv_format::{SLOT_COUNT, get_slot};
 
+use super::library::Library;
 use super::{HandlerResult, Session, get_keyword, refuse_subcommand};
 
 const SUBCOMMANDS: [&str; 6] = ["slots", "shards", "nodes", "info", "myid", "keyslot"];
 
 impl Session {
     pub(super) fn run_cluster_command(&mut self, arguments: Arguments<'_>) -> HandlerResult<()> {
-        let cluster = &self.worker.server.cluster;
+        let (cluster, subcommand) = (&self.worker.server.cluster, get_keyword(arguments, 1));
+        let support = cluster.get_client_support();
+        self.has_sent_cluster_command = true;
+        if matches!((&*subcommand, arguments.len()), ("slots" | "shards", 2)) {
+            self.slot_map_version = support.get_slot_map_version();
+        }
         let writer = &mut self.replies.get_writer(self.protocol);
-        match (&*get_keyword(arguments, 1), arguments.len()) {
+        match (&*subcommand, arguments.len()) {
             ("slots", 2) => write_slots(&cluster.get_topology(), writer),
-            ("shards", 2) => write_shards(&cluster.get_topology(), writer),
-            ("nodes", 2) => writer.write_verbatim(describe_nodes(&cluster.get_topology())),
-            ("info", 2) => writer.write_verbatim(describe_cluster(&cluster.get_topology())),
+            ("shards", 2) => {
+                write_shards(&cluster.get_topology(), support.get_slot_health(), writer)
+            }
+            ("nodes", 2) => writer
+                .write_verbatim(describe_nodes(&cluster.get_topology(), support.get_slot_health())),
+            ("info", 2) => writer.write_verbatim(describe_cluster(
+                &cluster.get_topology(),
+                support.get_slot_health(),
+                self.library,
+            )),
             ("myid", 2) => writer.write_bulk(get_protocol_id(cluster.get_node_id()).as_bytes()),
             ("keyslot", 3) => writer.write_integer(get_slot(arguments.get(2)).into()),
             (subcommand, _) => return Err(refuse_subcommand("cluster", subcommand, &SUBCOMMANDS)),
@@ -29,7 +42,10 @@ impl Session {
     /// Appends an `SMIGRATED` message with the other nodes' slots, if the client accepts one. An
     /// idle node-redis client has no other way to learn that this node is about to stop.
     pub(crate) fn write_migration_notice(&self, output: &mut Vec<u8>) {
-        if !self.accepts_notifications || self.protocol != Protocol::Resp3 {
+        if !self.accepts_notifications
+            || self.protocol != Protocol::Resp3
+            || !self.library.parses_notifications()
+        {
             return;
         }
         let server = &self.worker.server;
@@ -88,7 +104,11 @@ fn write_range_bounds(range: &SlotRange, writer: &mut ReplyWriter<'_>) {
     writer.write_integer((*range.slots.end()).into());
 }
 
-fn write_shards(topology: &Topology, writer: &mut ReplyWriter<'_>) {
+fn is_suspected(node: &NodeInfo, health: SlotHealth) -> bool {
+    health.is_isolated && !node.is_local
+}
+
+fn write_shards(topology: &Topology, health: SlotHealth, writer: &mut ReplyWriter<'_>) {
     let nodes = list_reachable_nodes(topology);
     writer.write_array_header(nodes.len());
     for (node, ranges) in nodes {
@@ -108,17 +128,24 @@ fn write_shards(topology: &Topology, writer: &mut ReplyWriter<'_>) {
             writer.write_integer(number);
         }
         writer.write_bulk(b"health");
-        writer.write_bulk(b"online");
+        writer.write_bulk(if is_suspected(node, health) { b"fail" } else { b"online" });
     }
 }
 
-fn describe_nodes(topology: &Topology) -> String {
+fn describe_nodes(topology: &Topology, health: SlotHealth) -> String {
     let mut text = String::new();
     for (node, ranges) in list_reachable_nodes(topology) {
         let (id, peer_port) = (get_protocol_id(&node.node_id), node.peer_address.port());
-        let flags = if node.is_local { "myself,master" } else { "master" };
-        let _ =
-            write!(text, "{id} {}:{}@{peer_port} {flags} - 0 0 0 connected", node.host, node.port);
+        let (flags, link_state) = match (node.is_local, is_suspected(node, health)) {
+            (true, _) => ("myself,master", "connected"),
+            (false, true) => ("master,fail?", "disconnected"),
+            (false, false) => ("master", "connected"),
+        };
+        let _ = write!(
+            text,
+            "{id} {}:{}@{peer_port} {flags} - 0 0 0 {link_state}",
+            node.host, node.port
+        );
         for SlotRange { slots, .. } in ranges {
             let _ = write!(text, " {}", slots.start());
             if slots.end() > slots.start() {
@@ -130,14 +157,19 @@ fn describe_nodes(topology: &Topology) -> String {
     text
 }
 
-/// The state is always `ok`: on `fail`, some clients stop using the slots that are served.
-fn describe_cluster(topology: &Topology) -> String {
+/// As in a Valkey cluster without `cluster-require-full-coverage`, the state is `fail` only when most
+/// slots are down. A library that would then give up on the remaining ones is told `ok`.
+fn describe_cluster(topology: &Topology, health: SlotHealth, library: Library) -> String {
+    let SlotHealth { served_count, suspected_count, failed_count, local_epoch, .. } = health;
+    let required_count = if library.needs_cluster_state_ok() { 1 } else { SLOT_COUNT / 2 };
+    let state = if served_count >= required_count { "ok" } else { "fail" };
     let nodes = list_reachable_nodes(topology);
     let owner_count = nodes.iter().filter(|(_, ranges)| !ranges.is_empty()).count();
     format!(
-        "cluster_state:ok\r\ncluster_slots_assigned:{SLOT_COUNT}\r\ncluster_slots_ok:{SLOT_COUNT}\r\n\
-         cluster_slots_pfail:0\r\ncluster_slots_fail:0\r\ncluster_known_nodes:{}\r\n\
-         cluster_size:{owner_count}\r\ncluster_current_epoch:0\r\ncluster_my_epoch:0\r\n",
+        "cluster_state:{state}\r\ncluster_slots_assigned:{SLOT_COUNT}\r\n\
+         cluster_slots_ok:{served_count}\r\ncluster_slots_pfail:{suspected_count}\r\n\
+         cluster_slots_fail:{failed_count}\r\ncluster_known_nodes:{}\r\ncluster_size:{owner_count}\r\n\
+         cluster_current_epoch:{local_epoch}\r\ncluster_my_epoch:{local_epoch}\r\n",
         nodes.len()
     )
 }

@@ -1,12 +1,15 @@
 //! `MULTI`, `EXEC`, `DISCARD` and `WATCH`. A transaction's keys share one slot.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use tierkv_commands::{CommandId, CommandKind};
-use tierkv_engine::Watch;
+use tierkv_engine::{Namespace, Watch};
 
 use super::client::STATELESS_COMMANDS;
 use super::write::Script;
 use super::{Flow, HandlerResult, Refusal, Session, get_common_slot, route_request};
-use crate::connection::{KeyUse, ReleaseCondition, Request};
+use crate::connection::{Cost, KeyUse, OperationResult, ReleaseCondition, Request, Routing};
 use crate::failure::Failure;
 use crate::monitoring::CommandLabel;
 
@@ -60,7 +63,8 @@ impl Session {
             CommandId::Exec => self.execute_transaction(request),
             CommandId::Quit | CommandId::Reset => self.start_other_command(request),
             CommandId::Discard => {
-                (self.transaction, self.watched_keys) = Default::default();
+                self.transaction = None;
+                self.take_watches();
                 self.get_writer().write_ok();
                 Ok(self.finish_immediate(request))
             }
@@ -77,7 +81,9 @@ impl Session {
 
     fn queue_command(&mut self, request: Request<'_>) -> HandlerResult {
         let slot = request.first_key.map(|_| get_common_slot(request)).transpose()?;
+        // A client follows a redirect without its `WATCH`, so a watched transaction is routed at `EXEC`.
         if let Some(slot) = slot
+            && self.watched_keys.watches.is_empty()
             && let Err(flow) = route_request(&mut self.router, &mut self.replies, request, slot)
         {
             if matches!(flow, Flow::Started) {
@@ -106,8 +112,14 @@ impl Session {
     }
 
     fn execute_transaction(&mut self, request: Request<'_>) -> HandlerResult {
+        let watched_slot = self.watched_keys.watches.first().map(Watch::get_slot);
+        let is_watch_lost =
+            match watched_slot.map(|slot| self.router.route_command(request.batch, slot)) {
+                Some(Routing::Blocked) => return Ok(Flow::Blocked),
+                routing => matches!(routing, Some(Routing::Refused(Failure::Redirect(_)))),
+            };
         let mut transaction = self.transaction.take().expect("a transaction is open");
-        for watch in std::mem::take(&mut self.watched_keys).watches {
+        for watch in self.take_watches() {
             transaction.add_slot(watch.get_slot());
             transaction.script.watches.push(watch);
         }
@@ -119,6 +131,7 @@ impl Session {
             return Err(Refusal::CrossSlot);
         }
         match transaction.slot {
+            _ if is_watch_lost => self.get_writer().write_null_array(),
             None => {
                 let now_ms = self.worker.server.env.get_unix_ms();
                 transaction.script.run_without_keys(now_ms, &mut self.get_writer());
@@ -132,6 +145,14 @@ impl Session {
             }
         }
         Ok(self.finish_immediate(request))
+    }
+
+    /// Ends the connection's watches with the command that is starting.
+    pub(super) fn take_watches(&mut self) -> Vec<Watch> {
+        let (sequence, unsent_sequence) =
+            (self.replies.get_next_sequence(), self.replies.get_first_sequence());
+        self.replies.redirect_filter.end_watch(sequence, unsent_sequence);
+        std::mem::take(&mut self.watched_keys).watches
     }
 
     pub(super) fn watch_keys(&mut self, request: Request<'_>) -> HandlerResult {
@@ -149,14 +170,46 @@ impl Session {
             Ok(held) => held,
             Err(flow) => return Ok(flow),
         };
+        if watched_keys.watches.is_empty() {
+            let sequence = self.replies.get_next_sequence();
+            self.replies.redirect_filter.begin_watch(
+                slot,
+                sequence,
+                !self.library.detects_lost_watch(),
+            );
+        }
         let namespace = held.guard.get_namespace();
         watched_keys.watches.extend(keys.iter().map(|key| namespace.watch(*key)));
         watched_keys.size_bytes += key_bytes;
+        // Only a FLUSHALL makes it matter whether a key exists, so other nodes save the read.
+        if server.config.allow_flush {
+            let watches = watched_keys.watches[watched_keys.watches.len() - keys.len()..].to_vec();
+            let cost = Cost { request_bytes: key_bytes, read_count: 1 };
+            let operation =
+                load_watched_keys(namespace.clone(), watches, server.config.read_timeout);
+            self.replies.push_operation(CommandLabel::new(request, Some(slot)), cost, operation);
+            return Ok(Flow::Started);
+        }
         self.get_writer().write_ok();
         self.replies
             .push_rendered(CommandLabel::new(request, Some(slot)), ReleaseCondition::Immediate);
         Ok(Flow::Started)
     }
+}
+
+async fn load_watched_keys(
+    namespace: Arc<Namespace>,
+    watches: Vec<Watch>,
+    read_timeout: Duration,
+) -> OperationResult {
+    let load = async {
+        for watch in &watches {
+            namespace.load_watched_key(watch).await;
+        }
+    };
+    // A key that is not loaded counts as existing.
+    let _ = tokio::time::timeout(read_timeout, load).await;
+    Ok(b"+OK\r\n".to_vec())
 }
 
 fn check_size(size_bytes: usize, is_client_memory_exhausted: bool) -> HandlerResult<()> {

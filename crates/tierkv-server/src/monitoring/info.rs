@@ -113,7 +113,17 @@ impl Server {
                 let key_count: u64 =
                     namespaces.iter().map(|namespace| namespace.estimated_key_count).sum();
                 if key_count > 0 {
-                    add("db0", &format_args!("keys={key_count},estimated=1"));
+                    let namespaces = self.cluster.list_owned_namespaces();
+                    let expiring_counts =
+                        namespaces.iter().map(|namespace| namespace.estimate_expiring_key_count());
+                    let expiring_count = key_count.min(expiring_counts.sum());
+                    // Exporters parse the first three fields by position. An `avg_ttl` of 0 means unknown.
+                    add(
+                        "db0",
+                        &format_args!(
+                            "keys={key_count},expires={expiring_count},avg_ttl=0,estimated=1"
+                        ),
+                    );
                 }
             }
             _ => {

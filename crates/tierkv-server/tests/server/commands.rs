@@ -108,15 +108,6 @@ async fn scan_and_dbsize_cover_each_key_of_the_cluster_once() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn scan_fails_when_its_namespace_has_moved() {
-    let [owner, other] = Deployment::default().start_nodes().await;
-    let slot = tierkv_format::get_slot(owner.find_owned_key().as_bytes());
-    let cursor = u64::from(slot) << 50 | 2;
-    let reply = other.connect().call(&format!("SCAN {cursor}")).await;
-    assert!(reply.starts_with("-UNAVAILABLE a namespace moved"), "{reply}");
-}
-
-#[tokio::test(start_paused = true)]
 async fn flush_needs_its_flag_and_keeps_pipeline_order() {
     let node = start_single_node(ServerConfig::default()).await;
     node.connect()

@@ -295,7 +295,7 @@ async fn stopping_node_announces_the_new_owners_to_clients_that_asked() {
     let [node, successor] = Deployment::default().start_nodes().await;
     let (mut subscriber, mut other_client) = (node.connect(), node.connect());
     other_client.call("HELLO 3").await;
-    subscriber.call("HELLO 3").await;
+    subscriber.run_pipeline(&["HELLO 3", "CLIENT SETINFO LIB-NAME node-redis"]).await;
     assert_eq!(
         subscriber.call("CLIENT MAINT_NOTIFICATIONS ON moving-endpoint-type none").await,
         "+OK"

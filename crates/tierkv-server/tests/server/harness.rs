@@ -55,7 +55,7 @@ impl Default for Deployment {
 }
 
 impl Deployment {
-    async fn start_node(&self, index: u16) -> Node {
+    pub async fn start_node(&self, index: u16) -> Node {
         let env = self.env.clone().unwrap_or_else(|| Env::for_test(index.into()));
         let backend = self.backend.create_client();
         let store = backend.create_store(&env);

@@ -7,6 +7,8 @@ mod commands;
 mod compatibility;
 mod failures;
 mod harness;
+mod keyspace;
+mod libraries;
 mod limits;
 mod monitoring;
 mod network;

@@ -7,6 +7,7 @@ mod clocks;
 mod erasure;
 mod following_logs;
 mod heap;
+mod keyspace;
 mod overload;
 mod planted_bugs;
 mod public_bugs;

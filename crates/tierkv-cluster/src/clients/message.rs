@@ -1,0 +1,51 @@
+//! The peer messages that serve clients' commands. See `docs/formats/peer-messages.md`.
+
+use super::write_order::WriteSummary;
+use crate::message::Body;
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub(crate) struct ClientRequest {
+    #[prost(oneof = "RequestKind", tags = "1, 2, 3, 4")]
+    pub kind: Option<RequestKind>,
+}
+
+#[derive(Clone, PartialEq, prost::Oneof)]
+pub(crate) enum RequestKind {
+    /// The sender is serving a `SCAN`.
+    #[prost(message, tag = "1")]
+    Scanning(()),
+    /// Asks a namespace's owner for a [`ClearToken`]. Without one, the reply is an `Outcome` that
+    /// says whether the recipient allows clears.
+    #[prost(uint32, tag = "2")]
+    PrepareClear(u32),
+    /// The `Outcome` says whether a clear that started after the token was issued is committed.
+    #[prost(message, tag = "3")]
+    Clear(ClearToken),
+    /// The sender is about to redirect this write to the recipient.
+    #[prost(message, tag = "4")]
+    RedirectedWrite(WriteSummary),
+}
+
+impl From<RequestKind> for Body {
+    fn from(kind: RequestKind) -> Self {
+        Self::Client(ClientRequest { kind: Some(kind) })
+    }
+}
+
+/// Permits one clear of a namespace, in one epoch and for a short time.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub(crate) struct ClearToken {
+    #[prost(uint32, tag = "1")]
+    pub namespace: u32,
+    #[prost(uint64, tag = "2")]
+    pub epoch: u64,
+    /// The number of clears of the namespace that the owner's process had started.
+    #[prost(uint64, tag = "3")]
+    pub clear_count: u64,
+    /// The owner's uptime when it issued the token.
+    #[prost(uint64, tag = "4")]
+    pub uptime_ms: u64,
+    /// The process to which `clear_count` and `uptime_ms` belong.
+    #[prost(fixed64, tag = "5")]
+    pub process_id: u64,
+}

@@ -1,0 +1,93 @@
+//! Which namespaces a node's `SCAN` and `DBSIZE` cover. See `journal/keyspace-commands.md`.
+//!
+//! A client runs them on each node of its slot map, in any order. So a node lists every namespace
+//! that it had while a scan was running anywhere, and those of the nodes that the client may lack.
+
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use tierkv_format::NamespaceId;
+use tierkv_runtime::instrument::is_bug_planted;
+use tokio::time::Instant;
+
+use super::message::RequestKind;
+use super::{ClientSupport, SlotMapVersion, has_client_requests};
+use crate::member::Member;
+use crate::rpc::Attempts;
+
+/// With `MAX_SCAN_GAP`, this lets a client pause for 60 s between two nodes.
+const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(10);
+const ANNOUNCEMENT_ATTEMPTS: Attempts = Attempts::new(10, 100);
+const ANNOUNCEMENT_CONCURRENCY: usize = 64;
+
+#[derive(Clone, Copy, Debug)]
+pub struct ScanScope {
+    /// The version when the connection opened, or last loaded the slot map.
+    pub client_version: SlotMapVersion,
+    /// The version when the scan started, or an earlier one.
+    pub start_version: SlotMapVersion,
+}
+
+#[derive(Default)]
+pub(super) struct Announcer {
+    /// The start of the latest announcement that every live peer acknowledged.
+    last_time: Mutex<Option<Instant>>,
+}
+
+impl ClientSupport<'_> {
+    pub fn get_slot_map_version(self) -> SlotMapVersion {
+        self.0.clients.history.lock().get_version()
+    }
+
+    /// Returns the version with this [tag](SlotMapVersion::get_tag), if this process has had one.
+    pub fn find_slot_map_version(self, tag: u64) -> Option<SlotMapVersion> {
+        self.0.clients.history.lock().find_version(tag)
+    }
+
+    /// Returns whether some slot map since `client_version` lacked a node that now has slots.
+    pub fn may_lack_an_owner(self, client_version: SlotMapVersion) -> bool {
+        self.0.clients.history.lock().may_lack_an_owner(client_version)
+    }
+
+    /// Returns whether some namespace is not at its target, so that it can move at any time.
+    pub fn is_move_pending(self) -> bool {
+        let layout = self.0.get_layout();
+        let view = self.0.view.lock();
+        (self.0.list_namespaces())
+            .any(|namespace| view.get_owner(namespace) != layout.get_target(namespace))
+    }
+
+    /// Makes sure that every live node knows of a running scan, and returns the earliest version at
+    /// which that can have started. The error is the ID of a node that does not answer.
+    pub async fn announce_scan(self, is_first_page: bool) -> Result<SlotMapVersion, String> {
+        let (node, now) = (self.0, Instant::now());
+        let start_version = node.clients.history.lock().record_scan(now);
+        let last_time = *node.clients.announcer.last_time.lock();
+        let is_due =
+            is_first_page || last_time.is_none_or(|time| now > time + ANNOUNCEMENT_INTERVAL);
+        if !is_due || !has_client_requests(node) || is_bug_planted("no_scan_announcement") {
+            return Ok(start_version);
+        }
+        let requests = node.list_peers(Member::is_live).into_iter().map(|peer| async move {
+            let body = RequestKind::Scanning(()).into();
+            let outcome = node.rpc.get_outcome(&peer, body, ANNOUNCEMENT_ATTEMPTS).await;
+            node.get_member(peer.key).filter(|peer| outcome.is_none() && peer.is_live())
+        });
+        let mut results =
+            stream::iter(requests.collect::<Vec<_>>()).buffer_unordered(ANNOUNCEMENT_CONCURRENCY);
+        while let Some(silent_peer) = results.next().await {
+            if let Some(peer) = silent_peer {
+                return Err(peer.node_id.clone());
+            }
+        }
+        *node.clients.announcer.last_time.lock() = Some(now);
+        Ok(start_version)
+    }
+
+    /// Returns whether this node must list the keys of `namespace` although another node owns it.
+    pub fn is_in_scan_scope(self, scope: ScanScope, namespace: NamespaceId) -> bool {
+        // A restarted node has no history, but is again the target of the namespaces that it had.
+        self.0.is_target(namespace) || self.0.clients.history.lock().is_in_scope(scope, namespace)
+    }
+}

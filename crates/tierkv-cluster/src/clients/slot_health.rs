@@ -1,0 +1,45 @@
+//! The state of the slots, for `CLUSTER INFO`.
+
+use super::ClientSupport;
+use crate::routing::{Destination, LocalState};
+use crate::status::get_statistics;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SlotHealth {
+    pub served_count: usize,
+    /// Slots whose owner this node cannot reach, and may or may not be running.
+    pub suspected_count: usize,
+    /// Slots without an owner.
+    pub failed_count: usize,
+    /// No other node answers this one.
+    pub is_isolated: bool,
+    /// Increases when this node's slot map first lists a namespace here. Valkey GLIDE then scans the
+    /// node again, instead of counting its new slots as scanned.
+    pub local_epoch: u64,
+}
+
+impl ClientSupport<'_> {
+    pub fn get_slot_health(self) -> SlotHealth {
+        let (node, is_isolated) = (self.0, self.0.is_isolated());
+        let local_epoch = get_statistics(node).takeovers_total;
+        let mut health = SlotHealth { is_isolated, local_epoch, ..SlotHealth::default() };
+        for namespace in node.list_namespaces() {
+            let count = node.routes.read(namespace, |entry| match (&entry.local, &entry.remote) {
+                (LocalState::Serving(_), _) => &mut health.served_count,
+                (LocalState::Idle, Destination::Owner(_)) if !is_isolated => {
+                    &mut health.served_count
+                }
+                (LocalState::Idle, Destination::Owner(_)) | (LocalState::Redirecting(_), _) => {
+                    &mut health.suspected_count
+                }
+                (LocalState::Idle, Destination::Successor(_)) => &mut health.failed_count,
+                _ => {
+                    health.local_epoch += 1;
+                    &mut health.failed_count
+                }
+            });
+            *count += node.slot_map.get_slots(namespace).len();
+        }
+        health
+    }
+}

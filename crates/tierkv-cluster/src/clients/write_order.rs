@@ -1,0 +1,250 @@
+//! Detects a redirected write that would run out of order. See `journal/client-retries.md`.
+//!
+//! While its slot map names a crashed node, Valkey GLIDE sends each command of a pipeline to a random
+//! node, and resends the redirected ones in any order. So a node tells the owner of each such write
+//! before it redirects it. The owner refuses the resent write if another write of its key came
+//! through a different node. The redirect has corrected the client's map, so a retry is in order.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tierkv_format::{NamespaceId, Position};
+use tierkv_runtime::instrument::record_probe;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout};
+
+use super::message::RequestKind;
+use super::{ClientSupport, has_client_requests};
+use crate::member::NodeKey;
+use crate::rpc::{Attempts, Origin};
+
+/// The longest time between the arrivals of two commands of one pipeline, the resent ones included.
+const PIPELINE_DURATION: Duration = Duration::from_secs(5);
+const REPORT_ATTEMPTS: Attempts = Attempts::new(10, 50);
+const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+const REPORT_CONCURRENCY: usize = 64;
+/// The number of positions that fit one datagram.
+const MAX_REPORT_KEY_COUNT: usize = 128;
+const MAX_TRACKED_KEY_COUNT: usize = 64 * 1024;
+const MAX_TRACKED_REDIRECT_COUNT: usize = 64 * 1024;
+const MAX_KEY_REDIRECT_COUNT: usize = 1024;
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Identifies a write without its keys or values.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct WriteSummary {
+    #[prost(fixed64, repeated, tag = "1")]
+    pub positions: Vec<Position>,
+    /// A keyed hash of the arguments.
+    #[prost(fixed64, tag = "2")]
+    pub digest: u64,
+}
+
+/// The node that redirected a write, or `None` for one that came directly.
+type Source = Option<NodeKey>;
+
+struct RedirectedWrite {
+    digest: u64,
+    /// The sender and the number of its request, which a duplicated datagram repeats.
+    report_id: (NodeKey, u64),
+    is_unordered: bool,
+    time: Instant,
+}
+
+struct KeyWrites {
+    source: Source,
+    time: Instant,
+    /// The time of the latest write whose source was not `source`.
+    other_source_time: Option<Instant>,
+    /// The writes that have not been resent yet.
+    redirected: Vec<RedirectedWrite>,
+}
+
+fn is_recent(time: Instant, now: Instant) -> bool {
+    now < time + PIPELINE_DURATION
+}
+
+#[derive(Default)]
+struct RecentWrites {
+    keys: BTreeMap<Position, KeyWrites>,
+    redirect_count: usize,
+    /// When a direct write was last left out because `keys` was full.
+    overflow_time: Option<Instant>,
+    sweep_time: Option<Instant>,
+}
+
+impl RecentWrites {
+    fn remove_old_writes(&mut self, now: Instant) {
+        if self.sweep_time.is_some_and(|time| now < time + SWEEP_INTERVAL) {
+            return;
+        }
+        (self.sweep_time, self.redirect_count) = (Some(now), 0);
+        self.keys.retain(|_, key| {
+            key.redirected.retain(|write| is_recent(write.time, now));
+            self.redirect_count += key.redirected.len();
+            is_recent(key.time, now)
+        });
+    }
+
+    fn record_write(&mut self, position: Position, source: Source, now: Instant) -> &mut KeyWrites {
+        let create_key =
+            || KeyWrites { source, time: now, other_source_time: None, redirected: Vec::new() };
+        let key = self.keys.entry(position).or_insert_with(create_key);
+        if key.source != source {
+            key.other_source_time = Some(key.time);
+            key.redirected.iter_mut().for_each(|write| write.is_unordered = true);
+        }
+        (key.source, key.time) = (source, now);
+        key
+    }
+
+    /// Returns whether there was room for the write.
+    fn record_redirect(
+        &mut self,
+        report_id: (NodeKey, u64),
+        write: &WriteSummary,
+        now: Instant,
+    ) -> bool {
+        self.remove_old_writes(now);
+        let overflow_time = self.overflow_time;
+        write.positions.iter().all(|position| {
+            let redirected = self.keys.get(position).map_or(&[][..], |key| &key.redirected);
+            if redirected.iter().any(|other| other.report_id == report_id) {
+                return true;
+            } else if redirected.len() >= MAX_KEY_REDIRECT_COUNT
+                || self.redirect_count >= MAX_TRACKED_REDIRECT_COUNT
+                || self.keys.len() >= MAX_TRACKED_KEY_COUNT + MAX_TRACKED_REDIRECT_COUNT
+            {
+                return false;
+            }
+            self.redirect_count += 1;
+            let key = self.record_write(*position, Some(report_id.0), now);
+            let is_unordered =
+                key.other_source_time.max(overflow_time).is_some_and(|time| is_recent(time, now));
+            let digest = write.digest;
+            key.redirected.push(RedirectedWrite { digest, report_id, is_unordered, time: now });
+            true
+        })
+    }
+
+    /// Returns whether a write that arrived from a client is in order.
+    fn record_arrival(&mut self, write: &WriteSummary, now: Instant) -> bool {
+        self.remove_old_writes(now);
+        let mut is_unordered = false;
+        for position in &write.positions {
+            let resent = self.keys.get_mut(position).and_then(|key| {
+                let index = key.redirected.iter().position(|other| other.digest == write.digest)?;
+                Some(key.redirected.remove(index))
+            });
+            if let Some(resent) = resent {
+                is_unordered |= resent.is_unordered;
+            } else if self.keys.len() < MAX_TRACKED_KEY_COUNT || self.keys.contains_key(position) {
+                self.record_write(*position, None, now);
+            } else {
+                self.overflow_time = Some(now);
+            }
+        }
+        !is_unordered
+    }
+}
+
+pub(super) struct WriteOrder {
+    writes: Mutex<RecentWrites>,
+    report_permits: Semaphore,
+}
+
+impl Default for WriteOrder {
+    fn default() -> Self {
+        Self { writes: Mutex::default(), report_permits: Semaphore::new(REPORT_CONCURRENCY) }
+    }
+}
+
+impl WriteOrder {
+    /// Returns whether the sender of `origin` may redirect the write.
+    pub fn record_redirect(&self, origin: Origin, write: &WriteSummary) -> bool {
+        self.writes.lock().record_redirect((origin.sender, origin.number), write, Instant::now())
+    }
+}
+
+impl ClientSupport<'_> {
+    /// GLIDE reloads its slot map every 60 to 90 s.
+    pub const SLOT_MAP_LIFETIME: Duration = Duration::from_secs(120);
+
+    /// Returns whether [`Self::report_redirected_write`] must precede a redirect in `namespace`.
+    pub fn has_owner_crashed_recently(self, namespace: NamespaceId) -> bool {
+        let crash_time = self.0.clients.history.lock().get_namespace(namespace).crash_time;
+        crash_time.is_some_and(|time| time.elapsed() < Self::SLOT_MAP_LIFETIME)
+            && has_client_requests(self.0)
+    }
+
+    /// Returns whether writes in `namespace` must pass [`Self::is_write_in_order`]. A process that
+    /// started after a crash has not seen it, so any change of the owner counts.
+    pub fn has_owner_changed_recently(self, namespace: NamespaceId) -> bool {
+        let history = self.0.clients.history.lock();
+        let history = history.get_namespace(namespace);
+        (history.change_time.max(history.crash_time))
+            .is_some_and(|time| time.elapsed() < Self::SLOT_MAP_LIFETIME + PIPELINE_DURATION)
+    }
+
+    /// Returns whether the node at `address` has recorded the write, so that it may be redirected.
+    pub async fn report_redirected_write(self, address: &str, write: &WriteSummary) -> bool {
+        let node = self.0;
+        let report = async {
+            let _permit = node.clients.write_order.report_permits.acquire().await;
+            let peer = node.list_peers(|peer| peer.is_live() && peer.address == address).pop()?;
+            for positions in write.positions.chunks(MAX_REPORT_KEY_COUNT) {
+                let part = WriteSummary { positions: positions.to_vec(), digest: write.digest };
+                let body = RequestKind::RedirectedWrite(part).into();
+                node.rpc.get_outcome(&peer, body, REPORT_ATTEMPTS).await?.then_some(())?;
+            }
+            Some(())
+        };
+        timeout(REPORT_TIMEOUT, report).await == Ok(Some(()))
+    }
+
+    /// Records a write that arrived from a client. Returns false if it must be refused.
+    pub fn is_write_in_order(self, write: &WriteSummary) -> bool {
+        let is_in_order =
+            self.0.clients.write_order.writes.lock().record_arrival(write, Instant::now());
+        if !is_in_order {
+            record_probe("cluster.unordered_write_refused");
+        }
+        is_in_order
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_write(position: Position, digest: u64) -> WriteSummary {
+        WriteSummary { positions: vec![position], digest }
+    }
+
+    #[test]
+    fn duplicated_report_and_old_write_refuse_nothing() {
+        let (mut writes, start_time) = (RecentWrites::default(), Instant::now());
+        let (set, delete) = (create_write(0, 1), create_write(0, 2));
+        assert!(writes.record_arrival(&delete, start_time));
+        let now = start_time + PIPELINE_DURATION;
+        assert!((0..2).all(|_| writes.record_redirect((7, 1), &set, now)));
+        assert!([&set, &delete, &set].iter().all(|write| writes.record_arrival(write, now)));
+    }
+
+    #[test]
+    fn full_table_refuses_resent_writes_and_recovers() {
+        let (mut writes, start_time) = (RecentWrites::default(), Instant::now());
+        let last_position = MAX_TRACKED_KEY_COUNT as Position;
+        for position in 0..=last_position {
+            assert!(writes.record_arrival(&create_write(position, 1), start_time));
+        }
+        assert_eq!(writes.keys.len(), MAX_TRACKED_KEY_COUNT);
+        let write = create_write(last_position, 2);
+        for (now, expected) in [(start_time, false), (start_time + PIPELINE_DURATION, true)] {
+            assert!(writes.record_redirect((7, 1), &write, now));
+            assert_eq!(writes.record_arrival(&write, now), expected);
+        }
+        assert_eq!(writes.keys.len(), 1);
+    }
+}

@@ -1,0 +1,53 @@
+//! `DBSIZE`.
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use tierkv_cluster::SlotMapVersion;
+use tierkv_commands::{Protocol, ReplyWriter};
+use tierkv_format::Record;
+use tokio::time::timeout;
+
+use super::page::{PageRequest, read_owned_page};
+use super::{MAX_PAGE_BYTES, MOVE_PENDING_ERROR, find_stable_namespaces};
+use crate::connection::OperationResult;
+use crate::failure::Failure;
+use crate::worker::Worker;
+
+/// `DBSIZE` reads every record, and returns an error beyond this many bytes on the node.
+const MAX_COUNTED_BYTES: u64 = 256 << 20;
+const SIZE_ERROR: &str =
+    "this node holds too much data for an exact count; INFO keyspace has an estimate";
+const TIMEOUT_ERROR: &str = "counting took longer than read_timeout; INFO keyspace has an estimate";
+
+pub(super) async fn count_keys(
+    worker: Arc<Worker>,
+    client_version: Option<SlotMapVersion>,
+) -> OperationResult {
+    let guards = find_stable_namespaces(&worker, client_version).await?;
+    let table_bytes = guards.iter().map(|guard| guard.get_namespace().get_statistics().table_bytes);
+    if table_bytes.sum::<u64>() > MAX_COUNTED_BYTES {
+        return Err(Failure::Invalid(SIZE_ERROR.into()));
+    }
+    let worker = &worker;
+    let counts = guards.iter().map(|guard| async move {
+        let positions = worker.server.slot_map.get_positions(guard.get_namespace().get_id());
+        let (mut key_count, mut next) = (0, Some(*positions.start()));
+        while let Some(start) = next {
+            let request = PageRequest { start, byte_limit: MAX_PAGE_BYTES / 2 };
+            let page = read_owned_page(worker, guard, request, <[Record]>::len).await?;
+            (key_count, next) = (key_count + page.0, page.1);
+        }
+        Ok(key_count)
+    });
+    let counts = match timeout(worker.server.config.read_timeout, try_join_all(counts)).await {
+        Err(_) => return Err(Failure::unavailable(TIMEOUT_ERROR)),
+        // A redirect cannot name a slot here.
+        Ok(Err(Failure::Redirect(_))) => return Err(Failure::unavailable(MOVE_PENDING_ERROR)),
+        Ok(result) => result?,
+    };
+    let mut reply = Vec::new();
+    ReplyWriter::new(&mut reply, Protocol::Resp2)
+        .write_integer(counts.iter().sum::<usize>() as i64);
+    Ok(reply)
+}

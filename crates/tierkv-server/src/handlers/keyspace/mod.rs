@@ -1,0 +1,173 @@
+//! Commands that a client sends to every node of its slot map: `SCAN`, `DBSIZE`, `FLUSHALL` and
+//! `FLUSHDB`. Their combined result is complete, or one of them fails, also if namespaces move or
+//! the map is stale. See `journal/keyspace-commands.md`.
+//!
+//! They run alone on their connection, after the earlier commands and before the later ones.
+
+mod count;
+mod cursor;
+mod page;
+mod scan;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tierkv_cluster::{FlushError, NamespaceGuard, Route, SlotMapVersion};
+use tierkv_commands::{CommandError, Protocol, ScanOptions};
+use tierkv_format::NamespaceId;
+use tokio::time::{Instant, sleep};
+
+use self::cursor::Cursor;
+use super::library::Library;
+use super::{Flow, HandlerResult, Refusal, Session, get_keyword};
+use crate::connection::{Cost, OperationResult, Request};
+use crate::failure::Failure;
+use crate::monitoring::CommandLabel;
+use crate::worker::Worker;
+
+const MAX_PAGE_BYTES: usize = 8 << 20;
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const MOVE_PENDING_ERROR: &str = "namespaces are moving between nodes; start again on all nodes";
+const STALE_MAP_ERROR: &str = "a node has joined since this connection opened, so the client's slot \
+    map may lack it; connect a new client";
+const RELOAD_REQUEST: &str = "CLUSTERDOWN a node has joined since this connection opened; reload the slot map and start again";
+
+impl Session {
+    /// Starts `create_operation` once the earlier commands are answered.
+    pub(super) fn start_behind_barrier<F: Future<Output = OperationResult> + Send + 'static>(
+        &mut self,
+        request: Request<'_>,
+        create_operation: impl FnOnce(Arc<Worker>, Protocol) -> F,
+    ) -> Flow {
+        if !self.replies.is_empty() {
+            return Flow::Blocked;
+        }
+        // The operation may wait for a planned move, which waits for the guards.
+        self.router.release_guards();
+        self.is_behind_barrier = true;
+        let operation = create_operation(self.worker.clone(), self.protocol);
+        let label = CommandLabel::new(request, None);
+        self.replies.push_operation(label, Cost::default(), operation);
+        Flow::Started
+    }
+
+    /// Advances `slot_map_version` for a client that has reloaded its map, or that does so on the
+    /// returned error.
+    fn update_slot_map_version(&mut self) -> HandlerResult<()> {
+        let support = self.worker.server.cluster.get_client_support();
+        if !support.may_lack_an_owner(self.slot_map_version) {
+            return Ok(());
+        }
+        if self.library.reloads_after_cluster_down() {
+            self.slot_map_version = support.get_slot_map_version();
+            return Err(Refusal::Fixed(RELOAD_REQUEST));
+        }
+        let mut namespaces = 0..self.worker.server.slot_map.get_namespace_count();
+        if self.library.reloads_periodically()
+            && !namespaces.any(|namespace| support.has_owner_changed_recently(namespace))
+        {
+            self.slot_map_version = support.get_slot_map_version();
+        }
+        Ok(())
+    }
+
+    /// Returns `None` for a connection that shows no sign of a slot map, such as that of `valkey-cli`.
+    fn get_client_version(&self) -> Option<SlotMapVersion> {
+        (self.library != Library::Unnamed || self.has_sent_cluster_command)
+            .then_some(self.slot_map_version)
+    }
+
+    pub(super) fn start_scan(&mut self, request: Request<'_>) -> HandlerResult {
+        let options = ScanOptions::parse(request.arguments)?;
+        let cursor = if options.cursor == 0 {
+            self.update_slot_map_version()?;
+            None
+        } else {
+            Some(Cursor::from_number(options.cursor).ok_or(Refusal::Fixed("ERR invalid cursor"))?)
+        };
+        let client_version = self.slot_map_version;
+        Ok(self.start_behind_barrier(request, |worker, protocol| {
+            scan::scan_keys(worker, protocol, Arc::new(options), cursor, client_version)
+        }))
+    }
+
+    pub(super) fn start_key_count(&mut self, request: Request<'_>) -> HandlerResult {
+        self.update_slot_map_version()?;
+        let client_version = self.get_client_version();
+        Ok(self
+            .start_behind_barrier(request, |worker, _| count::count_keys(worker, client_version)))
+    }
+
+    pub(super) fn start_flush(&mut self, request: Request<'_>) -> HandlerResult {
+        let mode = get_keyword(request.arguments, 1);
+        if !matches!((request.arguments.len(), &*mode), (1, _) | (2, "sync" | "async")) {
+            return Err(CommandError::Syntax.into());
+        } else if !self.worker.server.config.allow_flush {
+            return Err(Refusal::Fixed(
+                "ERR FLUSHALL and FLUSHDB need a node started with --allow-flush",
+            ));
+        }
+        let client_version = self.get_client_version();
+        Ok(self.start_behind_barrier(request, |worker, _| delete_all_keys(worker, client_version)))
+    }
+}
+
+/// Returns the guard of `namespace`, or `None` if another node owns it. A namespace without an owner
+/// is an error, because skipping it would make a cluster-wide result silently incomplete.
+async fn find_local_namespace(
+    worker: &Worker,
+    namespace: NamespaceId,
+    deadline: Instant,
+) -> Result<Option<NamespaceGuard>, Failure> {
+    loop {
+        // `wait_for_route` would name a successor that does not own the namespace yet.
+        match worker.routes.get_route(namespace) {
+            Route::Local(guard) => return Ok(Some(guard)),
+            Route::Moved(_) => return Ok(None),
+            _ if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
+            _ => return Err(Failure::unavailable(&format!("namespace {namespace} has no owner"))),
+        }
+    }
+}
+
+/// Returns this node's namespaces, if the client's other nodes have exactly the remaining ones.
+async fn find_stable_namespaces(
+    worker: &Worker,
+    client_version: Option<SlotMapVersion>,
+) -> Result<Vec<NamespaceGuard>, Failure> {
+    let support = worker.server.cluster.get_client_support();
+    let deadline = Instant::now() + worker.server.config.hold_timeout;
+    // Waiting for the move would be wrong: the client may have asked the other node before it.
+    if support.is_move_pending() {
+        return Err(Failure::unavailable(MOVE_PENDING_ERROR));
+    }
+    let mut guards = Vec::new();
+    for namespace in 0..worker.server.slot_map.get_namespace_count() {
+        guards.extend(find_local_namespace(worker, namespace, deadline).await?);
+    }
+    if client_version.is_some_and(|version| support.may_lack_an_owner(version)) {
+        return Err(Failure::unavailable(STALE_MAP_ERROR));
+    }
+    Ok(guards)
+}
+
+async fn delete_all_keys(
+    worker: Arc<Worker>,
+    client_version: Option<SlotMapVersion>,
+) -> OperationResult {
+    let (support, config) = (worker.server.cluster.get_client_support(), &worker.server.config);
+    let namespaces = if support.can_clear_remote_namespaces() {
+        (0..worker.server.slot_map.get_namespace_count()).collect()
+    } else {
+        let guards = find_stable_namespaces(&worker, client_version).await?;
+        guards.iter().map(|guard| guard.get_namespace().get_id()).collect()
+    };
+    match support.clear_namespaces(namespaces, config.hold_timeout, config.write_timeout).await {
+        Ok(()) => Ok(b"+OK\r\n".to_vec()),
+        Err(error @ FlushError::NoOwner(_)) => Err(Failure::unavailable(&error.to_string())),
+        Err(error @ FlushError::NotAllowed(_)) => Err(Failure::Invalid(error.to_string())),
+        Err(FlushError::Incomplete) => Err(Failure::Indeterminate(
+            "some namespaces were not cleared in time, and each is cleared separately",
+        )),
+    }
+}

@@ -1,0 +1,133 @@
+//! Reads one page of a namespace, as its owner or from the object store.
+
+use tierkv_cluster::NamespaceGuard;
+use tierkv_engine::{EngineError, ReadError, ScanResult, StoredSnapshot};
+use tierkv_format::{NamespaceId, Position, Record};
+use tierkv_runtime::instrument::record_probe;
+use tierkv_runtime::{Placement, Reservation};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use super::cursor::round_position;
+use crate::failure::Failure;
+use crate::server::Server;
+use crate::worker::Worker;
+
+#[derive(Clone, Copy)]
+pub(super) struct PageRequest {
+    pub start: Position,
+    pub byte_limit: usize,
+}
+
+/// A summary of the page's records, and the start of the namespace's next page.
+pub(super) type Page<T> = (T, Option<Position>);
+
+async fn reserve_memory(server: &Server, request: PageRequest) -> Result<Reservation, Failure> {
+    const MEMORY_PER_PAGE_BYTE: usize = 4;
+    let reserve = server.client_memory.reserve(MEMORY_PER_PAGE_BYTE * request.byte_limit);
+    timeout(server.config.read_timeout, reserve).await.map_err(|_| Failure::ClientBuffersFull)
+}
+
+/// Reads from `start` with `read`, and ends the result at a position that a cursor can hold.
+async fn read_to_boundary<F: Future<Output = Result<ScanResult, ReadError>>>(
+    start: Position,
+    read: impl Fn(Position) -> F,
+) -> Result<ScanResult, ReadError> {
+    let mut page = read(start).await?;
+    while let Some(next) = page.next.filter(|next| round_position(*next) <= start) {
+        let rest = read(next).await?;
+        page.records.extend(rest.records);
+        page.required_clock_ms = page.required_clock_ms.max(rest.required_clock_ms);
+        page.next = rest.next;
+    }
+    page.next = page.next.map(round_position);
+    page.records.retain(|record| page.next.is_none_or(|next| record.get_position() < next));
+    Ok(page)
+}
+
+/// Reads and confirms one page. Decoding runs on a background thread, away from point reads. The
+/// error is a redirect if this node has lost the namespace.
+pub(super) async fn read_owned_page<T: Send + 'static>(
+    worker: &Worker,
+    guard: &NamespaceGuard,
+    request: PageRequest,
+    summarize: impl FnOnce(&[Record]) -> T + Send + 'static,
+) -> Result<Page<T>, Failure> {
+    let _reservation = reserve_memory(&worker.server, request).await?;
+    let namespace = guard.get_namespace().clone();
+    let scan = worker.server.env.spawn(Placement::Background, async move {
+        let read = |start| namespace.scan(start, request.byte_limit);
+        let page = read_to_boundary(request.start, read).await?;
+        Ok((summarize(&page.records), page.next, page.required_clock_ms))
+    });
+    let (summary, next, required_clock_ms) = match scan.await {
+        Ok(page) => page,
+        Err(error) => return Err(worker.convert_read_error(guard, error).await),
+    };
+    worker.confirm_ownership(guard, required_clock_ms).await?;
+    Ok((summary, next))
+}
+
+/// Reads one page of another node's namespace. Each page starts from the current head, which has
+/// every acknowledged write, so it needs no confirmation.
+pub(super) async fn read_stored_page<T: Send + 'static>(
+    server: &Server,
+    namespace: NamespaceId,
+    request: PageRequest,
+    summarize: impl FnOnce(&[Record]) -> T + Send + 'static,
+) -> Result<Page<T>, Failure> {
+    record_probe("server.stored_page_scanned");
+    // One `read_timeout` each for the head, the logs and the page.
+    let deadline = Instant::now() + 3 * server.config.read_timeout;
+    let _reservation = reserve_memory(server, request).await?;
+    let context = server.engine.get_tree_context().clone();
+    let scan = async move {
+        let snapshot = &StoredSnapshot::open(context, namespace).await?;
+        let read = |start| async move {
+            let (records, next) = snapshot.scan(start, request.byte_limit, deadline).await?;
+            Ok(ScanResult { records, next, required_clock_ms: 0 })
+        };
+        let page = read_to_boundary(request.start, read).await?;
+        Ok::<_, EngineError>((summarize(&page.records), page.next))
+    };
+    let scan = async {
+        let _permit = server.stored_scan_permits.acquire().await;
+        server.env.spawn(Placement::Background, scan).await
+    };
+    // Nothing pins the objects, so a missing one is no evidence of damage.
+    let reason = match timeout_at(deadline, scan).await {
+        Ok(Ok(page)) => return Ok(page),
+        Ok(Err(error)) => error.to_string(),
+        Err(_) => "timeout".into(),
+    };
+    Err(Failure::unavailable(&format!(
+        "cannot read namespace {namespace} from the store: {reason}"
+    )))
+}
+
+#[cfg(test)]
+mod tests {
+    use tierkv_format::Key;
+
+    use super::*;
+
+    /// A slot with billions of keys has many positions between two cursor values.
+    #[tokio::test]
+    async fn pages_list_each_record_once_when_positions_are_denser_than_cursors() {
+        let positions: Vec<Position> = (0..200).map(|index| index * index * 40_002).collect();
+        let read = |start| {
+            let rest = &positions[positions.partition_point(|position| *position < start)..];
+            let create_record = |&position| Record::new_tombstone(Key { position, bytes: b"key" });
+            let records = rest.iter().take(7).map(create_record).collect();
+            let next = rest.get(7).copied();
+            std::future::ready(Ok(ScanResult { records, next, required_clock_ms: 0 }))
+        };
+        let (mut listed_positions, mut next) = (Vec::new(), Some(0));
+        while let Some(start) = next {
+            let page = read_to_boundary(round_position(start), read).await.unwrap();
+            listed_positions.extend(page.records.iter().map(Record::get_position));
+            assert!(page.next.is_none_or(|next| next > start));
+            next = page.next;
+        }
+        assert_eq!(listed_positions, positions);
+    }
+}

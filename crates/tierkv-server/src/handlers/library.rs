@@ -1,0 +1,62 @@
+//! The behaviours of client libraries on which replies depend. See `journal/client-retries.md`.
+
+/// The library that a connection named in `CLIENT SETINFO LIB-NAME`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Library {
+    #[default]
+    Unnamed,
+    Glide,
+    IoRedis,
+    NodeRedis,
+    RedisPy,
+    Other,
+}
+
+impl Library {
+    pub fn from_name(name: &str) -> Self {
+        // A framework appends its own name in parentheses.
+        match name.split('(').next().unwrap_or_default() {
+            "" => Self::Unnamed,
+            "ioredis" | "iovalkey" => Self::IoRedis,
+            "node-redis" => Self::NodeRedis,
+            "redis-py" => Self::RedisPy,
+            name if name.starts_with("Glide") => Self::Glide,
+            _ => Self::Other,
+        }
+    }
+
+    /// Some releases of go-redis ask for notifications, and then take one for a command's reply.
+    pub fn parses_notifications(self) -> bool {
+        self == Self::NodeRedis
+    }
+
+    /// Returns whether it loses the order of the commands that it resends after `TRYAGAIN`.
+    pub fn reorders_retries(self) -> bool {
+        matches!(self, Self::Glide | Self::IoRedis)
+    }
+
+    /// Returns whether it sends each command for a crashed node to a random other node.
+    #[inline]
+    pub fn splits_pipelines(self) -> bool {
+        self == Self::Glide
+    }
+
+    /// Returns whether it fails a watched transaction after a redirect of any of its commands.
+    pub fn detects_lost_watch(self) -> bool {
+        self == Self::RedisPy
+    }
+
+    /// Returns whether, after `CLUSTERDOWN`, it reloads its slot map and starts again on all nodes.
+    pub fn reloads_after_cluster_down(self) -> bool {
+        self == Self::RedisPy
+    }
+
+    pub fn reloads_periodically(self) -> bool {
+        self == Self::Glide
+    }
+
+    /// Returns whether it uses no slot at all while `CLUSTER INFO` reports `cluster_state:fail`.
+    pub fn needs_cluster_state_ok(self) -> bool {
+        self == Self::IoRedis
+    }
+}

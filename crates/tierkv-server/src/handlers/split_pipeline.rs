@@ -1,0 +1,79 @@
+//! Writes of a client that can send the commands of one pipeline to different nodes.
+
+use std::sync::Arc;
+
+use tierkv_cluster::WriteSummary;
+
+use super::{Flow, HandlerResult, Session, get_common_slot};
+use crate::connection::{Cost, OperationResult, ReleaseCondition, Request, Routing};
+use crate::failure::{Failure, Redirect};
+use crate::monitoring::CommandLabel;
+use crate::server::Server;
+use crate::worker::Worker;
+
+const UNORDERED_WRITE_ERROR: &str = "writes to this key were sent to different nodes, so their \
+    order is unknown; send the whole pipeline again";
+
+impl Session {
+    /// Starts a write outside a transaction. After a crash, it refuses one that would be out of order.
+    #[inline(never)]
+    pub(super) fn start_order_checked_write(&mut self, request: Request<'_>) -> HandlerResult {
+        let (worker, slot) = (self.worker.clone(), get_common_slot(request)?);
+        let namespace = worker.server.slot_map.get_namespace(slot);
+        let support = worker.server.cluster.get_client_support();
+        if !support.has_owner_changed_recently(namespace) {
+            return self.start_other_command(request);
+        }
+        let failure = match self.router.route_command(request.batch, slot) {
+            Routing::Blocked => return Ok(Flow::Blocked),
+            Routing::Local(_) => None,
+            Routing::Refused(failure) => Some(failure),
+        };
+        let write = summarize_write(&worker.server, request);
+        let label = CommandLabel::new(request, Some(slot));
+        match failure {
+            _ if !support.is_write_in_order(&write) => {
+                self.replies.push_failure(label, Failure::unavailable(UNORDERED_WRITE_ERROR));
+            }
+            None => return self.start_other_command(request),
+            Some(Failure::Redirect(redirect)) if support.has_owner_crashed_recently(namespace) => {
+                let cost = Cost { request_bytes: size_of_val(&*write.positions), read_count: 0 };
+                // The router already knows this redirect, as it does that of an immediate reply.
+                let (condition, report) =
+                    (ReleaseCondition::Immediate, report_redirect(worker, write, redirect));
+                self.replies.push_operation_with_condition(label, condition, cost, report);
+            }
+            Some(failure) => self.replies.push_failure(label, failure),
+        }
+        Ok(Flow::Started)
+    }
+}
+
+fn summarize_write(server: &Server, request: Request<'_>) -> WriteSummary {
+    let mut hasher = blake3::Hasher::new_derive_key("tierkv redirected write digest");
+    hasher.update(&server.engine.get_cluster_record().secret);
+    for argument in request.arguments.iter() {
+        hasher.update(&(argument.len() as u64).to_le_bytes()).update(argument);
+    }
+    let digest = *hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes");
+    let positions = request.hash_keys(server.key_hasher).map(|key| key.position).collect();
+    WriteSummary { positions, digest: u64::from_le_bytes(digest) }
+}
+
+async fn report_redirect(
+    worker: Arc<Worker>,
+    write: WriteSummary,
+    redirect: Redirect,
+) -> OperationResult {
+    if let Redirect::Moved(address) | Redirect::StaleMoved(address) = &redirect
+        && !worker
+            .server
+            .cluster
+            .get_client_support()
+            .report_redirected_write(address, &write)
+            .await
+    {
+        return Err(Failure::unavailable("the slot's owner did not accept a redirect in time"));
+    }
+    Err(Failure::Redirect(redirect))
+}

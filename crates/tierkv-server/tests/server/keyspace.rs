@@ -1,0 +1,194 @@
+//! `SCAN`, `DBSIZE` and `FLUSHALL` around moves, with stale slot maps and in partitions.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tierkv_runtime::Env;
+use tierkv_server::ServerConfig;
+use tokio::time::sleep;
+
+use crate::client::Client;
+use crate::harness::{Deployment, Node, wait_until};
+
+const KEY_COUNT: usize = 600;
+
+fn create_deployment() -> Deployment {
+    let server_config = ServerConfig { allow_flush: true, ..ServerConfig::default() };
+    Deployment { server_config, env: Some(Env::for_test(0)), ..Deployment::default() }
+}
+
+/// Returns the keys in order. Each namespace needs several pages at `COUNT 1`.
+async fn write_keys(nodes: &[Node]) -> Vec<String> {
+    let keys: Vec<_> = (0..KEY_COUNT).map(|index| format!("key:{index:03}")).collect();
+    let writes: Vec<_> = keys.iter().map(|key| format!("SET {key} {:01000}", 0)).collect();
+    for node in nodes {
+        node.connect().run_pipeline(&writes).await;
+    }
+    keys
+}
+
+/// Starts one more node, and returns once it has taken namespaces from `nodes`.
+async fn add_node(deployment: &Deployment, nodes: &[Node]) -> Node {
+    let node = deployment.start_node(nodes.len() as u16).await;
+    wait_until(|| {
+        !node.cluster.list_owned_namespaces().is_empty()
+            && nodes.iter().chain([&node]).all(|node| node.cluster.get_status().is_converged)
+    })
+    .await;
+    node
+}
+
+/// Appends one page to `keys`. Returns the cursor as node-redis 4 does, after conversion to a double.
+async fn scan_page(client: &mut Client, cursor: u64, keys: &mut Vec<String>) -> u64 {
+    let reply = client.call(&format!("SCAN {cursor} COUNT 1")).await;
+    let mut words = reply.split([' ', '*', '[', ']', '$']).filter(|word| !word.is_empty());
+    let cursor: f64 = words.next().unwrap().parse().expect(&reply);
+    keys.extend(words.map(str::to_owned));
+    assert!(cursor < 2f64.powi(53), "{cursor}");
+    cursor as u64
+}
+
+async fn finish_scan(client: &mut Client, mut cursor: u64, keys: &mut Vec<String>) {
+    loop {
+        cursor = scan_page(client, cursor, keys).await;
+        if cursor == 0 {
+            return;
+        }
+    }
+}
+
+fn sort_distinct(keys: Vec<String>) -> Vec<String> {
+    BTreeSet::from_iter(keys).into_iter().collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_client_gets_each_key_once_after_a_move() {
+    let deployment = create_deployment();
+    let nodes: [_; 2] = deployment.start_nodes().await;
+    let (expected, mut keys) = (write_keys(&nodes).await, Vec::new());
+    let added = add_node(&deployment, &nodes).await;
+    for node in nodes.iter().chain([&added]) {
+        finish_scan(&mut node.connect(), 0, &mut keys).await;
+    }
+    keys.sort();
+    assert_eq!(keys, expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn scan_continues_in_a_namespace_that_has_moved_and_omits_its_deleted_keys() {
+    let deployment = create_deployment();
+    let nodes: [_; 1] = deployment.start_nodes().await;
+    let (mut expected, mut keys) = (write_keys(&nodes).await, Vec::new());
+    let cursor = scan_page(&mut nodes[0].connect(), 0, &mut keys).await;
+    sleep(Duration::from_secs(100)).await;
+    let added = add_node(&deployment, &nodes).await;
+    nodes[0].cluster.drain().await.unwrap();
+    let deleted_key = expected.remove(expected.iter().position(|key| !keys.contains(key)).unwrap());
+    assert_eq!(added.connect().call(&format!("DEL {deleted_key}")).await, ":1");
+    finish_scan(&mut nodes[0].connect(), cursor, &mut keys).await;
+    keys.sort();
+    assert_eq!(keys, expected);
+    added.connect().check_pipeline(&[(&format!("SCAN {cursor}"), "-ERR invalid cursor")]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn client_whose_map_lacks_a_node_gets_all_keys_and_no_partial_count() {
+    let deployment = create_deployment();
+    let nodes: [_; 2] = deployment.start_nodes().await;
+    let (expected, mut keys) = (write_keys(&nodes).await, Vec::new());
+    let mut old_connection = nodes[0].connect();
+    old_connection.call("CLUSTER SLOTS").await;
+    let _added = add_node(&deployment, &nodes).await;
+    sleep(Duration::from_secs(200)).await;
+
+    // The pool gives the later pages, and the other node, a new connection.
+    let cursor = scan_page(&mut old_connection, 0, &mut keys).await;
+    finish_scan(&mut nodes[0].connect(), cursor, &mut keys).await;
+    finish_scan(&mut nodes[1].connect(), 0, &mut keys).await;
+    assert_eq!(sort_distinct(keys), expected);
+
+    old_connection.check_pipeline(&[("DBSIZE", "-UNAVAILABLE a node has joined"); 2]).await;
+    old_connection.call("CLUSTER SLOTS").await;
+    assert!(old_connection.call("DBSIZE").await.starts_with(':'));
+}
+
+#[tokio::test(start_paused = true)]
+async fn redis_py_is_told_once_to_reload_its_map() {
+    let deployment = create_deployment();
+    let nodes: [_; 1] = deployment.start_nodes().await;
+    let mut client = nodes[0].connect();
+    let steps = [("CLIENT SETINFO LIB-NAME redis-py", "+OK"), ("SCAN 0", "*[$0 *[]]")];
+    client.check_pipeline(&steps).await;
+    let _added = add_node(&deployment, &nodes).await;
+    client.check_pipeline(&[("SCAN 0", "-CLUSTERDOWN"), ("DBSIZE", ":0")]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn count_fails_while_a_move_is_pending() {
+    let deployment = create_deployment();
+    let [node] = deployment.start_nodes().await;
+    let _added = deployment.start_node(1).await;
+    wait_until(|| !node.cluster.get_status().is_converged).await;
+    node.connect().check_pipeline(&[("DBSIZE", "-UNAVAILABLE namespaces are moving")]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn partition_gives_all_keys_or_an_error() {
+    let deployment = create_deployment();
+    let nodes: [_; 2] = deployment.start_nodes().await;
+    let expected = write_keys(&nodes).await;
+    deployment.network.partition(&[nodes[0].peer_address], &[nodes[1].peer_address]);
+    sleep(Duration::from_secs(12)).await;
+    for node in &nodes {
+        let (mut client, mut keys) = (node.connect(), Vec::new());
+        assert!(client.call("CLUSTER SLOTS").await.starts_with("*[*[:0 :16383 "));
+        client.check_pipeline(&[("DBSIZE", "-UNAVAILABLE"), ("FLUSHALL", "-UNAVAILABLE")]).await;
+        finish_scan(&mut client, 0, &mut keys).await;
+        assert_eq!(sort_distinct(keys), expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn flush_clears_every_owner_or_none_if_one_lacks_the_flag() {
+    for (allow_flush, expected_reply, expected_count) in
+        [(true, "+OK", 0), (false, "-ERR the owner of namespace", KEY_COUNT)]
+    {
+        let mut deployment = create_deployment();
+        let nodes: [_; 2] = deployment.start_nodes().await;
+        write_keys(&nodes).await;
+        deployment.server_config.allow_flush = allow_flush;
+        let (added, mut keys) = (add_node(&deployment, &nodes).await, Vec::new());
+        nodes[0].connect().check_pipeline(&[("FLUSHALL", expected_reply)]).await;
+        for node in nodes.iter().chain([&added]) {
+            finish_scan(&mut node.connect(), 0, &mut keys).await;
+        }
+        assert_eq!(keys.len(), expected_count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn flush_aborts_a_transaction_only_if_its_watched_key_existed() {
+    let [node] = create_deployment().start_nodes().await;
+    for (commands, expected) in [
+        (&["WATCH x", "FLUSHALL"][..], "*[+PONG]"),
+        (&["SET x 1", "WATCH x", "FLUSHALL"], "*null"),
+        (&["WATCH x", "SET x 1", "FLUSHALL"], "*null"),
+        (&["WATCH x", "FLUSHALL", "SET x 1"], "*null"),
+    ] {
+        let pipeline = [commands, &["MULTI", "PING", "EXEC"]].concat();
+        assert_eq!(
+            node.connect().run_pipeline(&pipeline).await.last().unwrap(),
+            expected,
+            "{commands:?}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn info_keyspace_has_the_fields_of_valkey() {
+    let [node] = create_deployment().start_nodes().await;
+    let mut client = node.connect();
+    client.run_pipeline(&["SET {a}1 1 EX 100", "SET {a}2 1"]).await;
+    let info = client.call("INFO keyspace").await;
+    assert!(info.contains("db0:keys=2,expires=1,avg_ttl=0,"), "{info}");
+}

@@ -1,0 +1,170 @@
+//! Redirects and topology replies, with the commands that particular client libraries send.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+
+use crate::client::{CLOSED, Client};
+use crate::harness::{Deployment, Node, get_namespace, wait_until};
+
+async fn connect_as(node: &Node, library_name: &str) -> Client {
+    let mut client = node.connect();
+    assert_eq!(client.call(&format!("CLIENT SETINFO LIB-NAME {library_name}")).await, "+OK");
+    client
+}
+
+/// To `others` and their clients, this is a crash of `node`.
+fn disconnect_node(deployment: &Deployment, node: &Node, others: &[Node]) {
+    let addresses: Vec<_> = others.iter().map(|other| other.peer_address).collect();
+    deployment.network.partition(&[node.peer_address], &addresses);
+    node.cut_off_store();
+}
+
+fn is_owner(node: &Node, key: &str) -> bool {
+    node.cluster.list_owned_namespaces().iter().any(|owned| owned.get_id() == get_namespace(key))
+}
+
+#[tokio::test(start_paused = true)]
+async fn go_redis_gets_no_migration_notice() {
+    const NAME: &str = "client setinfo LIB-NAME go-redis(,go1.25.4)";
+    const SUBSCRIPTION: &str = "client maint_notifications on moving-endpoint-type internal-ip";
+    for handshake in [["hello 3", SUBSCRIPTION, NAME], ["hello 3", NAME, SUBSCRIPTION]] {
+        let [node, _successor] = Deployment::default().start_nodes().await;
+        let mut client = node.connect();
+        client.run_pipeline(&handshake).await;
+        node.cluster.shut_down().await;
+        node.server.drain().await;
+        assert_eq!(client.receive().await, CLOSED);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn request_is_held_instead_of_redirected_to_a_crashed_owner() {
+    let deployment = Deployment::default();
+    let [crashed, others @ ..] = deployment.start_nodes::<3>().await;
+    let read = format!("GET {}", crashed.find_owned_key());
+    disconnect_node(&deployment, &crashed, &others);
+    let [mut first, mut second] = others.each_ref().map(Node::connect);
+    let replies: [_; 2] = tokio::join!(first.call(&read), second.call(&read)).into();
+    let owner_index = replies.iter().position(|reply| reply == "$null").expect(&replies[0]);
+    assert!(replies[1 - owner_index].ends_with(&others[owner_index].address), "{replies:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_behind_a_broken_link_or_cut_off_from_all_peers_still_redirects() {
+    let deployment = Deployment::default();
+    let [node, others @ ..] = deployment.start_nodes::<4>().await;
+    for (key, blocked_count) in [(others[0].find_owned_key(), 1), (node.find_owned_key(), 3)] {
+        let addresses = others.each_ref().map(|other| other.peer_address);
+        deployment.network.partition(&[node.peer_address], &addresses[..blocked_count]);
+        sleep(Duration::from_secs(5)).await;
+        let owner = others.iter().find(|other| is_owner(other, &key)).unwrap();
+        let reply = node.connect().call(&format!("GET {key}")).await;
+        assert!(reply.starts_with("-MOVED") && reply.ends_with(&owner.address), "{reply}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn survivor_of_three_nodes_reports_the_others_as_down() {
+    let deployment = Deployment::default();
+    let mut nodes: [_; 3] = deployment.start_nodes().await;
+    nodes.sort_by_key(|node| node.cluster.list_owned_namespaces().len());
+    let (mut client, lost_key) = (nodes[0].connect(), nodes[1].find_owned_key());
+    assert!(client.call("CLUSTER INFO").await.contains("cluster_slots_ok:16384"));
+    disconnect_node(&deployment, &nodes[1], &nodes[..1]);
+    disconnect_node(&deployment, &nodes[2], &nodes[..2]);
+    sleep(Duration::from_secs(25)).await;
+
+    let info = client.call("CLUSTER INFO").await;
+    for field in ["cluster_state:fail", "cluster_slots_ok:4096", "cluster_slots_pfail:12288"] {
+        assert!(info.contains(field), "{info}");
+    }
+    let description = client.call("CLUSTER NODES").await;
+    assert_eq!(
+        description.matches("master,fail? - 0 0 0 disconnected").count(),
+        2,
+        "{description}"
+    );
+    assert_eq!(client.call("CLUSTER SHARDS").await.matches("$health $fail").count(), 2);
+    let (lost_read, own_read) =
+        (format!("GET {lost_key}"), format!("GET {}", nodes[0].find_owned_key()));
+    client.check_pipeline(&[(&lost_read, "-UNAVAILABLE"), (&own_read, "$null")]).await;
+
+    let info = connect_as(&nodes[0], "ioredis").await.call("CLUSTER INFO").await;
+    assert!(info.contains("cluster_state:ok") && info.contains("cluster_slots_ok:4096"), "{info}");
+}
+
+/// GLIDE scans a node again if this epoch changed during its scan.
+#[tokio::test(start_paused = true)]
+async fn epoch_of_a_node_changes_when_it_gains_slots() {
+    let [node, other] = Deployment::default().start_nodes().await;
+    let get_epoch = async || {
+        let info = node.connect().call("CLUSTER INFO").await;
+        info.lines().find(|line| line.starts_with("cluster_my_epoch:")).unwrap().to_owned()
+    };
+    let old_epoch = get_epoch().await;
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(get_epoch().await, old_epoch);
+    other.cluster.drain().await.unwrap();
+    assert_ne!(get_epoch().await, old_epoch);
+}
+
+#[tokio::test(start_paused = true)]
+async fn ioredis_is_held_longer_and_never_told_to_try_again() {
+    for (hold_ms, expected) in [(100, "-UNAVAILABLE"), (950, "+OK")] {
+        let mut deployment = Deployment::default();
+        deployment.server_config.hold_timeout = Duration::from_millis(hold_ms);
+        let [node] = deployment.start_nodes().await;
+        let (mut ioredis, mut other) = (connect_as(&node, "ioredis").await, node.connect());
+        node.cluster.list_owned_namespaces().iter().for_each(|namespace| namespace.fence());
+        let steps = [("SET a 1", expected)];
+        tokio::join!(
+            ioredis.check_pipeline(&steps),
+            other.check_pipeline(&[("GET a", "-TRYAGAIN")])
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn watched_transaction_is_aborted_instead_of_redirected() {
+    let [node, _successor] = Deployment::default().start_nodes().await;
+    let key = node.find_owned_key();
+    let [watch, read, write] =
+        ["WATCH {}", "GET {}", "SET {} 1"].map(|text| text.replace("{}", &key));
+    let (mut writer, mut reader) = (node.connect(), node.connect());
+    assert_eq!([writer.call(&watch).await, reader.call(&watch).await], ["+OK"; 2]);
+    node.cluster.drain().await.unwrap();
+    let steps = [("MULTI", "+OK"), (&write, "+QUEUED"), ("EXEC", "*null"), (&watch, "-MOVED")];
+    writer.check_pipeline(&steps).await;
+    reader
+        .check_steps(false, &[(&read, "-UNAVAILABLE the watched slot"), (&watch, "-MOVED")])
+        .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn glide_pipeline_that_is_split_over_nodes_fails_and_one_that_is_whole_succeeds() {
+    let deployment = Deployment::default();
+    let [crashed, mut nodes @ ..] = deployment.start_nodes::<4>().await;
+    let tag = crashed.find_owned_key();
+    disconnect_node(&deployment, &crashed, &nodes);
+    wait_until(|| nodes.iter().any(|node| is_owner(node, &tag))).await;
+    nodes.sort_by_key(|node| !is_owner(node, &tag));
+    // The nodes that get SET and DEL. Node 0 is the owner.
+    for indexes in [[1, 0], [0, 1], [1, 2], [1, 1], [0, 0]] {
+        let key = format!("{tag}{}{}", indexes[0], indexes[1]);
+        let pipeline = [format!("SET {key} 1"), format!("DEL {key}")];
+        let (mut owner, mut redirected) = (connect_as(&nodes[0], "GlideJS").await, Vec::new());
+        for (index, command) in indexes.into_iter().zip(&pipeline) {
+            let reply = connect_as(&nodes[index], "GlideJS").await.call(command).await;
+            assert_eq!(reply.starts_with("-MOVED"), index != 0, "{reply}");
+            redirected.extend((index != 0).then_some(command));
+        }
+        let replies = owner.run_pipeline(&redirected).await;
+        let is_split = indexes[0] != indexes[1];
+        assert!(
+            replies.iter().all(|reply| reply.starts_with("-UNAVAILABLE") == is_split),
+            "{replies:?}"
+        );
+        assert_eq!(owner.run_pipeline(&pipeline).await, ["+OK", ":1"]);
+    }
+}

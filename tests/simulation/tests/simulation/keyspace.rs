@@ -1,0 +1,124 @@
+//! `SCAN` and `FLUSHALL` of a client whose slot map lacks a node that has returned.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tierkv_cluster::NetworkFaults;
+use tierkv_history::{Operation, Outcome, Response};
+use tierkv_simulation::client::Client;
+use tierkv_simulation::keyspace::{ClusterScan, flush_keys, load_slot_map};
+use tierkv_simulation::parameters::Parameters;
+use tierkv_simulation::process::Process;
+use tierkv_simulation::recovery::read_all_keys;
+use tierkv_simulation::request::KeyKind;
+use tierkv_simulation::world::World;
+use tokio::time::sleep;
+
+use crate::stage::{SECOND, Stage, check_rule, create_parameters};
+
+const RETURNING_NODE: usize = 2;
+
+fn create_keyspace_parameters(namespace_count: u16) -> Parameters {
+    let mut parameters = create_parameters(3);
+    parameters.node.server.allow_flush = true;
+    Parameters { namespace_count, key_count: 120, tag_count: 120, ..parameters }
+}
+
+/// Writes the hashes, and stops a node. Returns a client and the two nodes of its slot map. It is
+/// connected only to the first.
+async fn load_map_without_a_node(world: &Arc<World>) -> (Client, Vec<Arc<Process>>) {
+    let keys =
+        (0..world.parameters.key_count).filter(|key| KeyKind::from_key(*key) == KeyKind::Hash);
+    world.start_nodes();
+    world.wait_until_converged().await;
+    let mut writer = Client::new(world);
+    for key in keys.collect::<Vec<_>>() {
+        writer.write_key(key, Operation::Write { value: world.take_timestamp_us() }).await;
+    }
+    world.kill_node(RETURNING_NODE);
+    sleep(5 * SECOND).await;
+    let mut client = Client::new(world);
+    let processes = load_slot_map(&mut client, &world.get_process(0)).await.unwrap();
+    assert_eq!(processes.len(), 2);
+    (client, processes)
+}
+
+/// The node returns after `scanned_count` nodes have been scanned.
+async fn scan_around_a_failback(world: Arc<World>, scanned_count: usize) {
+    let (mut client, processes) = load_map_without_a_node(&world).await;
+    let mut scan = ClusterScan::new(&client);
+    for (index, process) in processes.iter().enumerate() {
+        if index == scanned_count {
+            world.start_node(RETURNING_NODE);
+            world.wait_until_converged().await;
+        }
+        scan.scan_node(&mut client, process).await.unwrap();
+    }
+    scan.record_absent_keys(&client);
+}
+
+#[test]
+fn scan_with_a_stale_slot_map_is_complete() {
+    let run = |world| scan_around_a_failback(world, 0);
+    check_rule("trust_client_slot_map", create_keyspace_parameters(6), run);
+}
+
+#[test]
+fn scan_across_a_failback_is_complete() {
+    for bug in ["no_scan_announcement", "scan_current_owner_only"] {
+        check_rule(bug, create_keyspace_parameters(6), |world| scan_around_a_failback(world, 1));
+    }
+}
+
+#[test]
+fn flush_with_a_stale_slot_map_is_complete() {
+    async fn run(world: Arc<World>) {
+        let (mut client, processes) = load_map_without_a_node(&world).await;
+        world.start_node(RETURNING_NODE);
+        world.wait_until_converged().await;
+        assert_eq!(
+            flush_keys(&mut client, &processes[1]).await,
+            Outcome::Completed(Response::Done)
+        );
+        read_all_keys(&world).await;
+    }
+    check_rule("flush_local_namespaces_only", create_keyspace_parameters(6), run);
+}
+
+/// Flushes through a node that is not the owner, with `faults` for its `Clear` requests. A write that
+/// follows the reply must survive the datagrams that are then still in transit.
+async fn write_after_a_flush(world: Arc<World>, faults: NetworkFaults) {
+    let mut stage = Stage::start(world.clone()).await;
+    let process = world.get_process(stage.others[0]);
+    world.network.set_faults(NetworkFaults { latency: SECOND / 100, ..Default::default() });
+    let inject_faults = async {
+        // Two round trips of 20 ms get the tokens.
+        sleep(Duration::from_millis(35)).await;
+        world.network.set_faults(faults);
+    };
+    tokio::join!(biased; flush_keys(&mut stage.client, &process), inject_faults);
+    world.network.set_faults(world.get_healthy_network());
+    stage.write_keys([0]).await;
+    sleep(10 * SECOND).await;
+    assert_ne!(stage.client.read_key(0).await, Some(Response::Value(None)));
+}
+
+#[test]
+fn duplicated_clear_request_keeps_later_writes() {
+    check_rule("reusable_clear_token", create_keyspace_parameters(1), |world| {
+        let faults = NetworkFaults {
+            jitter: SECOND * 4 / 5,
+            duplicate_probability: 1.0,
+            ..Default::default()
+        };
+        write_after_a_flush(world, faults)
+    });
+}
+
+#[test]
+fn delayed_clear_request_keeps_later_writes() {
+    check_rule("no_clear_token_expiry", create_keyspace_parameters(1), |world| {
+        let faults = NetworkFaults { latency: 8 * SECOND, ..Default::default() };
+        write_after_a_flush(world, faults)
+    });
+}
