@@ -112,6 +112,8 @@ def test_typed_methods(cluster: Cluster, protocol: int) -> None:
         receipt = client.erase(key)
         assert client.redis.get(key) is None
         assert not client.is_erased(key, receipt)
+        with pytest.raises(redis.ResponseError, match="invalid receipt"):
+            client.is_erased(f"{key}:other", receipt)
 
 
 def test_a_repeated_set_does_not_undo_a_delete(client: tierkv.Client) -> None:

@@ -1,6 +1,7 @@
 //! What the server needs to know about a command before it runs.
 
 use crate::arguments::Arguments;
+use crate::data::import::ImportRow;
 use crate::data::options::SetOptions;
 use crate::table::CommandId;
 
@@ -85,6 +86,12 @@ impl Command {
         (0..count).map(move |index| arguments.get(1 + index * step))
     }
 
+    /// Returns whether the command can change the keys that it names.
+    #[inline]
+    pub fn is_write(&self) -> bool {
+        self.kind == CommandKind::Write || matches!(self.id, CommandId::Erase | CommandId::Import)
+    }
+
     /// Returns false for a blind write, which never calls [`crate::Keyspace::get`].
     #[inline]
     pub fn needs_old_value(&self, arguments: Arguments<'_>) -> bool {
@@ -92,6 +99,7 @@ impl Command {
             CommandId::Set => {
                 SetOptions::parse_set(arguments).is_ok_and(|options| options.needs_old_value())
             }
+            CommandId::Import => ImportRow::parse(arguments).is_ok_and(|row| row.needs_old_value()),
             _ => !self.has_flag(BLIND),
         }
     }
@@ -103,7 +111,7 @@ impl Command {
             CommandId::Set => {
                 !SetOptions::parse_set(arguments).is_ok_and(|options| options.returns_old_value)
             }
-            CommandId::Erase => true,
+            CommandId::Erase | CommandId::Import => true,
             _ => self.kind != CommandKind::Server && !self.has_flag(RETURNS_DATA),
         }
     }

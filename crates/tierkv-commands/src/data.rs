@@ -5,6 +5,7 @@ pub(crate) mod counters;
 pub(crate) mod field_expiry;
 pub(crate) mod hash_reads;
 pub(crate) mod hash_writes;
+pub(crate) mod import;
 pub(crate) mod keys;
 pub(crate) mod options;
 pub(crate) mod strings;
@@ -25,7 +26,7 @@ pub(crate) fn check_record(record: RecordRef<'_>) -> CommandResult {
     match record.get_kind() {
         RecordKind::String | RecordKind::Hash => Ok(()),
         RecordKind::Damaged => Err(CommandError::DamagedRecord),
-        RecordKind::Tombstone | RecordKind::Request => {
+        RecordKind::Tombstone | RecordKind::Request | RecordKind::Ledger => {
             Err(CommandError::Other("the record holds no user value"))
         }
     }
@@ -108,9 +109,24 @@ impl WriteContext<'_> {
         self.keyspace.delete(self.arguments.get(1));
     }
 
+    /// An older copy may hold a key that is absent here, so its deletion must be recorded too.
+    fn delete_absent_key(&mut self) {
+        self.keyspace.record_key_deletion(self.arguments.get(1));
+    }
+
+    fn record_field_deletions<'f>(&mut self, fields: impl IntoIterator<Item = &'f [u8]>) {
+        let key = self.arguments.get(1);
+        fields.into_iter().for_each(|field| self.keyspace.record_field_deletion(key, field));
+    }
+
+    /// Returns whether setting `expiry_ms` deletes a key or field.
+    fn is_elapsed(&self, expiry_ms: Option<u64>) -> bool {
+        expiry_ms.is_some_and(|expiry_ms| expiry_ms <= self.now_ms)
+    }
+
     /// Stores the key, or deletes it if its expiry time is not in the future.
     fn store_with_new_expiry(&mut self, kind: RecordKind, expiry: Expiry, value: &[u8]) {
-        if expiry.key_ms.is_some_and(|expiry_ms| expiry_ms <= self.now_ms) {
+        if self.is_elapsed(expiry.key_ms) {
             self.delete_key();
         } else {
             self.keyspace.put(self.arguments.get(1), kind, expiry, value);

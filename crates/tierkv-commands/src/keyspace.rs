@@ -20,8 +20,14 @@ pub trait Keyspace {
     /// Changes the hash that [`Self::get`] returned. It is the command's last use of the key.
     fn patch_hash(&mut self, key: &[u8], patch: HashPatch);
 
-    /// Deletes the key, which may be absent.
+    /// Deletes the key, which may be absent. This implies [`Self::record_key_deletion`].
     fn delete(&mut self, key: &[u8]);
+
+    /// Tells the deletion ledger, if there is one, that the client deleted an absent key.
+    fn record_key_deletion(&mut self, _key: &[u8]) {}
+
+    /// Tells the deletion ledger, if there is one, that the client deleted a field, present or not.
+    fn record_field_deletion(&mut self, _key: &[u8], _field: &[u8]) {}
 }
 
 /// A keyspace in memory with a manual clock: the reference model for tests.

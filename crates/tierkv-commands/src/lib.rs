@@ -25,6 +25,7 @@ mod table;
 
 pub use arguments::{Arguments, OwnedArguments};
 pub use command::{Command, CommandKind, KeyRange, Role};
+pub use data::import::{ImportOutcome, ImportRow};
 pub use error::CommandError;
 pub use execute::{execute, execute_read};
 pub use glob::{GlobPattern, MAX_PATTERN_BYTES};

@@ -101,6 +101,7 @@ define_commands! {
         Once         "once"         -3, Server, Write,      First, 0;
         Erase        "erase"        -2, Server, Write,      All,   BLIND;
         Erasure      "erasure"       3, Server, Read,       First, 0;
+        Import       "import"       -4, Server, Write,      First, GROWS;
     }
     "transaction" {
         Multi        "multi"         1, Server, Connection, None,  FAST;

@@ -32,6 +32,7 @@ pub(crate) enum Change {
         flushed_through_batch: Option<u64>,
     },
     Witnesses(Vec<String>),
+    ErasureProgress(tierkv_format::manifest::ErasureProgress),
     ErasedBefore(u64),
     Release,
 }
@@ -169,6 +170,7 @@ impl Committer {
             proposal.last_batch += 1;
             assert_eq!(batch.number, proposal.last_batch, "batch numbers must be consecutive");
         }
+        namespace.ledger.update_proposal(&mut proposal);
         if is_bug_planted("gc_unpublished") {
             namespace.delete_tables_early(&update.removed_tables).await;
         }
@@ -274,6 +276,7 @@ fn apply_change(
             update.removed_logs.extend(flushed_logs.map(|log| log.segment.id));
         }
         Change::Witnesses(witnesses) => proposal.witnesses.clone_from(witnesses),
+        Change::ErasureProgress(progress) => proposal.erasure_progress = Some(*progress),
         Change::ErasedBefore(time_ms) => {
             proposal.erased_before_ms = proposal.erased_before_ms.max(*time_ms)
         }

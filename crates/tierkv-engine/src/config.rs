@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use tierkv_format::ledger::LedgerKey;
+
 use crate::settings::ClusterSettings;
 
 /// How a batch reaches the store. `journal/commit-path.md` compares the modes.
@@ -47,6 +49,8 @@ pub struct EngineConfig {
     pub scrub_bytes_per_second: u64,
     /// The pause between two passes of the scrubber.
     pub scrub_interval: Duration,
+    /// `None` derives the key from the cluster's secret.
+    pub ledger_key: Option<LedgerKey>,
     /// The values of the settings that the cluster record does not hold.
     pub default_settings: ClusterSettings,
 }
@@ -68,6 +72,7 @@ impl Default for EngineConfig {
             gc_grace: Duration::from_secs(60),
             orphan_scan_interval: Duration::from_secs(60 * 60),
             scrub_bytes_per_second: 1 << 20,
+            ledger_key: None,
             scrub_interval: Duration::from_secs(24 * 60 * 60),
             default_settings: ClusterSettings::default(),
         }

@@ -50,6 +50,8 @@ pub enum WriteError {
     ExpiredId,
     #[error("this request ID was used with other arguments")]
     IdMismatch,
+    #[error(transparent)]
+    Source(crate::SourceError),
     #[error("internal error: {0}")]
     Internal(&'static str),
 }
@@ -83,6 +85,8 @@ pub enum EngineError {
     Foreign { object: String },
     #[error("the store holds no cluster; run `tierkv init` first")]
     NotInitialized,
+    #[error("ledger_key_file {0}")]
+    LedgerKey(&'static str),
     #[error("the cluster already exists with {actual} namespaces, not {requested}")]
     NamespaceCountMismatch { requested: u16, actual: u16 },
     #[error(

@@ -14,6 +14,7 @@ mod engine;
 mod error;
 mod expiring_keys;
 mod following_logs;
+mod ledger;
 mod log;
 mod log_chain;
 mod log_replay;
@@ -36,6 +37,7 @@ pub use config::{CommitMode, EngineConfig};
 pub use engine::Engine;
 pub use error::{EngineError, ReadError, TreeError, WriteError};
 pub use following_logs::{FollowingLogs, list_following_logs};
+pub use ledger::{ErasureState, Source, SourceError};
 pub use log_replay::{LogReread, read_logs, reread_source_logs};
 pub use maintenance::PeerPurger;
 pub use manifest::{
@@ -49,4 +51,6 @@ pub use scan::{ScanResult, StoredSnapshot};
 pub use settings::ClusterSettings;
 pub use statistics::{EngineStatistics, NamespaceStatistics};
 pub use takeover::{Activation, Claim};
-pub use write::{Admission, Outcome, Ticket, Transaction, Watch, WriteRequest};
+pub use write::{
+    Admission, ImportedFields, Outcome, RowFilter, Ticket, Transaction, Watch, WriteRequest,
+};

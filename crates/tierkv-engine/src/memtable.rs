@@ -45,6 +45,8 @@ pub(crate) struct Memtable {
     /// Oldest first. The last one ends where `index` does, so scans and lookups see the same state.
     batches: Vec<SortedBatch>,
     index: MemtableIndex,
+    /// The number of entries of `index` that are neither request nor ledger records.
+    data_key_count: usize,
     reservation: Reservation,
 }
 
@@ -53,6 +55,7 @@ impl Memtable {
         Self {
             batches: Vec::new(),
             index: MemtableIndex(HashTable::with_capacity(expected_key_count)),
+            data_key_count: 0,
             reservation: pool.force_reserve(0),
         }
     }
@@ -104,7 +107,10 @@ impl Memtable {
             };
             match self.index.0.entry(entry.get_hash(), is_match, IndexEntry::get_hash) {
                 TableEntry::Occupied(mut occupied) => *occupied.get_mut() = entry,
-                TableEntry::Vacant(vacant) => drop(vacant.insert(entry)),
+                TableEntry::Vacant(vacant) => {
+                    self.data_key_count += usize::from(!is_request(entry.position));
+                    vacant.insert(entry);
+                }
             }
         }
     }
@@ -124,6 +130,10 @@ impl Memtable {
 
     pub fn get_key_count(&self) -> usize {
         self.index.0.len()
+    }
+
+    pub fn get_data_key_count(&self) -> usize {
+        self.data_key_count
     }
 
     pub fn get_byte_count(&self) -> usize {

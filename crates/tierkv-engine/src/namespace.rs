@@ -20,6 +20,7 @@ use crate::clock::NamespaceClock;
 use crate::commit::{Change, ChangeRequest};
 use crate::engine::Engine;
 use crate::error::{EngineError, ReadError};
+use crate::ledger::Ledger;
 use crate::maintenance::Collector;
 use crate::manifest::Head;
 use crate::visible::Visible;
@@ -58,6 +59,7 @@ pub struct Namespace {
     /// `None` once the namespace is fenced.
     pub(crate) visible: CachePadded<RwLock<Option<Visible>>>,
     pub(crate) writer: CachePadded<Mutex<Writer>>,
+    pub(crate) ledger: Arc<Ledger>,
     pub(crate) progress: Arc<Progress>,
     pub(crate) collector: Mutex<Collector>,
     pub(crate) published: watch::Sender<Published>,
@@ -77,6 +79,7 @@ pub struct Namespace {
 impl Namespace {
     pub(crate) fn new(engine: Arc<Engine>, head: Head, visible: Visible) -> Self {
         let manifest = head.manifest.clone();
+        let ledger = Ledger::new(engine.clone(), &manifest, manifest.clock_ms);
         Self {
             id: manifest.namespace as NamespaceId,
             epoch: manifest.epoch,
@@ -88,7 +91,9 @@ impl Namespace {
             feature_bits: head.get_common_features().to_bits().into(),
             collector: Mutex::new(Collector::new(&manifest, visible.tree.clone())),
             visible: RwLock::new(Some(visible)).into(),
-            writer: Mutex::new(Writer::new(&engine, manifest.last_batch + 1)).into(),
+            writer: Mutex::new(Writer::new(&engine, manifest.last_batch + 1, ledger.clone()))
+                .into(),
+            ledger,
             progress: Arc::new(Progress::new(manifest.last_batch)),
             published: watch::Sender::new(Published::new(&head, 0)),
             changes: Mutex::default(),
@@ -146,6 +151,7 @@ impl Namespace {
     /// Announces a swap. The sequence number is announced first, by [`Self::set_published_head`].
     pub(crate) fn set_published(&self, published: Published) {
         self.published_clock_ms.store(published.manifest.clock_ms, Ordering::SeqCst);
+        self.ledger.record_visible_batches(published.manifest.last_batch, self.get_time_ms());
         self.published.send_replace(published);
         self.writer.lock().record_commit(self.get_time_ms());
     }

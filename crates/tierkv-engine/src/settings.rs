@@ -14,6 +14,7 @@ pub struct ClusterSettings {
     pub erasure_deadline: Duration,
     pub request_id_retention: Duration,
     pub max_clock_skew: Duration,
+    pub ledger_retention: Duration,
 }
 
 impl Default for ClusterSettings {
@@ -22,6 +23,7 @@ impl Default for ClusterSettings {
             erasure_deadline: 14 * DAY,
             request_id_retention: 7 * DAY,
             max_clock_skew: Duration::from_millis(500),
+            ledger_retention: 400 * DAY,
         }
     }
 }
@@ -35,15 +37,17 @@ impl ClusterSettings {
             erasure_deadline: select(stored.erasure_deadline_ms, self.erasure_deadline),
             request_id_retention: select(stored.request_id_retention_ms, self.request_id_retention),
             max_clock_skew: select(stored.max_clock_skew_ms, self.max_clock_skew),
+            ledger_retention: select(stored.ledger_retention_ms, self.ledger_retention),
         }
     }
 
     /// Returns each setting with the name of its flag.
-    pub fn list_values(&self) -> [(&'static str, Duration); 3] {
+    pub fn list_values(&self) -> [(&'static str, Duration); 4] {
         [
             ("erasure-deadline", self.erasure_deadline),
             ("request-id-retention", self.request_id_retention),
             ("max-clock-skew", self.max_clock_skew),
+            ("ledger-retention", self.ledger_retention),
         ]
     }
 

@@ -118,7 +118,7 @@ impl Namespace {
         let (estimated_key_count, compaction_debt) =
             self.visible.read().as_ref().map_or((0, 0.0), |visible| {
                 let memtable_key_count: usize =
-                    visible.get_memtables().map(|memtable| memtable.get_key_count()).sum();
+                    visible.get_memtables().map(|memtable| memtable.get_data_key_count()).sum();
                 (
                     memtable_key_count as u64 + visible.tree.estimate_key_count(),
                     visible.tree.get_debt(),

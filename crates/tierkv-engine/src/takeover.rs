@@ -89,6 +89,7 @@ impl Claim {
             witnesses: activation.witnesses,
             is_released: false,
             owner_epoch: None,
+            ledger: engine.get_activation_ledger(&claim.manifest, clock_ms),
             clock_ms,
             // Only a manifest from `init` has no clock, and its namespace has nothing to erase.
             erased_before_ms: if claim.manifest.clock_ms > 0 {

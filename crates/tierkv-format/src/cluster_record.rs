@@ -9,7 +9,7 @@ use crate::key::{KeyHasher, SLOT_COUNT, SlotMap};
 
 const CLUSTER_RECORD: Envelope = Envelope { name: "cluster record", magic: *b"TKVC", version: 2 };
 
-/// What all nodes of a cluster must agree on. Only the last three fields change after `init`.
+/// What all nodes of a cluster must agree on. The first four fields never change.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct ClusterRecord {
     pub cluster_id: u64,
@@ -22,6 +22,8 @@ pub struct ClusterRecord {
     /// Never loses a feature.
     pub features: FeatureSet,
     pub settings: StoredSettings,
+    /// Identifies a ledger key that is kept outside the bucket. `None` if it derives from `secret`.
+    pub ledger_key_fingerprint: Option<u64>,
 }
 
 /// The settings on which promises depend. `None` means that nobody has chosen a value.
@@ -33,6 +35,8 @@ pub struct StoredSettings {
     pub request_id_retention_ms: Option<u64>,
     #[prost(uint64, optional, tag = "3")]
     pub max_clock_skew_ms: Option<u64>,
+    #[prost(uint64, optional, tag = "40")]
+    pub ledger_retention_ms: Option<u64>,
 }
 
 impl StoredSettings {
@@ -42,6 +46,7 @@ impl StoredSettings {
             erasure_deadline_ms: self.erasure_deadline_ms.or(other.erasure_deadline_ms),
             request_id_retention_ms: self.request_id_retention_ms.or(other.request_id_retention_ms),
             max_clock_skew_ms: self.max_clock_skew_ms.or(other.max_clock_skew_ms),
+            ledger_retention_ms: self.ledger_retention_ms.or(other.ledger_retention_ms),
         }
     }
 
@@ -54,6 +59,7 @@ impl StoredSettings {
                 .request_id_retention_ms
                 .max(other.request_id_retention_ms),
             max_clock_skew_ms: self.max_clock_skew_ms.max(other.max_clock_skew_ms),
+            ledger_retention_ms: self.ledger_retention_ms.max(other.ledger_retention_ms),
         }
     }
 }
@@ -75,6 +81,8 @@ struct StoredClusterRecord {
     feature_bits: u64,
     #[prost(message, optional, tag = "7")]
     settings: Option<StoredSettings>,
+    #[prost(fixed64, optional, tag = "40")]
+    ledger_key_fingerprint: Option<u64>,
 }
 
 impl ClusterRecord {
@@ -100,6 +108,7 @@ impl ClusterRecord {
             namespace_count: self.namespace_count.into(),
             revision: self.revision,
             feature_bits: self.features.to_bits(),
+            ledger_key_fingerprint: self.ledger_key_fingerprint,
             settings: Some(self.settings).filter(|settings| *settings != StoredSettings::default()),
         };
         self.features.encode_object(CLUSTER_RECORD, &stored)
@@ -116,6 +125,7 @@ impl ClusterRecord {
                 secret,
                 namespace_count: stored.namespace_count as u16,
                 revision: stored.revision,
+                ledger_key_fingerprint: stored.ledger_key_fingerprint,
                 features,
                 settings: stored.settings.unwrap_or_default(),
             }),

@@ -9,11 +9,13 @@ use crate::error::FormatError;
 pub enum Feature {
     /// The cluster record holds the settings on which promises depend.
     ClusterSettings = 0,
+    /// Deletes add ledger records, and the manifest holds the ledger's floor.
+    DeletionLedger = 4,
 }
 
 impl Feature {
     /// The features that `init` and `upgrade` enable.
-    pub const STABLE: &[Self] = &[Self::ClusterSettings];
+    pub const STABLE: &[Self] = &[Self::ClusterSettings, Self::DeletionLedger];
     /// The features that this release reads, but that only tests enable.
     pub const UNSTABLE: &[Self] = &[];
 }

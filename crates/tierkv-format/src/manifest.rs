@@ -6,6 +6,7 @@ use serde::Serialize;
 use crate::envelope::Envelope;
 use crate::error::FormatError;
 use crate::features::FeatureSet;
+use crate::ledger::LedgerInfo;
 use crate::segment::PositionDigest;
 use crate::{SegmentInfo, TreeManifest};
 
@@ -39,6 +40,17 @@ pub struct LogEntry {
     #[prost(message, optional, tag = "25")]
     #[serde(skip)]
     pub digest: Option<PositionDigest>,
+}
+
+/// The merges that erasure has finished. Without it, an owner only repeats the last one.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, prost::Message)]
+pub struct ErasureProgress {
+    /// The last merge discarded what died before this time, outside damaged objects.
+    #[prost(uint64, tag = "1")]
+    pub merged_before_ms: u64,
+    /// No object that the manifest names holds data that died before this time.
+    #[prost(uint64, tag = "2")]
+    pub cleaned_before_ms: u64,
 }
 
 /// The published state of a namespace.
@@ -76,6 +88,11 @@ pub struct Manifest {
     /// Everything that was deleted, overwritten or expired before this time is physically gone.
     #[prost(uint64, tag = "12")]
     pub erased_before_ms: u64,
+    #[prost(message, optional, tag = "41")]
+    pub erasure_progress: Option<ErasureProgress>,
+    /// `None` until the namespace records deletes.
+    #[prost(message, optional, tag = "40")]
+    pub ledger: Option<LedgerInfo>,
     /// Oldest first, and newer than every run of `tree`.
     #[prost(message, repeated, tag = "13")]
     pub logs: Vec<LogEntry>,

@@ -7,6 +7,7 @@ use bytes::{BufMut, Bytes};
 use crate::error::FormatError;
 use crate::hash::{HashPatch, remove_expired_fields};
 use crate::key::{Key, Position};
+use crate::ledger::LedgerEntry;
 use crate::request::RequestRecord;
 
 pub const MAX_KEY_BYTES: usize = u16::MAX as usize;
@@ -29,6 +30,8 @@ pub enum RecordKind {
     Request = 3,
     /// A version that damaged data may have superseded. Reading it is an error.
     Damaged = 4,
+    /// An entry of the deletion ledger.
+    Ledger = 6,
 }
 
 impl RecordKind {
@@ -40,6 +43,7 @@ impl RecordKind {
             2 => Ok(Self::Hash),
             3 => Ok(Self::Request),
             4 => Ok(Self::Damaged),
+            6 => Ok(Self::Ledger),
             kind => Err(FormatError::UnknownKind { format: "a record", kind }),
         }
     }
@@ -50,7 +54,7 @@ impl RecordKind {
         match self {
             Self::String => Some("string"),
             Self::Hash => Some("hash"),
-            Self::Tombstone | Self::Request | Self::Damaged => None,
+            Self::Tombstone | Self::Request | Self::Damaged | Self::Ledger => None,
         }
     }
 
@@ -87,6 +91,8 @@ pub struct Retention {
     pub request_floor_ms: u64,
     /// Request records written earlier lose their reply and argument digest.
     pub reply_cutoff_ms: u64,
+    /// Ledger entries that became visible earlier are dropped, except those of ERASE.
+    pub ledger_floor_ms: u64,
 }
 
 /// A view of one well-formed encoded record.
@@ -215,6 +221,10 @@ impl<'a> RecordRef<'a> {
                 Ok(RequestRecord::parse(self.get_value())?
                     .apply_retention(self.get_key(), retention))
             }
+            RecordKind::Ledger => Ok(LedgerEntry::from_record(self)?
+                .and_then(LedgerEntry::get_discard_ms)
+                .filter(|time_ms| *time_ms < retention.ledger_floor_ms)
+                .map(|_| Record::new_tombstone(self.get_key()))),
             RecordKind::Tombstone | RecordKind::Damaged => Ok(None),
         }
     }

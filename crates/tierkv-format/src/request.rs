@@ -42,7 +42,7 @@ impl RequestId {
     }
 }
 
-fn compute_digest<'a>(
+pub(crate) fn compute_digest<'a>(
     secret: &[u8; 32],
     domain: &[u8],
     parts: impl IntoIterator<Item = &'a [u8]>,
@@ -157,7 +157,11 @@ mod tests {
         let retain = |request_floor_ms, reply_cutoff_ms| {
             record
                 .view()
-                .apply_retention(Retention { now_ms: 0, request_floor_ms, reply_cutoff_ms })
+                .apply_retention(Retention {
+                    request_floor_ms,
+                    reply_cutoff_ms,
+                    ..Retention::default()
+                })
                 .unwrap()
         };
         assert_eq!(retain(100, 200), None);

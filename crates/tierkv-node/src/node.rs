@@ -114,6 +114,7 @@ impl Node {
         let is_outage =
             |error: &_| matches!(error, EngineError::Store(StoreError::Unavailable { .. }));
         let record = retry_until(&env, deadline, is_outage, || read_cluster_record(&store)).await?;
+        config.engine.check_ledger_key(&record)?;
 
         let row_cache = RowCache::new(&env, config.row_cache_bytes);
         let disk_cache_config = DiskCacheConfig {

@@ -40,10 +40,11 @@ pub(crate) enum Failure {
     Applied,
     ExpiredId,
     Invalid(String),
+    LostDeletes(String),
 }
 
 /// The labels of the error counters.
-pub(crate) const FAILURE_CODES: [&str; 9] = [
+pub(crate) const FAILURE_CODES: [&str; 10] = [
     "MOVED",
     "TRYAGAIN",
     "UNAVAILABLE",
@@ -53,6 +54,7 @@ pub(crate) const FAILURE_CODES: [&str; 9] = [
     "APPLIED",
     "EXPIREDID",
     "ERR",
+    "LOSTDELETES",
 ];
 
 impl Failure {
@@ -72,6 +74,7 @@ impl Failure {
             Self::Applied => 6,
             Self::ExpiredId => 7,
             Self::Invalid(_) => 8,
+            Self::LostDeletes(_) => 9,
         }
     }
 
@@ -95,7 +98,7 @@ impl Failure {
                     "the connection is closed, and a later write to the key ran first"
                 }
                 Self::StaleConnection => "this connection predates a failover; reconnect",
-                Self::Corrupt(reason) | Self::Invalid(reason) => reason,
+                Self::Corrupt(reason) | Self::Invalid(reason) | Self::LostDeletes(reason) => reason,
                 Self::WriteQueueFull => "the write queue is full; the write was not applied",
                 Self::ClientBuffersFull => {
                     "the client buffer limit is reached; the command was not applied"

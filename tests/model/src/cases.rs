@@ -68,6 +68,8 @@ pub fn list_cases() -> Vec<Case> {
             OverwriteUndoesFencing,
         ]
     }));
+    cases.extend(list_small_cases("ledger", crate::ledger::Ledger, crate::ledger::DEFECTS));
+    cases.extend(list_small_cases("receipts", crate::receipts::Receipts, crate::receipts::DEFECTS));
     cases.extend(list_small_cases("runs", runs::Runs, {
         use runs::Defect::*;
         &[

@@ -5,6 +5,7 @@ pub mod abandonment;
 pub mod client;
 pub mod erasure;
 pub mod failure;
+pub mod import;
 pub mod keyspace;
 mod memory;
 pub mod monitor;
@@ -132,6 +133,8 @@ pub async fn run_random_scenario(world: Arc<World>) {
     let clients: Vec<_> = (0..parameters.client_count).map(start_client).collect();
     let marker_client = (parameters.has_markers)
         .then(|| world.spawn(MarkerClient::new(&world).run_until_stopped(stop.clone())));
+    let import_client = (parameters.has_markers)
+        .then(|| world.spawn(import::ImportClient::new(&world).run_until_stopped(stop.clone())));
     let copy_bucket = async {
         if parameters.epilogue != Epilogue::RestoreBucket {
             return Vec::new();
@@ -145,6 +148,7 @@ pub async fn run_random_scenario(world: Arc<World>) {
     recovery::check_service(&world).await;
     join_all(clients).await;
     let markers = futures::future::OptionFuture::from(marker_client).await;
+    futures::future::OptionFuture::from(import_client).await;
     memory::check_queues_drain(&world).await;
     match (parameters.epilogue, markers) {
         (Epilogue::WipeAll, _) => {

@@ -16,6 +16,7 @@ from tierkv.errors import (
     CLIENT_ERRORS,
     AlreadyAppliedError,
     IndeterminateError,
+    NotErasedError,
     has_error_code,
     is_transient,
 )
@@ -154,8 +155,16 @@ class Client:
         return self._decode(self.execute_once("ERASE", key, request_id=request_id))
 
     def is_erased(self, key: KeyT, receipt: str) -> bool:
-        """Return whether every version of `key` from before `receipt` is physically gone."""
-        state = self._retry(lambda: self.redis.execute_command("ERASURE", key, receipt))
+        """Return whether every version of `key` from before `receipt` is physically gone.
+
+        Raise `NotErasedError` if the key was written again or restored since `receipt`.
+        """
+        try:
+            state = self._retry(lambda: self.redis.execute_command("ERASURE", key, receipt))
+        except CLIENT_ERRORS as error:
+            if has_error_code(error, ["NOTERASED"]):
+                raise NotErasedError(str(error)) from error
+            raise
         return self._decode(state) == "complete"
 
     def _decode(self, reply: bytes | str) -> str:

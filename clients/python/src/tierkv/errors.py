@@ -21,6 +21,10 @@ class AlreadyAppliedError(exceptions.RedisError):
     """The request ID ran once, earlier, and the cluster no longer keeps its reply."""
 
 
+class NotErasedError(exceptions.ResponseError):
+    """The key was written again or restored since the receipt. Waiting does not erase it."""
+
+
 CLIENT_ERRORS = (exceptions.RedisError, exceptions.RedisClusterException)
 
 

@@ -62,6 +62,11 @@ impl Admin {
             manifest.sequence = manifest.sequence.max(now_ms * 1000 + manifest.sequence % 2);
         }
         self.repair_content(plan, options, &mut manifest).await?;
+        // The repaired runs need another erasure merge, and may lack entries of the deletion ledger.
+        manifest.erasure_progress = None;
+        if options.accepts_rollback || options.drops_damaged {
+            manifest.ledger.iter_mut().for_each(|ledger| ledger.floor_ms = None);
+        }
         for _ in 0..2 {
             manifest.sequence += 1;
             let replaced = &plan.stored.0[manifest.sequence as usize % 2];

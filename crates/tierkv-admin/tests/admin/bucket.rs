@@ -180,6 +180,7 @@ impl Owner {
             size_bytes: 100,
             request_id: None,
             watches: Vec::new(),
+            imported_fields: Vec::new(),
             evaluate: Box::new(move |transaction| {
                 match value {
                     Some(value) => transaction.put(

@@ -47,28 +47,35 @@ fn apply_expiry_time(
 }
 
 /// Replies with an array, for which `update` writes one element per field. `update` returns the
-/// field's new entry, and may change only its expiry time or delete it.
+/// field's new entry, and may change only its expiry time or delete it. If `is_deleting`, each field
+/// that is absent afterwards counts as deleted.
 fn update_fields<'a>(
     context: &mut WriteContext<'_>,
     old: &'a OldValue,
     fields: Arguments<'a>,
+    is_deleting: bool,
     writer: &mut ReplyWriter<'_>,
     update: impl Fn(Option<HashEntry<'a>>, &mut ReplyWriter<'_>) -> Option<HashEntry<'a>>,
 ) -> CommandResult {
     let mut editor = HashEditor::new(old.get_hash()?, fields.len());
     let start = writer.get_length();
     writer.write_array_header(fields.len());
-    let mut is_changed = false;
+    let (mut is_changed, mut deleted_fields) = (false, Vec::new());
     for field in fields.iter() {
         editor.update_field(field, |entry| {
             let updated = update(entry, writer);
             is_changed |=
                 updated.map(|entry| entry.expiry_ms) != entry.map(|entry| entry.expiry_ms);
+            deleted_fields.extend((is_deleting && updated.is_none()).then_some(field));
             updated
         })?;
         writer.check_reply_size(start)?;
     }
-    if is_changed { context.update_hash(old, editor) } else { Ok(()) }
+    if is_changed {
+        context.update_hash(old, editor)?;
+    }
+    context.record_field_deletions(deleted_fields);
+    Ok(())
 }
 
 /// `HTTL`, `HPTTL`, `HEXPIRETIME`, `HPEXPIRETIME`
@@ -108,7 +115,8 @@ pub(crate) fn set_expiry_times(
         0,
     )?;
     let (old, now_ms) = (context.load_old_value()?, context.now_ms);
-    update_fields(context, &old, fields, writer, |entry, writer| {
+    let is_deleting = context.is_elapsed(Some(expiry_ms));
+    update_fields(context, &old, fields, is_deleting, writer, |entry, writer| {
         let (code, updated) = match entry {
             None => (ABSENT, None),
             Some(entry) if !conditions.accepts_change(entry.expiry_ms, expiry_ms) => {
@@ -131,7 +139,7 @@ pub(crate) fn remove_expiry_times(
 ) -> CommandResult {
     let fields = parse_fields_without_options(context.arguments)?;
     let old = context.load_old_value()?;
-    update_fields(context, &old, fields, writer, |entry, writer| {
+    update_fields(context, &old, fields, false, writer, |entry, writer| {
         writer.write_integer(
             entry.map_or(ABSENT, |entry| entry.expiry_ms.map_or(NO_EXPIRY, |_| EXPIRY_CHANGED)),
         );
@@ -146,7 +154,7 @@ pub(crate) fn take_values(
 ) -> CommandResult {
     let fields = parse_fields_without_options(context.arguments)?;
     let old = context.load_old_value()?;
-    update_fields(context, &old, fields, writer, |entry, writer| {
+    update_fields(context, &old, fields, true, writer, |entry, writer| {
         writer.write_optional_bulk(entry.map(|entry| entry.value));
         None
     })
@@ -170,7 +178,8 @@ pub(crate) fn get_values_and_set_expiry(
     let (old, now_ms) = (context.load_old_value()?, context.now_ms);
     old.get_hash()?;
     let expiry_ms = context.parse_expiry_option(options.expiry, 0)?;
-    update_fields(context, &old, fields, writer, |entry, writer| {
+    let is_deleting = context.is_elapsed(expiry_ms);
+    update_fields(context, &old, fields, is_deleting, writer, |entry, writer| {
         writer.write_optional_bulk(entry.map(|entry| entry.value));
         match options.expiry {
             ExpiryOption::Unspecified => entry,
@@ -209,5 +218,9 @@ pub(crate) fn set_expiring_fields(
         })?;
     }
     writer.write_integer(1);
-    context.update_hash(&old, editor)
+    context.update_hash(&old, editor)?;
+    if context.is_elapsed(expiry_ms) {
+        context.record_field_deletions(fields.iter_pairs().map(|(field, _)| field));
+    }
+    Ok(())
 }

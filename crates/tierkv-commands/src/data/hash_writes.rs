@@ -53,5 +53,9 @@ pub(crate) fn delete_fields(
         deleted_count += i64::from(editor.update_field(field, |_| None)?.is_some());
     }
     writer.write_integer(deleted_count);
-    if deleted_count > 0 { context.update_hash(&old, editor) } else { Ok(()) }
+    if deleted_count > 0 {
+        context.update_hash(&old, editor)?;
+    }
+    context.record_field_deletions(fields.iter());
+    Ok(())
 }

@@ -49,11 +49,15 @@ pub(crate) fn delete_keys(
     writer: &mut ReplyWriter<'_>,
 ) -> CommandResult {
     let mut existing_keys = smallvec::SmallVec::<[_; 4]>::new();
+    let mut absent_keys = smallvec::SmallVec::<[_; 4]>::new();
     for key in context.arguments.skip(1).iter() {
         if context.load_key(key)?.is_present() {
             existing_keys.push(key);
+        } else {
+            absent_keys.push(key);
         }
     }
+    absent_keys.iter().for_each(|key| context.keyspace.record_key_deletion(key));
     existing_keys.sort_unstable();
     existing_keys.dedup();
     existing_keys.iter().for_each(|key| context.keyspace.delete(key));
@@ -91,6 +95,8 @@ fn replace_expiry_time(
     let record = old.view().filter(|record| is_accepted(record.get_expiry_ms()));
     if let Some(record) = record {
         context.update_expiry(record, expiry_ms);
+    } else if !old.is_present() && context.is_elapsed(expiry_ms) {
+        context.delete_absent_key();
     }
     writer.write_integer(record.is_some().into());
     Ok(())

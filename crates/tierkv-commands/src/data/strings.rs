@@ -153,6 +153,8 @@ pub(crate) fn take_value(
     get_value(old.view(), writer)?;
     if old.is_present() {
         context.delete_key();
+    } else {
+        context.delete_absent_key();
     }
     Ok(())
 }
@@ -169,6 +171,8 @@ pub(crate) fn get_value_and_set_expiry(
     let is_persisted = options.expiry == ExpiryOption::Persist && old.get_expiry_ms().is_some();
     if let Some(record) = old.view().filter(|_| expiry_ms.is_some() || is_persisted) {
         context.update_expiry(record, expiry_ms);
+    } else if context.is_elapsed(expiry_ms) {
+        context.delete_absent_key();
     }
     Ok(())
 }
@@ -213,9 +217,12 @@ pub(crate) fn delete_equal_value(
     context: &mut WriteContext<'_>,
     writer: &mut ReplyWriter<'_>,
 ) -> CommandResult {
-    let is_equal = context.load_old_value()?.get_string()? == Some(context.arguments.get(2));
+    let old = context.load_old_value()?;
+    let is_equal = old.get_string()? == Some(context.arguments.get(2));
     if is_equal {
         context.delete_key();
+    } else if !old.is_present() {
+        context.delete_absent_key();
     }
     writer.write_integer(is_equal.into());
     Ok(())

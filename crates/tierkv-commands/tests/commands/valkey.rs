@@ -37,7 +37,13 @@ fn command_table_matches_valkey() {
     let valkey = ValkeyServer::start().unwrap();
     let mut connection = valkey.connect(Protocol::Resp3).unwrap();
     let mut session = Session::new(Protocol::Resp3);
-    let extensions = [CommandId::Once, CommandId::Erase, CommandId::Erasure, CommandId::Tierkv];
+    let extensions = [
+        CommandId::Once,
+        CommandId::Erase,
+        CommandId::Erasure,
+        CommandId::Import,
+        CommandId::Tierkv,
+    ];
     for command in COMMANDS.iter().filter(|command| !extensions.contains(&command.id)) {
         // Name, arity and key positions; for data commands also flags and categories.
         let indexes: &[usize] = if command.kind == CommandKind::Server {

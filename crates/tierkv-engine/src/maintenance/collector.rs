@@ -17,6 +17,7 @@ use tierkv_store::Priority;
 use tierkv_tree::{SegmentAllocator, Tree};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::deleter::Deleter;
 use crate::error::EngineError;
 use crate::namespace::Namespace;
 
@@ -177,10 +178,10 @@ impl Namespace {
     }
 
     pub(super) async fn run_deletions(self: Arc<Self>) {
+        let deleter = Deleter::default();
         loop {
             sleep(self.get_deletion_interval()).await;
-            self.evict_retired_objects().await;
-            self.retry_until_done("deletion", || self.delete_retired_objects()).await;
+            self.retry_until_done("deletion", || self.delete_retired_objects(&deleter)).await;
         }
     }
 
@@ -208,7 +209,8 @@ impl Namespace {
         !self.collector.lock().unevicted_ids.is_empty()
     }
 
-    async fn delete_retired_objects(&self) -> Result<(), EngineError> {
+    async fn delete_retired_objects(&self, deleter: &Deleter) -> Result<(), EngineError> {
+        self.evict_retired_objects().await;
         let (sequence, grace) = (self.get_published().sequence, self.engine.get_gc_grace());
         let (mut entry_count, mut object_keys) = (0, Vec::new());
         for entry in self.collector.lock().get_unpinned() {
@@ -221,8 +223,7 @@ impl Namespace {
             entry_count += 1;
             object_keys.extend_from_slice(&entry.object_keys);
         }
-        let deleted: BTreeSet<_> =
-            self.engine.store.delete(&object_keys).await?.into_iter().collect();
+        let (deleted, result) = deleter.delete_objects(&self.engine.store, object_keys).await;
         self.engine.counters.deleted_objects.add(deleted.len() as u64);
         let mut collector = self.collector.lock();
         for entry in collector.retired.range_mut(..entry_count) {
@@ -235,7 +236,7 @@ impl Namespace {
             .count();
         collector.retired.drain(..finished_count);
         collector.finished_count += finished_count as u64;
-        Ok(())
+        Ok(result?)
     }
 
     /// Waits until everything that is retired now is deleted.

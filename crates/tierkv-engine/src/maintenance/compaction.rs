@@ -40,6 +40,7 @@ impl Namespace {
         Retention {
             now_ms: manifest.clock_ms.saturating_sub(settings.get_expiry_lag_ms()),
             request_floor_ms: manifest.request_floor_ms,
+            ledger_floor_ms: manifest.ledger.and_then(|ledger| ledger.floor_ms).unwrap_or(0),
             reply_cutoff_ms: manifest.clock_ms.saturating_sub(settings.get_reply_retention_ms()),
         }
     }

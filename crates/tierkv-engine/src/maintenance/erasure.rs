@@ -2,22 +2,27 @@
 //!
 //! A cycle that starts at time T erases everything that died before T minus a quarter of the
 //! deadline. The lag keeps the replies of recent request IDs, which are copies of user data too.
-//! Cycles start when the erased time is 55% to 70% of the deadline old, depending on the namespace.
+//! Cycles start when the merged time is 55% to 70% of the deadline old, depending on the namespace.
+//!
+//! One task merges the runs and publishes its progress. Another confirms that every replaced copy
+//! is gone. So a copy that cannot be removed neither delays the next merge nor repeats the last.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use tierkv_format::key::get_table_hash;
-use tierkv_format::{NamespaceId, RecordKind, Retention};
+use tierkv_format::manifest::ErasureProgress;
+use tierkv_format::{Manifest, NamespaceId, RecordKind};
 use tierkv_runtime::Placement;
-use tierkv_runtime::instrument::record_probe;
+use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::sync::{mpsc, oneshot};
 
 use super::compaction::FullCompactionRequest;
 use crate::commit::Change;
 use crate::error::EngineError;
 use crate::namespace::Namespace;
+use crate::settings::ClusterSettings;
 
 /// Reaches the caches of other nodes.
 #[async_trait]
@@ -27,47 +32,52 @@ pub trait PeerPurger: Send + Sync {
     async fn purge_peers(&self, namespace: NamespaceId) -> bool;
 }
 
+fn get_check_interval(settings: &ClusterSettings) -> Duration {
+    (settings.erasure_deadline / 64).clamp(Duration::from_millis(50), Duration::from_secs(60))
+}
+
+/// Returns the time that becomes `erased_before_ms` once all replaced copies are gone.
+fn get_unconfirmed_ms(manifest: &Manifest) -> Option<u64> {
+    let cleaned_before_ms = manifest.erasure_progress?.cleaned_before_ms;
+    (cleaned_before_ms > manifest.erased_before_ms).then_some(cleaned_before_ms)
+}
+
 impl Namespace {
-    pub(super) async fn run_erasure(
+    pub(super) async fn run_erasure_merges(
         self: Arc<Self>,
-        purger: Arc<dyn PeerPurger>,
         compactor: mpsc::Sender<FullCompactionRequest>,
     ) {
         let phase = (get_table_hash(u64::from(self.id) + 1) % 1000) as f64 / 1000.0;
-        // This advances even while a peer is unreachable, which only delays the published time.
-        let mut locally_erased_ms = self.get_published().erased_before_ms;
-        let mut is_complete = true;
         loop {
-            let deadline = self.engine.get_settings().erasure_deadline;
-            let start_age_ms = deadline.mul_f64(0.55 + 0.15 * phase).as_millis() as u64;
-            if self.get_time_ms().saturating_sub(locally_erased_ms) >= start_age_ms {
-                (locally_erased_ms, is_complete) =
-                    self.retry_until_done("erasure", || self.erase_locally(&compactor)).await;
+            let start_age =
+                self.engine.get_settings().erasure_deadline.mul_f64(0.55 + 0.15 * phase);
+            let merged_before_ms = {
+                let manifest = self.get_published();
+                manifest
+                    .erasure_progress
+                    .unwrap_or_default()
+                    .merged_before_ms
+                    .max(manifest.erased_before_ms)
+            };
+            if self.get_time_ms().saturating_sub(merged_before_ms) >= start_age.as_millis() as u64 {
+                let progress =
+                    self.retry_until_done("erasure", || self.merge_dead_data(&compactor)).await;
+                let is_confirmation_blocked = get_unconfirmed_ms(&self.get_published()).is_some();
+                let _ = self.publish_change(Change::ErasureProgress(progress)).await;
+                if is_confirmation_blocked || progress.cleaned_before_ms < progress.merged_before_ms
+                {
+                    self.remove_unconfirmed_copies().await;
+                }
             }
-            if is_complete
-                && locally_erased_ms > self.get_published().erased_before_ms
-                && !self.has_unevicted_objects()
-                && purger.purge_peers(self.id).await
-            {
-                self.retry_until_done("erasure", || self.delete_late_uploads()).await;
-                record_probe("engine.erasure_completed");
-                let _ = self.publish_change(Change::ErasedBefore(locally_erased_ms)).await;
-            }
-            self.engine
-                .sleep_by_settings(|settings| {
-                    (settings.erasure_deadline / 64)
-                        .clamp(Duration::from_millis(50), Duration::from_secs(60))
-                })
-                .await;
+            self.engine.sleep_by_settings(get_check_interval).await;
         }
     }
 
-    /// Erases dead data from the store and from this node's caches. Returns the time before which
-    /// it did, and false if some may remain in a damaged object or in a versioned bucket.
-    async fn erase_locally(
-        self: &Arc<Self>,
+    /// Rewrites the runs without dead data, unless they have none.
+    async fn merge_dead_data(
+        &self,
         compactor: &mpsc::Sender<FullCompactionRequest>,
-    ) -> Result<(u64, bool), EngineError> {
+    ) -> Result<ErasureProgress, EngineError> {
         self.publish_barrier().await?;
         let retention = self.get_retention();
         self.flush_memtable().await?;
@@ -80,39 +90,86 @@ impl Namespace {
                 .map_err(|_| EngineError::Fenced)?;
             erasure_ms = receiver.await.map_err(|_| EngineError::Fenced)?;
         }
-        // Two swaps replace both manifest objects, and with them any embedded batch.
-        self.publish_barrier().await?;
-        self.publish_barrier().await?;
-        self.retire_orphans().await?;
-        self.wait_for_deletions().await;
-
-        let tree = self.get_tree()?;
-        self.engine.retain_cached_segments(self.id, &tree).await?;
-        let is_complete = tree.get_damage().is_empty() && !self.engine.store.is_bucket_versioned();
-        drop(tree);
-        self.purge_dead_rows(retention).await;
-        Ok((erasure_ms, is_complete))
+        let mut progress = self.get_published().erasure_progress.unwrap_or_default();
+        progress.merged_before_ms = progress.merged_before_ms.max(erasure_ms);
+        // A damaged object is kept, and may hold dead data.
+        if self.get_tree()?.get_damage().is_empty() {
+            progress.cleaned_before_ms = progress.cleaned_before_ms.max(erasure_ms);
+        }
+        Ok(progress)
     }
 
-    /// Deletes what the store applied late, and what a former owner uploaded after a pause. Every
-    /// former owner is fenced by now, because it has purged its caches.
-    async fn delete_late_uploads(&self) -> Result<(), EngineError> {
-        self.engine.sleep_by_settings(|settings| settings.get_max_upload_delay()).await;
-        self.retire_orphans().await?;
-        self.wait_for_deletions().await;
-        Ok(())
+    /// Removes what it can of a cycle's copies, although that cycle cannot be confirmed yet.
+    async fn remove_unconfirmed_copies(&self) {
+        record_probe("engine.erasure_cycle_unconfirmed");
+        for result in [self.purge_local_caches().await, self.retire_orphans().await] {
+            if let Err(error) = result {
+                self.report_error("erasure", &error, 1);
+            }
+        }
     }
 
-    /// Removes expired rows, and the keys of deleted ones, from the row cache.
-    async fn purge_dead_rows(&self, retention: Retention) {
+    pub(super) async fn run_erasure_confirmations(self: Arc<Self>, purger: Arc<dyn PeerPurger>) {
+        let get_target_ms = || get_unconfirmed_ms(&self.get_published());
+        if let Some(target_ms) =
+            get_target_ms().filter(|_| is_bug_planted("successor_skips_erasure_confirmation"))
+        {
+            let _ = self.publish_change(Change::ErasedBefore(target_ms)).await;
+        }
+        while self
+            .wait_until_published(|published| get_unconfirmed_ms(&published.manifest).is_some())
+            .await
+            .is_ok()
+            && let Some(target_ms) = get_target_ms()
+        {
+            self.remove_local_copies().await;
+            while get_target_ms() == Some(target_ms) {
+                if !self.engine.store.is_bucket_versioned()
+                    && !self.has_unevicted_objects()
+                    && purger.purge_peers(self.id).await
+                {
+                    // Every former owner is fenced now, because it has purged its caches. An upload
+                    // that it had already sent can still apply.
+                    self.engine.sleep_by_settings(ClusterSettings::get_max_upload_delay).await;
+                    self.delete_unnamed_objects().await;
+                    record_probe("engine.erasure_completed");
+                    let _ = self.publish_change(Change::ErasedBefore(target_ms)).await;
+                }
+                self.engine.sleep_by_settings(get_check_interval).await;
+            }
+        }
+    }
+
+    /// Returns once the store and this node's caches hold nothing that a finished merge replaced.
+    async fn remove_local_copies(&self) {
+        let purge_store = async {
+            // With the swap that published the merge, this replaces both manifest objects, and with
+            // them any embedded batch.
+            self.retry_until_done("erasure", || self.publish_barrier()).await;
+            self.delete_unnamed_objects().await;
+        };
+        let purge_caches = || self.retry_until_done("erasure", || self.purge_local_caches());
+        futures::future::join(purge_store, purge_caches()).await;
+        // A read that pinned a replaced object may have filled the caches meanwhile.
+        purge_caches().await;
+    }
+
+    async fn delete_unnamed_objects(&self) {
+        self.retry_until_done("erasure", || self.retire_orphans()).await;
+        self.wait_for_deletions().await;
+    }
+
+    /// Removes replaced segments from the caches, and expired rows and deleted keys from the row cache.
+    async fn purge_local_caches(&self) -> Result<(), EngineError> {
         let (row_cache, generation) = (self.engine.row_cache.clone(), self.get_generation());
+        let now_ms = self.get_retention().now_ms;
         let purge = async move {
             row_cache.retain(generation, |record| {
-                record.get_kind() != RecordKind::Tombstone
-                    && !record.has_expired_data(retention.now_ms)
+                record.get_kind() != RecordKind::Tombstone && !record.has_expired_data(now_ms)
             });
             row_cache.free_removed_rows().await;
         };
         self.engine.env.spawn(Placement::Background, purge).await;
+        self.engine.retain_cached_segments(self.id, &*self.get_tree()?).await
     }
 }

@@ -61,7 +61,8 @@ impl Namespace {
             let has_room = |_: &_| namespace.get_tree().is_ok_and(|tree| tree.get_debt() < 1.0);
             let _ = namespace.wait_until_published(has_room).await;
             let create_input = || {
-                let records = merge_batches(memtable.get_batches(), 0..=Position::MAX);
+                let mut records = merge_batches(memtable.get_batches(), 0..=Position::MAX);
+                namespace.ledger.set_entry_times(&mut records);
                 FlushInput { records, damage: Vec::new(), first_batch, last_batch }
             };
             namespace.retry_until_done("flush", || namespace.flush_records(create_input())).await;

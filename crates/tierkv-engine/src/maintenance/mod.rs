@@ -3,6 +3,7 @@
 mod clock_adjustment;
 mod collector;
 mod compaction;
+mod deleter;
 mod erasure;
 mod flush;
 mod log_recovery;
@@ -13,6 +14,7 @@ use std::time::Duration;
 
 pub(crate) use collector::{Collector, UploadScope};
 pub use erasure::PeerPurger;
+use futures::FutureExt;
 use tierkv_runtime::Placement;
 use tierkv_tree::TreeEdit;
 
@@ -30,10 +32,12 @@ impl Namespace {
         self.spawn_task(Placement::Control, self.clone().run_orphan_scans());
         self.spawn_task(
             Placement::Control,
-            self.clone().run_erasure(purger, full_compaction_sender),
+            self.clone().run_erasure_merges(full_compaction_sender),
         );
         self.spawn_task(Placement::Control, self.clone().run_clock_adjustment());
         self.spawn_task(Placement::Control, self.clone().run_log_recovery());
+        self.spawn_task(Placement::Control, self.clone().run_erasure_confirmations(purger));
+        self.spawn_task(Placement::Control, self.clone().start_ledger().map(drop));
         self.start_upkeep();
     }
 

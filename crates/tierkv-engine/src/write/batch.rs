@@ -8,6 +8,7 @@ use hashbrown::HashTable;
 use hashbrown::hash_table::Entry as TableEntry;
 use tierkv_cache::prefetch_line;
 use tierkv_format::key::get_table_hash;
+use tierkv_format::ledger::LedgerEntry;
 use tierkv_format::{Key, Position, Record, RecordRef};
 use tierkv_runtime::Reservation;
 
@@ -87,7 +88,11 @@ impl Batch {
     }
 
     /// Adds or replaces a record, for which the caller has reserved [`get_memory_bytes`].
-    pub(super) fn insert_record(&mut self, version: Version, now_ms: u64) -> &Record {
+    pub(super) fn insert_record(&mut self, mut version: Version, now_ms: u64) -> &Record {
+        if let Ok(Some(entry)) = LedgerEntry::from_record(version.record.view()) {
+            let entry = LedgerEntry { batch: self.number, ..entry };
+            version.record = entry.to_record(version.record.get_key());
+        }
         let (entries, key) = (&mut self.entries, version.record.get_key());
         let is_match = |index: &u32| has_key(&entries[*index as usize], key);
         let get_hash = |index: &u32| get_table_hash(entries[*index as usize].position);

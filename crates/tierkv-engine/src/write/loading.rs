@@ -126,12 +126,25 @@ impl Namespace {
             admission = Admission::Continued;
         }
 
+        let slot_queue = self.start_loads(writer, slot, request.get_keys());
+        let (sender, receiver) = oneshot::channel();
+        slot_queue.requests.push_back(WaitingRequest { request, admission, sender, reservation });
+        self.evaluate_loaded_requests(writer, slot);
+        Stage::Loading(receiver)
+    }
+
+    fn start_loads<'w, 'k>(
+        self: &Arc<Self>,
+        writer: &'w mut Writer,
+        slot: u16,
+        keys: impl Iterator<Item = Key<'k>>,
+    ) -> &'w mut SlotQueue {
         let mut slot_queue = writer.slot_queues.remove(&slot).unwrap_or_default();
-        for key in request.get_keys() {
+        for key in keys {
             let create_loaded_key = || LoadedKey {
                 state: self.start_load(writer, key),
                 use_count: 0,
-                reservation: pool.force_reserve(0),
+                reservation: self.engine.queue_memory.force_reserve(0),
             };
             slot_queue
                 .keys
@@ -139,11 +152,7 @@ impl Namespace {
                 .or_insert_with(create_loaded_key)
                 .use_count += 1;
         }
-        let (sender, receiver) = oneshot::channel();
-        slot_queue.requests.push_back(WaitingRequest { request, admission, sender, reservation });
-        writer.slot_queues.insert(slot, slot_queue);
-        self.evaluate_loaded_requests(writer, slot);
-        Stage::Loading(receiver)
+        writer.slot_queues.entry(slot).or_insert(slot_queue)
     }
 
     fn start_load(self: &Arc<Self>, writer: &mut Writer, key: Key<'_>) -> LoadState {
@@ -164,7 +173,7 @@ impl Namespace {
     }
 
     fn finish_load(
-        &self,
+        self: &Arc<Self>,
         key: &OwnedKey,
         finished_load_id: u64,
         result: Result<Record, ReadError>,
@@ -182,14 +191,14 @@ impl Namespace {
         }
     }
 
-    pub(super) fn finish_all_loads(&self, writer: &mut Writer) {
+    pub(super) fn finish_all_loads(self: &Arc<Self>, writer: &mut Writer) {
         for slot in writer.slot_queues.keys().copied().collect::<Vec<_>>() {
             self.evaluate_loaded_requests(writer, slot);
         }
     }
 
     /// Evaluates the requests of `slot` up to the first that still lacks a record.
-    fn evaluate_loaded_requests(&self, writer: &mut Writer, slot: u16) {
+    fn evaluate_loaded_requests(self: &Arc<Self>, writer: &mut Writer, slot: u16) {
         while let Some(slot_queue) = writer.slot_queues.get(&slot) {
             let Some(waiting) = slot_queue.requests.front() else {
                 writer.slot_queues.remove(&slot);
@@ -206,7 +215,16 @@ impl Namespace {
             };
 
             let slot_queue = writer.slot_queues.get_mut(&slot).expect("the queue was found above");
-            let waiting = slot_queue.requests.pop_front().expect("the request was found above");
+            let mut waiting = slot_queue.requests.pop_front().expect("the request was found above");
+            if let Ok(inputs) = &inputs
+                && let added_count @ 1.. = self.add_field_entry_keys(&mut waiting.request, inputs)
+            {
+                let added_keys = waiting.request.read_keys.iter().rev().take(added_count);
+                self.start_loads(writer, slot, added_keys.map(OwnedKey::view))
+                    .requests
+                    .push_front(waiting);
+                continue;
+            }
             slot_queue.release_keys(&waiting.request);
             drop(waiting.reservation);
             let evaluation = match inputs {

@@ -2,6 +2,7 @@
 
 mod admission;
 mod batch;
+mod deletions;
 mod loading;
 mod overload;
 mod queue;
@@ -12,6 +13,7 @@ mod watch;
 
 pub use admission::Admission;
 pub(crate) use batch::Batch;
+pub use deletions::{ImportedFields, RowFilter};
 pub(crate) use queue::{QueuedVersion, UnsentState};
 pub use submit::WriteRequest;
 pub(crate) use submit::Writer;

@@ -10,6 +10,7 @@ use tierkv_format::{Key, OwnedKey, Record, RecordKind, RequestId};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 
 use super::admission::Admission;
+use super::deletions::ImportedFields;
 use super::loading::SlotQueue;
 use super::overload::OverloadDetector;
 use super::queue::Queue;
@@ -17,6 +18,7 @@ use super::ticket::{Evaluation, Outcome, Stage, Ticket};
 use super::transaction::{Transaction, Version};
 use super::watch::{Watch, WatchRegistry};
 use crate::error::{ReadError, WriteError};
+use crate::ledger::Ledger;
 use crate::namespace::Namespace;
 use crate::read::get_live_record;
 use crate::visible::Lookup;
@@ -34,6 +36,8 @@ pub struct WriteRequest {
     pub request_id: Option<RequestId>,
     /// Watched keys of `slot`.
     pub watches: Vec<Watch>,
+    /// Filled by [`Namespace::declare_imported_row`].
+    pub imported_fields: Vec<ImportedFields>,
     /// Runs at most once, under the namespace's write lock.
     pub evaluate: Evaluate,
 }
@@ -85,7 +89,7 @@ pub(crate) struct Writer {
 }
 
 impl Writer {
-    pub fn new(engine: &crate::Engine, next_batch: u64) -> Self {
+    pub fn new(engine: &crate::Engine, next_batch: u64, ledger: Arc<Ledger>) -> Self {
         Self {
             queue: Queue::new(engine.queue_memory.clone(), engine.config.batch_bytes, next_batch),
             is_accepting: true,
@@ -93,7 +97,7 @@ impl Writer {
             next_load_id: 0,
             overload: OverloadDetector::new(engine.config.write_timeout),
             watches: WatchRegistry::default(),
-            transaction: Transaction::default(),
+            transaction: Transaction::new(ledger),
         }
     }
 
@@ -130,7 +134,7 @@ impl Namespace {
     /// Like [`Self::submit`], with the `admission` of the batch that `request` belongs to.
     pub fn submit_with_admission(
         self: &Arc<Self>,
-        request: WriteRequest,
+        mut request: WriteRequest,
         admission: Admission,
     ) -> Ticket {
         let mut writer = self.writer.lock();
@@ -140,10 +144,10 @@ impl Namespace {
             self.enqueue_request(&mut writer, request, admission)
         } else {
             match self.collect_inputs_from_ram(&writer, &request) {
-                Ok(Some(inputs)) => {
+                Ok(Some(inputs)) if self.add_field_entry_keys(&mut request, &inputs) == 0 => {
                     Stage::Evaluated(self.evaluate_request(&mut writer, request, inputs, admission))
                 }
-                Ok(None) => self.enqueue_request(&mut writer, request, admission),
+                Ok(_) => self.enqueue_request(&mut writer, request, admission),
                 Err(error) => Stage::Evaluated(WriteError::Read(error).into()),
             }
         };
@@ -275,6 +279,8 @@ impl Namespace {
         let reply = evaluate(transaction);
         if let Some(misuse) = transaction.misuse.get() {
             return Err(WriteError::Internal(misuse));
+        } else if let Some(error) = transaction.deletions.get_source_error() {
+            return Err(WriteError::Source(error));
         }
         if let Some(request_id) = &request.request_id
             && (transaction.has_writes() || !is_bug_planted("no_failure_record"))
@@ -336,11 +342,12 @@ impl Namespace {
     }
 
     /// Deletes every key of the namespace. Request records stay. The outcome's reply is empty.
-    pub fn clear(&self) -> Ticket {
+    pub fn clear(self: &Arc<Self>) -> Ticket {
         let mut writer = self.writer.lock();
         let evaluation = if writer.is_accepting {
             let batch = writer.queue.append_clear(self.get_time_ms());
             writer.watches.mark_cleared();
+            self.ledger.record_queued_clear(batch);
             writer.slot_queues.values_mut().for_each(SlotQueue::clear_records);
             self.commit_wakeup.notify_one();
             self.finish_all_loads(&mut writer);

@@ -1,11 +1,16 @@
 //! The view and the changes of one write request.
 
+use std::sync::Arc;
+
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry as TableEntry;
 use tierkv_format::hash::HashPatch;
 use tierkv_format::key::get_table_hash;
 use tierkv_format::record::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 use tierkv_format::{Expiry, Key, Record, RecordKind};
+
+use super::deletions::Deletions;
+use crate::ledger::Ledger;
 
 pub(super) struct Version {
     pub record: Record,
@@ -31,7 +36,6 @@ impl Version {
 }
 
 /// Its changes apply atomically, or not at all. It is reused, to keep its allocations.
-#[derive(Default)]
 pub struct Transaction {
     slot: u16,
     now_ms: u64,
@@ -40,12 +44,26 @@ pub struct Transaction {
     index: HashTable<usize>,
     /// The only version that can have a patch.
     patched_index: Option<usize>,
+    pub(super) deletions: Deletions,
     pub(super) has_watch_failed: bool,
     /// Set if the caller broke a rule. The request then fails as a whole.
     pub(super) misuse: std::cell::Cell<Option<&'static str>>,
 }
 
 impl Transaction {
+    pub(super) fn new(ledger: Arc<Ledger>) -> Self {
+        Self {
+            slot: 0,
+            now_ms: 0,
+            versions: Vec::new(),
+            index: HashTable::new(),
+            patched_index: None,
+            deletions: Deletions::new(ledger),
+            has_watch_failed: false,
+            misuse: None.into(),
+        }
+    }
+
     pub(super) fn begin(&mut self, slot: u16, now_ms: u64) {
         (self.slot, self.now_ms) = (slot, now_ms);
     }
@@ -53,11 +71,12 @@ impl Transaction {
     pub(super) fn reset(&mut self) {
         const RETAINED_CAPACITY: usize = 64;
         if self.versions.capacity() > RETAINED_CAPACITY {
-            *self = Self::default();
+            (self.versions, self.index) = Default::default();
         }
         self.versions.clear();
         self.index.clear();
         self.patched_index = None;
+        self.deletions.reset();
         self.has_watch_failed = false;
         self.misuse.set(None);
     }
@@ -110,13 +129,28 @@ impl Transaction {
         self.has_watch_failed
     }
 
-    fn find_version(&self, key: Key<'_>) -> Option<usize> {
+    fn try_find_version(&self, key: Key<'_>) -> Option<usize> {
         let is_match = |index: &usize| self.versions[*index].record.get_key() == key;
-        let index = self.index.find(get_table_hash(key.position), is_match);
+        self.index.find(get_table_hash(key.position), is_match).copied()
+    }
+
+    pub(super) fn has_version(&self, key: Key<'_>) -> bool {
+        self.try_find_version(key).is_some()
+    }
+
+    /// Keeps the written record of `key`, if there is one, out of the batch.
+    pub(super) fn cancel_write(&mut self, key: Key<'_>) {
+        if let Some(index) = self.try_find_version(key) {
+            self.versions[index].is_written = false;
+        }
+    }
+
+    fn find_version(&self, key: Key<'_>) -> Option<usize> {
+        let index = self.try_find_version(key);
         if index.is_none() {
             self.misuse.set(Some("a command read a key that it did not declare"));
         }
-        index.copied()
+        index
     }
 
     /// Returns the live record of a key that is in the request's `read_keys`, or that it has written.
@@ -158,14 +192,13 @@ impl Transaction {
                 .misuse
                 .set(Some("a command wrote outside its slot or beyond a size limit"));
         }
+        if kind != RecordKind::Tombstone {
+            self.cancel_key_entry(key);
+        }
         let record = Record::new(key, kind, expiry, value);
         match record.view().apply_expiry(self.now_ms) {
             Ok(pruned) => self.add_write(pruned.map_or(record, |(pruned, _)| pruned)),
             Err(_) => self.misuse.set(Some("a command wrote a malformed hash")),
         }
-    }
-
-    pub fn delete(&mut self, key: Key<'_>) {
-        self.put(key, RecordKind::Tombstone, Expiry::NEVER, &[]);
     }
 }

@@ -171,6 +171,7 @@ impl Node {
             size_bytes: 0,
             request_id: None,
             watches: Vec::new(),
+            imported_fields: Vec::new(),
             evaluate: Box::new(move |transaction| evaluate(transaction, key.view()).into_bytes()),
         }
     }

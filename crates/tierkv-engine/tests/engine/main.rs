@@ -2,8 +2,10 @@
 
 mod commit;
 mod erasure;
+mod erasure_progress;
 mod following_logs;
 mod harness;
+mod ledger;
 mod model;
 mod reads;
 mod requests;

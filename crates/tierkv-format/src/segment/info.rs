@@ -11,6 +11,7 @@ use crate::checksum::compute_checksum;
 use crate::error::FormatError;
 use crate::id::SegmentId;
 use crate::key::Position;
+use crate::ledger::LedgerEntry;
 use crate::record::{RecordKind, RecordRef, Retention};
 use crate::request::RequestRecord;
 
@@ -53,6 +54,9 @@ pub struct RecordSummary {
     /// The size of the records before compression.
     #[prost(uint64, tag = "7")]
     pub record_bytes: u64,
+    /// The earliest time of a ledger entry that is subject to retention.
+    #[prost(uint64, optional, tag = "40")]
+    pub earliest_deletion_ms: Option<u64>,
 }
 
 #[inline]
@@ -71,6 +75,9 @@ impl RecordSummary {
         match record.get_kind() {
             RecordKind::Tombstone => self.tombstone_count += 1,
             _ => self.request_count += record.get_position() & 1,
+        }
+        if let Ok(Some(entry)) = LedgerEntry::from_record(record) {
+            lower_time(&mut self.earliest_deletion_ms, entry.get_discard_ms());
         }
         if record.get_kind() == RecordKind::Request
             && let Ok(request) = RequestRecord::parse(record.get_value())
@@ -107,6 +114,7 @@ impl RecordSummary {
         lower_time(&mut self.earliest_expiry_ms, other.earliest_expiry_ms);
         lower_time(&mut self.earliest_request_id_ms, other.earliest_request_id_ms);
         lower_time(&mut self.earliest_reply_ms, other.earliest_reply_ms);
+        lower_time(&mut self.earliest_deletion_ms, other.earliest_deletion_ms);
         self
     }
 
@@ -116,6 +124,7 @@ impl RecordSummary {
             (self.earliest_expiry_ms, retention.now_ms),
             (self.earliest_request_id_ms, retention.request_floor_ms),
             (self.earliest_reply_ms, retention.reply_cutoff_ms),
+            (self.earliest_deletion_ms, retention.ledger_floor_ms),
         ]
         .into_iter()
         .any(|(time_ms, limit_ms)| time_ms.is_some_and(|time_ms| time_ms < limit_ms))

@@ -4,6 +4,8 @@
 
 mod administration;
 mod client;
+mod erasure;
+mod import;
 mod keyspace;
 mod library;
 mod read;
@@ -180,8 +182,7 @@ impl Session {
     #[inline(never)]
     fn start_other_command(&mut self, request: Request<'_>) -> HandlerResult {
         match request.command.id {
-            _ if request.command.kind == CommandKind::Write => self.start_write(request),
-            CommandId::Erase => self.start_write(request),
+            _ if request.command.is_write() => self.start_write(request),
             CommandId::Once => self.start_once(request),
             CommandId::Erasure => self.start_erasure_query(request),
             CommandId::Multi => self.open_transaction(request),

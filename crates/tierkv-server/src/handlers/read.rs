@@ -2,12 +2,12 @@
 
 use smallvec::SmallVec;
 use tierkv_cache::Guard;
-use tierkv_commands::{Arguments, Command, Protocol, ReplyWriter, execute_read, parse_integer};
+use tierkv_commands::{Arguments, Command, ReplyWriter, execute_read};
 use tierkv_engine::{Read, Snapshot};
 use tierkv_format::{Key, Record, RecordRef};
 use tokio::time::{Instant, timeout_at};
 
-use super::{Flow, HandlerResult, Refusal, Session, get_common_slot, route_request};
+use super::{Flow, HandlerResult, Session, get_common_slot, route_request};
 use crate::connection::{Cost, KeyUse, Request};
 use crate::failure::Failure;
 use crate::monitoring::CommandLabel;
@@ -115,31 +115,7 @@ impl Session {
         });
         Ok(Flow::Started)
     }
-
-    /// `ERASURE key receipt`.
-    pub(super) fn start_erasure_query(&mut self, request: Request<'_>) -> HandlerResult {
-        let receipt_ms = parse_integer(request.arguments.get(2))
-            .and_then(|receipt| u64::try_from(receipt).ok())
-            .filter(|receipt_ms| *receipt_ms >= EARLIEST_RECEIPT_MS)
-            .ok_or(Refusal::Fixed("ERR invalid receipt; pass the reply of ERASE"))?;
-        let slot = get_common_slot(request)?;
-        let held = match route_request(&mut self.router, &mut self.replies, request, slot) {
-            Ok(held) => held,
-            Err(flow) => return Ok(flow),
-        };
-        held.join_confirmation();
-        let is_erased = held.guard.get_namespace().is_erased(receipt_ms);
-        let state = if is_erased { "complete" } else { "pending" };
-        self.replies.get_writer(Protocol::Resp2).write_simple(state);
-        self.replies
-            .push_rendered(CommandLabel::new(request, Some(slot)), held.require_confirmation());
-        Ok(Flow::Started)
-    }
 }
-
-/// A receipt is a namespace time. A smaller number, such as the reply of `DEL` or a truncated
-/// receipt, would be reported as complete.
-const EARLIEST_RECEIPT_MS: u64 = 1_000_000_000_000;
 
 fn render_snapshot(
     command: &'static Command,

@@ -68,7 +68,7 @@ impl Session {
                 self.get_writer().write_ok();
                 Ok(self.finish_immediate(request))
             }
-            CommandId::Erase | CommandId::Once => self.queue_command(request),
+            CommandId::Erase | CommandId::Import | CommandId::Once => self.queue_command(request),
             id if command.kind != CommandKind::Server || STATELESS_COMMANDS.contains(&id) => {
                 self.queue_command(request)
             }

@@ -16,6 +16,8 @@ use tierkv_runtime::{MemoryPool, Reservation};
 use tokio::time::{Instant, timeout_at};
 
 use super::client::run_stateless_command;
+use super::erasure::run_erase;
+use super::import::{declare_import, run_import};
 use super::{Flow, HandlerResult, Refusal, Session, get_common_slot, route_request};
 use crate::connection::{
     Cost, OperationResult, Rejection, ReleaseCondition, Request, Write, WriteKind, WritePermit,
@@ -60,16 +62,14 @@ impl Script {
 
     pub fn add_command(&mut self, request: Request<'_>, hasher: KeyHasher) -> HandlerResult<()> {
         let Request { command, arguments, .. } = request;
-        let is_erase = command.id == CommandId::Erase;
-        let is_write = is_erase || command.kind == CommandKind::Write;
-        let is_storable = is_erase || command.is_reply_storable(arguments);
+        let (is_write, is_storable) = (command.is_write(), command.is_reply_storable(arguments));
         if self.once.is_some() && !is_storable {
             return Err(Refusal::Formatted(format!(
                 "ERR ONCE cannot run '{}', because the stored reply could hold a value",
                 command.name
             )));
         }
-        let needs_old_value = !is_write || (!is_erase && command.needs_old_value(arguments));
+        let needs_old_value = !is_write || command.needs_old_value(arguments);
         for key in request.hash_keys(hasher) {
             self.positions.push((key.position, is_write));
             if needs_old_value {
@@ -136,8 +136,9 @@ impl Step {
     fn run(&self, keyspace: &mut TransactionKeyspace<'_>, writer: &mut ReplyWriter<'_>) {
         let (arguments, now_ms) = (self.arguments.view(), keyspace.get_time_ms());
         if self.command.id == CommandId::Erase {
-            self.command.get_keys(arguments).for_each(|key| keyspace.delete(key));
-            writer.write_bulk(now_ms.to_string().as_bytes());
+            run_erase(arguments, keyspace.hasher, keyspace.transaction, writer);
+        } else if self.command.id == CommandId::Import {
+            run_import(arguments, keyspace, writer);
         } else if self.command.kind == CommandKind::Server {
             self.run_stateless(now_ms, writer);
         } else {
@@ -146,9 +147,9 @@ impl Step {
     }
 }
 
-struct TransactionKeyspace<'a> {
-    transaction: &'a mut Transaction,
-    hasher: KeyHasher,
+pub(super) struct TransactionKeyspace<'a> {
+    pub transaction: &'a mut Transaction,
+    pub hasher: KeyHasher,
     /// A key whose position is already computed.
     known_key: Option<Key<'a>>,
 }
@@ -182,6 +183,14 @@ impl Keyspace for TransactionKeyspace<'_> {
 
     fn delete(&mut self, key: &[u8]) {
         self.transaction.delete(self.hash_key(key));
+    }
+
+    fn record_key_deletion(&mut self, key: &[u8]) {
+        self.transaction.record_key_deletion(self.hash_key(key));
+    }
+
+    fn record_field_deletion(&mut self, key: &[u8], field: &[u8]) {
+        self.transaction.record_field_deletion(self.hash_key(key), field);
     }
 }
 
@@ -323,7 +332,7 @@ impl Session {
             ));
         }
         let inner = Request::resolve(request.arguments.skip(3), hasher, request.batch)?;
-        if inner.command.kind != CommandKind::Write && inner.command.id != CommandId::Erase {
+        if !inner.command.is_write() {
             let name = inner.command.name;
             return Err(Refusal::Formatted(format!("ERR ONCE needs a write, not '{name}'")));
         }
@@ -436,14 +445,24 @@ impl Session {
             hasher: server.key_hasher,
             reply_memory: reply_memory.clone(),
         };
-        let write_request = WriteRequest {
+        let mut write_request = WriteRequest {
             slot,
             read_keys: script.read_keys,
             size_bytes: script.size_bytes,
             request_id,
             watches: script.watches,
-            evaluate: Box::new(move |transaction| evaluator.evaluate(transaction)),
+            imported_fields: Vec::new(),
+            evaluate: Box::new(|_| Vec::new()),
         };
+        for step in evaluator.steps.iter().filter(|step| step.command.id == CommandId::Import) {
+            declare_import(
+                step.arguments.view(),
+                server.key_hasher,
+                guard.get_namespace(),
+                &mut write_request,
+            );
+        }
+        write_request.evaluate = Box::new(move |transaction| evaluator.evaluate(transaction));
         let admission = permit.as_ref().map_or(Admission::Continued, |permit| permit.admission);
         let ticket = guard.get_namespace().submit_with_admission(write_request, admission);
         if let Some(permit) = permit {
@@ -568,6 +587,9 @@ async fn convert_write_error(
         WriteError::Indeterminate => Failure::Indeterminate("ownership was lost during the commit"),
         WriteError::Applied => Failure::Applied,
         WriteError::ExpiredId => Failure::ExpiredId,
+        WriteError::Source(error) if error != tierkv_engine::SourceError::FutureTime => {
+            Failure::LostDeletes(error.to_string())
+        }
         error => Failure::Invalid(error.to_string()),
     }
 }

@@ -31,6 +31,7 @@ fn create_segment(fixture: &Fixture, first_position: u64, span: u64) -> SegmentI
         last_position: last.last_position,
         data_length,
         summary: RecordSummary {
+            earliest_deletion_ms: None,
             record_count,
             record_bytes: data_length,
             tombstone_count: 1000,

@@ -22,6 +22,9 @@ pub struct ClusterSettingOptions {
     /// Largest tolerated difference between the nodes' clocks [default: 500ms]
     #[arg(long, help_heading = "Cluster-wide", value_name = "DURATION", value_parser = parse_positive_duration)]
     max_clock_skew: Option<Duration>,
+    /// How long a delete keeps imports from restoring its key. ERASE does so forever [default: 400d]
+    #[arg(long, help_heading = "Cluster-wide", value_name = "DURATION", value_parser = parse_positive_duration)]
+    ledger_retention: Option<Duration>,
 }
 
 impl ClusterSettingOptions {
@@ -31,6 +34,7 @@ impl ClusterSettingOptions {
             erasure_deadline_ms: self.erasure_deadline.map(to_ms),
             request_id_retention_ms: self.request_id_retention.map(to_ms),
             max_clock_skew_ms: self.max_clock_skew.map(to_ms),
+            ledger_retention_ms: self.ledger_retention.map(to_ms),
         }
     }
 }

@@ -6,6 +6,7 @@ mod client;
 mod cluster_settings;
 mod dev;
 mod init;
+mod ledger_key;
 mod logging;
 mod node;
 mod options;
@@ -40,6 +41,8 @@ enum Command {
     Configure(cluster_settings::ConfigureArgs),
     /// Enable the newest format, once every node runs this release
     Upgrade(options::StoreOptions),
+    /// Make the deletion ledger use a key that is kept outside the bucket
+    LedgerKey(ledger_key::LedgerKeyArgs),
     /// Remove a node from the cluster
     #[command(subcommand)]
     Node(node::NodeCommand),
@@ -78,6 +81,7 @@ pub fn run_command(arguments: Vec<OsString>) -> Result<()> {
         Command::Status(args) => status::run_status(args),
         Command::Configure(args) => block_on(cluster_settings::run_configure(args)),
         Command::Upgrade(location) => block_on(upgrade::run_upgrade(location)),
+        Command::LedgerKey(args) => block_on(ledger_key::run_ledger_key(args)),
         Command::Node(command) => block_on(node::run_node_command(command)),
         Command::Verify(args) => block_on(admin::run_verify(args)),
         Command::Inspect(args) => block_on(admin::run_inspect(args)),

@@ -142,6 +142,9 @@ pub struct ServeOptions {
     /// TOML file with named users and their roles
     #[arg(long, help_heading = "Security", value_name = "FILE")]
     pub users_file: Option<PathBuf>,
+    /// The key of the deletion ledger, if `tierkv ledger-key` has set one
+    #[arg(long, help_heading = "Security", value_name = "FILE")]
+    pub ledger_key_file: Option<PathBuf>,
     /// PEM certificate chain. Clients must then use TLS
     #[arg(long, help_heading = "Security", value_name = "FILE")]
     pub tls_certificate: Option<PathBuf>,

@@ -8,6 +8,7 @@ mod erasure;
 mod following_logs;
 mod heap;
 mod keyspace;
+mod ledger;
 mod overload;
 mod planted_bugs;
 mod public_bugs;

@@ -39,6 +39,7 @@ macro_rules! define_tests {
 }
 
 define_tests! {
+    absent_delete_has_no_entry: History, [];
     ack_before_publish: History, [Crash];
     discard_following_logs: History, [OverwrittenHead];
     drop_any_tombstone: History, [];

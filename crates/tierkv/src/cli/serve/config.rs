@@ -9,6 +9,7 @@ use tierkv_node::memory::{MemoryBudget, MemoryOverrides};
 use tierkv_node::node::NodeConfig;
 use tierkv_server::{IoBackend, NetworkConfig, TlsConfig, Users};
 
+use crate::cli::ledger_key::read_ledger_key;
 use crate::cli::options::{CommitMode, Compression, DiskIo, NetworkIo, ServeOptions};
 use crate::cli::settings::read_password_variable;
 use crate::cli::system::{get_core_count, read_machine_memory_bytes};
@@ -97,6 +98,7 @@ impl ServeOptions {
         let NodeConfig { engine, tree, .. } = node;
         engine.default_settings =
             engine.default_settings.apply_stored(self.cluster_settings.to_stored_settings());
+        engine.ledger_key = self.ledger_key_file.as_deref().map(read_ledger_key).transpose()?;
         engine.gc_grace = self.gc_grace;
         engine.orphan_scan_interval = self.orphan_scan_interval;
         engine.scrub_bytes_per_second = self.scrub_rate as u64;

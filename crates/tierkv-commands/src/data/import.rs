@@ -1,0 +1,197 @@
+//! `IMPORT`: writes one row of an older copy. The caller consults the deletion ledger.
+//!
+//! Invariant: it reports no deletion to the keyspace, even if it removes a key or fields. Otherwise
+//! one row would drop the later rows of its own source.
+
+use tierkv_format::hash::{HashEditor, HashEntry};
+use tierkv_format::record::MAX_VALUE_BYTES;
+use tierkv_format::{Expiry, RecordKind};
+
+use super::{OldValue, check_record, check_string_length};
+use crate::arguments::Arguments;
+use crate::error::{CommandError, CommandResult};
+use crate::keyspace::Keyspace;
+use crate::number::parse_integer_argument;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ImportOutcome {
+    Written {
+        dropped_field_count: usize,
+    },
+    /// The key, or each field of the row, was deleted since the source time.
+    Deleted,
+    /// FLUSHALL ran since the source time.
+    Cleared,
+    Expired,
+}
+
+impl ImportOutcome {
+    pub fn to_reply(self) -> i64 {
+        match self {
+            Self::Written { dropped_field_count } => dropped_field_count as i64,
+            Self::Deleted => -1,
+            Self::Cleared => -2,
+            Self::Expired => -3,
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Mode {
+    String,
+    Merge,
+    Replace,
+}
+
+/// The arguments of `IMPORT`.
+pub struct ImportRow<'a> {
+    pub key: &'a [u8],
+    pub source_ms: u64,
+    pub accepts_lost_deletes: bool,
+    mode: Mode,
+    expiry_ms: Option<u64>,
+    removed_fields: Arguments<'a>,
+    /// The string, or the fields.
+    operands: Arguments<'a>,
+    arguments_per_field: usize,
+}
+
+fn parse_unsigned(text: &[u8]) -> CommandResult<u64> {
+    parse_integer_argument(text)?.try_into().map_err(|_| CommandError::NotInteger)
+}
+
+/// Removes the first `count` arguments from `rest`, and returns them.
+fn take_arguments<'a>(rest: &mut Arguments<'a>, count: usize) -> CommandResult<Arguments<'a>> {
+    let taken = rest.take(count);
+    *rest = rest.skip(count);
+    if taken.len() == count { Ok(taken) } else { Err(CommandError::Syntax) }
+}
+
+fn take_unsigned(rest: &mut Arguments<'_>) -> CommandResult<u64> {
+    parse_unsigned(take_arguments(rest, 1)?.get(0))
+}
+
+impl<'a> ImportRow<'a> {
+    pub fn parse(arguments: Arguments<'a>) -> Result<Self, CommandError> {
+        let mut rest = arguments.skip(2);
+        let source_ms = take_unsigned(&mut rest)?;
+        let (mut accepts_lost_deletes, mut expiry_ms) = (false, None);
+        let (mut removed_fields, mut arguments_per_field) = (rest.take(0), 2);
+        let mode = loop {
+            let keyword = take_arguments(&mut rest, 1)?.get(0);
+            let is_keyword = |name: &str| keyword.eq_ignore_ascii_case(name.as_bytes());
+            if is_keyword("string") {
+                break Mode::String;
+            } else if is_keyword("merge") {
+                break Mode::Merge;
+            } else if is_keyword("replace") {
+                break Mode::Replace;
+            } else if is_keyword("acceptlost") {
+                accepts_lost_deletes = true;
+            } else if is_keyword("fieldpxat") {
+                arguments_per_field = 3;
+            } else if is_keyword("pxat") && expiry_ms.is_none() {
+                expiry_ms = Some(take_unsigned(&mut rest)?);
+            } else if is_keyword("remove") && removed_fields.is_empty() {
+                let field_count = take_unsigned(&mut rest)? as usize;
+                removed_fields = take_arguments(&mut rest, field_count)?;
+            } else {
+                return Err(CommandError::Syntax);
+            }
+        };
+        let has_valid_count = match mode {
+            Mode::String => rest.len() == 1,
+            _ => rest.len().is_multiple_of(arguments_per_field),
+        };
+        if !has_valid_count || (mode != Mode::Merge && !removed_fields.is_empty()) {
+            return Err(CommandError::Syntax);
+        }
+        Ok(Self {
+            key: arguments.get(1),
+            source_ms,
+            accepts_lost_deletes,
+            mode,
+            expiry_ms,
+            removed_fields,
+            operands: rest,
+            arguments_per_field,
+        })
+    }
+
+    pub(crate) fn needs_old_value(&self) -> bool {
+        self.mode == Mode::Merge
+    }
+
+    /// Iterates over the arguments of each field. A string has no field.
+    fn list_field_arguments(&self) -> impl ExactSizeIterator<Item = Arguments<'a>> + use<'a> {
+        let (operands, width) = (self.operands, self.arguments_per_field);
+        (0..operands.len() / width).map(move |index| operands.skip(index * width).take(width))
+    }
+
+    /// Iterates over the names of the fields that the row sets.
+    pub fn list_fields(&self) -> impl Iterator<Item = &'a [u8]> + use<'a> {
+        self.list_field_arguments().map(|arguments| arguments.get(0))
+    }
+
+    /// Writes the row, without the fields at `dropped_indexes` (ascending) of [`Self::list_fields`].
+    pub fn write_row(
+        &self,
+        keyspace: &mut dyn Keyspace,
+        dropped_indexes: &[usize],
+    ) -> Result<ImportOutcome, CommandError> {
+        if self.expiry_ms.is_some_and(|expiry_ms| expiry_ms <= keyspace.get_time_ms()) {
+            return Ok(ImportOutcome::Expired);
+        } else if self.mode != Mode::String {
+            return self.write_hash(keyspace, dropped_indexes);
+        }
+        let value = self.operands.get(0);
+        check_string_length(value.len())?;
+        let expiry = Expiry { key_ms: self.expiry_ms, ..Expiry::NEVER };
+        keyspace.put(self.key, RecordKind::String, expiry, value);
+        Ok(ImportOutcome::Written { dropped_field_count: 0 })
+    }
+
+    fn write_hash(
+        &self,
+        keyspace: &mut dyn Keyspace,
+        dropped_indexes: &[usize],
+    ) -> CommandResult<ImportOutcome> {
+        let old = OldValue(if self.needs_old_value() { keyspace.get(self.key) } else { None });
+        old.view().map_or(Ok(()), check_record)?;
+        let (field_count, now_ms) = (self.list_field_arguments().len(), keyspace.get_time_ms());
+        let mut editor = HashEditor::new(old.get_hash()?, field_count);
+        for field in self.removed_fields.iter() {
+            editor.update_field(field, |_| None)?;
+        }
+        let mut is_changed = field_count == 0 || !self.removed_fields.is_empty();
+        for (index, arguments) in self.list_field_arguments().enumerate() {
+            let expiry_ms = arguments.iter().nth(2).map(parse_unsigned).transpose()?;
+            let expiry_ms = expiry_ms.filter(|expiry_ms| *expiry_ms != 0);
+            if expiry_ms.is_none_or(|expiry_ms| expiry_ms > now_ms)
+                && dropped_indexes.binary_search(&index).is_err()
+            {
+                let (field, value) = (arguments.get(0), arguments.get(1));
+                editor.set_field(HashEntry { field, value, expiry_ms })?;
+                is_changed = true;
+            }
+        }
+        match (is_changed, dropped_indexes) {
+            (true, _) => {}
+            (false, []) => return Ok(ImportOutcome::Expired),
+            (false, _) => return Ok(ImportOutcome::Deleted),
+        }
+        match editor.finish()? {
+            Some(hash) if hash.bytes.len() > MAX_VALUE_BYTES => {
+                return Err(CommandError::HashTooLarge);
+            }
+            Some(hash) => {
+                let key_ms = self.expiry_ms.or(old.get_expiry_ms());
+                let expiry = Expiry { key_ms, earliest_field_ms: hash.earliest_field_ms };
+                keyspace.put(self.key, RecordKind::Hash, expiry, &hash.bytes);
+            }
+            None if self.needs_old_value() && !old.is_present() => {}
+            None => keyspace.put(self.key, RecordKind::Tombstone, Expiry::NEVER, &[]),
+        }
+        Ok(ImportOutcome::Written { dropped_field_count: dropped_indexes.len() })
+    }
+}

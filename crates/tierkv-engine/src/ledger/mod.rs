@@ -1,0 +1,156 @@
+//! The deletion ledger of a namespace, which keeps older copies from restoring deleted data.
+//!
+//! Entries are ordinary records, written blindly in the batch of their deletion. The manifest holds
+//! only the floor and the time of the last FLUSHALL.
+
+mod evidence;
+mod timeline;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+pub use evidence::ErasureState;
+use parking_lot::Mutex;
+use tierkv_format::ledger::{LedgerEntry, LedgerInfo, LedgerKey};
+use tierkv_format::{ClusterRecord, Feature, Manifest, Record};
+use tierkv_runtime::instrument::{is_bug_planted, record_probe};
+use timeline::Timeline;
+pub use timeline::{Source, SourceError};
+
+use crate::config::EngineConfig;
+use crate::engine::Engine;
+use crate::error::EngineError;
+use crate::namespace::Namespace;
+
+pub(crate) struct Ledger {
+    engine: Arc<Engine>,
+    key: LedgerKey,
+    /// False until both manifest objects require [`Feature::DeletionLedger`].
+    is_recording: AtomicBool,
+    timeline: Mutex<Timeline>,
+}
+
+impl EngineConfig {
+    /// Fails unless `ledger_key` is the one that `record` requires.
+    pub fn check_ledger_key(&self, record: &ClusterRecord) -> Result<(), EngineError> {
+        let fingerprint = self.ledger_key.as_ref().map(LedgerKey::get_fingerprint);
+        Err(EngineError::LedgerKey(match (fingerprint, record.ledger_key_fingerprint) {
+            (actual, expected) if actual == expected => return Ok(()),
+            (None, _) => "is required, because the cluster keeps its ledger key outside the bucket",
+            (_, None) => "is set, but the cluster does not use it; run `tierkv ledger-key` first",
+            _ => "does not hold the key that `tierkv ledger-key` has set",
+        }))
+    }
+}
+
+impl Engine {
+    pub fn get_ledger_key(&self) -> LedgerKey {
+        let derive_key = || LedgerKey::from_secret(&self.get_cluster_record().secret);
+        self.config.ledger_key.unwrap_or_else(derive_key)
+    }
+
+    /// Returns the ledger state for the activation that follows `claim`.
+    pub(crate) fn get_activation_ledger(
+        &self,
+        claim: &Manifest,
+        clock_ms: u64,
+    ) -> Option<LedgerInfo> {
+        // Only a manifest from `init` has no clock, and its namespace has lost no deletion.
+        if claim.clock_ms > 0 || !claim.get_features().contains(Feature::DeletionLedger) {
+            return claim.ledger;
+        }
+        let key_fingerprint = self.get_ledger_key().get_fingerprint();
+        Some(LedgerInfo {
+            floor_ms: Some(0),
+            start_ms: clock_ms,
+            key_fingerprint,
+            ..LedgerInfo::default()
+        })
+    }
+}
+
+impl Ledger {
+    /// `now_ms` is at or after the last instant at which a former owner served a read.
+    pub fn new(engine: Arc<Engine>, manifest: &Manifest, now_ms: u64) -> Arc<Self> {
+        let key = engine.get_ledger_key();
+        let timeline = Timeline::new(manifest, key.get_fingerprint(), now_ms).into();
+        Arc::new(Self { engine, key, is_recording: manifest.ledger.is_some().into(), timeline })
+    }
+
+    /// Returns `None` while the namespace's format has no ledger.
+    pub fn get_recording_key(&self) -> Option<&LedgerKey> {
+        self.is_recording.load(Ordering::SeqCst).then_some(&self.key)
+    }
+
+    pub fn get_key(&self) -> &LedgerKey {
+        &self.key
+    }
+
+    fn get_max_skew_ms(&self) -> u64 {
+        self.engine.get_settings().max_clock_skew.as_millis() as u64
+    }
+
+    /// Returns the time from which deletions apply to the rows of `source`. Call it after loading
+    /// the entries, because compaction drops those below the floor.
+    pub fn get_cutoff_ms(&self, source: Source, now_ms: u64) -> Result<u64, SourceError> {
+        self.timeline.lock().get_cutoff_ms(source, now_ms, self.get_max_skew_ms())
+    }
+
+    pub fn is_cleared_since(&self, cutoff_ms: u64) -> bool {
+        self.timeline.lock().is_cleared_since(cutoff_ms)
+    }
+
+    /// Returns whether `record` is an entry that became visible at or after `cutoff_ms`. A malformed
+    /// entry counts as one.
+    pub fn is_deleted_since(&self, record: &Record, cutoff_ms: u64) -> bool {
+        LedgerEntry::from_record(record.view()).map_or(true, |entry| {
+            entry.is_some_and(|entry| self.timeline.lock().is_deleted_since(entry, cutoff_ms))
+        })
+    }
+
+    /// Call it under the write lock.
+    pub fn record_queued_clear(&self, batch: u64) {
+        self.timeline.lock().record_queued_clear(batch);
+    }
+
+    /// `now_ms` must be read after the batches through `last_batch` became visible.
+    pub fn record_visible_batches(&self, last_batch: u64, now_ms: u64) {
+        self.timeline.lock().record_visible_batches(last_batch, now_ms);
+    }
+
+    /// Writes the floor and the time of the last FLUSHALL into `proposal`.
+    pub fn update_proposal(&self, proposal: &mut Manifest) {
+        if is_bug_planted("ledger_stamps_before_commit") {
+            self.record_visible_batches(proposal.last_batch, proposal.clock_ms);
+        }
+        let retention_ms = self.engine.get_settings().ledger_retention.as_millis() as u64;
+        proposal.ledger =
+            self.timeline.lock().prepare_info(proposal.clock_ms.saturating_sub(retention_ms));
+    }
+
+    /// Writes the times at which they became visible into the entries among a flush's `records`.
+    pub fn set_entry_times(&self, records: &mut [Record]) {
+        for record in records {
+            if let Ok(Some(entry)) = LedgerEntry::from_record(record.view()) {
+                let visible_ms = self.timeline.lock().get_visible_ms(entry.batch);
+                *record = LedgerEntry { visible_ms, ..entry }.to_record(record.get_key());
+            }
+        }
+    }
+}
+
+impl Namespace {
+    /// Starts recording deletions once the format allows it, and sets the floor if there is none.
+    pub(crate) async fn start_ledger(self: Arc<Self>) -> Result<(), EngineError> {
+        self.wait_until_published(|_| self.has_feature(Feature::DeletionLedger)).await?;
+        self.ledger.is_recording.store(true, Ordering::SeqCst);
+        if self.ledger.timeline.lock().has_floor() {
+            return Ok(());
+        }
+        record_probe("engine.ledger_floor_reset");
+        // A queued deletion may lack its entry, so the floor must follow its commit.
+        self.wait_for_queued_writes().await?;
+        self.ledger.timeline.lock().set_floor(self.get_time_ms() + 1);
+        self.publish_barrier().await
+    }
+}

@@ -1,0 +1,218 @@
+//! Decides which deletions apply to a source, from the times at which batches became visible.
+//!
+//! A source can read a row until its deletion is visible, which in an outage is long after the
+//! evaluation. So every time here is an upper bound on that instant, and a queued deletion applies
+//! to every source.
+
+use std::collections::VecDeque;
+
+use tierkv_format::Manifest;
+use tierkv_format::ledger::{LedgerEntry, LedgerInfo};
+use tierkv_runtime::instrument::is_bug_planted;
+
+/// Far above the number of unflushed commits. An older batch gets a later time, which is safe.
+const MAX_COMMIT_COUNT: usize = 1024;
+
+/// An older copy of the data, such as an export.
+#[derive(Clone, Copy, Debug)]
+pub struct Source {
+    /// At or before the source's first read, in Unix milliseconds. Zero if unknown.
+    pub time_ms: u64,
+    /// Use the source even if the ledger may lack deletions that followed it.
+    pub accepts_lost_deletes: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SourceError {
+    #[error("the source time is in the future")]
+    FutureTime,
+    #[error(
+        "deletes are not recorded yet, so the source may hold deleted data; run `tierkv upgrade`, \
+         or pass --accept-lost-deletes"
+    )]
+    NoFloor,
+    #[error(
+        "the source may hold deleted data, because deletes are recorded only for source times from \
+         {earliest_ms} (Unix milliseconds); pass --source-time if it is newer, or --accept-lost-deletes"
+    )]
+    BelowFloor { earliest_ms: u64 },
+}
+
+pub(super) struct Timeline {
+    /// At or ahead of the published state. `None` while the format has no ledger.
+    info: Option<LedgerInfo>,
+    key_fingerprint: u64,
+    /// The batch of the last FLUSHALL, published or queued. Zero if there is none.
+    cleared_batch: u64,
+    /// The last batch of each recent commit and its time, oldest first.
+    commits: VecDeque<(u64, u64)>,
+}
+
+impl Timeline {
+    pub fn new(manifest: &Manifest, key_fingerprint: u64, now_ms: u64) -> Self {
+        let info = manifest.ledger.map(|info| LedgerInfo {
+            // Entries under another key cannot be found.
+            floor_ms: info.floor_ms.filter(|_| info.key_fingerprint == key_fingerprint),
+            key_fingerprint,
+            ..info
+        });
+        let cleared_batch = manifest.tree.cleared_through_batch.map_or(0, |batch| batch + 1);
+        let replay_ms = if is_bug_planted("ledger_replay_has_no_time") { 1 } else { now_ms };
+        Self {
+            info,
+            key_fingerprint,
+            cleared_batch,
+            commits: [(manifest.last_batch, replay_ms)].into(),
+        }
+    }
+
+    pub fn has_floor(&self) -> bool {
+        self.info.is_some_and(|info| info.floor_ms.is_some())
+    }
+
+    /// Declares that every deletion that becomes visible from `floor_ms` on has an entry.
+    pub fn set_floor(&mut self, floor_ms: u64) {
+        // A FLUSHALL that precedes the ledger has no known time, and is below the floor.
+        let cleared_batch =
+            self.get_visible_ms(self.cleared_batch).map_or(0, |_| self.cleared_batch);
+        let key_fingerprint = self.key_fingerprint;
+        let info = self.info.get_or_insert(LedgerInfo {
+            cleared_batch,
+            key_fingerprint,
+            ..LedgerInfo::default()
+        });
+        (info.floor_ms, info.start_ms) = (Some(floor_ms), floor_ms);
+    }
+
+    pub fn record_queued_clear(&mut self, batch: u64) {
+        self.cleared_batch = batch;
+    }
+
+    pub fn record_visible_batches(&mut self, last_batch: u64, now_ms: u64) {
+        if self.get_visible_ms(last_batch).is_none() {
+            if self.commits.len() == MAX_COMMIT_COUNT {
+                self.commits.pop_front();
+            }
+            self.commits.push_back((last_batch, now_ms));
+        }
+    }
+
+    /// Returns `None` if `batch` is still queued.
+    pub fn get_visible_ms(&self, batch: u64) -> Option<u64> {
+        let index = self.commits.partition_point(|(last_batch, _)| *last_batch < batch);
+        self.commits.get(index).map(|(_, time_ms)| *time_ms)
+    }
+
+    /// Returns the state to publish. Entries before `retention_start_ms` need not be kept.
+    pub fn prepare_info(&mut self, retention_start_ms: u64) -> Option<LedgerInfo> {
+        let cleared_ms = self.get_visible_ms(self.cleared_batch);
+        let info = self.info.as_mut()?;
+        if self.cleared_batch != info.cleared_batch && cleared_ms.is_some() {
+            (info.cleared_batch, info.cleared_ms) = (self.cleared_batch, cleared_ms);
+        }
+        if retention_start_ms > info.start_ms {
+            info.floor_ms = info.floor_ms.map(|floor_ms| floor_ms.max(retention_start_ms));
+        }
+        self.info
+    }
+
+    pub fn get_cutoff_ms(
+        &self,
+        source: Source,
+        now_ms: u64,
+        max_skew_ms: u64,
+    ) -> Result<u64, SourceError> {
+        let cutoff_ms = source.time_ms.saturating_sub(max_skew_ms);
+        match self.info.and_then(|info| info.floor_ms) {
+            _ if cutoff_ms > now_ms => Err(SourceError::FutureTime),
+            _ if source.accepts_lost_deletes || is_bug_planted("ledger_ignores_floor") => {
+                Ok(cutoff_ms)
+            }
+            None => Err(SourceError::NoFloor),
+            Some(floor_ms) if cutoff_ms < floor_ms => {
+                Err(SourceError::BelowFloor { earliest_ms: floor_ms + max_skew_ms })
+            }
+            Some(_) => Ok(cutoff_ms),
+        }
+    }
+
+    fn is_visible_since(&self, batch: u64, cutoff_ms: u64) -> bool {
+        match self.get_visible_ms(batch) {
+            Some(time_ms) => time_ms >= cutoff_ms,
+            None => !is_bug_planted("ledger_ignores_queue"),
+        }
+    }
+
+    pub fn is_deleted_since(&self, entry: LedgerEntry, cutoff_ms: u64) -> bool {
+        match entry.visible_ms {
+            Some(time_ms) => time_ms >= cutoff_ms,
+            None => self.is_visible_since(entry.batch, cutoff_ms),
+        }
+    }
+
+    pub fn is_cleared_since(&self, cutoff_ms: u64) -> bool {
+        self.info.is_some_and(|info| match self.cleared_batch == info.cleared_batch {
+            true => info.cleared_ms >= Some(cutoff_ms),
+            false => self.is_visible_since(self.cleared_batch, cutoff_ms),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FINGERPRINT: u64 = 7;
+
+    /// Returns a timeline with batches 1 to 3 replayed at time 1000, and a floor of 100.
+    fn create_timeline(key_fingerprint: u64) -> Timeline {
+        let info = LedgerInfo {
+            floor_ms: Some(100),
+            start_ms: 150,
+            key_fingerprint: FINGERPRINT,
+            ..LedgerInfo::default()
+        };
+        let manifest = Manifest { last_batch: 3, ledger: Some(info), ..Manifest::default() };
+        Timeline::new(&manifest, key_fingerprint, 1000)
+    }
+
+    fn check_source(timeline: &Timeline, time_ms: u64) -> Result<u64, SourceError> {
+        timeline.get_cutoff_ms(Source { time_ms, accepts_lost_deletes: false }, 2000, 10)
+    }
+
+    #[test]
+    fn source_time_minus_skew_lies_between_the_floor_and_the_clock() {
+        let timeline = create_timeline(FINGERPRINT);
+        assert_eq!(check_source(&timeline, 109), Err(SourceError::BelowFloor { earliest_ms: 110 }));
+        assert_eq!(check_source(&timeline, 110), Ok(100));
+        assert_eq!(check_source(&timeline, 2010), Ok(2000));
+        assert_eq!(check_source(&timeline, 2011), Err(SourceError::FutureTime));
+        assert_eq!(check_source(&create_timeline(FINGERPRINT + 1), 500), Err(SourceError::NoFloor));
+    }
+
+    #[test]
+    fn entry_applies_through_the_time_at_which_its_batch_became_visible() {
+        let mut timeline = create_timeline(FINGERPRINT);
+        timeline.record_visible_batches(5, 1200);
+        timeline.record_visible_batches(5, 1300);
+        let create_entry = |batch, visible_ms| LedgerEntry { batch, visible_ms, receipt_ms: None };
+        for (entry, time_ms) in [
+            (create_entry(1, Some(400)), 400),
+            (create_entry(2, None), 1000),
+            (create_entry(4, None), 1200),
+            (create_entry(5, None), 1200),
+        ] {
+            assert!(timeline.is_deleted_since(entry, time_ms));
+            assert!(!timeline.is_deleted_since(entry, time_ms + 1));
+        }
+        assert!(timeline.is_deleted_since(create_entry(6, None), u64::MAX));
+    }
+
+    #[test]
+    fn retention_raises_the_floor_only_past_the_start_and_never_lowers_it() {
+        let mut timeline = create_timeline(FINGERPRINT);
+        let floors =
+            [150, 300, 200].map(|start_ms| timeline.prepare_info(start_ms).unwrap().floor_ms);
+        assert_eq!(floors, [Some(100), Some(300), Some(300)]);
+    }
+}

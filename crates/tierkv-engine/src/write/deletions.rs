@@ -1,0 +1,225 @@
+//! A transaction's use of the deletion ledger: adding entries, and filtering imported rows.
+
+use std::sync::Arc;
+
+use tierkv_format::ledger::{Deletion, LedgerEntry};
+use tierkv_format::{Expiry, Key, OwnedKey, RecordKind};
+use tierkv_runtime::instrument::{is_bug_planted, record_probe};
+
+use super::submit::{Input, WriteRequest};
+use super::transaction::Transaction;
+use crate::ledger::{Ledger, Source, SourceError};
+use crate::namespace::Namespace;
+
+/// Further deleted fields of a transaction count as a deletion of their key, which drops more of an
+/// older copy but bounds the batch.
+const MAX_FIELD_ENTRY_COUNT: usize = 65_536;
+
+/// The ledger state of one transaction.
+pub(super) struct Deletions {
+    ledger: Arc<Ledger>,
+    has_key_entry: bool,
+    field_entry_count: usize,
+    source_error: Option<SourceError>,
+}
+
+impl Deletions {
+    pub fn new(ledger: Arc<Ledger>) -> Self {
+        Self { ledger, has_key_entry: false, field_entry_count: 0, source_error: None }
+    }
+
+    pub fn reset(&mut self) {
+        (self.has_key_entry, self.field_entry_count, self.source_error) = (false, 0, None);
+    }
+
+    pub fn get_source_error(&self) -> Option<SourceError> {
+        self.source_error
+    }
+}
+
+/// What the ledger says about a row of an older copy.
+#[derive(Debug, PartialEq, Eq)]
+pub enum RowFilter {
+    /// Write the row without the fields at these indexes, which ascend.
+    Keep {
+        dropped_indexes: Vec<usize>,
+    },
+    Deleted,
+    Cleared,
+    /// The source is not usable, and the whole request fails.
+    Refused,
+}
+
+/// The field names of an imported row. Their entries are loaded only if the key has a deleted field.
+pub struct ImportedFields {
+    key: OwnedKey,
+    source: Source,
+    /// The index of the key's [`Deletion::AnyField`] entry in the request's `read_keys`.
+    summary_index: usize,
+    names: Vec<u8>,
+    name_lengths: Vec<usize>,
+}
+
+impl ImportedFields {
+    fn list_names(&self) -> impl Iterator<Item = &[u8]> {
+        let mut rest = &self.names[..];
+        self.name_lengths.iter().filter_map(move |length| rest.split_off(..*length))
+    }
+}
+
+impl Namespace {
+    /// Makes `request` load what [`Transaction::filter_row`] needs for the same arguments.
+    pub fn declare_imported_row<'a>(
+        &self,
+        request: &mut WriteRequest,
+        key: Key<'_>,
+        source: Source,
+        fields: impl Iterator<Item = &'a [u8]>,
+    ) {
+        let entry_keys = self.ledger.get_key().compute_row_keys(key);
+        request
+            .read_keys
+            .extend(entry_keys.iter().map(|entry_key| entry_key.view().to_owned_key()));
+        let mut names = Vec::new();
+        let name_lengths: Vec<_> =
+            fields.inspect(|name| names.extend_from_slice(name)).map(<[u8]>::len).collect();
+        request.size_bytes +=
+            2 * size_of_val(&entry_keys) + names.len() + size_of_val(&name_lengths[..]);
+        if !name_lengths.is_empty() {
+            let (key, summary_index) = (key.to_owned_key(), request.read_keys.len() - 1);
+            request.imported_fields.push(ImportedFields {
+                key,
+                source,
+                summary_index,
+                names,
+                name_lengths,
+            });
+        }
+    }
+
+    /// Appends to `read_keys` the field entries that the loaded `inputs` show to be needed, and
+    /// returns their count. A second call adds none.
+    pub(super) fn add_field_entry_keys(
+        &self,
+        request: &mut WriteRequest,
+        inputs: &[Input],
+    ) -> usize {
+        let former_count = request.read_keys.len();
+        // A repeated request ID has only its own input.
+        let Some(first_index) = inputs.len().checked_sub(former_count) else { return 0 };
+        for row in std::mem::take(&mut request.imported_fields) {
+            let source = Source { accepts_lost_deletes: true, ..row.source };
+            let cutoff_ms = self.ledger.get_cutoff_ms(source, u64::MAX).unwrap_or(0);
+            if self
+                .ledger
+                .is_deleted_since(&inputs[first_index + row.summary_index].record, cutoff_ms)
+            {
+                record_probe("engine.import_loads_field_entries");
+                request.read_keys.extend(row.list_names().map(|name| {
+                    let entry_key = self
+                        .ledger
+                        .get_key()
+                        .compute_entry_key(row.key.view(), Deletion::Field(name));
+                    entry_key.view().to_owned_key()
+                }));
+            }
+        }
+        request.read_keys.len() - former_count
+    }
+}
+
+impl Transaction {
+    /// Returns false if the format has no ledger.
+    fn add_entry(&mut self, key: Key<'_>, deletion: Deletion<'_>) -> bool {
+        let Some(ledger_key) = self.deletions.ledger.get_recording_key() else { return false };
+        let receipt_ms = (deletion == Deletion::Erase).then_some(self.get_time_ms());
+        // The batch sets its number when it takes the record.
+        let entry = LedgerEntry { batch: u64::MAX, visible_ms: None, receipt_ms };
+        self.add_write(entry.to_record(ledger_key.compute_entry_key(key, deletion).view()));
+        true
+    }
+
+    pub fn delete(&mut self, key: Key<'_>) {
+        self.put(key, RecordKind::Tombstone, Expiry::NEVER, &[]);
+        self.deletions.has_key_entry |= self.add_entry(key, Deletion::Key);
+    }
+
+    /// Records the deletion of a key that is already absent.
+    pub fn record_key_deletion(&mut self, key: Key<'_>) {
+        if !is_bug_planted("absent_delete_has_no_entry") {
+            self.deletions.has_key_entry |= self.add_entry(key, Deletion::Key);
+        }
+    }
+
+    pub fn record_field_deletion(&mut self, key: Key<'_>, field: &[u8]) {
+        self.deletions.field_entry_count += 1;
+        if self.deletions.field_entry_count > MAX_FIELD_ENTRY_COUNT {
+            self.add_entry(key, Deletion::Key);
+        } else if self.add_entry(key, Deletion::AnyField) {
+            self.add_entry(key, Deletion::Field(field));
+        }
+    }
+
+    /// Deletes `keys` with entries that are kept forever, and returns the receipt.
+    pub fn erase_keys(&mut self, keys: &[Key<'_>]) -> String {
+        let mut has_entries = true;
+        for key in keys {
+            self.put(*key, RecordKind::Tombstone, Expiry::NEVER, &[]);
+            has_entries &= self.add_entry(*key, Deletion::Erase);
+        }
+        match has_entries {
+            true => self.deletions.ledger.create_receipt(self.get_time_ms(), keys),
+            // A node of format version 1 may have to check it.
+            false => self.get_time_ms().to_string(),
+        }
+    }
+
+    /// A transaction that deletes `key` and writes it again replaces a row, which is no deletion.
+    pub(super) fn cancel_key_entry(&mut self, key: Key<'_>) {
+        let Deletions { ledger, has_key_entry, field_entry_count, .. } = &self.deletions;
+        if *has_key_entry && *field_entry_count <= MAX_FIELD_ENTRY_COUNT {
+            self.cancel_write(ledger.get_key().compute_entry_key(key, Deletion::Key).view());
+        }
+    }
+
+    /// Checks a row that [`Namespace::declare_imported_row`] declared against all published and
+    /// queued deletions.
+    pub fn filter_row<'a>(
+        &mut self,
+        key: Key<'_>,
+        source: Source,
+        fields: impl Iterator<Item = &'a [u8]>,
+    ) -> RowFilter {
+        let ledger = &self.deletions.ledger;
+        let cutoff_ms = match ledger.get_cutoff_ms(source, self.get_time_ms()) {
+            Ok(cutoff_ms) => cutoff_ms,
+            Err(error) => {
+                self.deletions.source_error = Some(error);
+                return RowFilter::Refused;
+            }
+        };
+        let is_deleted = |entry_key| {
+            self.get(entry_key).is_some_and(|record| ledger.is_deleted_since(record, cutoff_ms))
+        };
+        let [deleted, erased, summary] = ledger.get_key().compute_row_keys(key);
+        if ledger.is_cleared_since(cutoff_ms) {
+            return RowFilter::Cleared;
+        } else if is_deleted(deleted.view()) || is_deleted(erased.view()) {
+            record_probe("engine.imported_row_dropped");
+            return RowFilter::Deleted;
+        } else if !is_deleted(summary.view()) {
+            return RowFilter::Keep { dropped_indexes: Vec::new() };
+        }
+        // If this transaction deleted the first field since the cutoff, no field entry was loaded.
+        let may_be_undeclared = self.deletions.field_entry_count > 0;
+        let is_field_deleted = |field| {
+            let entry_key = ledger.get_key().compute_entry_key(key, Deletion::Field(field));
+            (!may_be_undeclared || self.has_version(entry_key.view()))
+                && self
+                    .get(entry_key.view())
+                    .is_some_and(|record| ledger.is_deleted_since(record, cutoff_ms))
+        };
+        let dropped = fields.enumerate().filter(|(_, field)| is_field_deleted(field));
+        RowFilter::Keep { dropped_indexes: dropped.map(|(index, _)| index).collect() }
+    }
+}

@@ -1,0 +1,162 @@
+//! The floor of the deletion ledger, its FLUSHALL time, and the evidence of ERASURE.
+
+use std::time::Duration;
+
+use tierkv_engine::{ErasureState, Source, SourceError, WriteError, initialize_cluster};
+use tierkv_format::ledger::LedgerKey;
+use tierkv_format::{ClusterRecord, FeatureSet};
+use tierkv_store::{Fault, FaultRule, MemoryBackend};
+
+use crate::harness::{Cluster, Node, get_reply, sleep_seconds};
+
+const KEEP: &str = "Keep { dropped_indexes: [] }";
+
+async fn create_cluster(features: FeatureSet) -> Cluster {
+    let mut cluster = Cluster::create(1).await;
+    cluster.config.default_settings.erasure_deadline = Duration::from_secs(100);
+    cluster.backend = MemoryBackend::new(1);
+    cluster.env = tierkv_runtime::Env::for_test(1);
+    let store = cluster.backend.create_store(&cluster.env);
+    cluster.record = initialize_cluster(&cluster.env, &store, 1, features).await.unwrap();
+    cluster
+}
+
+async fn try_filter_row(node: &Node, key: &str, source: Source) -> Result<String, SourceError> {
+    let mut request = node.create_request(key, move |transaction, key| {
+        format!("{:?}", transaction.filter_row(key, source, std::iter::empty()))
+    });
+    node.namespace.declare_imported_row(
+        &mut request,
+        node.hash_key(key),
+        source,
+        std::iter::empty(),
+    );
+    get_reply(node.namespace.submit(request)).await.map_err(|error| match error {
+        WriteError::Source(error) => error,
+        error => panic!("{error}"),
+    })
+}
+
+async fn filter_row(node: &Node, key: &str, time_ms: u64) -> Result<String, SourceError> {
+    try_filter_row(node, key, Source { time_ms, accepts_lost_deletes: false }).await
+}
+
+async fn filter_row_below_floor(node: &Node, key: &str) -> String {
+    try_filter_row(node, key, Source { time_ms: 0, accepts_lost_deletes: true }).await.unwrap()
+}
+
+async fn erase_key(node: &Node, key: &str) -> String {
+    let request = node.create_request(key, |transaction, key| transaction.erase_keys(&[key]));
+    get_reply(node.namespace.submit(request)).await.unwrap()
+}
+
+async fn check_erasure(node: &Node, key: &str, receipt: &str) -> ErasureState {
+    node.namespace.check_erasure(node.hash_key(key), receipt.as_bytes()).await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn upgrade_sets_the_floor_and_ends_unbound_receipts() {
+    let cluster = create_cluster(FeatureSet::EMPTY).await;
+    let node = cluster.take_over().await;
+    let old_ms = node.namespace.get_time_ms();
+    get_reply(node.namespace.clear()).await.unwrap();
+    node.set("kept", "value").await;
+    let receipt = erase_key(&node, "old").await;
+    assert!(receipt.parse::<u64>().is_ok(), "a node of format version 1 must accept {receipt}");
+    sleep_seconds(100).await;
+    assert_eq!(check_erasure(&node, "old", &receipt).await, ErasureState::Complete);
+    assert_eq!(check_erasure(&node, "kept", &receipt).await, ErasureState::Rewritten);
+    assert_eq!(filter_row(&node, "old", old_ms).await, Err(SourceError::NoFloor));
+
+    let record = ClusterRecord { features: FeatureSet::STABLE, ..cluster.record.clone() };
+    node.engine.adopt_cluster_record(&record).unwrap();
+    sleep_seconds(3).await;
+    let new_ms = node.namespace.get_time_ms();
+    node.delete("new").await;
+    drop(node);
+    let node = cluster.take_over().await;
+    assert!(matches!(filter_row(&node, "old", old_ms).await, Err(SourceError::BelowFloor { .. })));
+    assert_eq!(filter_row(&node, "old", new_ms).await.unwrap(), KEEP);
+    assert_eq!(filter_row(&node, "new", new_ms).await.unwrap(), "Deleted");
+    assert_eq!(filter_row_below_floor(&node, "new").await, "Deleted");
+    assert_eq!(check_erasure(&node, "old", &receipt).await, ErasureState::UnboundReceipt);
+}
+
+#[tokio::test(start_paused = true)]
+async fn retention_drops_deletes_below_the_floor_and_keeps_erases() {
+    let mut cluster = create_cluster(FeatureSet::STABLE).await;
+    cluster.config.default_settings.ledger_retention = Duration::from_secs(300);
+    let node = cluster.take_over().await;
+    let receipt = erase_key(&node, "MARKER-erased").await;
+    node.delete("MARKER-erased").await;
+    node.delete("MARKER-deleted").await;
+    sleep_seconds(250).await;
+    assert!(!cluster.contains_bytes("MARKER"));
+    assert_eq!(filter_row(&node, "MARKER-deleted", 0).await.unwrap(), "Deleted");
+    sleep_seconds(200).await;
+    assert!(matches!(filter_row(&node, "other", 0).await, Err(SourceError::BelowFloor { .. })));
+    assert_eq!(filter_row_below_floor(&node, "MARKER-deleted").await, KEEP);
+    assert_eq!(filter_row_below_floor(&node, "MARKER-erased").await, "Deleted");
+    assert_eq!(check_erasure(&node, "MARKER-erased", &receipt).await, ErasureState::Complete);
+}
+
+#[tokio::test(start_paused = true)]
+async fn flushall_applies_through_its_commit_and_keeps_the_entries() {
+    for idle_seconds in [0, 10] {
+        let cluster = create_cluster(FeatureSet::STABLE).await;
+        let node = cluster.take_over().await;
+        let receipt = erase_key(&node, "erased").await;
+        cluster.backend.set_faults([FaultRule::new(Fault::Unavailable)]);
+        let clear = node.namespace.clear();
+        sleep_seconds(5).await;
+        let source_ms = node.namespace.get_time_ms();
+        cluster.backend.clear_faults();
+        assert_eq!(filter_row(&node, "key", source_ms).await.unwrap(), "Cleared");
+        get_reply(clear).await.unwrap();
+        sleep_seconds(idle_seconds).await;
+        drop(node);
+        let node = cluster.take_over().await;
+        sleep_seconds(100).await;
+        assert_eq!(filter_row(&node, "key", source_ms).await.unwrap(), "Cleared");
+        assert_eq!(filter_row(&node, "key", source_ms + 60_000).await.unwrap(), KEEP);
+        assert_eq!(check_erasure(&node, "erased", &receipt).await, ErasureState::Complete);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn owner_with_another_ledger_key_refuses_earlier_sources() {
+    let mut cluster = create_cluster(FeatureSet::STABLE).await;
+    cluster.take_over().await.delete("key").await;
+    cluster.config.ledger_key = Some(LedgerKey::from_secret(b"another"));
+    assert!(cluster.config.check_ledger_key(&cluster.record).is_err());
+    let node = cluster.take_over().await;
+    assert!(filter_row(&node, "key", 0).await.is_err());
+    sleep_seconds(3).await;
+    assert!(filter_row(&node, "key", 0).await.is_err());
+    assert_eq!(filter_row(&node, "key", node.namespace.get_time_ms()).await.unwrap(), KEEP);
+}
+
+#[tokio::test(start_paused = true)]
+async fn receipt_is_not_complete_after_a_restore_of_an_older_bucket() {
+    let cluster = create_cluster(FeatureSet::STABLE).await;
+    let node = cluster.take_over().await;
+    // The copy has an entry of the key, but of an earlier ERASE.
+    erase_key(&node, "key").await;
+    node.set("key", "MARKER").await;
+    let read_object = |key: String| (cluster.backend.read_object(&key).unwrap().bytes, key);
+    let copy: Vec<_> = cluster.list_objects("").into_iter().map(read_object).collect();
+    let receipt = erase_key(&node, "key").await;
+    assert_eq!(check_erasure(&node, "key", &receipt).await, ErasureState::Pending);
+    drop(node);
+    cluster.list_objects("").iter().for_each(|key| _ = cluster.backend.remove_object(key));
+    copy.into_iter().for_each(|(bytes, key)| cluster.backend.write_object(&key, bytes));
+
+    let node = cluster.take_over().await;
+    sleep_seconds(200).await;
+    assert_eq!(check_erasure(&node, "key", &receipt).await, ErasureState::Lost);
+    erase_key(&node, "key").await;
+    assert_eq!(check_erasure(&node, "key", &receipt).await, ErasureState::Pending);
+    sleep_seconds(100).await;
+    assert_eq!(check_erasure(&node, "key", &receipt).await, ErasureState::Complete);
+    assert!(!cluster.contains_bytes("MARKER"));
+}

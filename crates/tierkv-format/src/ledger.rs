@@ -1,0 +1,209 @@
+//! The deletion ledger: keyed digests of deleted keys and fields. See `docs/formats/ledger.md`.
+//!
+//! An entry is a record at a request position, so FLUSHALL keeps it, and scans and key counts omit it.
+
+use bytes::Buf;
+use serde::Serialize;
+
+use crate::error::FormatError;
+use crate::key::{Key, Position, make_position};
+use crate::record::{Expiry, Record, RecordKind, RecordRef};
+use crate::request::compute_digest;
+
+/// The key of all ledger digests and erasure receipts. Its holder can test guessed keys.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct LedgerKey(pub(crate) [u8; 32]);
+
+impl std::fmt::Debug for LedgerKey {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "LedgerKey({:016x})", self.get_fingerprint())
+    }
+}
+
+/// What an entry says about a key.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Deletion<'a> {
+    Key,
+    /// Separate from `Key`, so that a later DEL does not replace an entry that is kept forever.
+    Erase,
+    /// Accompanies every `Field`, so that a row without deleted fields needs no lookup per field.
+    AnyField,
+    Field(&'a [u8]),
+}
+
+impl Deletion<'_> {
+    fn get_tag(self) -> u8 {
+        match self {
+            Self::Key => 0,
+            Self::Erase => 1,
+            Self::AnyField => 2,
+            Self::Field(_) => 3,
+        }
+    }
+}
+
+/// The record key of an entry: a digest and the tag of its [`Deletion`].
+#[derive(Clone, Copy)]
+pub struct EntryKey {
+    position: Position,
+    bytes: [u8; 17],
+}
+
+impl EntryKey {
+    pub fn view(&self) -> Key<'_> {
+        Key { position: self.position, bytes: &self.bytes }
+    }
+}
+
+impl LedgerKey {
+    /// `secret` is the cluster's secret, or the content of a key file.
+    pub fn from_secret(secret: &[u8]) -> Self {
+        Self(blake3::derive_key("tierkv deletion ledger", secret))
+    }
+
+    /// Returns a value that identifies this key without revealing it.
+    pub fn get_fingerprint(&self) -> u64 {
+        (&compute_digest(&self.0, b"fingerprint", [])[..]).get_u64_le()
+    }
+
+    pub fn compute_entry_key(&self, key: Key<'_>, deletion: Deletion<'_>) -> EntryKey {
+        let digest = match deletion {
+            Deletion::Field(field) => compute_digest(&self.0, b"field", [key.bytes, field]),
+            _ => compute_digest(&self.0, b"key", [key.bytes]),
+        };
+        let mut bytes = [deletion.get_tag(); 17];
+        bytes[..16].copy_from_slice(&digest);
+        let position = make_position(key.get_slot(), (&digest[..]).get_u64_le(), true);
+        EntryKey { position, bytes }
+    }
+
+    /// Returns the `Key`, `Erase` and `AnyField` keys. They share a position, and so a block.
+    pub fn compute_row_keys(&self, key: Key<'_>) -> [EntryKey; 3] {
+        let mut entry_key = self.compute_entry_key(key, Deletion::Key);
+        [Deletion::Key, Deletion::Erase, Deletion::AnyField].map(|deletion| {
+            entry_key.bytes[16] = deletion.get_tag();
+            entry_key
+        })
+    }
+}
+
+/// The value of a [`RecordKind::Ledger`] record: the latest deletion of its kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LedgerEntry {
+    pub batch: u64,
+    /// At or after the time at which `batch` became visible. A flush sets it; a log cannot know it.
+    pub visible_ms: Option<u64>,
+    /// The time in the receipt, if the deletion is an ERASE.
+    pub receipt_ms: Option<u64>,
+}
+
+impl LedgerEntry {
+    /// Returns `None` for a record of another kind.
+    #[inline]
+    pub fn from_record(record: RecordRef<'_>) -> Result<Option<Self>, FormatError> {
+        const TRUNCATED: FormatError = FormatError::Truncated("ledger entry");
+        if record.get_kind() != RecordKind::Ledger {
+            return Ok(None);
+        }
+        let mut value = record.get_value();
+        let batch = value.try_get_u64_le().map_err(|_| TRUNCATED)?;
+        let visible_ms = value.try_get_u64_le().map_err(|_| TRUNCATED)?;
+        let receipt_ms = value.try_get_u64_le().ok();
+        Ok(Some(Self { batch, visible_ms: (visible_ms != 0).then_some(visible_ms), receipt_ms }))
+    }
+
+    pub fn to_record(self, key: Key<'_>) -> Record {
+        let words = [self.batch, self.visible_ms.unwrap_or(0), self.receipt_ms.unwrap_or(0)];
+        let words = &words.map(u64::to_le_bytes)[..2 + usize::from(self.receipt_ms.is_some())];
+        Record::new(key, RecordKind::Ledger, Expiry::NEVER, words.as_flattened())
+    }
+
+    /// Returns the time that the floor must exceed to discard this entry, or `None` to keep it.
+    pub(crate) fn get_discard_ms(self) -> Option<u64> {
+        self.visible_ms.filter(|_| self.receipt_ms.is_none())
+    }
+}
+
+/// What a manifest holds of its namespace's ledger.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, prost::Message)]
+pub struct LedgerInfo {
+    /// Every deletion that became visible at or after this time has an entry. `None` if entries may
+    /// be missing; the next owner then sets it to its own time.
+    #[prost(uint64, optional, tag = "1")]
+    pub floor_ms: Option<u64>,
+    /// No entry is older, so retention does not raise the floor to an earlier time.
+    #[prost(uint64, tag = "2")]
+    pub start_ms: u64,
+    /// The batch of the last FLUSHALL that `cleared_ms` accounts for.
+    #[prost(uint64, tag = "3")]
+    pub cleared_batch: u64,
+    /// When that batch became visible. `None` if it precedes the ledger.
+    #[prost(uint64, optional, tag = "4")]
+    pub cleared_ms: Option<u64>,
+    /// Identifies the [`LedgerKey`] of all entries above the floor.
+    #[prost(fixed64, tag = "5")]
+    pub key_fingerprint: u64,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{KeyHasher, Retention};
+
+    #[test]
+    fn entry_keys_are_distinct_and_stay_in_the_slot() {
+        let (ledger_key, hasher) = (LedgerKey::from_secret(b"secret"), KeyHasher::new(1));
+        let (key, longer_key) = (hasher.hash_key(b"{a}"), hasher.hash_key(b"{a}b"));
+        let row_keys = ledger_key.compute_row_keys(key);
+        assert!(row_keys.iter().all(|entry_key| entry_key.position == row_keys[0].position));
+        let other_keys = [
+            ledger_key.compute_entry_key(key, Deletion::Field(b"bc")),
+            ledger_key.compute_entry_key(longer_key, Deletion::Field(b"c")),
+            LedgerKey::from_secret(b"other").compute_entry_key(key, Deletion::Key),
+        ];
+        let keys: std::collections::BTreeSet<_> =
+            row_keys.iter().chain(&other_keys).map(EntryKey::view).collect();
+        assert_eq!(keys.len(), 6);
+        assert!(
+            keys.iter().all(|entry| entry.get_slot() == key.get_slot() && entry.position & 1 == 1)
+        );
+    }
+
+    /// Stored ledgers and issued receipts depend on these values.
+    #[test]
+    fn digests_do_not_change() {
+        let (ledger_key, key) =
+            (LedgerKey::from_secret(b"secret"), KeyHasher::new(1).hash_key(b"a"));
+        let encode_key = |deletion| hex::encode(ledger_key.compute_entry_key(key, deletion).bytes);
+        assert_eq!(
+            [
+                encode_key(Deletion::Erase),
+                encode_key(Deletion::Field(b"b")),
+                format!("{ledger_key:?}")
+            ],
+            [
+                "5b4113605bfaf16031e49f3f4614710701",
+                "060f88021952f0697e5487fb7b9819cf03",
+                "LedgerKey(6f9866bd7068434f)"
+            ]
+        );
+    }
+
+    #[test]
+    fn retention_discards_only_flushed_entries_below_the_floor_and_no_erase() {
+        let key = Key { position: 1, bytes: b"digest" };
+        for (visible_ms, receipt_ms, is_discarded) in [
+            (Some(99), None, true),
+            (Some(100), None, false),
+            (None, None, false),
+            (Some(99), Some(98), false),
+        ] {
+            let entry = LedgerEntry { batch: 7, visible_ms, receipt_ms };
+            let record = entry.to_record(key);
+            assert_eq!(LedgerEntry::from_record(record.view()), Ok(Some(entry)));
+            let retention = Retention { ledger_floor_ms: 100, ..Retention::default() };
+            let expected = is_discarded.then(|| Record::new_tombstone(key));
+            assert_eq!(record.view().apply_retention(retention), Ok(expected));
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! `ERASE` and `ERASURE`.
+
+use tierkv_commands::{Arguments, ReplyWriter};
+use tierkv_engine::{ErasureState, Transaction};
+use tierkv_format::KeyHasher;
+
+use super::{Flow, HandlerResult, Session, get_common_slot, route_request};
+use crate::connection::{Cost, KeyUse, Request};
+use crate::monitoring::CommandLabel;
+
+/// `ERASE key [key ...]`.
+pub(super) fn run_erase(
+    arguments: Arguments<'_>,
+    hasher: KeyHasher,
+    transaction: &mut Transaction,
+    writer: &mut ReplyWriter<'_>,
+) {
+    let keys: Vec<_> = arguments.skip(1).iter().map(|key| hasher.hash_key(key)).collect();
+    writer.write_bulk(transaction.erase_keys(&keys).as_bytes());
+}
+
+fn get_erasure_reply(state: ErasureState) -> &'static str {
+    match state {
+        ErasureState::Pending => "+pending\r\n",
+        ErasureState::Complete => "+complete\r\n",
+        ErasureState::Rewritten => {
+            "-NOTERASED the key has a value that is newer than the receipt; its older versions are gone\r\n"
+        }
+        ErasureState::Lost => {
+            "-NOTERASED the store has no record of this ERASE, as after a restore or repair; run ERASE again\r\n"
+        }
+        ErasureState::InvalidReceipt => {
+            "-ERR invalid receipt; pass the reply of this cluster's ERASE of this key\r\n"
+        }
+        ErasureState::UnboundReceipt => {
+            "-ERR invalid receipt; one from before `tierkv upgrade` does not identify its key, so run ERASE again\r\n"
+        }
+    }
+}
+
+impl Session {
+    /// `ERASURE key receipt`.
+    pub(super) fn start_erasure_query(&mut self, request: Request<'_>) -> HandlerResult {
+        let slot = get_common_slot(request)?;
+        // The answer must reflect this connection's earlier writes to the key.
+        if request
+            .first_key
+            .is_some_and(|key| self.replies.writes.get_key_use(key.position) != KeyUse::None)
+        {
+            return Ok(Flow::Blocked);
+        }
+        let guard = match route_request(&mut self.router, &mut self.replies, request, slot) {
+            Ok(held) => held.guard.clone(),
+            Err(flow) => return Ok(flow),
+        };
+        let (worker, arguments) = (self.worker.clone(), request.arguments.to_owned_arguments());
+        let cost = Cost { request_bytes: arguments.get_size_bytes(), read_count: 1 };
+        let label = CommandLabel::new(request, Some(slot));
+        self.replies.push_operation(label, cost, async move {
+            let (key, receipt) = (arguments.view().get(1), arguments.view().get(2));
+            let key = worker.server.key_hasher.hash_key(key);
+            let state = match guard.get_namespace().check_erasure(key, receipt).await {
+                Ok(state) => state,
+                Err(error) => return Err(worker.convert_read_error(&guard, error).await),
+            };
+            worker.confirm_ownership(&guard, 0).await?;
+            Ok(get_erasure_reply(state).into())
+        });
+        Ok(Flow::Started)
+    }
+}

@@ -1,0 +1,46 @@
+//! `ERASURE` says `complete` only for the key and the cluster of its receipt.
+
+use std::time::Duration;
+
+use tierkv_runtime::Env;
+use tokio::time::sleep;
+
+use crate::harness::Deployment;
+
+const DEADLINE: Duration = Duration::from_secs(60);
+
+#[tokio::test(start_paused = true)]
+async fn receipt_is_evidence_only_for_its_own_absent_keys() {
+    let mut receipts = Vec::new();
+    for seed in [1, 2] {
+        let mut deployment = Deployment { env: Some(Env::for_test(seed)), ..Deployment::default() };
+        deployment.engine_config.default_settings.erasure_deadline = DEADLINE;
+        let [node] = deployment.start_nodes().await;
+        let mut client = node.connect();
+        client.call("MSET {k}a 1 {k}b 1 {k}c 1").await;
+        let receipt = client.call("ERASE {k}a {k}b").await[1..].to_owned();
+        client.call("ERASE {k}d").await;
+        sleep(DEADLINE).await;
+        let format_query = |key| format!("ERASURE {{k}}{key} {receipt}");
+        let (time, tags) = receipt.split_once('-').unwrap();
+        let steps = [
+            (&*format_query("a"), "+complete"),
+            (&format_query("b"), "+complete"),
+            (&format_query("c"), "-ERR invalid receipt"),
+            (&format_query("d"), "-ERR invalid receipt"),
+            (&format!("ERASURE {{k}}a {time}"), "-ERR invalid receipt"),
+            (&format!("ERASURE {{k}}a 1000000000000-{tags}"), "-ERR invalid receipt"),
+            ("SET {k}b 1", "+OK"),
+            (&format_query("b"), "-NOTERASED"),
+            ("DEL {k}b", ":1"),
+            (&format_query("b"), "+pending"),
+        ];
+        client.check_steps(false, &steps).await;
+        for foreign_receipt in &receipts {
+            let query = format!("ERASURE {{k}}a {foreign_receipt}");
+            client.check_pipeline(&[(&query, "-ERR invalid receipt")]).await;
+        }
+        client.check_pipeline(&[("SET {k}a 1", "+OK"), (&format_query("a"), "-NOTERASED")]).await;
+        receipts.push(receipt);
+    }
+}

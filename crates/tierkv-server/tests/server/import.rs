@@ -1,0 +1,178 @@
+//! `IMPORT`, and the entries that each way to delete adds to the ledger.
+
+use std::time::Duration;
+
+use tierkv_server::ServerConfig;
+use tokio::time::sleep;
+
+use crate::client::Client;
+use crate::harness::{Node, start_single_node};
+
+/// Returns a source time that no earlier deletion applies to.
+async fn wait_for_source_time(client: &mut Client) -> u64 {
+    sleep(Duration::from_secs(2)).await;
+    client.call("TIME").await[3..13].parse::<u64>().unwrap() * 1000
+}
+
+async fn flush_memtables(node: &Node) {
+    for namespace in node.cluster.list_owned_namespaces() {
+        namespace.flush_memtable().await.unwrap();
+    }
+}
+
+/// Runs each of `deletions` on a present and on an absent key, and imports `row` of an earlier
+/// source while the deletion is queued, in the memtable and in a run. `K` stands for the key.
+async fn check_deletions(row: &str, deletions: &[&str], reply: &str, read: (&str, &str)) {
+    let node = start_single_node(ServerConfig::default()).await;
+    let mut client = node.connect();
+    for (index, deletion) in deletions.iter().enumerate() {
+        for is_present in [true, false] {
+            let key = format!(" key-{index}-{is_present}");
+            let import = format!("IMPORT{key} {} {row}", wait_for_source_time(&mut client).await);
+            if is_present {
+                assert_eq!(client.call(&import).await, ":0");
+            }
+            let replies = client.run_pipeline(&[&deletion.replace(" K", &key), &import]).await;
+            assert_eq!(replies[1], reply, "{deletion}, {is_present}: {}", replies[0]);
+            let steps = [(&*import, reply), (&read.0.replace(" K", &key), read.1)];
+            client.check_pipeline(&steps).await;
+            flush_memtables(&node).await;
+            client.check_pipeline(&steps).await;
+            let later_ms = wait_for_source_time(&mut client).await;
+            assert_eq!(client.call(&format!("IMPORT{key} {later_ms} {row}")).await, ":0");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_key_deletion_drops_the_row_of_an_earlier_source() {
+    let deletions = [
+        "DEL K",
+        "UNLINK K",
+        "GETDEL K",
+        "DELIFEQ K v",
+        "ERASE K",
+        "EXPIRE K 0",
+        "PEXPIRE K -1",
+        "EXPIREAT K 1",
+        "PEXPIREAT K 1",
+        "GETEX K PXAT 1",
+        "SET K w EXAT 1",
+        "ONCE K id DEL K",
+    ];
+    check_deletions("STRING v", &deletions, ":-1", ("GET K", "$null")).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_field_deletion_drops_the_field_of_an_earlier_source() {
+    let deletions = [
+        "HDEL K a",
+        "HGETDEL K FIELDS 1 a",
+        "HEXPIRE K 0 FIELDS 1 a",
+        "HPEXPIREAT K 1 FIELDS 1 a",
+        "HGETEX K PXAT 1 FIELDS 1 a",
+        "HSETEX K PXAT 1 FIELDS 1 a 3",
+    ];
+    for row in ["MERGE a 1 b 2", "REPLACE b 2 a 1"] {
+        check_deletions(row, &deletions, ":1", ("HGETALL K", "*[$b $2]")).await;
+    }
+    check_deletions("MERGE a 1", &deletions[..1], ":-1", ("EXISTS K", ":0")).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletion_of_very_many_fields_drops_the_whole_row() {
+    let fields: String = (0..70_000).map(|index| format!(" f{index}")).collect();
+    check_deletions(
+        "MERGE f69999 1 b 2",
+        &[&format!("HDEL K{fields}")],
+        ":-1",
+        ("HGET K f69999", "$null"),
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn transaction_sees_its_own_deletions_and_a_rewrite_adds_no_entry() {
+    let node = start_single_node(ServerConfig::default()).await;
+    let mut client = node.connect();
+    for (commands, expected, import, import_reply) in [
+        (["DEL a", "HSET a f 1"], "*[:0 :1]", "IMPORT a 0 MERGE g 2", ":0"),
+        (["SET b 1", "DEL b"], "*[+OK :1]", "IMPORT b 0 STRING 2", ":-1"),
+        (["DEL c", "IMPORT c 0 STRING 1"], "*[:0 :-1]", "IMPORT c 0 STRING 2", ":-1"),
+        (["HDEL d f", "IMPORT d 0 MERGE f 1 g 2"], "*[:0 :1]", "IMPORT d 0 MERGE g 2", ":0"),
+        (["DEL {e}1", "SET {e}2 1"], "*[:0 +OK]", "IMPORT {e}1 0 STRING 2", ":-1"),
+        (["ERASE f", "SET f 1"], "*[$", "IMPORT f 0 STRING 2", ":-1"),
+        (["SET g 1", "DELIFEQ g 2"], "*[+OK :0]", "IMPORT g 0 STRING 2", ":0"),
+        (["SET h 1", "EXPIRE h 0 XX"], "*[+OK :0]", "IMPORT h 0 STRING 2", ":0"),
+        (["SET i 1", "HDEL i f"], "*[+OK -WRONGTYPE", "IMPORT i 0 REPLACE f 2", ":0"),
+    ] {
+        let replies =
+            client.run_pipeline(&["MULTI", commands[0], commands[1], "EXEC", import]).await;
+        assert!(replies[3].starts_with(expected), "{commands:?}: {}", replies[3]);
+        assert_eq!(replies[4], import_reply, "{commands:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn import_writes_rows_and_expiry_times_and_is_no_deletion() {
+    let node = start_single_node(ServerConfig::default()).await;
+    let steps = [
+        ("IMPORT k 0 PXAT 9000000000000 FIELDPXAT MERGE a 1 0 b 2 8000000000000 c 3 1", ":0"),
+        ("HPEXPIRETIME k FIELDS 3 a b c", "*[:-1 :8000000000000 :-2]"),
+        ("IMPORT k 0 REMOVE 1 a MERGE d 4", ":0"),
+        ("HGETALL k", "*[$b $2 $d $4]"),
+        ("PEXPIRETIME k", ":9000000000000"),
+        ("IMPORT k 0 PXAT 1 STRING v", ":-3"),
+        ("IMPORT k 0 FIELDPXAT REPLACE a 1 1", ":-3"),
+        ("IMPORT k 0 replace a 1 c 3", ":0"),
+        ("HGETALL k", "*[$a $1 $c $3]"),
+        ("PTTL k", ":-1"),
+        ("IMPORT k 0 REMOVE 2 a c MERGE", ":0"),
+        ("EXISTS k", ":0"),
+        ("IMPORT k 0 STRING v", ":0"),
+        ("IMPORT k 0 MERGE a 1", "-WRONGTYPE"),
+        ("IMPORT k 0 MERGE a", "-ERR syntax"),
+        ("IMPORT k 0 REMOVE 9 a MERGE", "-ERR syntax"),
+        ("IMPORT k 0 REMOVE 1 a STRING w", "-ERR syntax"),
+        ("IMPORT k 0 ACCEPTLOST", "-ERR syntax"),
+        ("IMPORT k -1 STRING w", "-ERR value is not an integer"),
+        ("IMPORT k 9000000000000 STRING w", "-ERR the source time is in the future"),
+        ("GET k", "$v"),
+        ("IMPORT k 0 REPLACE", ":0"),
+        ("EXISTS k", ":0"),
+        ("ONCE k id IMPORT k 0 STRING v", ":0"),
+    ];
+    node.connect().check_steps(false, &steps).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn refused_source_fails_its_whole_transaction_and_records_no_request_id() {
+    let node = start_single_node(ServerConfig::default()).await;
+    let mut client = node.connect();
+    for (source_ms, expected, value) in
+        [(9_000_000_000_000_u64, "-ERR the source time", "$null"), (0, "*[", "$1")]
+    {
+        let import = format!("IMPORT {{k}}b {source_ms} STRING 2");
+        let replies =
+            client.run_pipeline(&["MULTI", "ONCE k id", "SET k 1", &import, "EXEC", "GET k"]).await;
+        assert!(replies[4].starts_with(expected) && replies[5] == value, "{replies:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn flushall_drops_earlier_sources_and_entries_are_no_keys() {
+    let node =
+        start_single_node(ServerConfig { allow_flush: true, ..ServerConfig::default() }).await;
+    let mut client = node.connect();
+    client.run_pipeline(&["SET kept 1", "DEL absent", "HDEL row field"]).await;
+    for _ in 0..2 {
+        client
+            .check_steps(false, &[("DBSIZE", ":1"), ("SCAN 0 COUNT 1000", "*[$0 *[$kept]]")])
+            .await;
+        flush_memtables(&node).await;
+    }
+    let import = format!("IMPORT kept {} STRING 1", wait_for_source_time(&mut client).await);
+    client.check_steps(false, &[("FLUSHALL", "+OK"), (&import, ":-2")]).await;
+    let later_import = format!("IMPORT kept {} STRING 1", wait_for_source_time(&mut client).await);
+    client.check_steps(false, &[(&import, ":-2"), ("DBSIZE", ":0"), (&later_import, ":0")]).await;
+}

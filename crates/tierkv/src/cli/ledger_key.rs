@@ -1,0 +1,60 @@
+//! `tierkv ledger-key`, and reading the key file.
+
+use std::io::Read;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use tierkv_engine::{read_cluster_record, read_head, update_cluster_record};
+use tierkv_format::ledger::LedgerKey;
+use tierkv_runtime::Env;
+
+use super::options::StoreOptions;
+use super::print_line;
+
+const MIN_SECRET_BYTES: usize = 32;
+const MAX_FILE_BYTES: usize = 4096;
+
+#[derive(clap::Args)]
+pub struct LedgerKeyArgs {
+    #[command(flatten)]
+    location: StoreOptions,
+    /// File with at least 32 random characters, such as the output of `openssl rand -hex 32`
+    #[arg(long, value_name = "FILE")]
+    ledger_key_file: PathBuf,
+    /// Replace a key that is in use. All recorded deletes and erasure receipts become unusable
+    #[arg(long)]
+    accept_lost_deletes: bool,
+}
+
+pub fn read_ledger_key(path: &Path) -> Result<LedgerKey> {
+    let mut content = Vec::new();
+    std::fs::File::open(path)
+        .and_then(|file| file.take(MAX_FILE_BYTES as u64 + 1).read_to_end(&mut content))
+        .with_context(|| format!("cannot read ledger_key_file {}", path.display()))?;
+    let secret = content.trim_ascii();
+    ensure!(
+        secret.len() >= MIN_SECRET_BYTES && content.len() <= MAX_FILE_BYTES,
+        "ledger_key_file {} must have {MIN_SECRET_BYTES} to {MAX_FILE_BYTES} bytes",
+        path.display()
+    );
+    Ok(LedgerKey::from_secret(secret))
+}
+
+pub async fn run_ledger_key(args: LedgerKeyArgs) -> Result<()> {
+    let key = read_ledger_key(&args.ledger_key_file)?;
+    let env = Env::for_current_runtime();
+    let store = args.location.open_store(&env).await?;
+    let fingerprint = key.get_fingerprint();
+    if read_cluster_record(&store).await?.ledger_key_fingerprint != Some(fingerprint) {
+        ensure!(
+            args.accept_lost_deletes || read_head(&store, 0).await?.manifest.ledger.is_none(),
+            "the deletion ledger already uses another key; a change makes its entries and all \
+             erasure receipts unusable, so it needs --accept-lost-deletes"
+        );
+    }
+    update_cluster_record(&env, &store, |record| record.ledger_key_fingerprint = Some(fingerprint))
+        .await?;
+    print_line(format!(
+        "The ledger key has fingerprint {fingerprint:016x}. Start or restart every node with --ledger-key-file."
+    ))
+}

@@ -1,0 +1,238 @@
+//! Imports of older copies of one key, beside deletes, an upgrade, retention, takeovers and a lost
+//! entry (L1-L5). The manifest is an atomic register here.
+
+use crate::checker::{ENVIRONMENT, Protocol, Steps, find_first_violation};
+
+const LAST_TIME: u8 = 3;
+const MAX_WRITE_COUNT: u8 = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Defect {
+    NoEntryForAbsentKey,
+    StampAtEvaluation,
+    ReplayKeepsEvaluationTime,
+    IgnoreEqualTime,
+    IgnoreSkew,
+    IgnoreQueuedEntries,
+    SourceTimeAfterRead,
+    ClearHasNoEntry,
+    FloorBeforeQueuedDeletes,
+    DropEntryBeforeFloor,
+    RepairKeepsFloor,
+    IgnoreFloor,
+}
+
+pub const DEFECTS: &[Defect] = {
+    use Defect::*;
+    &[
+        NoEntryForAbsentKey,
+        StampAtEvaluation,
+        ReplayKeepsEvaluationTime,
+        IgnoreEqualTime,
+        IgnoreSkew,
+        IgnoreQueuedEntries,
+        SourceTimeAfterRead,
+        ClearHasNoEntry,
+        FloorBeforeQueuedDeletes,
+        DropEntryBeforeFloor,
+        RepairKeepsFloor,
+        IgnoreFloor,
+    ]
+};
+
+#[derive(Clone, Copy)]
+pub struct Ledger(pub Option<Defect>);
+
+#[derive(Clone, Copy, Debug, Hash, PartialEq)]
+enum Operation {
+    Set,
+    Delete { has_entry: bool, evaluation_time: u8 },
+    Import,
+}
+
+#[derive(Clone, Copy, Debug, Hash, PartialEq)]
+struct Entry {
+    visible_time: u8,
+    /// The evaluation time, which is all that a log knows. `None` after the flush.
+    log_time: Option<u8>,
+}
+
+#[derive(Clone, Debug, Default, Hash, PartialEq)]
+pub struct State {
+    time: u8,
+    is_present: bool,
+    queue: Vec<Operation>,
+    write_count: u8,
+    entry: Option<Entry>,
+    is_recording: bool,
+    /// The owner's floor, which is at or ahead of the published one.
+    floor: Option<u8>,
+    published_floor: Option<u8>,
+    source_time: Option<u8>,
+    has_source_row: bool,
+    /// A delete became visible after the source read its row.
+    is_source_row_deleted: bool,
+    has_published_delete: bool,
+    has_import_after_delete: bool,
+    has_restored_deleted_row: bool,
+}
+
+impl Ledger {
+    fn has_defect(&self, defect: Defect) -> bool {
+        self.0 == Some(defect)
+    }
+
+    fn accepts_import(&self, state: &State, source_time: u8) -> bool {
+        let cutoff = source_time.saturating_sub((!self.has_defect(Defect::IgnoreSkew)).into());
+        let is_entry =
+            |operation: &_| matches!(operation, Operation::Delete { has_entry: true, .. });
+        let has_queued_entry =
+            state.queue.iter().any(is_entry) && !self.has_defect(Defect::IgnoreQueuedEntries);
+        let first_time = cutoff + u8::from(self.has_defect(Defect::IgnoreEqualTime));
+        (state.floor.is_some_and(|floor| floor <= cutoff) || self.has_defect(Defect::IgnoreFloor))
+            && !has_queued_entry
+            && state.entry.is_none_or(|entry| entry.visible_time < first_time)
+    }
+
+    fn publish_operation(&self, state: &mut State) {
+        let operation = state.queue.remove(0);
+        state.is_present = !matches!(operation, Operation::Delete { .. });
+        match operation {
+            Operation::Set => {}
+            Operation::Import => {
+                state.has_restored_deleted_row |= state.is_source_row_deleted;
+                state.has_import_after_delete |= state.has_published_delete;
+            }
+            Operation::Delete { has_entry, evaluation_time } => {
+                (state.is_source_row_deleted, state.has_published_delete) =
+                    (state.has_source_row, true);
+                let is_early = self.has_defect(Defect::StampAtEvaluation);
+                let visible_time = if is_early { evaluation_time } else { state.time };
+                if has_entry {
+                    state.entry = Some(Entry { visible_time, log_time: Some(evaluation_time) });
+                }
+            }
+        }
+    }
+
+    fn add_write_steps(&self, steps: &mut Steps<'_, State>) {
+        let state = steps.state;
+        let create_delete = |lacks_entry: bool| Operation::Delete {
+            has_entry: state.is_recording && !lacks_entry,
+            evaluation_time: state.time,
+        };
+        let is_importable = state.has_source_row
+            && state.source_time.is_some_and(|time| self.accepts_import(state, time));
+        for (description, operation) in [
+            ("evaluates SET", Some(Operation::Set)),
+            (
+                "evaluates DEL",
+                Some(create_delete(
+                    !state.is_present && self.has_defect(Defect::NoEntryForAbsentKey),
+                )),
+            ),
+            ("evaluates FLUSHALL", Some(create_delete(self.has_defect(Defect::ClearHasNoEntry)))),
+            ("evaluates IMPORT", is_importable.then_some(Operation::Import)),
+        ] {
+            if let Some(operation) = operation {
+                steps.add(0, description, |state| {
+                    state.queue.push(operation);
+                    state.write_count += 1;
+                });
+            }
+        }
+    }
+
+    /// The source may be another system, so it can hold a row that is absent here.
+    fn add_source_steps(&self, steps: &mut Steps<'_, State>) {
+        let state = steps.state;
+        for skew in (0..=1).filter(|_| state.source_time.is_none()) {
+            steps.add(ENVIRONMENT, "the source reads its clock", |state| {
+                state.source_time = Some(state.time + skew)
+            });
+        }
+        if state.source_time.is_some() || self.has_defect(Defect::SourceTimeAfterRead) {
+            steps.add(ENVIRONMENT, "the source reads its row", |state| state.has_source_row = true);
+        }
+    }
+
+    fn add_floor_steps(&self, steps: &mut Steps<'_, State>) {
+        let state = steps.state;
+        steps.add(ENVIRONMENT, "the upgrade enables the ledger", |state| state.is_recording = true);
+        let lacks_entry =
+            |operation: &_| matches!(operation, Operation::Delete { has_entry: false, .. });
+        let is_drained = !state.queue.iter().any(lacks_entry)
+            || self.has_defect(Defect::FloorBeforeQueuedDeletes);
+        match state.floor {
+            None if state.is_recording && is_drained => {
+                steps.add(0, "sets the floor", |state| state.floor = Some(state.time + 1))
+            }
+            Some(floor) if floor < state.time => {
+                steps
+                    .add(0, "raises the floor for retention", |state| state.floor = Some(floor + 1))
+            }
+            _ => {}
+        }
+        steps.add(0, "publishes the floor", |state| state.published_floor = state.floor);
+        let floor = if self.has_defect(Defect::DropEntryBeforeFloor) {
+            state.floor
+        } else {
+            state.published_floor
+        };
+        steps.add(0, "compacts", |state| {
+            state
+                .entry
+                .take_if(|entry| entry.log_time.is_none() && Some(entry.visible_time) < floor);
+        });
+    }
+
+    fn take_over(&self, state: &mut State) {
+        state.queue.clear();
+        state.floor = state.published_floor;
+        if let Some(Entry { visible_time, log_time: Some(log_time) }) = &mut state.entry {
+            *visible_time = if self.has_defect(Defect::ReplayKeepsEvaluationTime) {
+                *log_time
+            } else {
+                state.time
+            };
+        }
+    }
+}
+
+impl Protocol for Ledger {
+    type State = State;
+
+    fn create_initial_state(&self) -> State {
+        State { is_present: true, ..State::default() }
+    }
+
+    fn add_steps(&self, steps: &mut Steps<'_, State>) {
+        let state = steps.state;
+        if state.write_count < MAX_WRITE_COUNT && state.queue.len() < 2 {
+            self.add_write_steps(steps);
+        }
+        if !state.queue.is_empty() {
+            steps.add(0, "publishes a batch", |state| self.publish_operation(state));
+        }
+        self.add_source_steps(steps);
+        self.add_floor_steps(steps);
+        steps.add(0, "flushes", |state| {
+            state.entry.iter_mut().for_each(|entry| entry.log_time = None)
+        });
+        steps.add(ENVIRONMENT, "time passes", |state| state.time = LAST_TIME.min(state.time + 1));
+        steps.add(ENVIRONMENT, "a successor takes over", |state| self.take_over(state));
+        steps.add(ENVIRONMENT, "repair drops the damaged entry", |state| {
+            state.entry = None;
+            state.published_floor.take_if(|_| !self.has_defect(Defect::RepairKeepsFloor));
+            self.take_over(state);
+        });
+    }
+
+    fn find_violation(&self, state: &State) -> Option<&'static str> {
+        find_first_violation([(state.has_restored_deleted_row, "an import restored a deleted row")])
+    }
+
+    fn is_goal(&self, state: &State) -> bool {
+        state.has_import_after_delete && state.entry.is_some()
+    }
+}

@@ -1,0 +1,104 @@
+//! Imports of older copies and erasure receipts, around queued deletes, takeovers and retention.
+
+use tierkv_simulation::erasure::{MarkerClient, Removal};
+use tierkv_simulation::import::{CopiedRow, ImportClient};
+use tierkv_simulation::recovery::check_erasure;
+use tierkv_simulation::resp::Reply;
+use tierkv_store::{Fault, Method};
+use tokio::time::{Instant, sleep};
+
+use crate::stage::{
+    SECOND, Stage, check_rule, create_churn_parameters, create_parameters, create_rule,
+    list_string_keys,
+};
+
+#[test]
+fn import_is_filtered_by_a_queued_delete() {
+    check_rule("ledger_ignores_queue", create_parameters(1), |world| async move {
+        let (stage, mut importer) = (Stage::start(world.clone()).await, ImportClient::new(&world));
+        let row = CopiedRow::new(&world, 0);
+        let commands = [importer.format_deletion(&row), row.format_import()];
+        let replies =
+            importer.client.send_commands(&world.get_process(stage.owner), &commands).await;
+        assert_eq!(replies.unwrap().len(), 2);
+        importer.check_absence(&row).await;
+    });
+}
+
+/// The source starts long after the evaluation of a delete, which an outage keeps invisible.
+#[test]
+fn entry_has_the_time_of_its_commit() {
+    check_rule("ledger_stamps_before_commit", create_churn_parameters(1), |world| async move {
+        let (mut stage, mut importer) =
+            (Stage::start(world.clone()).await, ImportClient::new(&world));
+        let row = CopiedRow::new(&world, 0);
+        importer.client.timeout = 30 * SECOND;
+        assert_eq!(
+            importer.client.send_command(0, &row.format_import()).await,
+            Some(Reply::Integer(0))
+        );
+        let delay = Fault::Latency(3 * SECOND / 2);
+        let rule = create_rule(delay, Method::Put, "/manifest/");
+        sleep(3 * SECOND).await;
+        stage.set_store_faults(stage.owner, [rule]);
+        let start_time = Instant::now();
+        let copy_row = async {
+            sleep(SECOND).await;
+            row.copy_again(&world)
+        };
+        let (is_deleted, late_row) = tokio::join!(biased; importer.delete_row(&row), copy_row);
+        assert!(is_deleted && start_time.elapsed() > SECOND);
+        stage.set_store_faults(stage.owner, []);
+        importer.import_deleted_row(&late_row).await;
+        stage.write_keys(list_string_keys(6)).await;
+        importer.import_deleted_row(&late_row).await;
+    });
+}
+
+#[test]
+fn successor_filters_by_the_entries_that_it_replays() {
+    check_rule("ledger_replay_has_no_time", create_parameters(3), |world| async move {
+        let (mut stage, mut importer) =
+            (Stage::start(world.clone()).await, ImportClient::new(&world));
+        let row = CopiedRow::new(&world, 0);
+        importer.client.read_key(0).await;
+        assert!(importer.delete_row(&row).await);
+        world.kill_node(stage.owner);
+        stage.write_keys([0]).await;
+        importer.client.read_key(0).await;
+        importer.import_deleted_row(&row).await;
+    });
+}
+
+#[test]
+fn source_is_refused_once_retention_has_dropped_its_entries() {
+    let mut parameters = create_parameters(1);
+    parameters.node.engine.default_settings.ledger_retention = 2 * SECOND;
+    parameters.node.engine.default_settings.erasure_deadline = 8 * SECOND;
+    check_rule("ledger_ignores_floor", parameters, |world| async move {
+        let (_stage, mut importer) = (Stage::start(world.clone()).await, ImportClient::new(&world));
+        let row = CopiedRow::new(&world, 0);
+        assert!(importer.delete_row(&row).await);
+        sleep(12 * SECOND).await;
+        importer.import_deleted_row(&row).await;
+    });
+}
+
+#[test]
+fn successor_deletes_the_replaced_objects_before_a_receipt_is_complete() {
+    let mut parameters = create_parameters(1);
+    parameters.node.engine.default_settings.erasure_deadline = 20 * SECOND;
+    check_rule("successor_skips_erasure_confirmation", parameters, |world| async move {
+        let (stage, mut markers) = (Stage::start(world.clone()).await, MarkerClient::new(&world));
+        world.backend.set_faults([create_rule(Fault::Unavailable, Method::Delete, "")]);
+        let marker = markers.store_marker(Removal::Erase).await.unwrap();
+        assert!(markers.remove_marker(marker).await);
+        sleep(20 * SECOND).await;
+        world.kill_node(stage.owner);
+        world.start_nodes();
+        sleep(10 * SECOND).await;
+        markers.poll_receipts().await;
+        world.backend.clear_faults();
+        check_erasure(&world, &mut markers).await;
+    });
+}
