@@ -24,7 +24,7 @@ fn create_seeds() -> [Bytes; 2] {
     let manifest = Manifest {
         owner: Some(Owner::default()),
         witnesses: vec!["node".into()],
-        logs: vec![LogEntry { batch: 1, segment, embedded_copy: Some(bytes) }],
+        logs: vec![LogEntry { batch: 1, segment, embedded_copy: Some(bytes), digest: None }],
         ..Manifest::default()
     };
     let record = ClusterRecord { namespace_count: 4, ..ClusterRecord::default() };

@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use libfuzzer_sys::fuzz_target;
-use tierkv_format::segment::{Partition, decode_block};
+use tierkv_format::segment::{LogMetadata, Partition, decode_block};
 use tierkv_format::{Compression, Key, Record, Retention, SegmentInfo, decode_segment};
 use tierkv_fuzz::{SEGMENT_ID, build_segment, create_records, write_seeds};
 
@@ -20,6 +20,8 @@ fn create_seeds() -> impl Iterator<Item = Bytes> {
 
 fn check_segment(input: &[u8]) {
     let Ok(info) = SegmentInfo::from_footer(SEGMENT_ID, input) else { return };
+    SegmentInfo::from_intact_object(SEGMENT_ID, input);
+    LogMetadata::from_segment(&info, input);
     let bytes = Bytes::copy_from_slice(input);
     let records = decode_segment(&info, bytes.clone()).unwrap_or_default().records;
     let retention =

@@ -46,7 +46,7 @@ pub use manifest::{
 };
 pub use namespace::Namespace;
 pub use read::{Read, Snapshot};
-pub use recovery::EpochAllocator;
+pub use recovery::{EpochAllocator, rebuild_provisional_runs};
 pub use scan::{ScanResult, StoredSnapshot};
 pub use settings::ClusterSettings;
 pub use statistics::{EngineStatistics, NamespaceStatistics};

@@ -1,6 +1,7 @@
 //! Recovers the unflushed batches of a namespace during a takeover.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tierkv_format::{Manifest, NamespaceId, SegmentId, SegmentKind};
 use tierkv_runtime::Env;
@@ -11,7 +12,11 @@ use tierkv_tree::{LogContent, SegmentAllocator, Tree};
 use crate::engine::Engine;
 use crate::error::EngineError;
 use crate::following_logs::FollowingLogs;
+use crate::log_replay::{LogReread, reread_source_logs};
 use crate::manifest::{Head, read_head, swap_manifest};
+
+/// A takeover waits this long for provisional runs to be rebuilt. The owner then keeps trying.
+const REBUILD_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Allocates the IDs of an epoch that has no garbage collector yet.
 pub struct EpochAllocator {
@@ -45,6 +50,41 @@ pub(crate) async fn find_adopted_logs(
     // A successor writes logs of its own, and deletes those of earlier owners.
     let is_head = read_head(&store, namespace).await?.manifest == claim;
     Err(if is_head { error } else { EngineError::Fenced })
+}
+
+/// Returns the version of `tree` in which each provisional run has all that its logs now yield.
+pub async fn rebuild_provisional_runs(
+    store: &Store,
+    namespace: NamespaceId,
+    allocator: Arc<EpochAllocator>,
+    mut tree: Arc<Tree>,
+) -> Result<Arc<Tree>, EngineError> {
+    for run in tree.list_provisional_runs() {
+        if let LogReread::Improved(logs) = reread_source_logs(store, namespace, &run).await? {
+            tree =
+                tree.apply(&tree.rebuild_provisional_run(allocator.clone(), &run, logs).await?)?;
+        }
+    }
+    Ok(tree)
+}
+
+/// Ends the errors of logs that only the former owner could not read, and returns the resulting head.
+pub(crate) async fn retry_inherited_logs(engine: &Engine, head: Head) -> Result<Head, EngineError> {
+    if head.manifest.tree.runs.iter().all(|run| run.source_logs.is_empty()) {
+        return Ok(head);
+    }
+    let mut proposal = Manifest::clone(&head.manifest);
+    let namespace = proposal.namespace as NamespaceId;
+    let tree = Tree::open(engine.tree_context.clone(), namespace, proposal.tree.clone());
+    let allocator = Arc::new(EpochAllocator { env: engine.env.clone(), epoch: proposal.epoch });
+    let rebuild = rebuild_provisional_runs(&engine.store, namespace, allocator, tree.clone());
+    match tokio::time::timeout(REBUILD_TIMEOUT, rebuild).await {
+        Ok(Ok(rebuilt)) if !Arc::ptr_eq(&rebuilt, &tree) => {
+            proposal.tree = rebuilt.get_manifest();
+            swap_manifest(engine, &head, proposal).await
+        }
+        _ => Ok(head),
+    }
 }
 
 /// Moves `logs`, the content of the logs of `head`, into runs up to the last one that has unreadable

@@ -21,7 +21,7 @@ use crate::maintenance::PeerPurger;
 use crate::manifest::{Head, swap_manifest};
 use crate::memtable::Memtable;
 use crate::namespace::Namespace;
-use crate::recovery::{find_adopted_logs, flush_unreadable_logs};
+use crate::recovery::{find_adopted_logs, flush_unreadable_logs, retry_inherited_logs};
 use crate::visible::Visible;
 
 const STEP_TIMEOUT: Duration = Duration::from_secs(20);
@@ -126,6 +126,7 @@ impl Claim {
             tracing::info!(namespace = id, log_count = adopted.logs.len(), "adopted log segments");
         }
         logs.extend(adopted.logs);
+        let head = run_step("rereading logs", retry_inherited_logs(&engine, head)).await?;
         let flush = flush_unreadable_logs(&engine, head, &mut logs);
         let head = run_step("the flush of unreadable logs", flush).await?;
         let batches = convert_to_batches(logs, head.manifest.tree.cleared_through_batch);

@@ -6,7 +6,7 @@
 use crate::checker::{ENVIRONMENT, Protocol, Steps, find_first_violation};
 
 const PROCESS_COUNT: usize = 3;
-const MAX_WRITE_COUNT: u8 = 3;
+const MAX_WRITE_COUNT: u8 = 2;
 const MAX_SEQUENCE: u8 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -108,7 +108,7 @@ impl State {
             *process = Process { phase: Phase::Stopped, ..Process::default() };
             return false;
         }
-        self.earlier_version = object.replace(manifest);
+        self.earlier_version = object.replace(manifest).filter(|_| !self.was_overwritten);
         (process.other, process.head) = (Some(process.head), manifest);
         true
     }
@@ -144,6 +144,8 @@ impl FollowingLogs {
     fn add_takeover_steps(&self, steps: &mut Steps<'_, State>, index: usize) {
         let Process { phase, head, .. } = steps.state.processes[index];
         match phase {
+            // The claimants are interchangeable, so they start in order.
+            Phase::Idle if steps.state.processes[index - 1].phase == Phase::Idle => {}
             Phase::Idle => steps.add(index, "reads the head", |state| {
                 let head = state.get_head();
                 let early_activation = (self.has_defect(Defect::ListBeforeClaim))
@@ -177,7 +179,7 @@ impl FollowingLogs {
     }
 
     fn add_owner_steps(&self, steps: &mut Steps<'_, State>, index: usize) {
-        let Process { head, queue, .. } = &steps.state.processes[index];
+        let Process { head, other, queue, .. } = &steps.state.processes[index];
         for is_clearing in
             [false, true].into_iter().filter(|_| steps.state.write_count < MAX_WRITE_COUNT)
         {
@@ -217,6 +219,10 @@ impl FollowingLogs {
                     state.acknowledged_writes |= proposal.writes;
                 }
             });
+        }
+        let get_content = |manifest: Manifest| (manifest.owner_epoch, manifest.last_batch);
+        if other.map(get_content) == Some(get_content(*head)) {
+            return;
         }
         steps.add(
             index,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use tierkv_cache::{DiskCache, MetadataCache};
-use tierkv_engine::{EpochAllocator, LogReread, read_logs, reread_source_logs};
+use tierkv_engine::{EpochAllocator, read_logs, rebuild_provisional_runs};
 use tierkv_format::id::get_manifest_key;
 use tierkv_format::{Manifest, NamespaceId, SegmentId};
 use tierkv_runtime::MemoryPool;
@@ -100,14 +100,8 @@ impl Admin {
         }
         let allocator = Arc::new(EpochAllocator { env: self.env.clone(), epoch: manifest.epoch });
         let mut tree = self.open_tree(plan.namespace, manifest);
-        for run in tree.list_provisional_runs() {
-            if let LogReread::Improved(logs) =
-                reread_source_logs(&self.store, plan.namespace, &run).await?
-            {
-                tree = tree
-                    .apply(&tree.rebuild_provisional_run(allocator.clone(), &run, logs).await?)?;
-            }
-        }
+        tree =
+            rebuild_provisional_runs(&self.store, plan.namespace, allocator.clone(), tree).await?;
         let is_in_run = |kind| !matches!(kind, ObjectKind::HeatSummary | ObjectKind::LogSegment);
         for finding in findings
             .iter()

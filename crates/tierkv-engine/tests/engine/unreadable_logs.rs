@@ -100,6 +100,15 @@ async fn wrong_replies_affect_only_the_keys_of_the_logs_and_only_while_they_last
 }
 
 #[tokio::test(start_paused = true)]
+async fn successor_that_can_read_the_log_returns_no_error() {
+    let (cluster, [_, log, _]) = create_cluster().await;
+    cluster.backend.set_faults([FaultRule::new(Fault::NotFound).with_key(&log)]);
+    assert_eq!(list_corrupt_keys(&cluster.take_over().await).await.len(), 90);
+    cluster.backend.clear_faults();
+    assert_eq!(cluster.take_over().await.get("key60").await, None);
+}
+
+#[tokio::test(start_paused = true)]
 async fn restored_log_is_served_again_below_later_writes() {
     for lost_hours in [0, 1] {
         let (cluster, [_, log, _]) = create_cluster().await;
