@@ -11,7 +11,7 @@ All but the last were rejected by reasoning, not by measurement.
 
 | Option | Outcome |
 |---|---|
-| Adopt the log segments that the survivor does not name | They may never have been published. The protocol model broke adoption in four ways. |
+| Adopt the log segments that the survivor does not name | They may never have been published. The protocol model broke adoption in four ways. A takeover [now adopts logs](following-logs.md), but here the lost object may be an activation that rejected them. |
 | Mark the whole namespace damaged | Safe, but loses terabytes to protect one commit |
 | Mark the keys of every unnamed log segment | Flushed logs wait a minute for garbage collection, so a minute of hot keys would be errors |
 | Tell the two kinds apart by upload time | Uploads are concurrent, and no clock is trusted for safety |

@@ -27,5 +27,6 @@ fn create_seeds() -> [Bytes; 2] {
     let [(bytes, first), (_, second)] =
         [&records[..20], &records[20..]].map(|records| build_segment(records, Compression::None));
     let partition = Partition::decode(&first, 0, &bytes[first.data_length as usize..]).unwrap();
-    [RunIndex { segments: vec![first, second] }.to_bytes(), partition.get_filter().to_bytes()]
+    let filter = DamageFilter::from(partition.get_filter().clone());
+    [RunIndex { segments: vec![first, second] }.to_bytes(), filter.to_bytes()]
 }
