@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use libfuzzer_sys::fuzz_target;
-use tierkv_format::{ClusterRecord, Compression, LogEntry, Manifest, Owner, decode_segment};
+use tierkv_format::{ClusterRecord, Compression, LogEntry, Manifest, NamedProcess, decode_segment};
 use tierkv_fuzz::{build_segment, create_records, fix_envelope_length, write_seeds};
 
 fuzz_target!(init: write_seeds("manifest", create_seeds()), |input: &[u8]| {
@@ -22,7 +22,7 @@ fuzz_target!(init: write_seeds("manifest", create_seeds()), |input: &[u8]| {
 fn create_seeds() -> [Bytes; 2] {
     let (bytes, segment) = build_segment(&create_records(4), Compression::None);
     let manifest = Manifest {
-        owner: Some(Owner::default()),
+        owner: Some(NamedProcess::default()),
         witnesses: vec!["node".into()],
         logs: vec![LogEntry { batch: 1, segment, embedded_copy: Some(bytes), digest: None }],
         ..Manifest::default()

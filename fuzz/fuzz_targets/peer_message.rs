@@ -10,17 +10,20 @@ use std::time::Duration;
 
 use libfuzzer_sys::fuzz_target;
 use message::{
-    Body, Codec, Confirm, ConfirmEntry, MAX_BODY_BYTES, MemberRecord, Message, OwnerRecord, Revoke,
-    SyncRequest, Update,
+    Body, Codec, Confirm, ConfirmEntry, MAX_BODY_BYTES, MemberRecord, Message, MessageVersion,
+    OwnerRecord, Revoke, SyncRequest, Update,
 };
 use prost::Message as _;
 use tierkv_cache::{CacheDirectory, MemoryDisk, RowCache};
 use tierkv_cluster::{Cluster, ClusterConfig, ClusterContext, MemoryNetwork};
 use tierkv_engine::{Engine, EngineConfig, initialize_cluster};
+use tierkv_format::envelope::Envelope;
 use tierkv_fuzz::{block_on, create_tree_context, write_seeds};
 use tierkv_runtime::Env;
 use tierkv_store::MemoryBackend;
 use tokio::time::sleep;
+
+const REGISTRATION: Envelope = Envelope { name: "registration", magic: *b"TKVN", version: 1 };
 
 fuzz_target!(init: write_seeds("peer_message", create_seeds()), |input: &[u8]| {
     if let Ok(message) = Message::decode(input)
@@ -45,6 +48,8 @@ fn create_seeds() -> impl Iterator<Item = Vec<u8>> {
         is_failed: true,
         cache_location: 1,
         has_abandoned_cache: true,
+        message_version: 3,
+        ..MemberRecord::default()
     };
     let members = vec![create_member("node"), create_member("peer")];
     let owners = vec![OwnerRecord { namespace: 1, sequence: 9, owner: 1 }];
@@ -64,17 +69,26 @@ fn create_seeds() -> impl Iterator<Item = Vec<u8>> {
         Body::Purge(1),
         Body::CheckStore(()),
     ];
-    let wrap_body = |body| Message { sender: 1, stream: 1, number: 1, body: Some(body) };
+    let wrap_body = |body| Message { stream: 1, number: 1, body: Some(body), ..Message::default() };
     bodies.into_iter().map(move |body| wrap_body(body).encode_to_vec())
 }
 
 async fn send_to_node(message: Message) {
     let [address, sender_address] = [1, 2].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
     let (env, network) = (Env::for_test(1), MemoryNetwork::new(1));
-    let store = MemoryBackend::new(1).create_store(&env);
+    let backend = MemoryBackend::new(1);
+    let store = backend.create_store(&env);
     let record =
         initialize_cluster(&env, &store, 2, tierkv_format::FeatureSet::STABLE).await.unwrap();
-    let datagram = Codec::new(&record.secret).encode(&message);
+    let codec = Codec::new(&record);
+    let sender = MemberRecord {
+        node_id: "peer".into(),
+        peer_address: sender_address.to_string(),
+        process_id: 1,
+        message_version: 3,
+        ..MemberRecord::default()
+    };
+    backend.write_object("nodes/peer", REGISTRATION.encode(&sender));
     let (tree_context, row_cache) =
         (create_tree_context(&env, store), RowCache::new(&env, 1 << 16));
     let context = ClusterContext {
@@ -85,10 +99,19 @@ async fn send_to_node(message: Message) {
     let config = ClusterConfig::new("node".to_owned(), "node:7000".to_owned(), address);
     let cluster = Cluster::start(context, config).await.unwrap();
     sleep(Duration::from_secs(1)).await;
+    let recipient: MemberRecord =
+        REGISTRATION.decode(&backend.read_object("nodes/node").unwrap().bytes).unwrap();
+    let message = Message {
+        sender: xxhash_rust::xxh3::xxh3_64(b"peer"),
+        sender_process: sender.process_id,
+        recipient_process: recipient.process_id,
+        ..message
+    };
+    let datagram = codec.encode(MessageVersion::PeerSecret, &message).unwrap();
     network.create_endpoint(sender_address).get_peer_socket().send(address, &datagram);
     sleep(Duration::from_secs(2)).await;
     cluster.get_status();
     let statistics = cluster.get_statistics();
-    assert!(statistics.messages_received_total > 0);
+    assert!(statistics.messages_received_total > 0 && statistics.messages_foreign_total == 0);
     cluster.shut_down().await;
 }

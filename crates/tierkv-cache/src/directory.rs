@@ -78,6 +78,26 @@ impl CacheDirectory {
         self.disk_id
     }
 
+    /// Returns a nonzero ID that stays with the directory's files. If the stored one cannot be read, the
+    /// result is a new ID, because the directory may have been replaced.
+    pub async fn load_persistent_id(&self, env: &Env) -> u64 {
+        const STATE_NAME: &str = "directory-id";
+        const ATTEMPT_COUNT: usize = 3;
+        let new_id = env.next_u64().max(1);
+        for attempt in 1..=ATTEMPT_COUNT {
+            match self.read_state(STATE_NAME).await {
+                Ok(Some(mut bytes)) if bytes.len() == size_of::<u64>() => {
+                    return bytes.get_u64_le();
+                }
+                Err(error) if attempt < ATTEMPT_COUNT || error.kind() != ErrorKind::InvalidData => {
+                }
+                _ if self.write_state(STATE_NAME, &new_id.to_le_bytes()).await.is_ok() => break,
+                _ => {}
+            }
+        }
+        new_id
+    }
+
     pub fn is_usable(&self) -> bool {
         self.lock.is_some()
     }

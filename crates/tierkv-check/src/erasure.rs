@@ -51,6 +51,20 @@ impl<'a> ErasureProbe<'a> {
     }
 
     pub fn run_until_stopped(&mut self) {
+        let (recorder, deployment) = (self.session.recorder, self.deployment);
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                while let Some(deployment) = deployment.filter(|_| recorder.is_running()) {
+                    // Store faults can make it fail.
+                    deployment.forget_former_caches().ok();
+                    std::thread::sleep(MARKER_INTERVAL);
+                }
+            });
+            self.cycle_markers();
+        });
+    }
+
+    fn cycle_markers(&mut self) {
         while self.session.recorder.is_running() {
             self.write_marker();
             if self.live.len() > LIVE_MARKER_COUNT {

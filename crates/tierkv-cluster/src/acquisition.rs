@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tierkv_engine::{Activation, EngineError, Head};
-use tierkv_format::{NamespaceId, Owner};
+use tierkv_format::NamespaceId;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -14,8 +14,9 @@ use crate::detector::get_probe_attempts;
 use crate::member::{Member, NodeKey, NodeState, hash_node_id};
 use crate::message::{Body, NamespaceReport};
 use crate::node::Node;
-use crate::owned::{OwnedNamespace, list_node_ids, maintain_witnesses};
+use crate::owned::{OwnedNamespace, list_processes, maintain_witnesses};
 use crate::purge::Purger;
+use crate::revocation::Unrevocable;
 use crate::routing::LocalState;
 use crate::witness::HeadError;
 use crate::{gossip, handover, registry, revocation};
@@ -36,11 +37,8 @@ enum AcquireError {
     /// Nothing is wrong, but it is not yet this node's turn.
     #[error("the namespace is not available for a takeover yet")]
     Deferred,
-    #[error(
-        "its owner {0} and too many of that node's witnesses are unreachable; start them again or, \
-         if they are certainly dead, run `tierkv node forget`"
-    )]
-    Unrevocable(String),
+    #[error(transparent)]
+    Unrevocable(#[from] Unrevocable),
     #[error(transparent)]
     Engine(#[from] EngineError),
     #[error(transparent)]
@@ -236,23 +234,17 @@ impl Manager {
     ) -> Result<(Arc<OwnedNamespace>, Vec<Arc<Member>>), AcquireError> {
         let (node, namespace) = (&self.node, self.namespace);
         let state = node.get_witness_state(namespace);
-        let create_unrevocable_error = |owner: &Option<Owner>| {
-            AcquireError::Unrevocable(
-                owner.as_ref().map(|owner| owner.node_id.clone()).unwrap_or_default(),
-            )
-        };
         // The future witnesses read the head (N2) while the claim is published.
         let future_witnesses = node.get_layout().witnesses.clone();
-        node.rpc.notify(
-            future_witnesses.iter().map(|witness| witness.peer_address),
-            Body::Inspect(namespace.into()),
-        );
+        node.rpc.notify(&future_witnesses, Body::Inspect(namespace.into()));
         let is_owner_ignored = is_bug_planted("revoke_head_writer_only")
             && head.other.manifest.as_ref().is_some_and(|other| other.epoch < head.manifest.epoch);
-        if !is_owner_ignored && !revocation::is_revocation_possible(node, &head.manifest).await {
+        if !is_owner_ignored
+            && let Err(error) = revocation::check_revocation(node, &head.manifest).await
+        {
             record_probe("cluster.takeover_blocked");
             self.redirect_if_owner_is_running(&head);
-            return Err(create_unrevocable_error(&head.manifest.owner));
+            return Err(error.into());
         }
         let _permit = node.acquisitions.acquire().await;
         // If a peer knows a later manifest, the next head read finds it or reports a rollback.
@@ -270,7 +262,9 @@ impl Manager {
 
         let is_revocation_skipped = is_owner_ignored
             || (is_bug_planted("revoke_before_claim")
-                && revocation::revoke_owner(node, &head.manifest, head.manifest.epoch + 1).await);
+                && revocation::revoke_owner(node, &head.manifest, head.manifest.epoch + 1)
+                    .await
+                    .is_ok());
         let start_time = Instant::now();
         let is_after_failover = !head.manifest.is_released
             && (head.manifest.owner.as_ref())
@@ -280,8 +274,8 @@ impl Manager {
         let manifest = claim.get_manifest();
         let epoch = manifest.epoch;
         node.observe_epoch(namespace, epoch);
-        if !is_revocation_skipped && !revocation::revoke_owner(node, manifest, epoch).await {
-            return Err(create_unrevocable_error(&manifest.owner));
+        if !is_revocation_skipped {
+            revocation::revoke_owner(node, manifest, epoch).await?;
         }
 
         // The activation adopts the wall clock, and the namespace clock never goes back (R4).
@@ -291,12 +285,9 @@ impl Manager {
 
         let witnesses = node.get_layout().witnesses.clone();
         let activation = Activation {
-            owner: Owner {
-                node_id: node.config.node_id.clone(),
-                process_id: node.process_id,
-                disk_id: node.disk_id,
-            },
-            witnesses: list_node_ids(&witnesses),
+            owner: node.get_local_member().to_named_process(),
+            witnesses: list_processes(&witnesses),
+            read_lease_ms: node.config.get_lease_ms(),
             clock_ms: state.clock_ms.load(Ordering::SeqCst),
             purger: Arc::new(Purger(Arc::downgrade(node))),
         };

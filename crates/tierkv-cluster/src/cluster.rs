@@ -22,7 +22,10 @@ use crate::routing::LocalState;
 use crate::service::PeerService;
 use crate::status::{self, ClusterStatistics, ClusterStatus, Topology};
 use crate::worker::Worker;
-use crate::{gossip, handover, health, purge, registry, rollback, store_access, upgrade};
+use crate::{
+    gossip, handover, health, legacy, purge, registration_watch, registry, rollback, store_access,
+    upgrade,
+};
 
 const DEREGISTRATION_TIMEOUT: Duration = Duration::from_secs(3);
 const START_PURGE_ATTEMPT_COUNT: usize = 3;
@@ -75,15 +78,16 @@ impl Cluster {
         {
             tracing::warn!(%error, "cannot store the cluster-wide settings yet");
         }
-        let (member, is_restart) = registry::register(&context, &config).await?;
-        let node = Arc::new(Node::new(&context, config, member));
-        if is_restart {
+        let registration = registry::register(&context, &config).await?;
+        let node = Arc::new(Node::new(&context, config, &registration));
+        if registration.is_restart {
             node.health.lock().record_restart();
         }
         if node.has_unreachable_cache() {
             tracing::error!(
-                "cache_dir or its mount point has changed, so erasure stays pending; stop this node, \
-                 delete the former directory's files, run `tierkv node forget` and start it again"
+                "this node used another cache directory or disk before, so erasure stays pending; once that \
+                 one's files are destroyed, run `tierkv node forget {} --former-caches`",
+                node.config.node_id
             );
         }
         let directory = context.directory;
@@ -94,8 +98,10 @@ impl Cluster {
         let tasks = vec![node.network.spawn_peer_service(&node.env, service)];
         let mut running = Running { node: node.clone(), directory: directory.clone(), tasks };
         running.spawn_task(gossip::run_gossip(node.clone(), gossip_receiver));
-        running.spawn_task(health::watch_registration(node.clone()));
-        registry::discover_members(&node).await?;
+        running.spawn_task(registration_watch::poll_registration(node.clone()));
+        running.spawn_task(registration_watch::rewrite_on_request(node.clone()));
+        registry::add_listed_members(&node).await?;
+        running.spawn_task(legacy::wait_for_recognition(node.clone()));
         gossip::announce_member(&node, &node.get_local_member());
         for peer in node.sample(node.list_peers(|peer| peer.is_live()), 3) {
             gossip::send_sync(&node, &peer);
@@ -186,7 +192,7 @@ impl Cluster {
         }
         // Successors take the registration as proof that this process no longer serves or confirms.
         node.stop();
-        let deregister = registry::renew_registration(node, NodeState::Stopped, 0);
+        let deregister = registration_watch::renew_registration(node, NodeState::Stopped, 0);
         if !matches!(timeout(DEREGISTRATION_TIMEOUT, deregister).await, Ok(Ok(()))) {
             tracing::warn!("cannot record a clean shutdown in the object store");
         }

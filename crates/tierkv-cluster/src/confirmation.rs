@@ -127,13 +127,15 @@ pub struct Confirmation {
 impl Confirmation {
     pub(crate) fn start(state: &Arc<ConfirmationState>) -> Self {
         let is_sole_authority = !state.owned.has_witnesses.load(Ordering::SeqCst)
-            && state.queue.node.pause_guard.is_valid();
+            && state.queue.node.registration.can_serve_alone();
         if is_sole_authority || is_bug_planted("no_confirmation") {
             return Self { state: state.clone(), ticket: CONFIRMED_TICKET };
         }
         let progress = &mut *state.progress.lock();
         let ticket = match progress.lease.map(|lease| (lease, Instant::now())) {
-            Some((lease, now)) if now < lease.expiry_time => {
+            Some((lease, now))
+                if now < lease.expiry_time && state.queue.node.registration.has_recent_read() =>
+            {
                 if now >= lease.renewal_time {
                     progress.lease = Some(Lease { renewal_time: lease.expiry_time, ..lease });
                     state.take_ticket(progress);

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::future::poll_fn;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
@@ -18,7 +19,7 @@ use crate::confirmation::{
     ConfirmationQueue, ConfirmationState, Lease, Progress, get_holdable_clock_ms,
 };
 use crate::error::ClusterError;
-use crate::member::NodeKey;
+use crate::member::{Member, NodeKey};
 use crate::message::{
     Body, Confirm, ConfirmEntry, MAX_DATAGRAM_BYTES, MAX_ROUND_NAMESPACES, Message, Verdict,
 };
@@ -26,6 +27,7 @@ use crate::network::Socket;
 use crate::node::Node;
 use crate::owned::WitnessPlan;
 use crate::pacing::{RoundPacer, RoundTripEstimate};
+use crate::rpc::{Origin, Received};
 
 /// While a round is in flight, the next starts no sooner than this after it.
 const ROUND_SPACING: Duration = Duration::from_micros(250);
@@ -63,7 +65,7 @@ struct Round {
     start_time: Instant,
     plan: Arc<WitnessPlan>,
     entries: Vec<RoundEntry>,
-    datagram: Vec<u8>,
+    request: Message,
     /// The witnesses that were asked at `start_time`.
     first_asked: u8,
     asked: u8,
@@ -74,10 +76,9 @@ struct Round {
 
 impl Round {
     fn ask_witnesses(&mut self, witnesses: u8, node: &Node, socket: &dyn Socket) {
-        for (index, (_, address)) in self.plan.witnesses.iter().enumerate() {
+        for (index, witness) in self.plan.witnesses.iter().enumerate() {
             if witnesses & !self.asked & (1 << index) != 0 {
-                node.counters.messages_sent_total.increment();
-                socket.send(*address, &self.datagram);
+                node.rpc.send_through(socket, &node.rpc.get_endpoint(witness), &mut self.request);
             }
         }
         self.asked |= witnesses;
@@ -137,8 +138,8 @@ impl Confirmer {
             let mut is_early_tick = false;
             tokio::select! {
                 biased;
-                (length, _) = poll_fn(|context| socket.poll_receive(context, &mut buffer)) => {
-                    self.handle_datagram(&buffer[..length]);
+                (length, address) = poll_fn(|context| socket.poll_receive(context, &mut buffer)) => {
+                    self.handle_datagram(address, &buffer[..length]);
                 }
                 () = &mut timer, if is_timer_set => {
                     is_timer_set = false;
@@ -216,19 +217,21 @@ impl Confirmer {
             entries: entries.iter().map(describe_entry).collect(),
             lease_ms: node.config.get_lease_ms(),
         };
-        let datagram = node.rpc.codec.encode(&Message {
-            sender: node.key,
+        // Each witness receives a round at most once, so its number also serves as the sequence number.
+        let request = Message {
             stream: self.stream,
             number: self.round_count,
+            sequence: self.round_count,
             body: Some(Body::Confirm(request)),
-        });
+            ..Message::default()
+        };
         let first_witnesses = self.choose_quorum(&plan);
         let mut round = Round {
             number: self.round_count,
             start_time: now,
             plan,
             entries,
-            datagram,
+            request,
             first_asked: first_witnesses,
             asked: 0,
             answered: 0,
@@ -253,26 +256,27 @@ impl Confirmer {
         while !plan.is_quorum(quorum) {
             let unchosen = (0..plan.witnesses.len()).filter(|index| quorum & (1 << index) == 0);
             let best =
-                unchosen.min_by_key(|&index| self.missed_rounds.get(&plan.witnesses[index].0));
+                unchosen.min_by_key(|&index| self.missed_rounds.get(&plan.witnesses[index].key));
             quorum |= 1 << best.expect("all witnesses are a quorum");
         }
         quorum
     }
 
-    fn handle_datagram(&mut self, datagram: &[u8]) {
+    fn handle_datagram(&mut self, address: SocketAddr, datagram: &[u8]) {
         let node = &self.node;
-        node.counters.messages_received_total.increment();
-        let Ok(Message { sender, stream, number, body: Some(Body::Verdicts(verdicts)) }) =
-            node.rpc.codec.decode(datagram)
+        let Some(Received { origin, body: Body::Verdicts(verdicts), .. }) =
+            node.rpc.decode(address, datagram)
         else {
-            return node.counters.messages_rejected_total.increment();
+            return;
         };
+        let Origin { sender, stream, number } = origin;
         let Ok(round_index) = self.rounds.binary_search_by_key(&number, |round| round.number)
         else {
             return;
         };
         let round = &mut self.rounds[round_index];
-        let Some(witness_index) = round.plan.find_witness(sender) else { return };
+        let is_sender = |witness: &Arc<Member>| node.rpc.get_endpoint(witness).is_sender(&sender);
+        let Some(witness_index) = round.plan.witnesses.iter().position(is_sender) else { return };
         if stream != self.stream || verdicts.len() != round.entries.len() {
             return;
         }
@@ -280,12 +284,12 @@ impl Confirmer {
             self.round_trip.record_sample(round.start_time.elapsed());
         }
         if verdicts.contains(&(Verdict::Abstained as u8)) {
-            self.missed_rounds.insert(sender, number);
+            self.missed_rounds.insert(sender.key, number);
             round.ask_witnesses(u8::MAX, node, &*self.socket);
         } else {
             round.answered |= 1 << witness_index;
         }
-        let mut is_complete = true;
+        let (can_use_votes, mut is_complete) = (node.registration.has_recent_read(), true);
         for (entry, verdict) in round.entries.iter_mut().zip(verdicts) {
             if verdict == Verdict::Superseded as u8 {
                 record_probe("cluster.confirmation_superseded");
@@ -294,7 +298,7 @@ impl Confirmer {
             } else if verdict == Verdict::Confirmed as u8 {
                 entry.confirmed_by |= 1 << witness_index;
             }
-            if !round.plan.is_quorum(entry.confirmed_by) {
+            if !round.plan.is_quorum(entry.confirmed_by) || !can_use_votes {
                 is_complete = false;
             } else if !round.plan.has_empty_set() {
                 let held_clock_ms = entry.clock_ms.min(get_holdable_clock_ms(node));
@@ -307,7 +311,7 @@ impl Confirmer {
                         expiry_time: round.start_time + lease * 9 / 10,
                     });
                 });
-            } else if node.pause_guard.is_valid() && !entry.needs_clock() {
+            } else if node.registration.can_serve_alone() && !entry.needs_clock() {
                 // A successor that finds the empty set asks no witness for the clock.
                 entry.state.update(|progress| progress.record_success(entry.attempt, 0));
             } else {
@@ -329,9 +333,9 @@ impl Confirmer {
             }
             let is_resolved = round.entries.iter().all(RoundEntry::is_resolved);
             if !std::mem::replace(&mut round.is_hedged, true) {
-                for (index, (key, _)) in round.plan.witnesses.iter().enumerate() {
+                for (index, witness) in round.plan.witnesses.iter().enumerate() {
                     if round.asked & !round.answered & (1 << index) != 0 {
-                        self.missed_rounds.insert(*key, round.number);
+                        self.missed_rounds.insert(witness.key, round.number);
                     }
                 }
                 if !is_resolved && !round.plan.witnesses.is_empty() {

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -19,6 +20,8 @@ use crate::rpc::Attempts;
 /// Asked in addition to this node's neighbors, which may all have failed with the suspect.
 const RANDOM_HELPER_COUNT: usize = 2;
 const NEIGHBOR_HELPER_COUNT: usize = 4;
+/// Peers ignore a new process until they have read its registration (V4), which may take this long.
+const ADMISSION_TIME: Duration = Duration::from_secs(2);
 
 pub(crate) async fn monitor_peers(node: Arc<Node>) {
     let mut monitors: BTreeMap<NodeKey, Task<()>> = BTreeMap::new();
@@ -37,13 +40,17 @@ pub(crate) async fn monitor_peers(node: Arc<Node>) {
 async fn monitor_peer(node: Arc<Node>, key: NodeKey) {
     let interval = node.config.heartbeat_interval;
     let heartbeats = Attempts { count: node.config.missed_heartbeat_limit, interval };
+    let mut has_answered = false;
     loop {
         // The record is read before the pings, so the verdict cannot apply to a later incarnation.
         if let Some(peer) = node.get_member(key).filter(|peer| peer.is_live()) {
             let is_failed = tokio::select! {
                 biased;
                 // Heartbeats continue during the probes.
-                Some(_) = node.rpc.ping(&peer, Attempts { count: heartbeats.count + 4, interval }) => false,
+                Some(_) = node.rpc.ping(&peer, Attempts { count: heartbeats.count + 4, interval }) => {
+                    has_answered = true;
+                    false
+                }
                 is_failed = async {
                     for _ in 0..heartbeats.count {
                         sleep(interval).await;
@@ -51,8 +58,14 @@ async fn monitor_peer(node: Arc<Node>, key: NodeKey) {
                     is_unreachable_for_others(&node, &peer).await
                 } => is_failed,
             };
-            let record = Member { is_failed, ..Member::clone(&peer) };
-            if is_failed && !node.is_stopped() && gossip::merge_member(&node, record.clone()) {
+
+            let is_expected_to_answer = has_answered || node.start_time.elapsed() >= ADMISSION_TIME;
+            let record = peer.create_failure_report();
+            if is_failed
+                && is_expected_to_answer
+                && !node.is_stopped()
+                && gossip::merge_member(&node, record.clone())
+            {
                 tracing::warn!(node_id = peer.node_id, "declared a node failed");
                 node.counters.failures_declared_total.increment();
                 gossip::announce_member_later(&node, record);

@@ -70,10 +70,10 @@ pub(crate) fn sync_with_random_peer(node: &Node) {
     }
 }
 
-pub(crate) fn send_sync(node: &Node, peer: &Member) {
+pub(crate) fn send_sync(node: &Node, peer: &Arc<Member>) {
     let members = vec![node.get_local_member().to_record(), peer.to_record()];
     let digests = node.view.lock().get_digests();
-    node.rpc.notify([peer.peer_address], Body::Sync(SyncRequest { digests, members }));
+    node.rpc.notify([peer], Body::Sync(SyncRequest { digests, members }));
 }
 
 fn answer_sync(node: &Arc<Node>, origin: Origin, request: SyncRequest) {
@@ -88,8 +88,8 @@ fn answer_sync(node: &Arc<Node>, origin: Origin, request: SyncRequest) {
     for update in updates {
         node.rpc.reply(origin, Body::SyncReply(update));
     }
-    if let Some(sender) = node.get_member(origin.sender).filter(|sender| sender.is_failed) {
-        node.rpc.notify([sender.peer_address], create_member_update(&sender));
+    if let Some(sender) = node.get_member(origin.sender.key).filter(|sender| sender.is_failed) {
+        node.rpc.notify([&sender], create_member_update(&sender));
     }
 }
 
@@ -106,6 +106,7 @@ fn merge_update(node: &Node, update: Update) -> bool {
 }
 
 /// Returns whether the view changed. Of the records of this node, only its failure is accepted.
+/// `member` must come from the store or from an accepted message, because its process is admitted (V4).
 pub(crate) fn merge_member(node: &Node, member: Member) -> bool {
     let mut view = node.view.lock();
     let is_local = member.key == node.key;
@@ -118,11 +119,13 @@ pub(crate) fn merge_member(node: &Node, member: Member) -> bool {
             return false;
         }
     }
-    let is_failed = member.is_failed;
+    let (key, is_failed) = (member.key, member.is_failed);
     let is_changed = view.merge_member(member);
     if is_changed {
         if is_local {
             node.is_reported_failed.store(is_failed, Ordering::Relaxed);
+        } else if let Some(member) = view.get_member(key) {
+            node.admission.lock().admit_process(member);
         }
         node.view_changed.notify_one();
     }
@@ -196,5 +199,5 @@ fn create_member_update(member: &Member) -> Body {
 
 fn broadcast(node: &Node, body: Body, extra_recipient: Option<NodeKey>) {
     let peers = node.list_peers(|peer| peer.is_live() || Some(peer.key) == extra_recipient);
-    node.rpc.notify(peers.iter().map(|peer| peer.peer_address), body);
+    node.rpc.notify(&peers, body);
 }

@@ -1,18 +1,17 @@
-//! A node's checks of itself: pauses, isolation, its clock and its registration.
+//! A node's declared state, and its checks for isolation and for members that gossip has missed.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tierkv_runtime::instrument::record_probe;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
-use crate::error::ClusterError;
 use crate::gossip;
 use crate::member::{Member, NodeState};
 use crate::message::Body;
 use crate::node::Node;
-use crate::registry::{self, Registration};
+use crate::registry;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(200);
 const ISOLATION_TICK_COUNT: u32 = 5;
@@ -20,44 +19,7 @@ const ISOLATION_TICK_COUNT: u32 = 5;
 const COMMIT_PAUSE_TICK_COUNT: u64 = 6;
 /// The pause repeats after this many ticks, for a successor that was not ready during the first.
 const COMMIT_PAUSE_PERIOD_TICK_COUNT: u64 = 50;
-/// A longer gap between two ticks is a pause.
-const PAUSE_THRESHOLD: Duration = Duration::from_secs(1);
-/// How often an owner without witnesses reads its registration.
-const SOLE_OWNER_POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// How long the replacement of an owner without witnesses waits for it to notice (T2).
-pub(crate) const REPLACEMENT_DELAY: Duration =
-    PAUSE_THRESHOLD.saturating_add(SOLE_OWNER_POLL_INTERVAL);
-const POLL_INTERVAL: Duration = Duration::from_secs(2);
-const POLL_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// Whether an owner without witnesses may answer reads by itself (T2 with `k = 0`). After a pause
-/// it may not, until the store has shown that it is still the registered process.
-pub(crate) struct PauseGuard {
-    origin: Instant,
-    valid_until_ms: AtomicU64,
-}
-
-impl PauseGuard {
-    pub fn new() -> Self {
-        let valid_until_ms = AtomicU64::new(PAUSE_THRESHOLD.as_millis() as u64);
-        Self { origin: Instant::now(), valid_until_ms }
-    }
-
-    #[inline]
-    pub fn is_valid(&self) -> bool {
-        self.is_valid_at(Instant::now())
-    }
-
-    #[inline]
-    fn is_valid_at(&self, time: Instant) -> bool {
-        ((time - self.origin).as_millis() as u64) < self.valid_until_ms.load(Ordering::SeqCst)
-    }
-
-    fn renew(&self, time: Instant) {
-        let valid_until = time - self.origin + PAUSE_THRESHOLD;
-        self.valid_until_ms.fetch_max(valid_until.as_millis() as u64, Ordering::SeqCst);
-    }
-}
+const MEMBER_POLL_INTERVAL: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub(crate) struct Health {
@@ -125,10 +87,7 @@ pub(crate) async fn run_ticker(node: Arc<Node>) {
     let mut failed_tick_count = 0;
     loop {
         sleep(TICK_INTERVAL).await;
-        let now = Instant::now();
-        if node.pause_guard.is_valid_at(now) {
-            node.pause_guard.renew(now);
-        }
+        node.registration.record_tick();
         let layout = node.get_layout();
         if layout.live_count <= 1 {
             node.silent_tick_count.store(0, Ordering::Relaxed);
@@ -136,8 +95,7 @@ pub(crate) async fn run_ticker(node: Arc<Node>) {
         let silent_tick_count = node.silent_tick_count.fetch_add(1, Ordering::Relaxed);
         if silent_tick_count > 0 {
             let peers = node.sample(node.list_peers(Member::is_live), 3);
-            let addresses = peers.iter().chain(&layout.witnesses).map(|peer| peer.peer_address);
-            node.rpc.notify(addresses, Body::Ping(()));
+            node.rpc.notify(peers.iter().chain(&layout.witnesses), Body::Ping(()));
         }
         let is_isolated = silent_tick_count >= ISOLATION_TICK_COUNT;
         if node.is_isolated.swap(is_isolated, Ordering::Relaxed) != is_isolated {
@@ -160,54 +118,11 @@ pub(crate) async fn run_ticker(node: Arc<Node>) {
     }
 }
 
-/// Polls this node's registration, and stops the node if another process or an operator replaced it.
-pub(crate) async fn watch_registration(node: Arc<Node>) {
-    while !node.is_stopped() {
-        let start_time = Instant::now();
-        match poll_registration(&node).await {
-            Err(error @ (ClusterError::Superseded(_) | ClusterError::Forgotten(_))) => {
-                record_probe("cluster.superseded");
-                tracing::error!(%error, "this node stops");
-                node.stop();
-                node.fatal_error.send_replace(Some(error));
-            }
-            Err(_) => {}
-            Ok(()) => node.pause_guard.renew(start_time),
-        }
-        while {
-            sleep(SOLE_OWNER_POLL_INTERVAL).await;
-            let is_urgent = !node.pause_guard.is_valid()
-                || node.reported_generation.load(Ordering::Relaxed) > 0
-                || node.list_owned().iter().any(|owned| owned.get_plan().has_empty_set());
-            !is_urgent && start_time.elapsed() < POLL_INTERVAL
-        } {}
-    }
-}
-
-async fn poll_registration(node: &Node) -> Result<(), ClusterError> {
-    let node_id = &node.config.node_id;
-    let reported_generation = node.reported_generation.swap(0, Ordering::Relaxed);
-    let read = registry::read_registration(&node.store, node_id);
-    // Without witnesses, only this request can detect a successor, so it outlasts a slow store.
-    let read_timeout =
-        if node.get_layout().witnesses.is_empty() { POLL_TIMEOUT * 10 } else { POLL_TIMEOUT };
-    let registration = timeout(read_timeout, read).await.unwrap_or_else(|_| {
-        Err(ClusterError::Registration { node_id: node_id.clone(), reason: "timeout".into() })
-    })?;
-    registry::check_registration(node, &registration)?;
-    let is_current = matches!(registration, Registration::Intact(..)) && reported_generation == 0;
-    if is_current || node.is_stopped() {
-        return Ok(());
-    }
-    record_probe("cluster.registration_renewed");
-    registry::renew_registration(node, NodeState::Active, reported_generation).await
-}
-
 /// Finds registrations that gossip has missed: new nodes, and nodes that an operator has forgotten.
 pub(crate) async fn watch_members(node: Arc<Node>) {
     let mut listing_time = Instant::now();
     loop {
-        sleep(node.env.apply_jitter(POLL_INTERVAL * 2)).await;
+        sleep(node.env.apply_jitter(MEMBER_POLL_INTERVAL)).await;
         let is_isolated = node.is_isolated();
         let silent_peers = node.list_peers(|peer| {
             peer.state != NodeState::Forgotten && (is_isolated || !peer.is_live())
@@ -219,7 +134,7 @@ pub(crate) async fn watch_members(node: Arc<Node>) {
         let listing_interval = Duration::from_secs(node.get_layout().live_count.max(10) as u64);
         if listing_time.elapsed() >= listing_interval {
             listing_time = Instant::now();
-            if let Err(error) = registry::discover_members(&node).await {
+            if let Err(error) = registry::add_listed_members(&node).await {
                 tracing::debug!(%error, "cannot list the registered nodes");
             }
         }

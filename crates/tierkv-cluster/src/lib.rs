@@ -1,7 +1,8 @@
 //! Membership, placement, failover and read confirmation, with no central server.
 //!
 //! The manifest alone decides who owns a namespace. Safety rests on takeover (T1-T3: `acquisition`,
-//! `revocation`), the witnesses (N1, N2: `witness`) and confirmation (R1, R2, R4: `confirmation`,
+//! `revocation`, `tally`), process identity (V1-V4: `registration_watch`, `admission`, `inbox`),
+//! the witnesses (N1, N2: `witness`) and confirmation (R1, R2, R4: `confirmation`,
 //! `confirmer`). Membership, failure detection, placement and routing are hints: if they are wrong,
 //! requests are delayed but never answered wrongly. Rule names refer to `docs/protocol.md`.
 //!
@@ -9,6 +10,7 @@
 //! worker thread confirms its own reads through its own socket. Everything else is a control task.
 
 mod acquisition;
+mod admission;
 mod clients;
 mod clock_check;
 mod cluster;
@@ -21,7 +23,10 @@ mod error;
 mod gossip;
 mod handover;
 mod health;
+mod inbox;
 mod incarnation;
+mod legacy;
+mod liveness;
 mod member;
 mod message;
 mod network;
@@ -30,6 +35,8 @@ mod owned;
 mod pacing;
 mod placement;
 mod purge;
+mod registration;
+mod registration_watch;
 mod registry;
 mod revocation;
 mod rollback;
@@ -38,6 +45,7 @@ mod rpc;
 mod service;
 mod status;
 mod store_access;
+mod tally;
 mod upgrade;
 mod view;
 mod witness;
@@ -50,9 +58,9 @@ pub use config::ClusterConfig;
 pub use confirmation::Confirmation;
 pub use error::{ClusterError, ConfirmError};
 pub use incarnation::Incarnation;
+pub use liveness::{ensure_no_node_runs, forget_former_caches, forget_node};
 pub use member::NodeState;
 pub use network::{MemoryNetwork, Network, NetworkFaults, Socket, UdpNetwork};
-pub use registry::{ensure_no_node_runs, forget_node};
 pub use status::{
     ClusterStatistics, ClusterStatus, NamespaceStatus, NodeInfo, SlotRange, Topology,
 };

@@ -3,10 +3,10 @@
 use std::net::SocketAddr;
 
 use serde::Serialize;
-use tierkv_format::FeatureSet;
+use tierkv_format::{FeatureSet, NamedProcess};
 
 use crate::config::{MAX_ADDRESS_BYTES, validate_name};
-use crate::message::MemberRecord;
+use crate::message::{MemberRecord, MessageVersion};
 
 /// The hash of a node ID, which stands for it in messages and in placement.
 pub(crate) type NodeKey = u64;
@@ -43,7 +43,7 @@ pub(crate) struct Member {
     pub disk_id: u64,
     /// The time of the ID's first registration, which orders the joins for placement.
     pub joined_ms: u64,
-    /// Increases with each write of the registration.
+    /// Increases when the registration gets another process or state.
     pub generation: u64,
     /// Increases when the process changes its state or refutes its failure. 0 in the store.
     pub incarnation: u64,
@@ -52,10 +52,11 @@ pub(crate) struct Member {
     pub is_failed: bool,
     /// The [`cache_location`](crate::ClusterConfig::cache_location) of the last usable directory.
     pub cache_location: u64,
-    /// An earlier process used another location. Only `node forget` clears this.
+    /// An earlier process used, or may have used, another cache directory. Only `node forget` clears this.
     pub has_abandoned_cache: bool,
-    /// Reliable only in a registration, because a node of release 0.1.0 omits it from gossip.
     pub supported_features: FeatureSet,
+    /// The latest version for which the process had the key at its start.
+    pub message_version: MessageVersion,
 }
 
 impl Member {
@@ -77,6 +78,21 @@ impl Member {
         !self.is_failed && self.state == NodeState::Active
     }
 
+    /// Returns the record that declares this member failed. It also overrides the state changes that the
+    /// member makes before it learns of the failure, so that it cannot become live unaware (A2).
+    pub fn create_failure_report(&self) -> Self {
+        const STATE_CHANGE_MASK: u64 = (1 << 20) - 1;
+        Self { incarnation: self.incarnation | STATE_CHANGE_MASK, is_failed: true, ..self.clone() }
+    }
+
+    pub fn to_named_process(&self) -> NamedProcess {
+        NamedProcess {
+            node_id: self.node_id.clone(),
+            process_id: self.process_id,
+            disk_id: self.disk_id,
+        }
+    }
+
     pub fn to_record(&self) -> MemberRecord {
         MemberRecord {
             node_id: self.node_id.clone(),
@@ -93,6 +109,8 @@ impl Member {
             cache_location: self.cache_location,
             has_abandoned_cache: self.has_abandoned_cache,
             supported_feature_bits: self.supported_features.to_bits(),
+            message_version: self.message_version.into(),
+            details: None,
         }
     }
 
@@ -106,6 +124,7 @@ impl Member {
             key: hash_node_id(&record.node_id),
             peer_address: record.peer_address.parse().ok()?,
             state: record.state.try_into().ok()?,
+            message_version: record.message_version.max(1).try_into().ok()?,
             node_id: record.node_id,
             zone: record.zone,
             address: record.address,
@@ -143,6 +162,7 @@ impl Member {
             cache_location: 0,
             has_abandoned_cache: false,
             supported_features: FeatureSet::SUPPORTED,
+            message_version: MessageVersion::PeerSecret,
         }
     }
 }

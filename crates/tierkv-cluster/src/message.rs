@@ -1,15 +1,27 @@
 //! Peer messages and their authenticated encoding. See `docs/formats/peer-messages.md`.
 
+use std::sync::OnceLock;
+
 use prost::Message as _;
+use tierkv_format::ClusterRecord;
 
 /// Fits an Ethernet frame with IPv6 and UDP headers, so that no message is fragmented.
-pub(crate) const MAX_DATAGRAM_BYTES: usize = 1400;
-/// The room for the records of an [`Update`], after the header and the tag.
-pub(crate) const MAX_BODY_BYTES: usize = MAX_DATAGRAM_BYTES - 64;
+pub(crate) const MAX_DATAGRAM_BYTES: usize = 1440;
+/// The room for the records of an [`Update`], within the 1,400 bytes that release 0.1.0 receives.
+pub(crate) const MAX_BODY_BYTES: usize = 1300;
 pub(crate) const MAX_ROUND_NAMESPACES: usize = 32;
 
-const VERSION: u8 = 1;
 const TAG_BYTES: usize = 16;
+
+/// The first byte of a datagram.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, prost::Enumeration)]
+pub(crate) enum MessageVersion {
+    /// Release 0.1.0: no process IDs and no sequence number.
+    Legacy = 1,
+    /// The key is derived from the secret that request digests also use.
+    SharedSecret = 2,
+    PeerSecret = 3,
+}
 
 #[derive(Clone, PartialEq, prost::Message)]
 pub(crate) struct Message {
@@ -21,6 +33,14 @@ pub(crate) struct Message {
     pub stream: u64,
     #[prost(uint64, tag = "3")]
     pub number: u64,
+    /// 0 from a tool, which may only ping.
+    #[prost(fixed64, tag = "35")]
+    pub sender_process: u64,
+    #[prost(fixed64, tag = "36")]
+    pub recipient_process: u64,
+    /// Never repeats for one sender, recipient and `stream`, not even when a request is sent again.
+    #[prost(uint64, tag = "37")]
+    pub sequence: u64,
     #[prost(
         oneof = "Body",
         tags = "4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 55, 56"
@@ -74,6 +94,17 @@ pub(crate) enum Body {
     Client(crate::clients::ClientRequest),
     #[prost(message, tag = "56")]
     ClearToken(crate::clients::ClearToken),
+}
+
+impl Body {
+    /// Returns the member records, if this is a gossip message.
+    pub fn get_members_mut(&mut self) -> Option<&mut Vec<MemberRecord>> {
+        match self {
+            Self::Update(update) | Self::SyncReply(update) => Some(&mut update.members),
+            Self::Sync(request) => Some(&mut request.members),
+            _ => None,
+        }
+    }
 }
 
 /// A confirmation round (R1).
@@ -197,6 +228,42 @@ pub(crate) struct MemberRecord {
     pub has_abandoned_cache: bool,
     #[prost(uint64, tag = "15")]
     pub supported_feature_bits: u64,
+    /// 0 stands for [`MessageVersion::Legacy`].
+    #[prost(int32, tag = "35")]
+    pub message_version: i32,
+    #[prost(message, optional, tag = "36")]
+    pub details: Option<RegistrationDetails>,
+}
+
+/// The part of a registration that is not gossiped.
+#[derive(Clone, PartialEq, prost::Message)]
+pub(crate) struct RegistrationDetails {
+    /// The persistent ID of the last usable cache directory, or 0.
+    #[prost(fixed64, tag = "1")]
+    pub cache_id: u64,
+    /// The node's earlier processes, latest first.
+    #[prost(message, repeated, tag = "2")]
+    pub predecessors: Vec<Predecessor>,
+    /// A random number that a tool has written to learn whether the process runs, or 0.
+    #[prost(fixed64, tag = "3")]
+    pub challenge: u64,
+    #[prost(bool, tag = "4")]
+    pub is_challenge_answered: bool,
+}
+
+impl RegistrationDetails {
+    pub fn has_open_challenge(&self) -> bool {
+        self.challenge != 0 && !self.is_challenge_answered
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub(crate) struct Predecessor {
+    #[prost(fixed64, tag = "1")]
+    pub process_id: u64,
+    /// It recorded its stop, was forgotten, or released the lock that its successor holds (V2).
+    #[prost(bool, tag = "2")]
+    pub has_exited: bool,
 }
 
 /// A routing hint: manifest number `sequence` of `namespace` names `owner`.
@@ -214,50 +281,76 @@ pub(crate) struct OwnerRecord {
 pub(crate) enum DecodeError {
     #[error("the datagram's authentication tag is wrong")]
     Unauthenticated,
-    #[error("the datagram has version {0}, expected {VERSION}")]
+    #[error("the datagram has version {0}, for which there is no key")]
     UnknownVersion(u8),
     #[error("the datagram is malformed")]
     Malformed,
 }
 
 /// Encodes and authenticates the messages of one cluster.
-#[derive(Clone)]
 pub(crate) struct Codec {
-    key: [u8; 32],
+    shared_key: [u8; 32],
+    peer_key: OnceLock<[u8; 32]>,
 }
 
 impl Codec {
-    pub fn new(cluster_secret: &[u8; 32]) -> Self {
-        Self { key: blake3::derive_key("tierkv peer message authentication", cluster_secret) }
+    pub fn new(record: &ClusterRecord) -> Self {
+        let codec = Self { shared_key: derive_key(&record.secret), peer_key: OnceLock::new() };
+        codec.adopt_peer_secret(record);
+        codec
     }
 
-    pub fn encode(&self, message: &Message) -> Vec<u8> {
+    pub fn adopt_peer_secret(&self, record: &ClusterRecord) {
+        if let Some(secret) = &record.peer_secret {
+            self.peer_key.get_or_init(|| derive_key(secret));
+        }
+    }
+
+    pub fn get_latest_version(&self) -> MessageVersion {
+        self.peer_key.get().map_or(MessageVersion::SharedSecret, |_| MessageVersion::PeerSecret)
+    }
+
+    /// Returns `None` if the key of `version` is not known yet.
+    pub fn encode(&self, version: MessageVersion, message: &Message) -> Option<Vec<u8>> {
+        let key = self.get_key(version)?;
         let mut datagram = Vec::with_capacity(1 + message.encoded_len() + TAG_BYTES);
-        datagram.push(VERSION);
+        datagram.push(version as u8);
         message.encode(&mut datagram).expect("a Vec grows as needed");
-        datagram.extend(self.compute_tag(&datagram).to_le_bytes());
+        datagram.extend(compute_tag(key, &datagram).to_le_bytes());
         debug_assert!(datagram.len() <= MAX_DATAGRAM_BYTES, "{} bytes", datagram.len());
-        datagram
+        Some(datagram)
     }
 
-    /// Parses nothing before the tag is verified.
-    pub fn decode(&self, datagram: &[u8]) -> Result<Message, DecodeError> {
-        let (content, tag) = datagram.split_last_chunk().ok_or(DecodeError::Malformed)?;
+    /// Parses nothing but the version before the tag is verified.
+    pub fn decode(&self, datagram: &[u8]) -> Result<(MessageVersion, Message), DecodeError> {
+        let Some((content @ [number, encoded @ ..], tag)) = datagram.split_last_chunk() else {
+            return Err(DecodeError::Malformed);
+        };
+        let version = MessageVersion::try_from(i32::from(*number)).ok();
+        let (version, key) = (version.and_then(|version| Some((version, self.get_key(version)?))))
+            .ok_or(DecodeError::UnknownVersion(*number))?;
         // One integer comparison takes the same time wherever the tags differ.
-        if self.compute_tag(content) != u128::from_le_bytes(*tag) {
+        if compute_tag(key, content) != u128::from_le_bytes(*tag) {
             return Err(DecodeError::Unauthenticated);
         }
-        match content {
-            [VERSION, encoded @ ..] => Message::decode(encoded).map_err(|_| DecodeError::Malformed),
-            [version, ..] => Err(DecodeError::UnknownVersion(*version)),
-            [] => Err(DecodeError::Malformed),
-        }
+        Ok((version, Message::decode(encoded).map_err(|_| DecodeError::Malformed)?))
     }
 
-    fn compute_tag(&self, content: &[u8]) -> u128 {
-        let hash = blake3::keyed_hash(&self.key, content);
-        u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    fn get_key(&self, version: MessageVersion) -> Option<&[u8; 32]> {
+        match version {
+            MessageVersion::Legacy | MessageVersion::SharedSecret => Some(&self.shared_key),
+            MessageVersion::PeerSecret => self.peer_key.get(),
+        }
     }
+}
+
+fn derive_key(secret: &[u8; 32]) -> [u8; 32] {
+    blake3::derive_key("tierkv peer message authentication", secret)
+}
+
+fn compute_tag(key: &[u8; 32], content: &[u8]) -> u128 {
+    let hash = blake3::keyed_hash(key, content);
+    u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }
 
 #[cfg(test)]

@@ -6,16 +6,35 @@ use crate::config::{MAX_ADDRESS_BYTES, MAX_NAME_BYTES};
 use crate::member::Member;
 use crate::view::BUCKET_COUNT;
 
+const VERSION: MessageVersion = MessageVersion::PeerSecret;
+
+fn create_codec_with(peer_secret: Option<[u8; 32]>) -> Codec {
+    Codec::new(&ClusterRecord { peer_secret, ..ClusterRecord::default() })
+}
+
 fn create_codec() -> Codec {
-    Codec::new(&[7; 32])
+    create_codec_with(Some([7; 32]))
+}
+
+fn encode_message(message: &Message) -> Vec<u8> {
+    create_codec().encode(VERSION, message).unwrap()
 }
 
 fn wrap_body(body: Body) -> Message {
-    Message { sender: u64::MAX, stream: u64::MAX, number: u64::MAX, body: Some(body) }
+    let [sender, stream, number, sender_process, recipient_process, sequence] = [u64::MAX; 6];
+    Message {
+        sender,
+        stream,
+        number,
+        sender_process,
+        recipient_process,
+        sequence,
+        body: Some(body),
+    }
 }
 
 fn append_tag(mut content: Vec<u8>) -> Vec<u8> {
-    content.extend(create_codec().compute_tag(&content).to_le_bytes());
+    content.extend(compute_tag(create_codec().get_key(VERSION).unwrap(), &content).to_le_bytes());
     content
 }
 
@@ -49,13 +68,17 @@ proptest! {
     #[test]
     fn message_round_trips_and_any_damage_is_rejected(body in generate_body(), index: usize) {
         let message = wrap_body(body);
-        let datagram = create_codec().encode(&message);
-        prop_assert_eq!(create_codec().decode(&datagram), Ok(message));
+        let datagram = encode_message(&message);
+        prop_assert_eq!(create_codec().decode(&datagram), Ok((VERSION, message)));
         prop_assert!(create_codec().decode(&datagram[..index % datagram.len()]).is_err());
-        prop_assert_eq!(Codec::new(&[8; 32]).decode(&datagram), Err(DecodeError::Unauthenticated));
+        prop_assert_eq!(create_codec_with(Some([8; 32])).decode(&datagram), Err(DecodeError::Unauthenticated));
         let mut damaged = datagram.clone();
         damaged[index / 8 % datagram.len()] ^= 1 << (index % 8);
-        prop_assert_eq!(create_codec().decode(&damaged), Err(DecodeError::Unauthenticated));
+        let expected = match damaged[0] {
+            1..=3 => DecodeError::Unauthenticated,
+            version => DecodeError::UnknownVersion(version),
+        };
+        prop_assert_eq!(create_codec().decode(&damaged), Err(expected));
     }
 
     #[test]
@@ -68,9 +91,9 @@ proptest! {
             let length = encoded.len();
             encoded[index % length] = byte;
         }
-        match create_codec().decode(&append_tag([vec![VERSION], encoded].concat())) {
-            Ok(message) => {
-                prop_assert_eq!(create_codec().decode(&create_codec().encode(&message)), Ok(message));
+        match create_codec().decode(&append_tag([vec![VERSION as u8], encoded].concat())) {
+            Ok((_, message)) => {
+                prop_assert_eq!(create_codec().decode(&encode_message(&message)), Ok((VERSION, message)));
             }
             Err(error) => prop_assert_eq!(error, DecodeError::Malformed),
         }
@@ -78,8 +101,12 @@ proptest! {
 }
 
 #[test]
-fn later_version_is_refused() {
-    assert_eq!(create_codec().decode(&append_tag(vec![2])), Err(DecodeError::UnknownVersion(2)));
+fn version_without_a_key_is_refused() {
+    assert_eq!(
+        create_codec_with(None).decode(&append_tag(vec![3])),
+        Err(DecodeError::UnknownVersion(3))
+    );
+    assert_eq!(create_codec().decode(&append_tag(vec![4])), Err(DecodeError::UnknownVersion(4)));
 }
 
 #[test]
@@ -106,11 +133,13 @@ fn largest_messages_fit_one_datagram() {
         is_failed: true,
         cache_location: maximum,
         has_abandoned_cache: true,
+        message_version: VERSION.into(),
+        details: None,
     };
     for body in [
         Body::Confirm(Confirm { entries: vec![entry; MAX_ROUND_NAMESPACES], lease_ms: maximum }),
         Body::Sync(SyncRequest { digests: vec![1; BUCKET_COUNT], members: vec![member; 2] }),
     ] {
-        assert!(create_codec().encode(&wrap_body(body)).len() <= MAX_DATAGRAM_BYTES);
+        assert!(encode_message(&wrap_body(body)).len() <= MAX_DATAGRAM_BYTES);
     }
 }

@@ -13,18 +13,22 @@ use tierkv_store::Store;
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::Instant;
 
+use crate::admission::Admission;
 use crate::clients::ClientState;
 use crate::cluster::ClusterContext;
 use crate::config::ClusterConfig;
 use crate::controller::Layout;
 use crate::error::ClusterError;
 use crate::handover::MoveLimiter;
-use crate::health::{Health, PauseGuard};
+use crate::health::Health;
 use crate::incarnation::CurrentIncarnation;
 use crate::member::{Member, NodeKey, NodeState};
 use crate::message::Codec;
 use crate::network::Network;
 use crate::owned::OwnedNamespace;
+use crate::registration_watch::RegistrationWatch;
+use crate::registry::NewRegistration;
+use crate::revocation::Supersessions;
 use crate::routing::{Destination, LocalState, RouteTable};
 use crate::rpc::Rpc;
 use crate::status::Counters;
@@ -60,7 +64,9 @@ pub(crate) struct Node {
     pub standby_namespaces: Mutex<Vec<NamespaceId>>,
 
     pub health: Mutex<Health>,
-    pub pause_guard: PauseGuard,
+    pub registration: RegistrationWatch,
+    pub admission: Mutex<Admission>,
+    pub supersessions: Supersessions,
     /// Ticks of the peer thread since it last received a reply.
     pub silent_tick_count: AtomicU32,
     pub is_isolated: AtomicBool,
@@ -80,12 +86,17 @@ pub(crate) struct Node {
 }
 
 impl Node {
-    pub fn new(context: &ClusterContext, config: ClusterConfig, member: Member) -> Self {
+    pub fn new(
+        context: &ClusterContext,
+        config: ClusterConfig,
+        registration: &NewRegistration,
+    ) -> Self {
+        let member = &registration.member;
         let ClusterContext { engine, network, .. } = context;
         let (env, cluster_record) = (engine.get_env(), engine.get_cluster_record());
         let namespace_count = cluster_record.namespace_count;
         let counters = Arc::new(Counters::default());
-        let codec = Codec::new(&cluster_record.secret);
+        let codec = Codec::new(cluster_record);
         let socket = network.get_peer_socket();
         let mut view = View::new(namespace_count);
         view.merge_member(member.clone());
@@ -100,17 +111,19 @@ impl Node {
             process_id: member.process_id,
             disk_id: member.disk_id,
             start_time: Instant::now(),
-            rpc: Rpc::new(socket, codec, member.key, env.next_u64(), counters.clone()),
+            rpc: Rpc::new(socket, codec, member, env.next_u64(), counters.clone()),
             counters,
             view: Mutex::new(view),
             view_changed: Notify::new(),
             layout: watch::Sender::new(Arc::new(Layout::new())),
             routes: RouteTable::new(namespace_count),
-            clients: ClientState::new(&member, namespace_count),
+            clients: ClientState::new(member, namespace_count),
             witness_states: (0..namespace_count).map(|_| WitnessState::default()).collect(),
             standby_namespaces: Mutex::default(),
             health: Mutex::default(),
-            pause_guard: PauseGuard::new(),
+            registration: RegistrationWatch::new(registration),
+            admission: Mutex::default(),
+            supersessions: Supersessions::default(),
             silent_tick_count: AtomicU32::new(0),
             is_isolated: AtomicBool::new(false),
             incarnation: CurrentIncarnation::default(),

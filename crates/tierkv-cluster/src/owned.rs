@@ -1,6 +1,5 @@
 //! A namespace that this node serves, and the replacement of its witnesses (R2).
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -8,6 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tierkv_engine::Namespace;
+use tierkv_format::NamedProcess;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -24,20 +24,29 @@ const MINORITY_DELAY: Duration = Duration::from_secs(3);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The witnesses that a confirmation round uses. A set of them is a bit mask over `witnesses`.
-#[derive(PartialEq, Eq)]
 pub(crate) struct WitnessPlan {
-    pub witnesses: Vec<(NodeKey, SocketAddr)>,
+    /// Distinct processes. During a change, two can belong to one node.
+    pub witnesses: Vec<Arc<Member>>,
     /// The published set and the proposed set. They are equal except during a change.
     pub sets: [u8; 2],
 }
+
+impl PartialEq for WitnessPlan {
+    fn eq(&self, other: &Self) -> bool {
+        self.sets == other.sets && self.list_process_ids().eq(other.list_process_ids())
+    }
+}
+
+impl Eq for WitnessPlan {}
 
 impl WitnessPlan {
     pub fn new(current: &[Arc<Member>], proposed: &[Arc<Member>]) -> Self {
         let mut plan = Self { witnesses: Vec::new(), sets: [0; 2] };
         for (set_index, members) in [current, proposed].into_iter().enumerate() {
             for member in members {
-                let index = plan.find_witness(member.key).unwrap_or_else(|| {
-                    plan.witnesses.push((member.key, member.peer_address));
+                let index = plan.list_process_ids().position(|id| id == member.process_id);
+                let index = index.unwrap_or_else(|| {
+                    plan.witnesses.push(member.clone());
                     plan.witnesses.len() - 1
                 });
                 plan.sets[set_index] |= 1 << index;
@@ -46,8 +55,8 @@ impl WitnessPlan {
         plan
     }
 
-    pub fn find_witness(&self, key: NodeKey) -> Option<usize> {
-        self.witnesses.iter().position(|witness| witness.0 == key)
+    fn list_process_ids(&self) -> impl Iterator<Item = u64> {
+        self.witnesses.iter().map(|witness| witness.process_id)
     }
 
     /// Returns whether `witnesses` includes `r` of both sets (R1, R2).
@@ -63,7 +72,7 @@ impl WitnessPlan {
     }
 
     pub fn list_current(&self) -> impl Iterator<Item = NodeKey> {
-        self.witnesses.iter().take(self.sets[0].count_ones() as usize).map(|witness| witness.0)
+        self.witnesses.iter().take(self.sets[0].count_ones() as usize).map(|witness| witness.key)
     }
 
     pub fn is_equal_to(&self, members: &[Arc<Member>]) -> bool {
@@ -111,8 +120,8 @@ impl OwnedNamespace {
     }
 }
 
-pub(crate) fn list_node_ids(members: &[Arc<Member>]) -> Vec<String> {
-    members.iter().map(|member| member.node_id.clone()).collect()
+pub(crate) fn list_processes(members: &[Arc<Member>]) -> Vec<NamedProcess> {
+    members.iter().map(|member| member.to_named_process()).collect()
 }
 
 /// Keeps the witnesses of `owned` equal to the layout's. Returns only if a change fails.
@@ -125,22 +134,20 @@ pub(crate) async fn maintain_witnesses(
         let proposed =
             node.wait_for_layout(|layout| !owned.get_plan().is_equal_to(&layout.witnesses));
         let proposed = proposed.await.witnesses.clone();
-        if list_node_ids(&proposed) != list_node_ids(&current) {
-            if !prepare_change(node, owned, &current, &proposed).await {
-                sleep(RETRY_INTERVAL).await;
-                continue;
-            }
-            if is_bug_planted("new_set_only") {
-                owned.set_plan(WitnessPlan::new(&proposed, &proposed));
-            } else if !is_bug_planted("old_set_only") {
-                owned.set_plan(WitnessPlan::new(&current, &proposed));
-            }
-            // After an error either set may be published, so the plan keeps both.
-            if owned.namespace.change_witnesses(list_node_ids(&proposed)).await.is_err() {
-                return;
-            }
-            node.counters.witness_changes_total.increment();
+        if !prepare_change(node, owned, &current, &proposed).await {
+            sleep(RETRY_INTERVAL).await;
+            continue;
         }
+        if is_bug_planted("new_set_only") {
+            owned.set_plan(WitnessPlan::new(&proposed, &proposed));
+        } else if !is_bug_planted("old_set_only") {
+            owned.set_plan(WitnessPlan::new(&current, &proposed));
+        }
+        // After an error either set may be published, so the plan keeps both.
+        if owned.namespace.change_witnesses(list_processes(&proposed)).await.is_err() {
+            return;
+        }
+        node.counters.witness_changes_total.increment();
         current = proposed;
         owned.set_plan(WitnessPlan::new(&current, &current));
     }
@@ -159,7 +166,9 @@ async fn prepare_change(
     let has_lost_quorum =
         current.iter().filter(is_reachable).count() < get_read_quorum(current.len());
     let request = Body::Inspect(owned.namespace.get_id().into());
-    let added = proposed.iter().filter(|member| current.iter().all(|old| old.key != member.key));
+    let added = proposed
+        .iter()
+        .filter(|member| current.iter().all(|old| old.process_id != member.process_id));
     let reports = join_all(
         added.map(|member| node.rpc.get_report(member, request.clone(), Attempts::new(2, 100))),
     );
@@ -172,5 +181,5 @@ async fn prepare_change(
         record_probe("cluster.witness_change_without_quorum");
         sleep(MINORITY_DELAY).await;
     }
-    list_node_ids(&node.get_layout().witnesses) == list_node_ids(proposed)
+    list_processes(&node.get_layout().witnesses) == list_processes(proposed)
 }

@@ -2,17 +2,20 @@
 //! they are answered.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+
+use tokio::sync::{Notify, oneshot};
 use tokio::time::timeout;
 
+use crate::legacy;
 use crate::member::{Member, NodeKey};
-use crate::message::{Body, Codec, Message, NamespaceReport, Pong};
+use crate::message::{Body, Codec, DecodeError, Message, MessageVersion, NamespaceReport, Pong};
 use crate::network::Socket;
 use crate::status::Counters;
 
@@ -30,27 +33,65 @@ impl Attempts {
     }
 }
 
-/// The source and ID of a received request.
+/// Another process, and how messages are exchanged with it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Endpoint {
+    pub key: NodeKey,
+    /// 0 for the sender of a legacy message.
+    pub process_id: u64,
+    pub address: SocketAddr,
+    pub version: MessageVersion,
+}
+
+impl Endpoint {
+    /// Returns whether a message from `sender` comes from this process (V1).
+    pub fn is_sender(&self, sender: &Self) -> bool {
+        (self.key, self.version) == (sender.key, sender.version)
+            && (self.process_id == sender.process_id || self.version == MessageVersion::Legacy)
+    }
+}
+
+/// The source and ID of a received message.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Origin {
-    pub address: SocketAddr,
-    pub sender: NodeKey,
+    pub sender: Endpoint,
     pub stream: u64,
     pub number: u64,
+}
+
+impl Origin {
+    /// Returns whether the sender is a tool, or a process that has not registered yet.
+    pub fn is_anonymous(&self) -> bool {
+        self.sender.key == 0
+    }
+}
+
+/// An authentic message for this process. Its sender is not checked yet.
+pub(crate) struct Received {
+    pub origin: Origin,
+    pub sequence: u64,
+    pub body: Body,
 }
 
 pub(crate) struct Rpc {
     pub socket: Arc<dyn Socket>,
     pub codec: Codec,
+    /// Signals a datagram that needs a key which `codec` does not have yet.
+    pub missing_key: Notify,
+    /// See [`legacy`].
+    pub is_known_to_legacy_nodes: AtomicBool,
     local_key: NodeKey,
+    process_id: u64,
+    version: MessageVersion,
     stream: u64,
+    /// Supplies both request numbers and sequence numbers.
     next_number: AtomicU64,
-    /// By request number and recipient: another node at the same address cannot answer.
-    pending: Mutex<BTreeMap<(u64, NodeKey), oneshot::Sender<Body>>>,
+    /// The recipient and the caller of each request, by its number.
+    pending: Mutex<BTreeMap<u64, (Endpoint, oneshot::Sender<Body>)>>,
     counters: Arc<Counters>,
 }
 
-struct PendingRequest<'a>(&'a Rpc, (u64, NodeKey));
+struct PendingRequest<'a>(&'a Rpc, u64);
 
 impl Drop for PendingRequest<'_> {
     fn drop(&mut self) {
@@ -62,35 +103,62 @@ impl Rpc {
     pub fn new(
         socket: Arc<dyn Socket>,
         codec: Codec,
-        local_key: NodeKey,
+        local: &Member,
         stream: u64,
         counters: Arc<Counters>,
     ) -> Self {
-        let (next_number, pending) = (AtomicU64::new(1), Mutex::default());
-        Self { socket, codec, local_key, stream, next_number, pending, counters }
+        Self {
+            socket,
+            codec,
+            missing_key: Notify::new(),
+            is_known_to_legacy_nodes: AtomicBool::new(false),
+            local_key: local.key,
+            process_id: local.process_id,
+            version: local.message_version,
+            stream,
+            next_number: AtomicU64::new(1),
+            pending: Mutex::default(),
+            counters,
+        }
     }
 
-    /// Sends one copy of a message that needs no reply to each of `destinations`.
-    pub fn notify(&self, destinations: impl IntoIterator<Item = SocketAddr>, body: Body) {
-        let datagram = self.encode(self.stream, 0, body);
-        for destination in destinations {
-            self.send(destination, &datagram);
+    /// Returns whether this process started in format version 1.
+    pub fn supports_legacy_messages(&self) -> bool {
+        self.version == MessageVersion::SharedSecret
+    }
+
+    /// Two processes use one version for their whole lives, so an upgrade needs no coordinated switch.
+    pub fn get_endpoint(&self, peer: &Member) -> Endpoint {
+        let version = match peer.message_version {
+            MessageVersion::Legacy => MessageVersion::Legacy,
+            version => version.max(self.version),
+        };
+        Endpoint { key: peer.key, process_id: peer.process_id, address: peer.peer_address, version }
+    }
+
+    /// Sends one copy of a message that needs no reply to each of `peers`.
+    pub fn notify<'a>(&self, peers: impl IntoIterator<Item = &'a Arc<Member>>, body: Body) {
+        let mut message = Message { stream: self.stream, body: Some(body), ..Message::default() };
+        for peer in peers {
+            self.send(&self.get_endpoint(peer), &mut message);
         }
     }
 
     pub fn reply(&self, origin: Origin, body: Body) {
-        self.send(origin.address, &self.encode(origin.stream, origin.number, body));
+        let Origin { sender, stream, number } = origin;
+        self.send(&sender, &mut Message { stream, number, body: Some(body), ..Message::default() });
     }
 
-    /// Returns the reply, which the peer produced after this call began.
+    /// Returns the reply, which the process of `peer` produced after this call began.
     pub async fn call(&self, peer: &Member, body: Body, attempts: Attempts) -> Option<Body> {
         let number = self.next_number.fetch_add(1, Ordering::Relaxed);
-        let (sender, mut receiver) = oneshot::channel();
-        self.pending.lock().insert((number, peer.key), sender);
-        let _pending = PendingRequest(self, (number, peer.key));
-        let datagram = self.encode(self.stream, number, body);
+        let (recipient, (sender, mut receiver)) = (self.get_endpoint(peer), oneshot::channel());
+        self.pending.lock().insert(number, (recipient, sender));
+        let _pending = PendingRequest(self, number);
+        let mut message =
+            Message { stream: self.stream, number, body: Some(body), ..Message::default() };
         for _ in 0..attempts.count {
-            self.send(peer.peer_address, &datagram);
+            self.send(&recipient, &mut message);
             if let Ok(reply) = timeout(attempts.interval, &mut receiver).await {
                 return reply.ok();
             }
@@ -123,18 +191,60 @@ impl Rpc {
     /// Passes a received reply to its caller, if that still waits.
     pub fn deliver_reply(&self, origin: Origin, body: Body) {
         if origin.stream == self.stream
-            && let Some(sender) = self.pending.lock().remove(&(origin.number, origin.sender))
+            && let Entry::Occupied(request) = self.pending.lock().entry(origin.number)
+            && request.get().0.is_sender(&origin.sender)
         {
-            let _ = sender.send(body);
+            let _ = request.remove().1.send(body);
         }
     }
 
-    fn encode(&self, stream: u64, number: u64, body: Body) -> Vec<u8> {
-        self.codec.encode(&Message { sender: self.local_key, stream, number, body: Some(body) })
+    /// Returns the message in `datagram` if it is authentic and names this process as its recipient (V4).
+    pub fn decode(&self, address: SocketAddr, datagram: &[u8]) -> Option<Received> {
+        self.counters.messages_received_total.increment();
+        let decoded = self.codec.decode(datagram);
+        if decoded == Err(DecodeError::UnknownVersion(MessageVersion::PeerSecret as u8)) {
+            self.missing_key.notify_one();
+        }
+        let decoded = decoded
+            .ok()
+            .filter(|(version, _)| *version >= self.version || self.supports_legacy_messages());
+        let Some((version, message @ Message { body: Some(_), .. })) = decoded else {
+            self.counters.messages_rejected_total.increment();
+            return None;
+        };
+        let process_id = match version {
+            MessageVersion::Legacy => 0,
+            _ if message.recipient_process == self.process_id => message.sender_process,
+            _ => {
+                self.counters.messages_foreign_total.increment();
+                return None;
+            }
+        };
+        let sender = Endpoint { key: message.sender, process_id, address, version };
+        let origin = Origin { sender, stream: message.stream, number: message.number };
+        Some(Received { origin, sequence: message.sequence, body: message.body? })
     }
 
-    fn send(&self, destination: SocketAddr, datagram: &[u8]) {
-        self.counters.messages_sent_total.increment();
-        self.socket.send(destination, datagram);
+    /// Names this process and `recipient` in `message`, and sends it. The caller sets the sequence number.
+    pub fn send_through(&self, socket: &dyn Socket, recipient: &Endpoint, message: &mut Message) {
+        let is_legacy = recipient.version == MessageVersion::Legacy;
+        if is_legacy
+            && !self.is_known_to_legacy_nodes.load(Ordering::Relaxed)
+            && !message.body.as_ref().is_some_and(legacy::has_no_effect)
+        {
+            return;
+        }
+        message.sender = self.local_key;
+        (message.sender_process, message.recipient_process) =
+            if is_legacy { (0, 0) } else { (self.process_id, recipient.process_id) };
+        if let Some(datagram) = self.codec.encode(recipient.version, message) {
+            self.counters.messages_sent_total.increment();
+            socket.send(recipient.address, &datagram);
+        }
+    }
+
+    fn send(&self, recipient: &Endpoint, message: &mut Message) {
+        message.sequence = self.next_number.fetch_add(1, Ordering::Relaxed);
+        self.send_through(&*self.socket, recipient, message);
     }
 }

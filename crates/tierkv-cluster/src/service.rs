@@ -4,7 +4,6 @@
 //! become tasks, and gossip goes to the control threads.
 
 use std::collections::BTreeSet;
-use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -18,7 +17,8 @@ use tierkv_store::Method;
 use tokio::sync::mpsc;
 
 use crate::clients::{self, PeerReply};
-use crate::message::{Body, Confirm, MAX_DATAGRAM_BYTES, Message, Pong, Verdict};
+use crate::inbox::Inbox;
+use crate::message::{Body, Confirm, Pong, Verdict};
 use crate::node::Node;
 use crate::rpc::Origin;
 use crate::{detector, gossip, handover, health, store_access};
@@ -49,7 +49,7 @@ impl PeerService {
             running_head_reads: BTreeSet::new(),
             head_read_tasks: FuturesUnordered::new(),
         };
-        let mut buffer = [0; MAX_DATAGRAM_BYTES];
+        let mut inbox = Inbox::new(node.clone());
         loop {
             tokio::select! {
                 biased;
@@ -59,38 +59,26 @@ impl PeerService {
                 Some(namespace) = service.head_read_tasks.next() => {
                     service.running_head_reads.remove(&namespace);
                 }
-                (length, address) = poll_fn(|context| node.rpc.socket.poll_receive(context, &mut buffer)) => {
-                    node.counters.messages_received_total.increment();
-                    let result = node.rpc.codec.decode(&buffer[..length]);
-                    if let Ok(Message { sender, stream, number, body: Some(body) }) = result {
-                        service.handle_message(Origin { address, sender, stream, number }, body);
-                    } else {
-                        node.counters.messages_rejected_total.increment();
-                    }
-                }
+                (origin, body) = inbox.receive_message() => service.handle_message(origin, body),
             }
-            // Timers must fire under a flood of messages, too.
-            tokio::task::coop::consume_budget().await;
         }
     }
 
     fn handle_message(&mut self, origin: Origin, body: Body) {
         let node = self.node.clone();
         match body {
-            Body::Pong(_)
-            | Body::Outcome(_)
-            | Body::Report(_)
-            | Body::Verdicts(_)
-            | Body::ClearToken(_) => {
+            Body::Pong(_) | Body::Outcome(_) | Body::Report(_) | Body::ClearToken(_) => {
                 node.silent_tick_count.store(0, Ordering::Relaxed);
                 node.rpc.deliver_reply(origin, body);
             }
             Body::Update(_) | Body::Sync(_) | Body::SyncReply(_) => {
                 let _ = self.gossip.try_send((origin, body));
             }
+            // Only a worker's socket expects these.
+            Body::Verdicts(_) => {}
             _ if node.is_stopped() => {}
             _ => {
-                if node.is_reported_failed.load(Ordering::Relaxed) {
+                if node.is_reported_failed.load(Ordering::Relaxed) && !origin.is_anonymous() {
                     gossip::refute_failure(&node);
                 }
                 if let Some(reply) = self.handle_request(&node, origin, body) {
@@ -131,7 +119,7 @@ impl PeerService {
             }
             Body::Handover(number) => {
                 let namespace = node.parse_namespace(number)?;
-                let handover = handover::hand_over(node.clone(), namespace, origin.sender);
+                let handover = handover::hand_over(node.clone(), namespace, origin.sender.key);
                 self.start_task(origin, Placement::Control, handover);
             }
             Body::Purge(number) => {
@@ -160,10 +148,11 @@ impl PeerService {
     }
 
     fn confirm_round(&mut self, round: &Confirm) -> Body {
-        // A successor waits only as long as the leases that its revoked witnesses report.
-        let is_lease_allowed = round.lease_ms <= self.node.config.get_lease_ms();
+        // A successor of release 0.1.0 waits only for the leases that its revoked witnesses report.
+        let can_vote = round.lease_ms <= self.node.config.get_lease_ms()
+            && self.node.registration.has_recent_read();
         let verdicts = round.entries.iter().map(|entry| {
-            match self.node.parse_namespace(entry.namespace).filter(|_| is_lease_allowed) {
+            match self.node.parse_namespace(entry.namespace).filter(|_| can_vote) {
                 Some(namespace) => {
                     self.ensure_head_read(namespace);
                     self.node.confirm_epoch(namespace, entry) as u8

@@ -26,6 +26,8 @@ pub struct NodeInfo {
     /// The node is running and answers heartbeats.
     pub is_live: bool,
     pub is_local: bool,
+    /// Erasure waits for `node forget --former-caches`.
+    pub has_abandoned_cache: bool,
 }
 
 /// Consecutive slots of one node.
@@ -118,6 +120,10 @@ define_counters! {
     messages_received_total,
     /// Datagrams with a wrong version, authentication tag or encoding.
     messages_rejected_total,
+    /// Authentic datagrams for another process, or from one that is not registered in this node's store.
+    messages_foreign_total,
+    /// Datagrams that had been received before.
+    messages_replayed_total,
     confirmation_rounds_total,
     /// Rounds that also asked the remaining witnesses.
     confirmation_hedges_total,
@@ -148,6 +154,7 @@ fn describe_member(node: &Node, member: &Member) -> NodeInfo {
         state: member.state,
         is_live: member.is_live(),
         is_local: member.key == node.key,
+        has_abandoned_cache: member.has_abandoned_cache,
     }
 }
 

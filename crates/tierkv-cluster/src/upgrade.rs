@@ -8,15 +8,18 @@ use tierkv_engine::{Engine, EngineError, read_cluster_record, update_cluster_rec
 use tierkv_format::{ClusterRecord, Feature, FeatureSet, StoredSettings};
 use tierkv_runtime::Env;
 use tierkv_store::Store;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::error::ClusterError;
 use crate::node::Node;
-use crate::registry::{self, Registration};
+use crate::registration::Registration;
+use crate::registry;
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_secs(3);
 /// A large cluster reads its record at most this often in total.
 const CLUSTER_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// Applies while messages arrive that need the record's `peer_secret`.
+const MISSING_KEY_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const READ_CONCURRENCY: usize = 32;
 
 #[derive(Debug, thiserror::Error)]
@@ -40,7 +43,10 @@ pub async fn upgrade_cluster(
     features: FeatureSet,
 ) -> Result<ClusterRecord, UpgradeError> {
     check_node_support(store, features).await?;
-    let enable = |record: &mut ClusterRecord| record.features = record.features.union(features);
+    let enable = |record: &mut ClusterRecord| {
+        record.features = record.features.union(features);
+        record.peer_secret.get_or_insert_with(|| env.next_bytes());
+    };
     let record = update_cluster_record(env, store, enable).await?;
     // A node that started in between cannot read the new manifests, so the operator must know of it.
     check_node_support(store, features).await?;
@@ -98,10 +104,17 @@ pub(crate) async fn store_requested_settings(
 pub(crate) async fn watch_cluster_record(node: Arc<Node>, mut requested: StoredSettings) {
     loop {
         let interval = CLUSTER_POLL_INTERVAL * node.get_layout().live_count as u32;
-        sleep(node.env.apply_jitter(interval.max(MIN_POLL_INTERVAL))).await;
+        let interval = node.env.apply_jitter(interval.max(MIN_POLL_INTERVAL));
+        sleep(MISSING_KEY_POLL_INTERVAL).await;
+        let _ = timeout(
+            interval.saturating_sub(MISSING_KEY_POLL_INTERVAL),
+            node.rpc.missing_key.notified(),
+        )
+        .await;
         let refresh = async {
             let record = read_cluster_record(&node.store).await?;
             node.engine.adopt_cluster_record(&record)?;
+            node.rpc.codec.adopt_peer_secret(&record);
             store_requested_settings(&node.engine, &record, &mut requested).await
         };
         match refresh.await {

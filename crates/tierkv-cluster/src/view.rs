@@ -151,13 +151,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn failure_overrides_its_incarnation_only() {
+    fn failure_overrides_state_changes_but_not_its_refutation() {
         let mut view = View::new(1);
         let member = Member::for_test(0, "");
-        let failed = Member { is_failed: true, ..member.clone() };
+        let failed = member.create_failure_report();
         assert!(view.merge_member(member.clone()) && view.merge_member(failed.clone()));
         assert!(!view.merge_member(member.clone()));
-        assert!(view.merge_member(Member { incarnation: 1, ..member }));
+        assert!(!view.merge_member(Member { incarnation: 1, ..member.clone() }));
+        assert!(view.merge_member(Member { incarnation: failed.incarnation + 1, ..member }));
         assert!(!view.merge_member(failed));
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::try_join;
-use tierkv_format::{LogEntry, Manifest, SegmentId};
+use tierkv_format::{LogEntry, Manifest, NamedProcess, SegmentId};
 use tierkv_runtime::Placement;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_tree::{Tree, TreeEdit};
@@ -31,7 +31,7 @@ pub(crate) enum Change {
         uploads: Arc<UploadScope>,
         flushed_through_batch: Option<u64>,
     },
-    Witnesses(Vec<String>),
+    Witnesses(Vec<NamedProcess>),
     ErasureProgress(tierkv_format::manifest::ErasureProgress),
     ErasedBefore(u64),
     Release,
@@ -275,7 +275,7 @@ fn apply_change(
                 proposal.logs.extract_if(.., |log| Some(log.batch) <= *flushed_through_batch);
             update.removed_logs.extend(flushed_logs.map(|log| log.segment.id));
         }
-        Change::Witnesses(witnesses) => proposal.witnesses.clone_from(witnesses),
+        Change::Witnesses(witnesses) => proposal.set_witnesses(witnesses.clone()),
         Change::ErasureProgress(progress) => proposal.erasure_progress = Some(*progress),
         Change::ErasedBefore(time_ms) => {
             proposal.erased_before_ms = proposal.erased_before_ms.max(*time_ms)

@@ -7,7 +7,7 @@ use std::time::Duration;
 use crossbeam_utils::CachePadded;
 use parking_lot::{Mutex, Once, RwLock};
 use tierkv_format::id::get_manifest_key;
-use tierkv_format::{Feature, FeatureSet, Manifest, NamespaceId};
+use tierkv_format::{Feature, FeatureSet, Manifest, NamedProcess, NamespaceId};
 use tierkv_runtime::Placement;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_store::Priority;
@@ -276,7 +276,7 @@ impl Namespace {
     }
 
     /// Publishes a new set of witnesses (R2). It retries until that is done or the namespace is fenced.
-    pub async fn change_witnesses(&self, witnesses: Vec<String>) -> Result<(), EngineError> {
+    pub async fn change_witnesses(&self, witnesses: Vec<NamedProcess>) -> Result<(), EngineError> {
         self.publish_change(Change::Witnesses(witnesses)).await
     }
 

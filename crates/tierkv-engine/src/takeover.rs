@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use futures::future::try_join;
 use tierkv_format::segment::LogMetadata;
-use tierkv_format::{LogEntry, Manifest, NamespaceId, Owner, Record, SegmentId, SegmentKind};
+use tierkv_format::{
+    LogEntry, Manifest, NamedProcess, NamespaceId, Record, SegmentId, SegmentKind,
+};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_runtime::{Placement, Task};
 use tierkv_store::Priority;
@@ -35,8 +37,9 @@ pub struct Claim {
 }
 
 pub struct Activation {
-    pub owner: Owner,
-    pub witnesses: Vec<String>,
+    pub owner: NamedProcess,
+    pub witnesses: Vec<NamedProcess>,
+    pub read_lease_ms: u64,
     /// The highest namespace clock that T2 revealed.
     pub clock_ms: u64,
     pub purger: Arc<dyn PeerPurger>,
@@ -86,7 +89,7 @@ impl Claim {
             activation.clock_ms.max(claim.manifest.clock_ms).max(engine.env.get_unix_ms());
         let mut proposal = Manifest {
             owner: Some(activation.owner),
-            witnesses: activation.witnesses,
+            read_lease_ms: activation.read_lease_ms,
             is_released: false,
             owner_epoch: None,
             ledger: engine.get_activation_ledger(&claim.manifest, clock_ms),
@@ -99,6 +102,7 @@ impl Claim {
             },
             ..Manifest::clone(&claim.manifest)
         };
+        proposal.set_witnesses(activation.witnesses);
         let upload_copies = async {
             let mut replaced_logs = Vec::new();
             for log in proposal.logs.iter_mut().filter(|log| log.embedded_copy.is_some()) {

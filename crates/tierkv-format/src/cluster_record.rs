@@ -14,7 +14,7 @@ const CLUSTER_RECORD: Envelope = Envelope { name: "cluster record", magic: *b"TK
 pub struct ClusterRecord {
     pub cluster_id: u64,
     pub hash_seed: u64,
-    /// The key of peer message authentication and of request digests.
+    /// The key of request digests and, in format version 1, of peer messages.
     pub secret: [u8; 32],
     pub namespace_count: u16,
     /// Increases with each change.
@@ -24,6 +24,8 @@ pub struct ClusterRecord {
     pub settings: StoredSettings,
     /// Identifies a ledger key that is kept outside the bucket. `None` if it derives from `secret`.
     pub ledger_key_fingerprint: Option<u64>,
+    /// The key of peer messages, from format version 2 on.
+    pub peer_secret: Option<[u8; 32]>,
 }
 
 /// The settings on which promises depend. `None` means that nobody has chosen a value.
@@ -83,6 +85,8 @@ struct StoredClusterRecord {
     settings: Option<StoredSettings>,
     #[prost(fixed64, optional, tag = "40")]
     ledger_key_fingerprint: Option<u64>,
+    #[prost(bytes = "vec", optional, tag = "35")]
+    peer_secret: Option<Vec<u8>>,
 }
 
 impl ClusterRecord {
@@ -107,6 +111,7 @@ impl ClusterRecord {
             secret: self.secret.to_vec(),
             namespace_count: self.namespace_count.into(),
             revision: self.revision,
+            peer_secret: self.peer_secret.map(Vec::from),
             feature_bits: self.features.to_bits(),
             ledger_key_fingerprint: self.ledger_key_fingerprint,
             settings: Some(self.settings).filter(|settings| *settings != StoredSettings::default()),
@@ -126,6 +131,8 @@ impl ClusterRecord {
                 namespace_count: stored.namespace_count as u16,
                 revision: stored.revision,
                 ledger_key_fingerprint: stored.ledger_key_fingerprint,
+                peer_secret: (stored.peer_secret.map(TryInto::try_into).transpose())
+                    .map_err(|_| FormatError::Malformed(CLUSTER_RECORD.name))?,
                 features,
                 settings: stored.settings.unwrap_or_default(),
             }),

@@ -24,7 +24,7 @@ pub use error::FormatError;
 pub use features::{Feature, FeatureSet};
 pub use id::{SegmentId, SegmentKind};
 pub use key::{Key, KeyHasher, NamespaceId, OwnedKey, Position, SLOT_COUNT, SlotMap, get_slot};
-pub use manifest::{LogEntry, Manifest, Owner};
+pub use manifest::{LogEntry, Manifest, NamedProcess};
 pub use record::{Expiry, Record, RecordKind, RecordRef, Retention};
 pub use request::RequestId;
 pub use run_index::{ObjectInfo, RunIndex};

@@ -12,9 +12,9 @@ use crate::{SegmentInfo, TreeManifest};
 
 const MANIFEST: Envelope = Envelope { name: "manifest", magic: *b"TKVM", version: 2 };
 
-/// The process that activated a namespace (T2, T3).
+/// The owner or a witness of a namespace (V1).
 #[derive(Clone, PartialEq, Eq, Serialize, prost::Message)]
-pub struct Owner {
+pub struct NamedProcess {
     #[prost(string, tag = "1")]
     pub node_id: String,
     /// Random for each process.
@@ -70,10 +70,16 @@ pub struct Manifest {
     pub epoch: u64,
     /// `None` until the first activation.
     #[prost(message, optional, tag = "6")]
-    pub owner: Option<Owner>,
+    pub owner: Option<NamedProcess>,
     /// Node IDs.
     #[prost(string, repeated, tag = "7")]
     pub witnesses: Vec<String>,
+    /// The process of each of `witnesses`. Release 0.1.0 omits it.
+    #[prost(message, repeated, tag = "35")]
+    pub witness_processes: Vec<NamedProcess>,
+    /// How long the owner may reuse a confirmation. Release 0.1.0 omits it.
+    #[prost(uint64, tag = "36")]
+    pub read_lease_ms: u64,
     /// The owner stopped serving before it published this, so a successor need not revoke it.
     #[prost(bool, tag = "8")]
     pub is_released: bool,
@@ -107,6 +113,11 @@ pub struct Manifest {
 }
 
 impl Manifest {
+    pub fn set_witnesses(&mut self, processes: Vec<NamedProcess>) {
+        self.witnesses = processes.iter().map(|process| process.node_id.clone()).collect();
+        self.witness_processes = processes;
+    }
+
     pub fn get_features(&self) -> FeatureSet {
         FeatureSet::from_bits(self.feature_bits)
     }

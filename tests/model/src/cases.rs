@@ -3,8 +3,9 @@
 use std::fmt::Debug;
 
 use crate::checker::{Case, Protocol};
+use crate::identity::{self, Identity};
 use crate::ownership::{self, Ownership};
-use crate::{abandoned_writes, clock, init, repair, requests, runs};
+use crate::{abandoned_writes, admission, clock, init, repair, requests, runs};
 
 pub fn list_cases() -> Vec<Case> {
     let mut cases = list_ownership_cases();
@@ -22,6 +23,11 @@ pub fn list_cases() -> Vec<Case> {
             DropEveryWriteAfterClose,
             NoResetOfSilentPeer,
         ]
+    }));
+    cases.extend(list_identity_cases());
+    cases.extend(list_small_cases("admission", admission::Admission, {
+        use admission::Defect::*;
+        &[NoSenderCheck, SenderByNodeId, NoRecipientCheck, RecipientByNodeId]
     }));
     cases.extend(list_small_cases("init", init::Init, {
         use init::Defect::*;
@@ -96,6 +102,30 @@ fn list_small_cases<D: Copy + Debug, P: Protocol>(
     let defect_cases =
         defects.iter().map(|defect| Case::for_defect(name, defect, create_model(Some(*defect))));
     [Case::for_rules(name, create_model(None))].into_iter().chain(defect_cases).collect()
+}
+
+fn list_identity_cases() -> Vec<Case> {
+    use identity::Defect::*;
+    let defects = [
+        RevokeByNodeId,
+        VoteByNodeId,
+        StopRecordByNodeId,
+        InheritUnprovenExit,
+        PresumeWithSilentOwner,
+        PresumeWithSilentWitness,
+        NoPresumptionDelay,
+        OwnerSkipsRegistrationRead,
+        WitnessSkipsRegistrationRead,
+    ];
+    let mut cases =
+        list_small_cases("identity", |defect| Identity { witness_count: 3, defect }, &defects);
+    cases.extend((0..3).map(|witness_count| {
+        Case::for_rules(
+            &format!("identity, k = {witness_count}"),
+            Identity { witness_count, defect: None },
+        )
+    }));
+    cases
 }
 
 fn list_ownership_cases() -> Vec<Case> {

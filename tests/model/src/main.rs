@@ -3,10 +3,12 @@
 //! Each model is also checked with single rules removed, and must then find a violation.
 
 mod abandoned_writes;
+mod admission;
 mod cases;
 mod checker;
 mod clock;
 mod following_logs;
+mod identity;
 mod init;
 mod ledger;
 mod ownership;

@@ -19,6 +19,7 @@ use crate::world::World;
 
 mod environment;
 mod head_overwrite;
+mod identity;
 mod processes;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,6 +46,10 @@ pub enum FaultKind {
     Partition,
     /// Datagrams are lost, delayed, duplicated and damaged.
     LossyNetwork,
+    /// Recorded datagrams are delivered again, to every node.
+    ReplayedDatagrams,
+    /// A process runs on a copy of the bucket, and can reach the nodes.
+    CopiedBucket,
     /// A node loses the store, with errors or with requests that hang.
     StoreCutOff,
     StoreOutage,
@@ -83,6 +88,8 @@ impl FaultKind {
         Self::Isolate,
         Self::Partition,
         Self::LossyNetwork,
+        Self::ReplayedDatagrams,
+        Self::CopiedBucket,
         Self::StoreCutOff,
         Self::StoreOutage,
         Self::StoreErrors,
@@ -162,6 +169,8 @@ impl Injection {
             Isolate => self.isolate_node(index).await,
             Partition => self.partition_network().await,
             LossyNetwork => self.degrade_network().await,
+            ReplayedDatagrams => self.replay_datagrams().await,
+            CopiedBucket => self.run_process_on_copy(index).await,
             StoreCutOff | StoreOutage | StoreErrors | AmbiguousWrites | DamagedUploads
             | DamagedDownloads => self.run_store_fault(kind, index).await,
             DelayedReplies | EmptyManifests => self.degrade_links(kind, index).await,

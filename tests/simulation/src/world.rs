@@ -12,7 +12,7 @@ use tierkv_cluster::{MemoryNetwork, NetworkFaults, forget_node};
 use tierkv_engine::initialize_cluster;
 use tierkv_format::{ClusterRecord, NamespaceId};
 use tierkv_history::Event;
-use tierkv_node::node::Node;
+use tierkv_node::node::{Node, NodeConfig};
 use tierkv_runtime::instrument::record_probe;
 use tierkv_runtime::{Env, Executor, Placement, SeededRandom, Task};
 use tierkv_store::MemoryBackend;
@@ -62,6 +62,7 @@ pub struct World {
     pub machines: Vec<Machine>,
     pub history: Mutex<Vec<Event>>,
     processes: Mutex<Vec<Arc<Process>>>,
+    extra_processes: Mutex<Vec<Arc<Process>>>,
     last_timestamp_us: Mutex<u64>,
 }
 
@@ -125,6 +126,7 @@ impl World {
             machines,
             history: Mutex::default(),
             processes: Mutex::default(),
+            extra_processes: Mutex::default(),
             last_timestamp_us: Mutex::default(),
         };
         world.network.set_faults(world.get_healthy_network());
@@ -200,7 +202,9 @@ impl World {
         let env = Env::new(machine.clock.clone(), random, process.clone());
         let (world, main_process) = (self.clone(), process.clone());
         let run_main = async move {
-            let error = world.run_node(env, &main_process).await;
+            let error = world
+                .run_node(env, world.parameters.create_node_config(index), &main_process)
+                .await;
             tracing::warn!(error, "exiting");
             record_probe("simulation.node_exited");
             main_process.kill();
@@ -210,9 +214,37 @@ impl World {
         process
     }
 
+    /// Starts an unsupervised process with the ID of node `index` on a new machine, which has the peer
+    /// address `address_index` and uses the bucket of `client`.
+    pub fn start_extra_process(
+        self: &Arc<Self>,
+        index: usize,
+        address_index: usize,
+        client: MemoryBackend,
+        monitor: Arc<BucketMonitor>,
+    ) -> Arc<Process> {
+        let link =
+            StoreLink { client, faults: Mutex::default(), random: self.create_random().into() };
+        let id = usize::MAX - self.extra_processes.lock().len();
+        let disk = MemoryDisk::new(self.env.next_u64());
+        let process =
+            Process::new((id, index), disk, Arc::new(link), self.scheduler.clone(), monitor);
+        self.extra_processes.lock().push(process.clone());
+        let mut config = self.parameters.create_node_config(index);
+        config.cluster.peer_address = get_peer_address(address_index);
+        let random = Arc::new(SeededRandom::new(self.env.next_u64()));
+        let env = Env::new(self.machines[0].clock.clone(), random, process.clone());
+        let (world, main_process) = (self.clone(), process.clone());
+        let run_main = async move {
+            world.run_node(env, config, &main_process).await;
+            main_process.kill();
+        };
+        process.spawn(Placement::Control, run_main.boxed());
+        process
+    }
+
     /// Returns the error with which the process exits.
-    async fn run_node(&self, env: Env, process: &Arc<Process>) -> String {
-        let config = self.parameters.create_node_config(process.node_index);
+    async fn run_node(&self, env: Env, config: NodeConfig, process: &Arc<Process>) -> String {
         let network = self.network.create_endpoint(config.cluster.peer_address);
         let node =
             match Node::start(env, config, process.clone(), process.disk.clone(), network).await {

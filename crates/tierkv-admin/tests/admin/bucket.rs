@@ -98,7 +98,7 @@ impl Bucket {
         plan.to_string()
     }
 
-    pub async fn start_owner(&self, memtable_bytes: usize) -> Owner {
+    pub async fn start_owner(&self, memtable_bytes: usize) -> NamedProcess {
         let (env, store) = (&self.env, self.backend.create_store(&self.env));
         let record = read_cluster_record(&store).await.unwrap();
         let head = read_head(&store, 0).await.unwrap();
@@ -122,9 +122,14 @@ impl Bucket {
         let hasher = record.get_hasher();
         let claim = Engine::new(context, RowCache::new(env, 0), record, config).claim(head).await;
         let purger = Arc::new(NoPeers);
-        let activation =
-            Activation { owner: Default::default(), witnesses: vec![], clock_ms: 0, purger };
-        Owner { namespace: claim.unwrap().activate(activation).await.unwrap(), hasher }
+        let activation = Activation {
+            owner: Default::default(),
+            witnesses: vec![],
+            read_lease_ms: 0,
+            clock_ms: 0,
+            purger,
+        };
+        NamedProcess { namespace: claim.unwrap().activate(activation).await.unwrap(), hasher }
     }
 
     /// Returns each key's value through a new owner, or `None` if the key is corrupt.
@@ -154,12 +159,12 @@ pub fn format_key(index: usize) -> String {
     format!("key:{index}")
 }
 
-pub struct Owner {
+pub struct NamedProcess {
     pub namespace: Arc<Namespace>,
     hasher: KeyHasher,
 }
 
-impl Owner {
+impl NamedProcess {
     /// Flushes runs of an unrelated key until compaction has merged all runs into one.
     pub async fn merge_all_runs(&self) {
         loop {
@@ -211,7 +216,7 @@ impl Owner {
     }
 }
 
-impl Drop for Owner {
+impl Drop for NamedProcess {
     fn drop(&mut self) {
         self.namespace.fence();
     }

@@ -3,7 +3,7 @@ use std::sync::{Arc, Mutex};
 use tierkv_admin::{ObjectKind, Problem, RepairOptions};
 use tierkv_store::{Fault, FaultRule};
 
-use crate::bucket::{Bucket, KEY_COUNT, Owner, Snapshot, Values, take_snapshot};
+use crate::bucket::{Bucket, KEY_COUNT, NamedProcess, Snapshot, Values, take_snapshot};
 
 const MANIFEST_KEYS: [&str; 2] = ["n00000/manifest/0", "n00000/manifest/1"];
 
@@ -152,7 +152,11 @@ async fn erasure_is_pending_while_the_objects_of_an_emptied_namespace_remain() {
 }
 
 /// Commits one round, and returns the keys of its log segment and its manifest.
-async fn write_last_commit(bucket: &Bucket, owner: &Owner, values: &mut Values) -> Vec<String> {
+async fn write_last_commit(
+    bucket: &Bucket,
+    owner: &NamedProcess,
+    values: &mut Values,
+) -> Vec<String> {
     let earlier_logs = bucket.backend.list_keys("/log/");
     owner.write_round(20, values).await;
     let mut keys = bucket.backend.list_keys("/log/");

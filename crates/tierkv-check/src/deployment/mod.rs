@@ -168,6 +168,19 @@ impl Deployment {
         output.with_context(|| format!("cannot run {}", self.binary.display()))
     }
 
+    /// Tells the cluster, as an operator would, that the wiped cache directories are destroyed.
+    pub fn forget_former_caches(&self) -> anyhow::Result<()> {
+        for node in &self.nodes {
+            let output = self.run_tool(&["node", "forget", &node.id, "--former-caches"])?;
+            ensure!(
+                output.status.success(),
+                "tierkv node forget failed: {}",
+                String::from_utf8_lossy(&output.stderr)
+            );
+        }
+        Ok(())
+    }
+
     /// Starts every node that is not running, also one that exited by itself.
     pub fn start_stopped_nodes(&self) -> anyhow::Result<()> {
         self.record_unexpected_exits();

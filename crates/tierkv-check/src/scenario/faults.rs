@@ -78,6 +78,9 @@ fn run_phases(
     let keys = recorder.list_keys();
     check_progress(report, recorder, &keys, healed_at);
     if let Some(deadline) = erasure_deadline {
+        if let Some(deployment) = &target.deployment {
+            deployment.forget_former_caches()?;
+        }
         probe.erase_oldest_marker();
         let erased_at = Instant::now();
         let mut pending_count = 0;

@@ -163,7 +163,11 @@ impl Default for WriteOrder {
 impl WriteOrder {
     /// Returns whether the sender of `origin` may redirect the write.
     pub fn record_redirect(&self, origin: Origin, write: &WriteSummary) -> bool {
-        self.writes.lock().record_redirect((origin.sender, origin.number), write, Instant::now())
+        self.writes.lock().record_redirect(
+            (origin.sender.key, origin.number),
+            write,
+            Instant::now(),
+        )
     }
 }
 

@@ -37,6 +37,8 @@ struct Hub {
     sockets: BTreeMap<SocketAddr, (SocketAddr, Weak<Mutex<Inbox>>)>,
     next_port: u16,
     datagram_count: u64,
+    /// The source address and the bytes of each datagram since `start_recording`.
+    recording: Option<Vec<(SocketAddr, Vec<u8>)>>,
 }
 
 impl Hub {
@@ -62,6 +64,7 @@ impl MemoryNetwork {
             sockets: BTreeMap::new(),
             next_port: FIRST_EPHEMERAL_PORT,
             datagram_count: 0,
+            recording: None,
         })))
     }
 
@@ -98,6 +101,28 @@ impl MemoryNetwork {
     /// Returns the number of datagrams sent so far, including lost ones.
     pub fn get_datagram_count(&self) -> u64 {
         self.0.lock().datagram_count
+    }
+
+    /// Keeps a copy of each datagram from now on.
+    pub fn start_recording(&self) {
+        self.0.lock().recording.get_or_insert_default();
+    }
+
+    /// Ends the recording, and delivers each of its datagrams to the peer socket of every node.
+    pub fn replay_recording(&self) {
+        let hub = &mut *self.0.lock();
+        let recording = hub.recording.take().unwrap_or_default();
+        let peer_sockets = hub.sockets.iter().filter(|(address, (node, _))| *address == node);
+        for inbox in peer_sockets.filter_map(|(_, (_, inbox))| inbox.upgrade()) {
+            let inbox = &mut *inbox.lock();
+            for datagram in &recording {
+                hub.datagram_count += 1;
+                inbox.datagrams.insert((Instant::now(), hub.datagram_count * 2), datagram.clone());
+            }
+            if let Some(waker) = inbox.waker.take() {
+                waker.wake();
+            }
+        }
     }
 
     fn bind(&self, node: SocketAddr, address: SocketAddr) -> Arc<MemorySocket> {
@@ -144,6 +169,9 @@ impl Socket for MemorySocket {
     fn send(&self, destination: SocketAddr, datagram: &[u8]) {
         let hub = &mut *self.network.0.lock();
         hub.datagram_count += 1;
+        if let Some(recording) = &mut hub.recording {
+            recording.push((self.address, datagram.to_vec()));
+        }
         let Some((node, inbox)) = hub.sockets.get(&destination) else { return };
         let Some(inbox) = inbox.upgrade() else { return };
         if hub.blocked_links.contains(&(self.node, *node))

@@ -1,6 +1,6 @@
 //! Purging other nodes' caches, and the rollback guard.
 
-use tierkv_cluster::ClusterConfig;
+use tierkv_cluster::{ClusterConfig, forget_former_caches};
 use tierkv_store::Object;
 use tokio::time::sleep;
 
@@ -54,7 +54,12 @@ async fn erasure_stays_pending_after_a_start_with_an_unmounted_cache_directory()
             sleep(60 * SECOND).await;
             namespace.is_erased(receipt_ms)
         };
-        assert!(is_erased_after_restart(1, false).await, "an empty disk at the same location");
+        assert!(!is_erased_after_restart(1, false).await, "the files on the replaced disk");
+        let store = cluster.backend.create_store(&cluster.env);
+        forget_former_caches(&cluster.env, &store, &format!("node{index}")).await.unwrap();
+        let namespace = cluster.get_node(0).cluster.list_owned_namespaces().remove(0);
+        let receipt_ms = namespace.get_time_ms();
+        wait_until("the erasure after the confirmation", || namespace.is_erased(receipt_ms)).await;
         assert!(!is_erased_after_restart(2, false).await, "the files on the unmounted disk");
         assert!(!is_erased_after_restart(1, false).await, "the files below the mount point");
         assert!(is_erased_after_restart(1, true).await);

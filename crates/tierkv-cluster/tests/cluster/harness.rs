@@ -25,6 +25,9 @@ use crate::process::{Process, RunState};
 
 pub const SECOND: Duration = Duration::from_secs(1);
 
+/// The peer address from which operator commands are sent.
+pub const OPERATOR_INDEX: usize = 9999;
+
 pub struct TestNode {
     pub env: Env,
     pub process: Arc<Process>,
@@ -233,7 +236,7 @@ impl TestCluster {
     pub async fn forget_node(&self, index: usize) -> Result<(), ClusterError> {
         let (store, network) = (
             self.backend.create_store(&self.env),
-            self.network.create_endpoint(get_peer_address(9999)),
+            self.network.create_endpoint(get_peer_address(OPERATOR_INDEX)),
         );
         forget_node(&self.env, &store, &self.record, &*network, &format!("node{index}")).await
     }

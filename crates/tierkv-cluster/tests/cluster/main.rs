@@ -5,6 +5,7 @@ mod clock;
 mod erasure;
 mod failover;
 mod harness;
+mod identity;
 mod membership;
 mod moves;
 mod planted_bugs;

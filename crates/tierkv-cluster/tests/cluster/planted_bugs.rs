@@ -1,6 +1,7 @@
-//! Each scenario returns a stale value with its rule disabled, and only then.
+//! Each scenario breaks a promise with its rule disabled, and only then.
 #![cfg(debug_assertions)]
 
+use tierkv_cluster::ClusterConfig;
 use tierkv_engine::read_head;
 use tierkv_format::Manifest;
 use tierkv_format::id::get_manifest_key;
@@ -11,11 +12,11 @@ use tokio::time::sleep;
 use crate::client::{Reply, Request};
 use crate::harness::{SECOND, TestCluster, list_peer_addresses, wait_until};
 
-async fn check_rule(bug: &'static str, is_read_stale: impl AsyncFn() -> bool) {
+async fn check_rule(bug: &'static str, is_violated: impl AsyncFn() -> bool) {
     plant_bug(None);
-    assert!(!is_read_stale().await, "the scenario of {bug} fails without the bug");
+    assert!(!is_violated().await, "the scenario of {bug} fails without the bug");
     plant_bug(Some(bug));
-    assert!(is_read_stale().await, "the scenario does not detect {bug}");
+    assert!(is_violated().await, "the scenario does not detect {bug}");
 }
 
 async fn start_with_cached_value(node_count: usize) -> (TestCluster, u16) {
@@ -112,21 +113,6 @@ async fn successor_needs_the_consent_of_an_owner_without_witnesses() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn restarted_witness_must_read_the_head() {
-    check_rule("no_head_read_after_restart", async || {
-        let (cluster, namespace) = start_with_cached_value(3).await;
-        suspend_owner(&cluster);
-        assert!(try_delete_elsewhere(&cluster, 1, namespace).await);
-        cluster.kill_node(1);
-        cluster.kill_node(2);
-        cluster.backend.set_faults([FaultRule::new(Fault::Unavailable).with_key("/manifest/")]);
-        cluster.start_node(1).await;
-        is_former_owner_stale(&cluster, namespace, &[1]).await
-    })
-    .await;
-}
-
-#[tokio::test(start_paused = true)]
 async fn witness_change_needs_the_old_set_until_it_is_published() {
     // Node 0 proposes no witness. The swap never lands, and its only witness takes over.
     check_rule("new_set_only", async || {
@@ -153,7 +139,7 @@ async fn witness_change_needs_the_new_set_once_it_is_sent() {
         let owner_client = cluster.get_node(0).store_client.clone();
         owner_client.set_client_faults([
             FaultRule::new(Fault::LostAck).with_method(Method::Put),
-            FaultRule::new(Fault::Timeout).with_method(Method::Get),
+            FaultRule::new(Fault::Timeout).with_method(Method::Get).with_key("/manifest/"),
         ]);
         cluster.start_node(1).await;
         sleep(SECOND * 2 / 5).await;
@@ -168,7 +154,7 @@ async fn witness_change_needs_the_new_set_once_it_is_sent() {
 
 #[tokio::test(start_paused = true)]
 async fn claim_must_precede_the_revocation() {
-    // A witness restarts, and reads the old epoch, while the claim is still on its way.
+    // A witness that restarts in between would read the old epoch, and confirm an owner of release 0.1.0.
     check_rule("revoke_before_claim", async || {
         let (cluster, namespace) = start_with_cached_value(3).await;
         let is_standby =
@@ -179,25 +165,64 @@ async fn claim_must_precede_the_revocation() {
         cluster.get_node(0).store_client.set_client_faults([FaultRule::new(Fault::Timeout)]);
         suspend_owner(&cluster);
         sleep(SECOND).await;
-        cluster.get_node(claimant).store_client.clear_faults();
-        cluster.pause_node(claimant);
-        cluster.kill_node(witness);
-        cluster.network.heal();
+        assert!(cluster.sum_statistic(|statistics| statistics.failures_declared_total) > 0);
+        // The claim is still unpublished, so the witness must confirm the owner.
+        !is_former_owner_stale(&cluster, namespace, &[witness]).await
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn successor_waits_for_a_lease_that_no_witness_remembers() {
+    check_rule("no_stored_lease", async || {
+        let mut cluster = TestCluster::create(1, 9).await;
+        cluster.configure_node =
+            |index, config| config.read_lease = (index != 1).then_some(10 * SECOND);
+        cluster.start_nodes(0..3).await;
+        sleep(2 * SECOND).await;
+        let namespace = cluster.list_owned_namespaces(0)[0];
+        cluster.execute(0, namespace, Request::Increment).await;
+        cluster.execute(0, namespace, Request::Get).await;
+        cluster.get_node(0).store_client.set_client_faults([FaultRule::new(Fault::Timeout)]);
+        cluster.network.partition(&list_peer_addresses([0]), &list_peer_addresses([1, 2]));
+        cluster.kill_node(2);
+        let config = ClusterConfig { read_lease: None, ..cluster.create_config(2) };
+        cluster.try_start_node(2, config, 0).await.unwrap();
+        let is_owner = |index| cluster.list_owned_namespaces(index).contains(&namespace);
+        wait_until("the failover", || is_owner(1) || is_owner(2)).await;
+        cluster.execute(if is_owner(1) { 1 } else { 2 }, namespace, Request::Delete).await;
+        cluster.send_request(0, namespace, Request::Get).await == Reply::Value(Some(1))
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn equally_damaged_downloads_do_not_admit_a_duplicate_node_id() {
+    check_rule("unproven_registration_damage", async || {
+        let cluster = TestCluster::start(1, 1).await;
         cluster
-            .network
-            .partition(&list_peer_addresses([claimant]), &list_peer_addresses([0, witness]));
-        cluster.start_node(witness).await;
-        cluster.resume_node(0);
-        sleep(SECOND).await;
-        cluster.pause_node(0);
-        cluster.pause_node(witness);
-        cluster.resume_node(claimant);
-        sleep(5 * SECOND).await;
-        let is_deleted =
-            cluster.send_request(claimant, namespace, Request::Delete).await == Reply::Value(None);
-        cluster.start_store_outage();
-        cluster.resume_node(witness);
-        is_deleted && is_former_owner_stale(&cluster, namespace, &[witness]).await
+            .backend
+            .set_faults([FaultRule::new(Fault::RepeatedFlipDownload).with_key("nodes/")]);
+        let config = ClusterConfig { node_id: "node0".into(), ..cluster.create_config(1) };
+        cluster.try_start_node(1, config, 0).await.is_ok()
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn replayed_datagrams_get_no_reply() {
+    check_rule("accept_replayed_datagram", async || {
+        let cluster = TestCluster::start(1, 2).await;
+        cluster.network.start_recording();
+        cluster.start_nodes([2]).await;
+        let count_sent = || cluster.sum_statistic(|statistics| statistics.messages_sent_total);
+        let (sent_count, takeover_count) = (count_sent(), cluster.count_takeovers());
+        cluster.network.replay_recording();
+        sleep(SECOND / 100).await;
+        // Each of the 6 links can have a heartbeat and its reply in that time.
+        let has_replies = count_sent() - sent_count > 12;
+        sleep(10 * SECOND).await;
+        has_replies || cluster.count_takeovers() > takeover_count
     })
     .await;
 }

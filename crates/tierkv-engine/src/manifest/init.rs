@@ -70,6 +70,7 @@ async fn create_cluster(
         cluster_id,
         hash_seed: env.next_u64(),
         secret: env.next_bytes(),
+        peer_secret: (features != FeatureSet::EMPTY).then(|| env.next_bytes()),
         namespace_count,
         features,
         ..ClusterRecord::default()

@@ -10,7 +10,7 @@ use tierkv_engine::{
     Activation, Engine, EngineConfig, EngineError, Namespace, PeerPurger, ReadError, Ticket,
     Transaction, WriteError, WriteRequest, initialize_cluster, read_head,
 };
-use tierkv_format::{ClusterRecord, Expiry, Key, NamespaceId, Owner, RecordKind, RequestId};
+use tierkv_format::{ClusterRecord, Expiry, Key, NamedProcess, NamespaceId, RecordKind, RequestId};
 use tierkv_runtime::{Env, MemoryPool};
 use tierkv_store::{Latency, MemoryBackend, Store, StoreConfig};
 use tierkv_tree::{TreeConfig, TreeContext};
@@ -83,8 +83,9 @@ impl Cluster {
         );
         let claim = engine.claim(read_head(&store, 0).await?).await?;
         let activation = Activation {
-            owner: Owner::default(),
+            owner: NamedProcess::default(),
             witnesses: Vec::new(),
+            read_lease_ms: 0,
             clock_ms: 0,
             purger: self.peers.clone(),
         };

@@ -4,7 +4,7 @@ use std::net::{Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tierkv_cluster::{UdpNetwork, forget_node};
+use tierkv_cluster::{UdpNetwork, forget_former_caches, forget_node};
 use tierkv_engine::read_cluster_record;
 use tierkv_runtime::Env;
 
@@ -30,6 +30,9 @@ pub enum NodeCommand {
         /// ID of the node
         #[arg(value_name = "NODE_ID")]
         target: String,
+        /// Record only that the cache directories it used before its current one are destroyed. The node may be running
+        #[arg(long)]
+        former_caches: bool,
         #[command(flatten)]
         location: StoreOptions,
     },
@@ -51,9 +54,15 @@ pub async fn run_node_command(command: NodeCommand) -> Result<()> {
                 .with_context(|| format!("cannot drain {address}"))?;
             print_line(format!("{address} has handed over its namespaces and is stopping."))
         }
-        NodeCommand::Forget { target, location } => {
+        NodeCommand::Forget { target, former_caches, location } => {
             let env = Env::for_current_runtime();
             let store = location.open_store(&env).await?;
+            if former_caches {
+                forget_former_caches(&env, &store, &target).await?;
+                return print_line(format!(
+                    "Erasure no longer waits for the former cache directories of node {target}."
+                ));
+            }
             let record = read_cluster_record(&store).await?;
             forget_node(&env, &store, &record, &open_probe_network()?, &target).await?;
             print_line(format!(

@@ -52,8 +52,8 @@ impl Injection {
                 self.world.kill_node(index);
                 self.world.replace_disk(index);
                 self.hold_fault(10, 1000).await;
-                let forget = self.stop.run_until_cancelled(self.world.forget_node(index));
-                if forget.await == Some(true) {
+                // Its challenge outlasts the faults of most runs, so their end does not cancel it.
+                if self.world.forget_node(index).await {
                     record_probe("fault.forget");
                 }
                 self.hold_fault(500, 8000).await;

@@ -7,6 +7,7 @@ mod clocks;
 mod erasure;
 mod following_logs;
 mod heap;
+mod identity;
 mod keyspace;
 mod ledger;
 mod overload;

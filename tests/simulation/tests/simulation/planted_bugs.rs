@@ -40,6 +40,7 @@ macro_rules! define_tests {
 
 define_tests! {
     absent_delete_has_no_entry: History, [];
+    accept_unregistered_sender: Reply, [CopiedBucket];
     ack_before_publish: History, [Crash];
     discard_following_logs: History, [OverwrittenHead];
     drop_any_tombstone: History, [];
@@ -76,7 +77,11 @@ fn read_sources(directory: &Path, product_text: &mut String, test_text: &mut Str
         if path.is_dir() {
             read_sources(&path, product_text, test_text);
         } else if path.extension().is_some_and(|extension| extension == "rs") {
-            let is_test = path.iter().rev().take(4).any(|name| name == "tests");
+            let is_test = path
+                .iter()
+                .rev()
+                .take(4)
+                .any(|name| name == "tests" || name.to_string_lossy().ends_with("_tests.rs"));
             let text = if is_test { &mut *test_text } else { &mut *product_text };
             text.push_str(&std::fs::read_to_string(&path).unwrap());
         }

@@ -16,6 +16,8 @@ const REQUIRED_PROBES: &str = "
     cluster.confirmation_superseded cluster.failover cluster.owner_revoked
     cluster.revoked_by_registration cluster.second_round_for_clock cluster.store_confirmation
     cluster.superseded cluster.takeover_blocked
+    cluster.datagram_replayed cluster.named_process_superseded cluster.unknown_sender
+    fault.copied_bucket fault.replayed_datagrams
     engine.cache_fill_skipped engine.compaction_interrupted engine.damaged_manifest_download
     engine.embedded_copy_adopted engine.embedded_log_renamed engine.erasure_completed
     engine.indeterminate_write engine.orphan_found engine.swap_fenced engine.swap_retried

@@ -50,8 +50,11 @@ fn slow_head_read_does_not_undo_a_revocation() {
         world.start_node(witness);
         sleep(SECOND / 5).await;
         stage.read_at(stage.owner).await;
-        // Now the third GET of the head read has applied.
-        sleep(2 * manifest_reply_delay + SECOND / 5).await;
+        // Only an activation names a witness that has not read the head yet.
+        world.kill_node(stage.owner);
+        world.start_node(stage.owner);
+        // Now the last GET of the head read has applied: the fourth, because of that activation.
+        sleep(3 * manifest_reply_delay + SECOND / 5).await;
         stage.suspend_owner();
         let successor = stage.wait_for_successor().await;
         let Some(successor) = successor.filter(|index| *index != witness) else { return };
@@ -60,6 +63,11 @@ fn slow_head_read_does_not_undo_a_revocation() {
         stage.cut_off_store(witness);
         sleep(manifest_reply_delay).await;
         stage.read_from_former_owner(stage.owner, &[witness]).await;
+        // After so long a pause, the owner uses votes only once its registration read has timed out (V3).
+        for _ in 0..15 {
+            sleep(SECOND / 10).await;
+            stage.read_at(stage.owner).await;
+        }
     }
     check_rule("head_read_overwrites_epoch", create_parameters(3), run);
 }

@@ -44,6 +44,7 @@ pub struct NodeReport {
     /// The member's state, or `unreachable`.
     pub state: String,
     pub error: Option<String>,
+    pub has_abandoned_cache: bool,
     #[serde(flatten)]
     pub rates: Rates,
     /// The node's own statistics, or null.
@@ -124,7 +125,18 @@ impl NodeReport {
         }
         let state = if error.is_some() { "unreachable".into() } else { state };
         let rates = compute_rates(&statistics, earlier);
-        Self { node_id, address, zone, state, error, rates, statistics, time: reply.time }
+        let has_abandoned_cache = reply.member["has_abandoned_cache"] == true;
+        Self {
+            node_id,
+            address,
+            zone,
+            state,
+            error,
+            has_abandoned_cache,
+            rates,
+            statistics,
+            time: reply.time,
+        }
     }
 }
 

@@ -125,6 +125,14 @@ impl fmt::Display for Report {
                 )?;
             }
         }
+        for NodeReport { node_id, .. } in self.nodes.iter().filter(|node| node.has_abandoned_cache)
+        {
+            writeln!(
+                formatter,
+                "Node {node_id}: erasure waits for a cache directory that it used before; once that \
+                 is destroyed, run `tierkv node forget {node_id} --former-caches`"
+            )?;
+        }
         for entry in self.namespaces.iter().filter(|entry| !entry["error"].is_null()) {
             writeln!(
                 formatter,

@@ -1,0 +1,197 @@
+//! Replaced processes, copies of the bucket, replayed datagrams and the operator's checks.
+
+use futures::future::join_all;
+use tierkv_cluster::{ClusterConfig, ClusterError, ensure_no_node_runs, upgrade_cluster};
+use tierkv_format::FeatureSet;
+use tierkv_store::{Fault, FaultRule};
+use tokio::time::{Instant, sleep};
+
+use crate::client::Request;
+use crate::harness::{
+    OPERATOR_INDEX, SECOND, TestCluster, get_peer_address, list_peer_addresses, wait_until,
+};
+
+async fn restart_on_new_machines(cluster: &TestCluster, node_count: usize, returning_count: usize) {
+    cluster.execute_everywhere(0, Request::Increment, Some(1)).await;
+    for index in 0..node_count {
+        cluster.kill_node(index);
+        cluster.remove_disk(index);
+    }
+    join_all((0..returning_count).map(|index| cluster.start_node(index))).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn all_namespaces_share_one_wait_after_a_restart_on_new_machines() {
+    let cluster = TestCluster::create(1, 600).await;
+    cluster.start_nodes(0..2).await;
+    restart_on_new_machines(&cluster, 2, 2).await;
+    let count_served = || cluster.sum_statistic(|statistics| statistics.owned_namespaces);
+    assert!(wait_until("the first activation", || count_served() > 0).await >= SECOND * 7 / 2);
+    assert!(wait_until("the last activation", || count_served() == 600).await < SECOND * 7 / 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn status_names_the_node_that_must_return_or_be_forgotten() {
+    let cluster = TestCluster::start(1, 3).await;
+    restart_on_new_machines(&cluster, 3, 2).await;
+    sleep(20 * SECOND).await;
+    for namespace in 0..cluster.record.namespace_count {
+        let error =
+            (0..2).find_map(|index| cluster.get_namespace_status(index, namespace).error).unwrap();
+        assert!(error.contains("unreachable: node2;") && error.contains("node forget"), "{error}");
+    }
+    cluster.forget_node(2).await.unwrap();
+    cluster.execute_everywhere(0, Request::Get, Some(1)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn forgotten_owner_stays_revoked_when_its_node_id_is_used_again() {
+    let cluster = TestCluster::start(1, 3).await;
+    let namespace = cluster.list_owned_namespaces(0)[0];
+    cluster.execute(0, namespace, Request::Increment).await;
+    (0..3).for_each(|index| cluster.kill_node(index));
+    cluster.remove_disk(0);
+    cluster.forget_node(0).await.unwrap();
+    cluster.start_node(0).await;
+    assert_eq!(cluster.execute(0, namespace, Request::Get).await, Some(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_on_a_copy_of_the_bucket_stay_separate() {
+    for features in [FeatureSet::EMPTY, FeatureSet::STABLE] {
+        let production = TestCluster::create_with_features(1, 9, features).await;
+        production.start_nodes(0..3).await;
+        production.execute_everywhere(0, Request::Increment, Some(1)).await;
+        let mut copy = TestCluster::create(2, 9).await;
+        copy.record = production.record.clone();
+        for key in production.backend.list_keys("") {
+            copy.backend.write_object(&key, production.backend.read_object(&key).unwrap().bytes);
+        }
+        // The copy's operator does not reach production, but its nodes do.
+        copy.forget_node(0).await.unwrap();
+        copy.network = production.network.clone();
+        production.execute_everywhere(0, Request::Delete, None).await;
+        let takeover_count = production.count_takeovers();
+
+        copy.start_node(10).await;
+        let config = ClusterConfig { node_id: "node0".into(), ..copy.create_config(11) };
+        copy.try_start_node(11, config, 0).await.unwrap();
+        for _ in 0..30 {
+            sleep(SECOND).await;
+            production.execute_everywhere(0, Request::Get, None).await;
+        }
+        assert!(copy.count_takeovers() > 0);
+        assert!(production.sum_statistic(|statistics| statistics.messages_foreign_total) > 0);
+        assert_eq!(production.count_takeovers(), takeover_count);
+        for node in production.list_running_nodes() {
+            let members = node.cluster.get_topology().nodes;
+            assert!(members.iter().map(|member| member.peer_address).eq(list_peer_addresses(0..3)));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_start_before_and_after_an_upgrade_confirm_each_other() {
+    let cluster = TestCluster::create_with_features(1, 6, FeatureSet::EMPTY).await;
+    cluster.start_nodes([0]).await;
+    let store = cluster.backend.create_store(&cluster.env);
+    let record = upgrade_cluster(&cluster.env, &store, FeatureSet::STABLE).await.unwrap();
+    assert!(record.peer_secret.is_some_and(|secret| secret != record.secret));
+    cluster.start_nodes([1]).await;
+    cluster.execute_everywhere(0, Request::Increment, Some(1)).await;
+    sleep(2 * SECOND).await;
+    cluster.start_store_outage();
+    cluster.execute_everywhere(0, Request::Get, Some(1)).await;
+    assert_eq!(cluster.sum_statistic(|statistics| statistics.failures_declared_total), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_that_joins_on_a_slow_store_declares_no_failure() {
+    let cluster = TestCluster::start(1, 1).await;
+    cluster
+        .get_node(0)
+        .store_client
+        .set_client_faults([FaultRule::new(Fault::Latency(SECOND)).with_key("nodes/node1")]);
+    cluster.start_nodes([1]).await;
+    assert_eq!(cluster.sum_statistic(|statistics| statistics.failures_declared_total), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn tools_detect_a_running_node_through_either_the_store_or_the_network() {
+    for is_network_blocked in [true, false] {
+        let cluster = TestCluster::start(1, 3).await;
+        let store = cluster.backend.create_store(&cluster.env);
+        let network = cluster.network.create_endpoint(get_peer_address(OPERATOR_INDEX));
+        let check_all = || ensure_no_node_runs(&cluster.env, &store, &cluster.record, &*network);
+        if is_network_blocked {
+            cluster
+                .network
+                .partition(&list_peer_addresses([OPERATOR_INDEX]), &list_peer_addresses(0..3));
+        } else {
+            for node in cluster.list_running_nodes() {
+                node.store_client.set_client_faults([FaultRule::new(Fault::Unavailable)]);
+            }
+        }
+        let takeover_count = cluster.count_takeovers();
+        for _ in 0..2 {
+            let results: [_; 2] = tokio::join!(check_all(), cluster.forget_node(2)).into();
+            assert!(
+                results
+                    .iter()
+                    .all(|result| matches!(result, Err(ClusterError::NodeIsRunning { .. }))),
+                "{results:?}"
+            );
+        }
+        assert_eq!(cluster.count_takeovers(), takeover_count);
+        (0..3).for_each(|index| cluster.kill_node(index));
+        check_all().await.unwrap();
+        cluster.forget_node(2).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn cleanly_stopped_node_is_forgotten_without_a_challenge() {
+    let cluster = TestCluster::start(1, 2).await;
+    cluster.shut_down_node(1).await;
+    let start_time = Instant::now();
+    cluster.forget_node(1).await.unwrap();
+    assert!(start_time.elapsed() < SECOND);
+}
+
+#[tokio::test(start_paused = true)]
+async fn forget_replaces_a_registration_that_stays_unreadable() {
+    let cluster = TestCluster::start(1, 1).await;
+    cluster.kill_node(0);
+    cluster.backend.corrupt_object("nodes/node0", 20);
+    cluster.remove_disk(0);
+    let error = cluster.try_start_node(0, cluster.create_config(0), 0).await.unwrap_err();
+    assert!(error.to_string().contains("node forget"), "{error}");
+    cluster.forget_node(0).await.unwrap();
+    cluster.start_nodes([0]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn former_cache_directory_stays_on_record_through_damage_to_the_registration() {
+    // The new `cache_location`, whether the damage precedes the start, and the expected result.
+    for (cache_location, is_damaged_before, is_abandoned) in
+        [(1, false, false), (2, false, true), (1, true, true)]
+    {
+        let mut cluster = TestCluster::create(1, 1).await;
+        cluster.configure_node = |_, config| config.cache_location = 1;
+        cluster.start_nodes([0]).await;
+        cluster.kill_node(0);
+        if is_damaged_before {
+            cluster.backend.write_object("nodes/node0", "torn");
+        } else {
+            let rule =
+                FaultRule::new(Fault::TornWrite { is_acknowledged: true }).with_key("nodes/");
+            cluster.backend.set_faults([rule.with_count(1)]);
+        }
+        let config = ClusterConfig { cache_location, ..cluster.create_config(0) };
+        cluster.try_start_node(0, config, 0).await.unwrap();
+        assert_eq!(
+            cluster.get_node(0).cluster.get_topology().nodes[0].has_abandoned_cache,
+            is_abandoned
+        );
+    }
+}

@@ -1,0 +1,113 @@
+//! Node IDs that are reused on other machines while the former processes still run.
+
+use std::sync::Arc;
+
+use tierkv_history::{Operation, Outcome};
+use tierkv_simulation::process::Process;
+use tierkv_simulation::request::Request;
+use tierkv_simulation::world::World;
+use tierkv_store::Fault;
+use tokio::time::{Instant, sleep};
+
+use crate::stage::{SECOND, Stage, check_rule, create_parameters};
+
+/// The replacement of node `index` has the peer address of this index plus `index`.
+const REPLACEMENT_OFFSET: usize = 10;
+
+/// Cuts the nodes `indexes` off from all others, replacements included.
+fn isolate_nodes(stage: &Stage, indexes: &[usize]) {
+    let others = (0..2 * REPLACEMENT_OFFSET).filter(|index| !indexes.contains(index));
+    stage.partition(indexes, &Vec::from_iter(others));
+}
+
+fn start_replacement(world: &Arc<World>, index: usize) -> Arc<Process> {
+    world.start_extra_process(
+        index,
+        REPLACEMENT_OFFSET + index,
+        world.backend.create_client(),
+        world.monitor.clone(),
+    )
+}
+
+/// Returns whether one of `processes` acknowledges a write of key 0 within 10 s.
+async fn try_write(stage: &mut Stage, processes: &[Arc<Process>]) -> bool {
+    let deadline = Instant::now() + 10 * SECOND;
+    for process in processes.iter().cycle().take_while(|_| Instant::now() < deadline) {
+        let is_owner =
+            process.get_node().is_some_and(|node| !node.cluster.list_owned_namespaces().is_empty());
+        let request = Request::new(0, stage.create_write());
+        if is_owner
+            && matches!(
+                stage.client.run_request(process, request).await.outcome,
+                Outcome::Completed(_)
+            )
+        {
+            return true;
+        }
+        sleep(SECOND / 100).await;
+    }
+    false
+}
+
+/// The owner and one of its two witnesses lose the store and the third node, but keep a client.
+async fn replace_one_of_an_isolated_quorum(world: Arc<World>, is_owner_replaced: bool) {
+    let mut stage = Stage::start(world.clone()).await;
+    let isolated = [stage.others[0], stage.owner];
+    isolate_nodes(&stage, &isolated);
+    isolated.iter().for_each(|index| stage.cut_off_store(*index));
+    let replacement = start_replacement(&world, isolated[usize::from(is_owner_replaced)]);
+    let writers = [replacement, world.get_process(stage.others[1])];
+    try_write(&mut stage, &writers).await;
+    stage.read_at(stage.owner).await;
+}
+
+#[test]
+fn replacement_of_a_witness_does_not_revoke_it() {
+    check_rule("revoke_by_node_id", create_parameters(3), |world| {
+        replace_one_of_an_isolated_quorum(world, false)
+    });
+}
+
+#[test]
+fn replacement_of_an_owner_waits_for_a_silent_witness() {
+    check_rule("presume_with_silent_witness", create_parameters(3), |world| {
+        replace_one_of_an_isolated_quorum(world, true)
+    });
+}
+
+/// The old processes are paused, and can reach the store, slowly, when they resume.
+#[test]
+fn replaced_cluster_serves_no_stale_read_when_it_resumes() {
+    async fn run(world: Arc<World>) {
+        let mut stage = Stage::start(world.clone()).await;
+        let (old_processes, old_owner) = (world.list_processes(), world.get_process(stage.owner));
+        old_processes.iter().for_each(|process| process.pause());
+        isolate_nodes(&stage, &[0, 1, 2]);
+        let replacements = [0, 1, 2].map(|index| start_replacement(&world, index));
+        assert!(try_write(&mut stage, &replacements).await, "the new cluster needs no operator");
+        (0..3).for_each(|index| stage.set_store_faults(index, [Fault::Latency(SECOND / 2).into()]));
+        old_processes.iter().for_each(|process| process.resume());
+        stage.client.run_request(&old_owner, Request::new(0, Operation::Read)).await;
+    }
+    for bug in ["no_registration_check", "no_presumption_delay"] {
+        check_rule(bug, create_parameters(3), run);
+    }
+}
+
+/// The replacement of an isolated owner stops cleanly. That says nothing about the owner's process.
+#[test]
+fn stop_of_a_replacement_does_not_revoke_the_owner() {
+    async fn run(world: Arc<World>) {
+        let mut stage = Stage::start(world.clone()).await;
+        let isolated = [stage.owner, stage.others[0], stage.others[1]];
+        isolate_nodes(&stage, &isolated);
+        isolated.iter().for_each(|index| stage.cut_off_store(*index));
+        let replacement = start_replacement(&world, stage.owner);
+        world.wait_until("the replacement's start", || replacement.get_node().is_some()).await;
+        replacement.get_node().unwrap().cluster.shut_down().await;
+        let writers = [2, 3].map(|position| world.get_process(stage.others[position]));
+        try_write(&mut stage, &writers).await;
+        stage.read_at(stage.owner).await;
+    }
+    check_rule("stop_record_by_node_id", create_parameters(5), run);
+}
