@@ -19,6 +19,7 @@ use tierkv_store::Store;
 use tierkv_tree::{TreeConfig, TreeContext};
 use tokio::time::Instant;
 
+use crate::export_manifest::{ExportManifest, ExportedFile, INCOMPLETE_MARKER};
 use crate::snapshot_file::{VERSION, VERSION_KEY, encode_records};
 
 const NAMESPACE_CONCURRENCY: usize = 8;
@@ -26,12 +27,11 @@ const PAGE_BYTES: usize = 8 << 20;
 const PAGE_TIMEOUT: Duration = Duration::from_secs(60);
 const ROW_GROUP_BYTES: usize = 64 << 20;
 const MAX_ATTEMPT_COUNT: usize = 3;
-/// Exists until every namespace is written, so that a partial export is not taken for a whole one.
-pub const INCOMPLETE_MARKER: &str = "INCOMPLETE";
 
 /// Exports all namespaces to `output_directory`, and returns the number of keys.
 pub async fn export_cluster(env: Env, store: Store, output_directory: &Path) -> Result<u64> {
     let namespace_count = read_cluster_record(&store).await?.namespace_count;
+    let source_time_ms = store.read_validated_time_ms().await?;
     let marker = output_directory.join(INCOMPLETE_MARKER);
     let prepare_directory = || {
         std::fs::create_dir_all(output_directory)?;
@@ -54,30 +54,35 @@ pub async fn export_cluster(env: Env, store: Store, output_directory: &Path) -> 
     let start_export = |namespace| {
         let (context, output_directory) = (context.clone(), output_directory.to_owned());
         env.spawn(Placement::Background, async move {
-            export_namespace(context, namespace, &output_directory).await
+            let name = format!("namespace-{namespace:05}.parquet");
+            let file = export_namespace(context, namespace, &output_directory.join(&name)).await?;
+            anyhow::Ok((name, file))
         })
     };
-    let key_counts: Vec<u64> = (stream::iter(0..namespace_count)
+    let files = (stream::iter(0..namespace_count)
         .map(start_export)
         .buffer_unordered(NAMESPACE_CONCURRENCY))
     .inspect(|_| progress.inc(1))
     .try_collect()
     .await?;
     progress.finish_and_clear();
+    let manifest = ExportManifest { source_time_ms, files };
+    manifest.write_to_directory(output_directory)?;
     std::fs::remove_file(marker)?;
-    Ok(key_counts.iter().sum())
+    std::fs::File::open(output_directory)?.sync_all()?;
+    Ok(manifest.files.values().map(|file| file.row_count).sum())
 }
 
 /// Starts again from a new head after an error, since compaction may have deleted an object.
 async fn export_namespace(
     context: Arc<TreeContext>,
     namespace: NamespaceId,
-    output_directory: &Path,
-) -> Result<u64> {
-    let mut result = write_snapshot(&context, namespace, output_directory).await;
+    path: &Path,
+) -> Result<ExportedFile> {
+    let mut result = write_snapshot(&context, namespace, path).await;
     for _ in 1..MAX_ATTEMPT_COUNT {
         if result.is_err() {
-            result = write_snapshot(&context, namespace, output_directory).await;
+            result = write_snapshot(&context, namespace, path).await;
         }
     }
     result.with_context(|| format!("cannot export namespace {namespace} (if an object is missing, raise the nodes' gc_grace above the time that one namespace takes)"))
@@ -86,15 +91,16 @@ async fn export_namespace(
 async fn write_snapshot(
     context: &Arc<TreeContext>,
     namespace: NamespaceId,
-    output_directory: &Path,
-) -> Result<u64> {
+    path: &Path,
+) -> Result<ExportedFile> {
     let snapshot = StoredSnapshot::open(context.clone(), namespace).await?;
     let properties = WriterProperties::builder()
         .set_compression(Compression::SNAPPY)
         .set_statistics_enabled(EnabledStatistics::None)
         .set_key_value_metadata(Some(vec![KeyValue::new(VERSION_KEY.into(), VERSION.to_owned())]));
     // A temporary file is readable by its owner only.
-    let file = tempfile::NamedTempFile::new_in(output_directory)?;
+    let file = tempfile::NamedTempFile::new_in(path.parent().context("it has no directory")?)?;
+    let file = HashingWriter { file, hasher: blake3::Hasher::new() };
     let mut writer =
         ArrowWriter::try_new(file, encode_records(&[])?.schema(), Some(properties.build()))?;
     let (mut cursor, mut key_count) = (Some(0), 0);
@@ -107,8 +113,26 @@ async fn write_snapshot(
         }
         (cursor, key_count) = (next, key_count + records.len() as u64);
     }
-    let file = writer.into_inner()?;
+    let HashingWriter { file, hasher } = writer.into_inner()?;
     file.as_file().sync_all()?;
-    file.persist(output_directory.join(format!("namespace-{namespace:05}.parquet")))?;
-    Ok(key_count)
+    let length = file.persist(path)?.metadata()?.len();
+    Ok(ExportedFile { length, blake3: hasher.finalize().to_string(), row_count: key_count })
+}
+
+/// Computes the checksum of the bytes on their way to the disk, so that it covers a faulty disk.
+struct HashingWriter {
+    file: tempfile::NamedTempFile,
+    hasher: blake3::Hasher,
+}
+
+impl std::io::Write for HashingWriter {
+    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+        let length = self.file.write(bytes)?;
+        self.hasher.update(&bytes[..length]);
+        Ok(length)
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        self.file.flush()
+    }
 }

@@ -1,6 +1,8 @@
 //! Loading files into a cluster, and writing a cluster's data to files. See `docs/import-export.md`.
 
+mod durable_file;
 mod export;
+mod export_manifest;
 mod import;
 mod snapshot_file;
 

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::mpsc::SyncSender;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tierkv_commands::{Protocol, ReplyWriter};
@@ -32,6 +31,14 @@ pub struct BadRow {
     pub cause: String,
 }
 
+#[derive(Clone, Copy)]
+pub enum WriteMode<'a> {
+    /// Replaces the key. A row with neither a value nor fields removes it.
+    Replace,
+    /// Keeps the other fields of a hash, except `null_fields`.
+    Merge { null_fields: &'a [&'a [u8]] },
+}
+
 /// The commands from MULTI up to, but without, EXEC.
 #[derive(Default)]
 pub struct Transaction {
@@ -41,27 +48,75 @@ pub struct Transaction {
 }
 
 impl Transaction {
-    fn encode_command<'a>(
-        &mut self,
-        argument_count: usize,
-        arguments: impl IntoIterator<Item = &'a [u8]>,
-    ) {
+    fn encode_command(&mut self, arguments: &[&[u8]]) {
         let mut writer = ReplyWriter::new(&mut self.bytes, Protocol::Resp2);
-        writer.write_array_header(argument_count);
-        arguments.into_iter().for_each(|argument| writer.write_bulk(argument));
+        writer.write_array_header(arguments.len());
+        arguments.iter().for_each(|argument| writer.write_bulk(argument));
     }
 
-    fn add_command(&mut self, origin: Origin, arguments: &[&[u8]]) {
-        self.encode_command(arguments.len(), arguments.iter().copied());
-        self.origins.push(origin);
+    /// Encodes `row` as one IMPORT command, or as several if it is too wide.
+    fn add_row(
+        &mut self,
+        origin: Origin,
+        row: &SnapshotRow<'_>,
+        mode: WriteMode<'_>,
+        filter: &Filter,
+    ) {
+        let expiry_ms = row.expiry_ms.map(|time| time.to_string());
+        let null_fields = match mode {
+            WriteMode::Merge { null_fields } => null_fields,
+            WriteMode::Replace => &[],
+        };
+        let mut entry_groups = row.fields.chunks(FIELDS_PER_COMMAND);
+        let mut null_groups = null_fields.chunks(FIELDS_PER_COMMAND);
+        for index in 0..entry_groups.len().max(null_groups.len()).max(1) {
+            let entries = entry_groups.next().unwrap_or_default();
+            let mut arguments: Vec<&[u8]> = Vec::with_capacity(12 + 2 * entries.len());
+            arguments.extend([b"IMPORT", row.key, filter.source_time_ms.as_bytes()]);
+            if filter.accepts_lost_deletes {
+                arguments.push(b"ACCEPTLOST");
+            }
+            if let Some(expiry_ms) = &expiry_ms {
+                arguments.extend([b"PXAT", expiry_ms.as_bytes()]);
+            }
+            let mut field_expiries = Vec::new();
+            if entries.iter().any(|entry| entry.expiry_ms.is_some()) {
+                arguments.push(b"FIELDPXAT");
+                field_expiries
+                    .extend(entries.iter().map(|entry| entry.expiry_ms.unwrap_or(0).to_string()));
+            }
+            let null_count;
+            if let Some(fields) = null_groups.next() {
+                null_count = fields.len().to_string();
+                arguments.extend([b"REMOVE", null_count.as_bytes()]);
+                arguments.extend(fields);
+            }
+            match (row.value, mode) {
+                (Some(value), _) => arguments.extend([b"STRING", value]),
+                (None, WriteMode::Replace) if index == 0 => arguments.push(b"REPLACE"),
+                (None, _) => arguments.push(b"MERGE"),
+            }
+            for (entry_index, entry) in entries.iter().enumerate() {
+                arguments.extend([entry.field, entry.value]);
+                arguments.extend(field_expiries.get(entry_index).map(String::as_bytes));
+            }
+            self.encode_command(&arguments);
+            self.origins.push(origin);
+        }
     }
+}
+
+/// Selects the deletes that drop a row.
+struct Filter {
+    source_time_ms: String,
+    accepts_lost_deletes: bool,
 }
 
 /// It is sent only after the previous chunk has applied, so the last row of a key wins.
 #[derive(Default)]
 pub struct Chunk {
     pub transactions: BTreeMap<u16, Transaction>,
-    pub row_count: u64,
+    row_count: u64,
     pub bad_rows: Vec<BadRow>,
     /// The input that has been read, over all files.
     pub input_offset: u64,
@@ -70,8 +125,7 @@ pub struct Chunk {
 
 pub struct ChunkBuilder {
     id: ImportId,
-    /// The expiry time of the rows of a table.
-    pub table_expiry_ms: Option<u64>,
+    filter: Filter,
     sender: SyncSender<Chunk>,
     chunk: Chunk,
     chunk_index: u32,
@@ -82,12 +136,11 @@ pub struct ChunkBuilder {
 }
 
 impl ChunkBuilder {
-    pub fn new(id: ImportId, ttl: Option<Duration>, sender: SyncSender<Chunk>) -> Self {
-        let table_expiry_ms = ttl.map(|ttl| id.start_ms.saturating_add(ttl.as_millis() as u64));
+    pub fn new(id: ImportId, accepts_lost_deletes: bool, sender: SyncSender<Chunk>) -> Self {
         let request_id = id.format_request_id(0);
         Self {
             id,
-            table_expiry_ms,
+            filter: Filter { source_time_ms: String::new(), accepts_lost_deletes },
             sender,
             chunk: Chunk::default(),
             chunk_index: 0,
@@ -97,7 +150,8 @@ impl ChunkBuilder {
         }
     }
 
-    pub fn start_file(&mut self, file_index: usize, length: u64) {
+    pub fn start_file(&mut self, file_index: usize, length: u64, source_time_ms: u64) {
+        self.filter.source_time_ms = source_time_ms.to_string();
         (self.file_index, self.file_range) =
             (file_index, self.file_range.end..self.file_range.end + length);
     }
@@ -118,8 +172,7 @@ impl ChunkBuilder {
         }
     }
 
-    /// Adds a row. If `is_replacing`, a hash loses its other fields.
-    pub fn add_row(&mut self, line: u64, row: &SnapshotRow<'_>, is_replacing: bool) -> Result<()> {
+    pub fn add_row(&mut self, line: u64, row: &SnapshotRow<'_>, mode: WriteMode<'_>) -> Result<()> {
         let field_bytes: usize =
             row.fields.iter().map(|entry| entry.field.len() + entry.value.len()).sum();
         if row.key.len() > MAX_KEY_BYTES
@@ -134,31 +187,10 @@ impl ChunkBuilder {
         let transaction = self.chunk.transactions.entry(get_slot(key)).or_default();
         let start_length = transaction.bytes.len();
         if start_length == 0 {
-            transaction.encode_command(1, [&b"MULTI"[..]]);
-            transaction.encode_command(3, [b"ONCE", key, self.request_id.as_bytes()]);
+            transaction.encode_command(&[b"MULTI"]);
+            transaction.encode_command(&[b"ONCE", key, self.request_id.as_bytes()]);
         }
-        if let Some(value) = row.value {
-            transaction.add_command(origin, &[b"SET", key, value]);
-        } else if is_replacing {
-            transaction.add_command(origin, &[b"DEL", key]);
-        }
-        for entries in row.fields.chunks(FIELDS_PER_COMMAND) {
-            let pairs = entries.iter().flat_map(|entry| [entry.field, entry.value]);
-            transaction
-                .encode_command(2 + 2 * entries.len(), [b"HSET", key].into_iter().chain(pairs));
-            transaction.origins.push(origin);
-        }
-        for (field, expiry_ms) in
-            row.fields.iter().filter_map(|entry| Some((entry.field, entry.expiry_ms?)))
-        {
-            transaction.add_command(
-                origin,
-                &[b"HPEXPIREAT", key, expiry_ms.to_string().as_bytes(), b"FIELDS", b"1", field],
-            );
-        }
-        if let Some(expiry_ms) = row.expiry_ms {
-            transaction.add_command(origin, &[b"PEXPIREAT", key, expiry_ms.to_string().as_bytes()]);
-        }
+        transaction.add_row(origin, row, mode, &self.filter);
 
         self.chunk.row_count += 1;
         self.chunk.byte_count += transaction.bytes.len() - start_length;

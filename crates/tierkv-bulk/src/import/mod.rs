@@ -2,119 +2,45 @@
 //!
 //! The input is cut into chunks in a reproducible way, and the rows of one chunk and slot are one
 //! transaction with a request ID. A retry or a resumed import sends the same IDs, so no row is
-//! written twice, and a key that was deleted after its row applied stays deleted.
+//! written twice. The cluster drops each row that was deleted since its source time.
 
+mod cell;
 mod chunk;
 mod columns;
+mod csv_source;
+mod inputs;
+mod json_source;
+mod key;
+mod options;
 mod parquet_source;
+mod parquet_values;
 mod sender;
 mod state;
-mod text_source;
+mod summary;
+mod text;
 
-use std::path::{Path, PathBuf};
 use std::sync::mpsc::sync_channel;
-use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 
 use self::chunk::{BadRow, ChunkBuilder};
+use self::columns::RowMapper;
+use self::inputs::{InputFile, open_inputs};
+pub use self::options::ImportOptions;
+use self::options::{Format, Mapping};
 use self::sender::{Connect, Sender};
 use self::state::ImportState;
-use crate::export::INCOMPLETE_MARKER;
+pub use self::summary::ImportSummary;
 
-#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
-enum Format {
-    Parquet,
-    Csv,
-    Tsv,
-    #[value(alias = "ndjson", alias = "json")]
-    Jsonl,
-}
-
-/// How the rows of a table become keys.
-#[derive(Clone, Debug, clap::Args)]
-struct Mapping {
-    /// Columns that form the key, separated by commas. Their values are joined with ":"
-    #[arg(long, value_name = "NAME", value_delimiter = ',', default_value = "key")]
-    key_column: Vec<String>,
-    /// Text to put before each key
-    #[arg(long, value_name = "TEXT", default_value = "")]
-    key_prefix: String,
-    /// Store this column as a string [default: store all other columns as hash fields]
-    #[arg(long, value_name = "NAME")]
-    value_column: Option<String>,
-    /// Expire the keys this long after the import first started, such as 30d
-    #[arg(long, value_parser = humantime::parse_duration)]
-    ttl: Option<Duration>,
-    /// File format [default: from the file name]
-    #[arg(long, ignore_case = true)]
-    format: Option<Format>,
-    /// Column separator of a CSV file
-    #[arg(long, value_name = "CHARACTER")]
-    delimiter: Option<char>,
-}
-
-#[derive(Clone, Debug, clap::Args)]
-pub struct ImportOptions {
-    /// Files, or directories that `tierkv export` wrote
-    #[arg(required = true, value_name = "PATH")]
-    paths: Vec<PathBuf>,
-    #[command(flatten)]
-    mapping: Mapping,
-    /// Records the progress, so that the same command resumes an interrupted import
-    #[arg(long, value_name = "FILE", default_value = "tierkv-import-state.json")]
-    state_file: PathBuf,
-    /// Stop after this many bad rows
-    #[arg(long, value_name = "COUNT", default_value_t = 1000)]
-    max_bad_rows: u64,
-}
-
-#[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
-pub struct ImportSummary {
-    pub row_count: u64,
-    pub bad_row_count: u64,
-}
-
-fn list_files(paths: &[PathBuf]) -> Result<Vec<PathBuf>> {
-    let mut files = Vec::new();
-    for path in paths {
-        if !path.is_dir() {
-            files.push(path.clone());
-            continue;
-        }
-        ensure!(
-            !path.join(INCOMPLETE_MARKER).exists(),
-            "{} holds an export that did not finish",
-            path.display()
-        );
-        let mut entries =
-            path.read_dir()?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
-        entries.retain(|entry| entry.extension().is_some_and(|extension| extension == "parquet"));
-        ensure!(!entries.is_empty(), "{} holds no .parquet file", path.display());
-        entries.sort();
-        files.append(&mut entries);
-    }
-    Ok(files)
-}
-
-fn read_file(path: &Path, mapping: &Mapping, builder: &mut ChunkBuilder) -> Result<()> {
-    let extension = path.extension().unwrap_or_default().to_string_lossy();
-    let Some(format) = mapping.format.or_else(|| clap::ValueEnum::from_str(&extension, true).ok())
-    else {
-        bail!("its name does not end in .parquet, .csv, .tsv or .jsonl; pass --format");
-    };
-    let file = std::fs::File::open(path)?;
-    match format {
-        Format::Parquet => parquet_source::read_parquet(file, mapping, builder),
-        Format::Csv => {
-            text_source::read_csv(file, mapping.delimiter.unwrap_or(','), mapping, builder)
-        }
-        Format::Tsv => {
-            text_source::read_csv(file, mapping.delimiter.unwrap_or('\t'), mapping, builder)
-        }
-        Format::Jsonl => text_source::read_json_lines(file, mapping, builder),
-    }
+fn read_file(file: &InputFile, mapping: &Mapping, mapper: &mut RowMapper<'_>) -> Result<()> {
+    file.check_unchanged()?;
+    match file.format {
+        Format::Parquet => parquet_source::read_parquet(file, mapping, mapper),
+        Format::Csv | Format::Tsv => csv_source::read_csv(file, mapping, mapper),
+        Format::Jsonl => json_source::read_json_lines(file, mapping, mapper),
+    }?;
+    file.check_unchanged()
 }
 
 /// Imports the files, or resumes their import. Bad rows are reported on standard error and skipped.
@@ -123,46 +49,48 @@ pub fn import_files(
     address: &str,
     connect: &Connect<'_>,
 ) -> Result<ImportSummary> {
-    let files = list_files(&options.paths)?;
     let mut sender = Sender::new(address, connect)?;
-    let mut state = ImportState::open(&options.state_file, &files, &options.mapping)?;
-    let progress = ProgressBar::new(state.input_bytes)
+    let files = open_inputs(options)?;
+    let mut state = ImportState::open(options, &files, sender.fetch_target()?)?;
+    let progress = ProgressBar::new(files.iter().map(|file| file.length).sum())
         .with_style(ProgressStyle::with_template("{wide_bar} {percent}% {msg} ETA {eta}")?);
-    if state.is_started {
+    let is_resumed = state.is_started;
+    if is_resumed {
         progress.suspend(|| eprintln!("Resuming after {} rows.", state.summary.row_count));
     }
 
     let (chunk_sender, chunks) = sync_channel(0);
-    let mut builder = ChunkBuilder::new(state.id, options.mapping.ttl, chunk_sender);
-    std::thread::scope(|scope| {
+    let builder = ChunkBuilder::new(state.id, options.accept_lost_deletes, chunk_sender);
+    let mut mapper = RowMapper::new(builder, &options.mapping, state.id.start_ms);
+    let result = std::thread::scope(|scope| {
         let files = &files;
         let reader = scope.spawn(move || {
-            files.iter().enumerate().try_for_each(|(file_index, path)| {
-                builder.start_file(file_index, path.metadata()?.len());
-                read_file(path, &options.mapping, &mut builder)
-                    .with_context(|| format!("cannot import {}", path.display()))
+            files.iter().enumerate().try_for_each(|(file_index, file)| {
+                mapper.chunks.start_file(file_index, file.length, file.source_time_ms);
+                read_file(file, &options.mapping, &mut mapper)
+                    .with_context(|| format!("cannot import {}", file.path.display()))
             })?;
-            builder.finish_chunk()
+            mapper.chunks.finish_chunk()
         });
         for mut chunk in chunks.into_iter().skip(state.chunk_count as usize) {
             let mut bad_rows = std::mem::take(&mut chunk.bad_rows);
             let is_within_limit =
                 state.summary.bad_row_count + bad_rows.len() as u64 <= options.max_bad_rows;
-            let mut refused_rows = Vec::new();
             if is_within_limit {
                 state.save_progress()?;
-                refused_rows = sender
-                    .send_chunk(&chunk)
-                    .context("the import stopped; run the same command again to resume it")?;
+                let mut refused_rows = sender.send_chunk(&chunk, &mut state.summary)?;
+                bad_rows.append(&mut refused_rows);
             }
-            state.summary.row_count += chunk.row_count - refused_rows.len() as u64;
-            bad_rows.append(&mut refused_rows);
             bad_rows.sort();
             for BadRow { origin, cause } in
                 bad_rows.iter().take((options.max_bad_rows as usize).saturating_add(1))
             {
                 progress.suspend(|| {
-                    eprintln!("{}:{}: {cause}", files[origin.file_index].display(), origin.line)
+                    eprintln!(
+                        "{}:{}: {cause}",
+                        files[origin.file_index].path.display(),
+                        origin.line
+                    )
                 });
             }
             ensure!(
@@ -176,7 +104,11 @@ pub fn import_files(
             progress.set_message(format!("{} rows", state.summary.row_count));
         }
         reader.join().map_err(|_| anyhow::anyhow!("the file reader failed on malformed input"))?
-    })?;
+    });
     progress.finish_and_clear();
-    state.finish_import()
+    // An import that wrote nothing leaves no state, which would refuse the corrected command.
+    if result.is_ok() || !(is_resumed || sender.may_have_written()) {
+        state.remove_file()?;
+    }
+    result.map(|()| state.summary)
 }

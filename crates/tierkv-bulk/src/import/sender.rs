@@ -7,6 +7,8 @@ use anyhow::{Context, Result, anyhow, bail};
 use redis::{Connection, Value};
 
 use super::chunk::{BadRow, Chunk, Transaction};
+use super::state::Target;
+use super::summary::{ImportSummary, RowOutcome};
 
 const CONNECTIONS_PER_NODE: u16 = 4;
 const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
@@ -19,8 +21,8 @@ const RETRIED_CODES: [&str; 5] = ["MOVED", "TRYAGAIN", "OOM", "UNAVAILABLE", "IN
 pub type Connect<'a> = dyn Fn(&str, Duration) -> Result<Connection> + Sync + 'a;
 
 enum Outcome {
-    /// Holds the rows that the server refused.
-    Applied(Vec<BadRow>),
+    /// Holds the reply to each IMPORT command, or nil if the cluster no longer has it.
+    Applied(Vec<Value>),
     Retry(anyhow::Error),
     Fatal(anyhow::Error),
 }
@@ -30,13 +32,33 @@ pub struct Sender<'a> {
     seed_address: String,
     /// The owner's address by first slot.
     owners: BTreeMap<u16, String>,
+    may_have_written: bool,
 }
 
 impl<'a> Sender<'a> {
     pub fn new(address: &str, connect: &'a Connect<'a>) -> Result<Self> {
-        let mut sender = Self { connect, seed_address: address.into(), owners: BTreeMap::new() };
+        let mut sender = Self {
+            connect,
+            seed_address: address.into(),
+            owners: BTreeMap::new(),
+            may_have_written: false,
+        };
         sender.owners = sender.fetch_owners(address)?;
         Ok(sender)
+    }
+
+    pub fn fetch_target(&self) -> Result<Target> {
+        let mut connection = (self.connect)(&self.seed_address, REPLY_TIMEOUT)?;
+        let info: redis::InfoDict = redis::cmd("INFO").arg("server").query(&mut connection)?;
+        let cluster_id = info
+            .get("tierkv_cluster_id")
+            .with_context(|| format!("{} does not run tierkv 0.2.0 or later", self.seed_address))?;
+        let (seconds, microseconds): (u64, u64) = redis::cmd("TIME").query(&mut connection)?;
+        Ok(Target { cluster_id, unix_ms: seconds * 1000 + microseconds / 1000 })
+    }
+
+    pub fn may_have_written(&self) -> bool {
+        self.may_have_written
     }
 
     fn fetch_owners(&self, address: &str) -> Result<BTreeMap<u16, String>> {
@@ -58,31 +80,42 @@ impl<'a> Sender<'a> {
             .context("the reply to CLUSTER SLOTS is malformed")
     }
 
-    /// Returns the rows that the server refused.
-    pub fn send_chunk(&mut self, chunk: &Chunk) -> Result<Vec<BadRow>> {
+    /// Counts the rows in `summary`, except those that the server refused, which it returns.
+    pub fn send_chunk(
+        &mut self,
+        chunk: &Chunk,
+        summary: &mut ImportSummary,
+    ) -> Result<Vec<BadRow>> {
         let (mut remaining, mut refused_rows): (Vec<_>, _) =
             (chunk.transactions.keys().copied().collect(), Vec::new());
         let mut progress_time = Instant::now();
         loop {
             let mut last_error = None;
-            for (slot, outcome) in self.send_once(chunk, std::mem::take(&mut remaining)) {
+            let outcomes = self.send_once(chunk, std::mem::take(&mut remaining));
+            self.may_have_written |=
+                outcomes.iter().any(|(_, outcome)| !matches!(outcome, Outcome::Fatal(_)));
+            for (slot, outcome) in outcomes {
                 match outcome {
-                    Outcome::Applied(rows) => {
-                        refused_rows.extend(rows);
+                    Outcome::Applied(replies) => {
+                        refused_rows.extend(count_rows(
+                            &chunk.transactions[&slot],
+                            &replies,
+                            summary,
+                        ));
                         progress_time = Instant::now();
                     }
                     Outcome::Retry(error) => {
                         remaining.push(slot);
                         last_error = Some(error);
                     }
-                    Outcome::Fatal(error) => {
-                        return Err(error.context(format!("slot {slot} was refused")));
-                    }
+                    Outcome::Fatal(error) => return Err(error),
                 }
             }
             let Some(error) = last_error else { return Ok(refused_rows) };
             if progress_time.elapsed() > STALL_TIMEOUT {
-                bail!("no write applied for {STALL_TIMEOUT:?}: {error:#}");
+                bail!(
+                    "no write applied for {STALL_TIMEOUT:?}: {error:#}; run the same command again to resume the import"
+                );
             }
             std::thread::sleep(RETRY_DELAY);
             let addresses: std::collections::BTreeSet<_> =
@@ -145,31 +178,59 @@ impl<'a> Sender<'a> {
     }
 }
 
+fn describe_error(error: &redis::ServerError) -> String {
+    format!("{} {}", error.code(), error.details().unwrap_or_default())
+}
+
 fn interpret_replies(transaction: &Transaction, mut replies: Vec<Value>) -> Outcome {
-    let describe_error = |error: &redis::ServerError| {
-        format!("{} {}", error.code(), error.details().unwrap_or_default())
-    };
     if let Some(Value::ServerError(error)) =
         replies.iter().find(|reply| matches!(reply, Value::ServerError(_)))
     {
+        let description = describe_error(error);
         return match error.code() {
-            "APPLIED" => Outcome::Applied(Vec::new()),
-            code if RETRIED_CODES.contains(&code) => Outcome::Retry(anyhow!(describe_error(error))),
-            _ => Outcome::Fatal(anyhow!(describe_error(error))),
+            "APPLIED" => Outcome::Applied(vec![Value::Nil; transaction.origins.len()]),
+            code if RETRIED_CODES.contains(&code) => Outcome::Retry(anyhow!(description)),
+            "LOSTDELETES" => Outcome::Fatal(anyhow!(
+                "deleted keys could return ({description}); pass the data's --source-time, \
+                 or else --accept-lost-deletes"
+            )),
+            _ => Outcome::Fatal(anyhow!("the cluster refused the import: {description}")),
         };
     }
-    let Some(Value::Array(results)) = replies.pop() else {
-        return Outcome::Fatal(anyhow!("EXEC did not return an array"));
+    match replies.pop() {
+        // Counting from the end is right whether or not the array has an element for ONCE.
+        Some(Value::Array(mut results)) if results.len() >= transaction.origins.len() => {
+            results.drain(..results.len() - transaction.origins.len());
+            Outcome::Applied(results)
+        }
+        _ => Outcome::Fatal(anyhow!("EXEC did not return a reply for each command")),
+    }
+}
+
+/// Counts the rows of `transaction` in `summary`, except the refused ones, which it returns.
+fn count_rows(
+    transaction: &Transaction,
+    mut replies: &[Value],
+    summary: &mut ImportSummary,
+) -> Vec<BadRow> {
+    let parse_reply = |reply: &Value| match reply {
+        Value::Int(count @ 0..) => Ok(RowOutcome::Written { dropped_field_count: *count as u64 }),
+        Value::Nil => Ok(RowOutcome::Unknown),
+        Value::Int(-1) => Ok(RowOutcome::Deleted),
+        Value::Int(-2) => Ok(RowOutcome::Flushed),
+        Value::Int(-3) => Ok(RowOutcome::Expired),
+        Value::ServerError(error) => Err(describe_error(error)),
+        _ => Err("the reply to IMPORT is malformed".to_owned()),
     };
-    // Counting from the end is right whether or not the array has an element for ONCE.
-    let mut rows: Vec<_> = (results.iter().rev().zip(transaction.origins.iter().rev()))
-        .filter_map(|(result, origin)| match result {
-            Value::ServerError(error) => {
-                Some(BadRow { origin: *origin, cause: describe_error(error) })
-            }
-            _ => None,
-        })
-        .collect();
-    rows.dedup_by_key(|row| row.origin);
-    Outcome::Applied(rows)
+    let mut refused_rows = Vec::new();
+    for origins in transaction.origins.chunk_by(|left, right| left == right) {
+        let row_replies = replies.split_off(..origins.len()).expect("each command has a reply");
+        let outcome = (row_replies.iter().map(parse_reply))
+            .reduce(|left, right| Ok(left?.combine_with(right?)));
+        match outcome.expect("each row has a command") {
+            Ok(outcome) => summary.count_row(outcome),
+            Err(cause) => refused_rows.push(BadRow { origin: origins[0], cause }),
+        }
+    }
+    refused_rows
 }

@@ -1,12 +1,22 @@
 //! The file that lets an interrupted import resume.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tierkv_runtime::Env;
 
-use super::{ImportSummary, Mapping};
+use super::inputs::InputFile;
+use super::options::ImportOptions;
+use super::summary::ImportSummary;
+use crate::durable_file::write_durably;
+
+/// The cluster that receives the rows.
+pub struct Target {
+    pub cluster_id: String,
+    /// Expiry times and request IDs follow this clock, because the operator's may be wrong.
+    pub unix_ms: u64,
+}
 
 /// Distinguishes the request IDs of one import from all others.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -36,8 +46,7 @@ pub struct ImportState {
     /// The number of chunks that are known to be applied.
     pub chunk_count: u32,
     pub summary: ImportSummary,
-    pub input_bytes: u64,
-    /// The inputs and options. A resumed import must cut the same chunks.
+    /// A digest of the cluster ID, inputs and options. A resumed import must cut the same chunks.
     fingerprint: String,
     /// Whether the state file exists.
     #[serde(skip)]
@@ -47,29 +56,21 @@ pub struct ImportState {
 }
 
 impl ImportState {
-    pub fn open(path: &Path, files: &[PathBuf], mapping: &Mapping) -> Result<Self> {
-        let (mut fingerprint, mut input_bytes) =
-            (format!("{} {mapping:?}", env!("CARGO_PKG_VERSION")), 0);
-        for file in files {
-            let metadata =
-                file.metadata().with_context(|| format!("cannot read {}", file.display()))?;
-            fingerprint += &format!(
-                " {:?} {} {:?}",
-                file.canonicalize()?,
-                metadata.len(),
-                metadata.modified()?
-            );
-            input_bytes += metadata.len();
-        }
+    pub fn open(options: &ImportOptions, files: &[InputFile], target: Target) -> Result<Self> {
+        let path = &options.state_file;
+        let inputs: Vec<_> = (files.iter())
+            .map(|file| (&file.checksum, file.format, &file.partitions, file.source_time_ms))
+            .collect();
+        let identity = (env!("CARGO_PKG_VERSION"), target.cluster_id, &options.mapping, inputs);
+        let fingerprint = blake3::hash(format!("{identity:?}").as_bytes()).to_string();
         if !path.try_exists()? {
             let env = Env::for_current_runtime();
-            let id = ImportId { start_ms: env.get_unix_ms(), random: env.next_u64() };
+            let id = ImportId { start_ms: target.unix_ms, random: env.next_u64() };
             let summary = ImportSummary::default();
             return Ok(Self {
                 id,
                 chunk_count: 0,
                 summary,
-                input_bytes,
                 fingerprint,
                 is_started: false,
                 path: path.into(),
@@ -79,8 +80,8 @@ impl ImportState {
             .with_context(|| format!("{} is not an import state file", path.display()))?;
         ensure!(
             saved.fingerprint == fingerprint,
-            "{} belongs to an unfinished import of other files or with other options; finish that import, pass another \
-             --state-file, or delete the file to start again, which writes keys that were deleted since",
+            "{} belongs to an unfinished import with other file contents, options or cluster; \
+             finish that import, pass another --state-file, or delete the file to start again",
             path.display()
         );
         Ok(Self { is_started: true, path: path.into(), ..saved })
@@ -88,24 +89,16 @@ impl ImportState {
 
     /// Stores the state durably. It precedes each chunk, so that no request ID is ever forgotten.
     pub fn save_progress(&mut self) -> Result<()> {
-        let save = || -> Result<()> {
-            let path = std::path::absolute(&self.path)?;
-            let directory = path.parent().context("it has no directory")?;
-            let file = tempfile::NamedTempFile::new_in(directory)?;
-            std::fs::write(&file, serde_json::to_vec(self)?)?;
-            file.as_file().sync_all()?;
-            file.persist(&path)?;
-            Ok(std::fs::File::open(directory)?.sync_all()?)
-        };
-        save().with_context(|| format!("cannot write --state-file {}", self.path.display()))?;
+        write_durably(&self.path, &serde_json::to_vec(self)?)
+            .with_context(|| format!("cannot write --state-file {}", self.path.display()))?;
         self.is_started = true;
         Ok(())
     }
 
-    pub fn finish_import(self) -> Result<ImportSummary> {
+    pub fn remove_file(&self) -> Result<()> {
         if self.is_started {
             std::fs::remove_file(&self.path)?;
         }
-        Ok(self.summary)
+        Ok(())
     }
 }

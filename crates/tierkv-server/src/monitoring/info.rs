@@ -54,6 +54,8 @@ impl Server {
                 add("redis_version", &COMPATIBLE_REDIS_VERSION);
                 add("server_name", &"tierkv");
                 add("tierkv_version", &env!("CARGO_PKG_VERSION"));
+                let cluster_id = self.engine.get_cluster_record().cluster_id;
+                add("tierkv_cluster_id", &format_args!("{cluster_id:016x}"));
                 add("redis_mode", &"cluster");
                 add("arch_bits", &usize::BITS);
                 add("process_id", &std::process::id());

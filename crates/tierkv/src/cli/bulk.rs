@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use tierkv_bulk::{ImportOptions, export_cluster, import_files};
 use tierkv_runtime::Env;
 
@@ -25,7 +25,7 @@ pub struct ImportArgs {
 pub struct ExportArgs {
     #[command(flatten)]
     location: StoreOptions,
-    /// New or empty directory for one Parquet file per namespace
+    /// New or empty local directory for a manifest and one Parquet file per namespace
     #[arg(long, value_name = "DIR")]
     output: PathBuf,
 }
@@ -33,9 +33,8 @@ pub struct ExportArgs {
 pub fn run_import(args: ImportArgs) -> Result<()> {
     let connect = |address: &str, timeout| args.client.connect(address, timeout);
     let summary = import_files(&args.options, &args.address, &connect)?;
-    print_line(format!("Imported {} rows.", summary.row_count))?;
-    ensure!(summary.bad_row_count == 0, "rows that were not imported: {}", summary.bad_row_count);
-    Ok(())
+    print_line(summary)?;
+    summary.check_success()
 }
 
 pub async fn run_export(args: ExportArgs) -> Result<()> {

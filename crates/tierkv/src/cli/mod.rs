@@ -10,6 +10,7 @@ mod ledger_key;
 mod logging;
 mod node;
 mod options;
+mod paths;
 mod serve;
 mod settings;
 mod status;
@@ -69,6 +70,7 @@ enum Command {
 pub fn run_command(arguments: Vec<OsString>) -> Result<()> {
     let command = settings::apply_settings(Command::command(), &arguments)?;
     let matches = command.try_get_matches_from(arguments)?;
+    paths::refuse_urls(&matches)?;
     system::raise_open_file_limit()?;
     system::reserve_file_descriptors();
     match Command::from_arg_matches(&matches)? {

@@ -1,5 +1,11 @@
 //! `import` and `export` against real nodes.
 
+mod deletes;
+mod exports;
+mod parquet_files;
+mod text_files;
+
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::sync::Arc;
@@ -32,6 +38,68 @@ fn read_hash(connection: &mut Connection, key: &str) -> String {
     fields.iter().map(|(field, value)| format!("{field}={value}")).collect::<Vec<_>>().join(" ")
 }
 
+fn format_summary(
+    row_count: usize,
+    dropped_row_count: usize,
+    dropped_field_count: usize,
+) -> String {
+    format!(
+        "Imported {row_count} rows.\nDropped {dropped_row_count} rows and {dropped_field_count} \
+         fields that were deleted since the source time, and 0 expired rows.\n"
+    )
+}
+
+/// One node, and a working directory for input files.
+struct Fixture {
+    cluster: Cluster,
+    directory: TempDir,
+}
+
+impl Fixture {
+    fn start() -> Self {
+        Self { cluster: Cluster::start(1, 3, "--allow-flush"), directory: TempDir::new().unwrap() }
+    }
+
+    fn write_file(&self, name: &str, bytes: impl AsRef<[u8]>) {
+        let path = self.directory.path().join(name);
+        std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+        std::fs::write(path, bytes).unwrap();
+    }
+
+    #[track_caller]
+    fn run_command(&self, command: &str) -> redis::Value {
+        let arguments: Vec<_> = command.split(' ').collect();
+        redis::Cmd::new().arg(arguments).query(&mut connect(&self.cluster)).unwrap()
+    }
+
+    #[track_caller]
+    fn run_export(&self) {
+        let mut command = self.cluster.store.create_command(&["export", "--output", "export"]);
+        run_to_success(command.current_dir(&self.directory));
+    }
+
+    #[track_caller]
+    fn run_import(&self, arguments: &str) -> String {
+        run_to_success(&mut create_import(&self.cluster, self.directory.path(), arguments))
+    }
+
+    /// Also asserts that the message holds no cell that contains `SECRET`.
+    #[track_caller]
+    fn assert_import_fails(&self, arguments: &str, expected_message: &str) {
+        let output =
+            create_import(&self.cluster, self.directory.path(), arguments).output().unwrap();
+        let errors = String::from_utf8(output.stderr).unwrap();
+        assert_eq!(output.status.code(), Some(1), "{arguments}: {errors}");
+        assert!(errors.contains(expected_message) && !errors.contains("SECRET"), "{errors}");
+    }
+
+    /// An empty `expected_fields` means that the key is absent.
+    #[track_caller]
+    fn assert_hash(&self, key: &str, expected_fields: &str) {
+        assert_eq!(read_hash(&mut connect(&self.cluster), key), expected_fields, "key {key}");
+    }
+}
+
 #[test]
 fn text_files_as_users_save_them_give_the_same_rows() {
     let (cluster, directory) = (Cluster::start(1, 2, ""), TempDir::new().unwrap());
@@ -53,7 +121,7 @@ fn text_files_as_users_save_them_give_the_same_rows() {
         let arguments = format!("{name} --key-column id --key-prefix {name}:{options}");
         assert_eq!(
             run_to_success(&mut create_import(&cluster, directory.path(), &arguments)),
-            "Imported 2 rows.\n"
+            format_summary(2, 0, 0)
         );
         assert_eq!(read_hash(&mut connection, &format!("{name}:1")), "name=Zoë, A score=0.50");
         assert_eq!(read_hash(&mut connection, &format!("{name}:2")), "score=7");
@@ -141,9 +209,23 @@ fn resumed_import_keeps_a_key_deleted_that_it_had_written() {
     let error =
         run_to_error(&mut create_import(&cluster, directory.path(), "rows.csv --key-prefix other"));
     assert!(error.contains("unfinished import"), "{error}");
+    let other_cluster = Cluster::start(1, 1, "");
+    let error = run_to_error(&mut create_import(&other_cluster, directory.path(), "rows.csv"));
+    assert!(error.contains("unfinished import"), "{error}");
+
+    // The content changes, but not the length or the modification time.
+    let file =
+        std::fs::File::options().write(true).open(directory.path().join("rows.csv")).unwrap();
+    let modification_time = file.metadata().unwrap().modified().unwrap();
+    file.write_all_at(b"key,b", 0).unwrap();
+    file.set_modified(modification_time).unwrap();
+    let error = run_to_error(&mut create_import(&cluster, directory.path(), "rows.csv"));
+    assert!(error.contains("unfinished import"), "{error}");
+    file.write_all_at(b"key,a", 0).unwrap();
+
     assert_eq!(
         run_to_success(&mut create_import(&cluster, directory.path(), "rows.csv")),
-        "Imported 12000 rows.\n"
+        format_summary(ROW_COUNT, 0, 0)
     );
     assert!(!connection.exists::<_, bool>("{tag}7").unwrap() && !state_file.exists());
     assert_eq!(redis::cmd("DBSIZE").query::<usize>(&mut connection).unwrap(), ROW_COUNT - 1);

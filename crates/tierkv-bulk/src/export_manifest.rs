@@ -1,0 +1,73 @@
+//! The file that completes an export, and names its source time and contents.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use crate::durable_file::write_durably;
+
+/// Parquet readers skip names that start with an underscore.
+pub const MANIFEST_NAME: &str = "_manifest.tierkv.json";
+/// Exists until the manifest does, so that a partial export is not taken for one of tierkv 0.1.0.
+pub const INCOMPLETE_MARKER: &str = "INCOMPLETE";
+const VERSION: u32 = 1;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ExportedFile {
+    pub length: u64,
+    pub blake3: String,
+    pub row_count: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ExportManifest {
+    /// A Unix time before the export's first read.
+    pub source_time_ms: u64,
+    pub files: BTreeMap<String, ExportedFile>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Envelope {
+    version: u32,
+    /// Covers the text of `export`: a damaged source time would restore deleted keys.
+    blake3: String,
+    export: Box<serde_json::value::RawValue>,
+}
+
+pub fn compute_checksum(path: &Path) -> Result<String> {
+    Ok(blake3::Hasher::new().update_reader(File::open(path)?)?.finalize().to_string())
+}
+
+impl ExportManifest {
+    pub fn write_to_directory(&self, directory: &Path) -> Result<()> {
+        let export = serde_json::value::to_raw_value(self)?;
+        let blake3 = blake3::hash(export.get().as_bytes()).to_string();
+        let bytes = serde_json::to_vec(&Envelope { version: VERSION, blake3, export })?;
+        write_durably(&directory.join(MANIFEST_NAME), &bytes)
+    }
+
+    /// Returns `None` if `directory` has no manifest.
+    pub fn read_from_directory(directory: &Path) -> Result<Option<Self>> {
+        ensure!(
+            !directory.join(INCOMPLETE_MARKER).try_exists()?,
+            "{} holds an export that did not finish",
+            directory.display()
+        );
+        let path = directory.join(MANIFEST_NAME);
+        let parse_manifest = || {
+            let Envelope { version, blake3, export } =
+                serde_json::from_slice(&std::fs::read(&path)?).context("it is damaged")?;
+            ensure!(version == VERSION, "its version is {version}; expected {VERSION}");
+            ensure!(
+                blake3::hash(export.get().as_bytes()).to_string() == blake3,
+                "it is damaged: its checksum does not match"
+            );
+            Ok(serde_json::from_str(export.get())?)
+        };
+        let manifest = path.try_exists()?.then(parse_manifest).transpose();
+        manifest.with_context(|| format!("cannot read {}", path.display()))
+    }
+}

@@ -1,0 +1,205 @@
+//! Listing and verifying the input files, before anything is written.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use anyhow::{Context, Result, bail, ensure};
+use percent_encoding::percent_decode_str;
+use walkdir::WalkDir;
+
+use super::options::{Format, ImportOptions};
+use super::parquet_source::count_export_rows;
+use crate::export_manifest::{ExportManifest, MANIFEST_NAME, compute_checksum};
+
+/// A column whose value is in a directory name of the form `name=value`.
+#[derive(Debug)]
+pub struct Partition {
+    pub name: String,
+    pub value: Option<Vec<u8>>,
+}
+
+pub struct InputFile {
+    pub path: PathBuf,
+    pub format: Format,
+    pub partitions: Vec<Partition>,
+    pub length: u64,
+    pub checksum: String,
+    /// 0 if unknown.
+    pub source_time_ms: u64,
+    modification_time: SystemTime,
+}
+
+impl InputFile {
+    fn open(path: &Path, root: &Path, options: &ImportOptions) -> Result<Self> {
+        let metadata = path.metadata()?;
+        ensure!(
+            metadata.is_file(),
+            "it is not a regular file, which resuming needs; save it first"
+        );
+        let extension = path.extension().unwrap_or_default().to_string_lossy().to_lowercase();
+        ensure!(
+            !["gz", "bz2", "xz", "zst", "zip"].contains(&&*extension)
+                || options.mapping.format == Some(Format::Parquet),
+            "it is compressed; decompress it first"
+        );
+        let format = (options.mapping.format)
+            .or_else(|| clap::ValueEnum::from_str(&extension, false).ok())
+            .context("its name does not end in .parquet, .csv, .tsv or .jsonl; pass --format")?;
+        let directories = path.strip_prefix(root)?.parent().into_iter().flatten();
+        Ok(Self {
+            path: path.into(),
+            format,
+            partitions: directories.filter_map(|name| parse_partition(name.to_str()?)).collect(),
+            length: metadata.len(),
+            checksum: compute_checksum(path)?,
+            source_time_ms: options.source_time_ms.unwrap_or(0),
+            modification_time: metadata.modified()?,
+        })
+    }
+
+    pub fn check_unchanged(&self) -> Result<()> {
+        let metadata = self.path.metadata()?;
+        ensure!(
+            (metadata.len(), metadata.modified()?) == (self.length, self.modification_time),
+            "it changed during the import"
+        );
+        Ok(())
+    }
+
+    /// Verifies the file against the `manifest` of its directory, and takes its source time.
+    fn apply_manifest(&mut self, manifest: &ExportManifest, options: &ImportOptions) -> Result<()> {
+        let name = self.path.file_name().unwrap_or_default().to_string_lossy();
+        let expected = (manifest.files.get(&*name))
+            .with_context(|| format!("it is not listed in the export's {MANIFEST_NAME}"))?;
+        ensure!(
+            self.length == expected.length,
+            "it is damaged: it has {} bytes; expected {}",
+            self.length,
+            expected.length
+        );
+        ensure!(self.checksum == expected.blake3, "it is damaged: its checksum does not match");
+        ensure!(
+            count_export_rows(self)? == Some(expected.row_count),
+            "it is not a Parquet export of {} rows",
+            expected.row_count
+        );
+        self.source_time_ms = options.source_time_ms.unwrap_or(manifest.source_time_ms);
+        ensure!(
+            self.source_time_ms <= manifest.source_time_ms || options.accept_lost_deletes,
+            "--source-time is later than the export, so keys deleted in between would return; \
+             omit it, or pass --accept-lost-deletes"
+        );
+        Ok(())
+    }
+
+    fn verify_export(
+        &mut self,
+        manifest: Option<&ExportManifest>,
+        options: &ImportOptions,
+    ) -> Result<()> {
+        match manifest {
+            Some(manifest) => self.apply_manifest(manifest, options)?,
+            None if count_export_rows(self)?.is_none() => return Ok(()),
+            None => ensure!(
+                options.accept_unverified_export,
+                "the export has no {MANIFEST_NAME}, so missing or damaged files cannot be \
+                 detected; if tierkv 0.1.0 wrote it, pass --accept-unverified-export"
+            ),
+        }
+        let mapping = &options.mapping;
+        ensure!(
+            mapping.key_prefix.is_empty()
+                && mapping.key_column == ["key"]
+                && mapping.value_column.is_none()
+                && mapping.ttl.is_none(),
+            "an export is restored as it is, without --key-column, --key-prefix, --value-column or --ttl"
+        );
+        Ok(())
+    }
+}
+
+fn parse_partition(directory_name: &str) -> Option<Partition> {
+    let (name, value) = directory_name.split_once('=')?;
+    Some(Partition {
+        name: percent_decode_str(name).decode_utf8_lossy().into(),
+        value: (value != "__HIVE_DEFAULT_PARTITION__").then(|| percent_decode_str(value).collect()),
+    })
+}
+
+/// Returns the data files under `root`. Numbers sort by value, so `day=10` follows `day=9`.
+fn list_directory(root: &Path, state_file: &Path) -> Result<Vec<PathBuf>> {
+    let mut entries = (WalkDir::new(root).min_depth(1).follow_links(true))
+        .sort_by(|left, right| {
+            alphanumeric_sort::compare_os_str(left.file_name(), right.file_name())
+        })
+        .into_iter();
+    let mut paths: Vec<PathBuf> = Vec::new();
+    while let Some(entry) = entries.next().transpose()? {
+        let name = entry.file_name().to_string_lossy();
+        ensure!(name != "_temporary", "it holds {name}, so the job that wrote it did not finish");
+        ensure!(
+            !["_delta_log", "_spark_metadata", ".hoodie"].contains(&&*name)
+                && !name.ends_with(".metadata.json"),
+            "it holds the transaction log {name}, so its files may include deleted rows; \
+             write the table's current rows to plain Parquet first"
+        );
+        let is_hidden = name.starts_with(['_', '.']);
+        if entry.file_type().is_dir() {
+            if is_hidden && !name.contains('=') {
+                entries.skip_current_dir();
+            }
+        } else if name == MANIFEST_NAME {
+            read_complete_manifest(entry.path().parent().unwrap_or(root))?;
+        } else if !is_hidden && Some(entry.file_name()) != state_file.file_name() {
+            paths.push(entry.into_path());
+        }
+    }
+    let first = paths.first().context("it holds no data file")?;
+    let get_extension = |path: &Path| path.extension().map(|text| text.to_ascii_lowercase());
+    if let Some(other) = paths.iter().find(|path| get_extension(path) != get_extension(first)) {
+        bail!(
+            "{} and {} have different extensions; name the files to import",
+            first.display(),
+            other.display()
+        );
+    }
+    Ok(paths)
+}
+
+fn read_complete_manifest(directory: &Path) -> Result<Option<ExportManifest>> {
+    let manifest = ExportManifest::read_from_directory(directory)?;
+    for name in manifest.iter().flat_map(|manifest| manifest.files.keys()) {
+        let path = directory.join(name);
+        ensure!(path.try_exists()?, "the export's file {} is missing", path.display());
+    }
+    Ok(manifest)
+}
+
+/// Returns the files that `options` name, in the order in which their rows apply.
+pub fn open_inputs(options: &ImportOptions) -> Result<Vec<InputFile>> {
+    let mut manifests = BTreeMap::new();
+    let mut open_file = |path: &Path, root: &Path| -> Result<InputFile> {
+        let mut file = InputFile::open(path, root, options)?;
+        let directory = path.parent().context("it has no directory")?;
+        if !manifests.contains_key(directory) {
+            manifests.insert(directory.to_owned(), read_complete_manifest(directory)?);
+        }
+        file.verify_export(manifests[directory].as_ref(), options)?;
+        Ok(file)
+    };
+    let describe_failure = |path: &Path| format!("cannot import {}", path.display());
+    let mut files = Vec::new();
+    for root in &options.paths {
+        let paths = if root.is_dir() {
+            ExportManifest::read_from_directory(root)?;
+            list_directory(root, &options.state_file).with_context(|| describe_failure(root))?
+        } else {
+            vec![root.clone()]
+        };
+        for path in paths {
+            files.push(open_file(&path, root).with_context(|| describe_failure(&path))?);
+        }
+    }
+    Ok(files)
+}

@@ -1,0 +1,86 @@
+//! The counts that an import reports.
+
+use anyhow::{Result, ensure};
+
+#[derive(Clone, Copy)]
+pub enum RowOutcome {
+    Written {
+        dropped_field_count: u64,
+    },
+    Deleted,
+    Flushed,
+    Expired,
+    /// The row ran in an earlier attempt, and its reply has been erased.
+    Unknown,
+}
+
+impl RowOutcome {
+    /// Combines the outcomes of two commands of one wide row.
+    pub fn combine_with(self, other: Self) -> Self {
+        match (self, other) {
+            (
+                Self::Written { dropped_field_count: left },
+                Self::Written { dropped_field_count: right },
+            ) => Self::Written { dropped_field_count: left + right },
+            (Self::Written { .. }, _) => self,
+            _ => other,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
+#[serde(default)]
+pub struct ImportSummary {
+    pub(super) row_count: u64,
+    pub(super) bad_row_count: u64,
+    deleted_row_count: u64,
+    flushed_row_count: u64,
+    expired_row_count: u64,
+    unknown_row_count: u64,
+    deleted_field_count: u64,
+}
+
+impl ImportSummary {
+    pub(super) fn count_row(&mut self, outcome: RowOutcome) {
+        match outcome {
+            RowOutcome::Written { dropped_field_count } => {
+                self.row_count += 1;
+                self.deleted_field_count += dropped_field_count;
+            }
+            RowOutcome::Deleted => self.deleted_row_count += 1,
+            RowOutcome::Flushed => self.flushed_row_count += 1,
+            RowOutcome::Unknown => self.unknown_row_count += 1,
+            RowOutcome::Expired => self.expired_row_count += 1,
+        }
+    }
+
+    pub fn check_success(&self) -> Result<()> {
+        ensure!(
+            self.flushed_row_count == 0,
+            "a FLUSHALL after the source time dropped {} rows; if the data is newer than the \
+             FLUSHALL, pass its --source-time",
+            self.flushed_row_count
+        );
+        ensure!(self.bad_row_count == 0, "rows that were not imported: {}", self.bad_row_count);
+        ensure!(
+            self.unknown_row_count == 0,
+            "the results of {} rows from before the interruption are no longer known; run the import again",
+            self.unknown_row_count
+        );
+        Ok(())
+    }
+}
+
+impl std::fmt::Display for ImportSummary {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(
+            formatter,
+            "Imported {} rows.\nDropped {} rows and {} fields that were deleted since the source \
+             time, and {} expired rows.",
+            self.row_count,
+            self.deleted_row_count + self.flushed_row_count,
+            self.deleted_field_count,
+            self.expired_row_count
+        )
+    }
+}

@@ -1,0 +1,63 @@
+//! An import restores nothing that was deleted since its source time.
+
+use std::time::{Duration, SystemTime};
+
+use super::{Fixture, format_summary};
+use crate::harness::wait_until;
+
+fn format_source_time(time: SystemTime) -> String {
+    format!("--source-time {}", humantime::format_rfc3339_millis(time))
+}
+
+#[test]
+fn older_export_restores_no_deleted_key_or_field() {
+    let fixture = Fixture::start();
+    for key in ["erased", "deleted", "reduced", "changed"] {
+        fixture.run_command(&format!("HSET {key} a 1 b 2"));
+    }
+    fixture.run_export();
+    for command in ["ERASE erased", "DEL deleted", "HDEL reduced a", "HSET changed a 3"] {
+        fixture.run_command(command);
+    }
+    let later = format_source_time(SystemTime::now() + Duration::from_secs(1));
+    fixture.assert_import_fails(&format!("export {later}"), "later than the export");
+    assert_eq!(fixture.run_import("export"), format_summary(2, 2, 1));
+    fixture.assert_hash("erased", "");
+    fixture.assert_hash("deleted", "");
+    fixture.assert_hash("reduced", "b=2");
+    fixture.assert_hash("changed", "a=1 b=2");
+
+    fixture.run_command("FLUSHALL");
+    fixture.assert_import_fails("export", "a FLUSHALL after the source time");
+    fixture.assert_hash("changed", "");
+}
+
+#[test]
+fn rerun_restores_no_erased_key() {
+    let fixture = Fixture::start();
+    fixture.write_file("rows.csv", "key,v\na,1\n,2\n");
+    fixture.assert_import_fails("rows.csv", "rows.csv:3");
+    fixture.assert_hash("a", "v=1");
+    fixture.run_command("ERASE a");
+    fixture.assert_import_fails("rows.csv", "rows.csv:3");
+    fixture.assert_hash("a", "");
+}
+
+#[test]
+fn source_that_is_newer_than_a_delete_writes_the_key() {
+    let fixture = Fixture::start();
+    fixture.write_file("rows.csv", "key,v\na,1\n");
+    let before_delete = format_source_time(SystemTime::now());
+    fixture.run_command("DEL a");
+    assert_eq!(fixture.run_import("rows.csv"), format_summary(0, 1, 0));
+    assert_eq!(fixture.run_import(&format!("rows.csv {before_delete}")), format_summary(0, 1, 0));
+    let future = format_source_time(SystemTime::now() + Duration::from_hours(1));
+    fixture.assert_import_fails(&format!("rows.csv {future}"), "future");
+    fixture.assert_hash("a", "");
+
+    wait_until("the delete precedes the source time by max_clock_skew", || {
+        let now = format_source_time(SystemTime::now());
+        fixture.run_import(&format!("rows.csv {now}")) == format_summary(1, 0, 0)
+    });
+    fixture.assert_hash("a", "v=1");
+}

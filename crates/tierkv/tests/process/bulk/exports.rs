@@ -1,0 +1,75 @@
+//! The verification of exports.
+
+use super::{Fixture, format_summary};
+use crate::harness::{create_command, run_to_error};
+
+const MANIFEST: &str = "_manifest.tierkv.json";
+const LAST_FILE: &str = "namespace-00002.parquet";
+
+#[test]
+fn incomplete_or_damaged_export_writes_nothing() {
+    let (source, target) = (Fixture::start(), Fixture::start());
+    let rows: String = (0..90).map(|index| format!("{index},SECRET\n")).collect();
+    source.write_file("rows.csv", format!("key,v\n{rows}"));
+    source.run_import("rows.csv");
+    source.run_export();
+    let directory = source.directory.path().join("export");
+    let argument = directory.to_str().unwrap();
+
+    for name in [LAST_FILE, MANIFEST] {
+        let path = directory.join(name);
+        let original = std::fs::read(&path).unwrap();
+        for offset in (0..original.len()).step_by(original.len() / 50) {
+            let mut damaged = original.clone();
+            damaged[offset] ^= 1;
+            std::fs::write(&path, damaged).unwrap();
+            target.assert_import_fails(argument, name);
+        }
+        std::fs::write(&path, &original[1..]).unwrap();
+        target.assert_import_fails(&format!("{argument} --accept-unverified-export"), "damaged");
+        std::fs::remove_file(&path).unwrap();
+        target.assert_import_fails(argument, name);
+        target.assert_import_fails(&format!("{argument}/namespace-00000.parquet"), name);
+        std::fs::write(&path, original).unwrap();
+    }
+    std::fs::copy(directory.join(LAST_FILE), directory.join("other.parquet")).unwrap();
+    target.assert_import_fails(argument, "other.parquet: it is not listed");
+    std::fs::remove_file(directory.join("other.parquet")).unwrap();
+    assert_eq!(target.run_command("DBSIZE"), redis::Value::Int(0));
+
+    // Without its manifest, an export has the layout of tierkv 0.1.0.
+    std::fs::remove_file(directory.join(MANIFEST)).unwrap();
+    let summary = target.run_import(&format!("{argument} --accept-unverified-export"));
+    assert_eq!(summary, format_summary(90, 0, 0));
+    target.assert_hash("89", "v=SECRET");
+}
+
+#[test]
+fn hash_that_needs_several_commands_is_one_row() {
+    let fixture = Fixture::start();
+    let members: String = (0..100_001).map(|index| format!(",\"{index}\":1")).collect();
+    fixture.write_file("rows.jsonl", format!("{{\"key\":\"a\"{members}}}"));
+    assert_eq!(fixture.run_import("rows.jsonl"), format_summary(1, 0, 0));
+    fixture.run_export();
+    fixture.run_command("HSET a stale 1");
+    assert_eq!(fixture.run_import("export"), format_summary(1, 0, 0));
+    assert_eq!(fixture.run_command("HLEN a"), redis::Value::Int(100_001));
+}
+
+#[test]
+fn url_is_never_taken_for_a_local_path() {
+    let fixture = Fixture::start();
+    let store = &fixture.cluster.store;
+    let export = store.create_command(&["export", "--output", "s3://bucket/snapshot"]);
+    let mut serve = store.create_command(&["serve", "--node-id", "other"]);
+    serve.args(["--listen", &fixture.cluster.get_address(1)]);
+    serve.env("TIERKV_CACHE_DIR", "s3://bucket/cache");
+    let mut s3sim = create_command();
+    s3sim.args(["s3sim", "--listen", "127.0.0.1:0", "--dir", "file:///data"]);
+    for mut command in [export, serve, s3sim] {
+        let error = run_to_error(command.current_dir(&fixture.directory));
+        assert!(error.contains("expected a local path"), "{error}");
+    }
+    fixture.assert_import_fails("s3://bucket/snapshot", "s3:// URLs are not supported");
+    assert_eq!(fixture.directory.path().read_dir().unwrap().count(), 0);
+}
