@@ -34,6 +34,29 @@ groups:
         annotations:
           summary: >-
             {{ $labels.instance }} has keys in a corrupt or missing segment. Run `tierkv verify`.
+      - alert: TierkvObjectUnreadable
+        expr: >-
+          tierkv_namespace_suspected_objects > 0 or tierkv_namespace_blocked_runs > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            Namespace {{ $labels.namespace_id }} cannot read a table object, so its erasure waits. Run
+            `tierkv verify`.
+      - alert: TierkvStoreWrongReplies
+        expr: >-
+          increase(tierkv_tree_recovered_objects_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            {{ $labels.instance }} got repeated 404s or damaged downloads for an object that is intact now.
+      - alert: TierkvOutputRejected
+        expr: >-
+          increase(tierkv_tree_rejected_outputs_total[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            {{ $labels.instance }} built a table object that differs from its input. Its memory may be faulty.
       - alert: TierkvErasureLate
         expr: >-
           tierkv_namespace_erasure_lag_seconds > on (job, instance) group_left 0.9 *

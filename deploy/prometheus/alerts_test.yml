@@ -24,6 +24,10 @@ tests:
         values: 1000x30
       - series: tierkv_engine_queue_limit_bytes{job="tierkv", instance="healthy"}
         values: 1000x30
+      - series: tierkv_namespace_suspected_objects{job="tierkv", instance="unhealthy", namespace_id="3"}
+        values: 1x30
+      - series: tierkv_namespace_suspected_objects{job="tierkv", instance="healthy", namespace_id="3"}
+        values: 0x18 1 1 0x10
       - series: tierkv_namespace_erasure_lag_seconds{job="tierkv", instance="unhealthy", namespace_id="3"}
         values: 95x30
       - series: tierkv_namespace_erasure_lag_seconds{job="tierkv", instance="healthy", namespace_id="3"}
@@ -49,5 +53,6 @@ tests:
         eval_time: 20m
         exp_samples:
           - {labels: '{alertname="TierkvErasureLate", instance="unhealthy"}', value: 1}
+          - {labels: '{alertname="TierkvObjectUnreadable", instance="unhealthy"}', value: 1}
           - {labels: '{alertname="TierkvRequestsFailing", instance="unhealthy"}', value: 1}
           - {labels: '{alertname="TierkvWriteQueueFilling", instance="unhealthy"}', value: 1}

@@ -95,6 +95,8 @@ pub enum EngineError {
     ClusterRecordLost { object: String },
     #[error(transparent)]
     Conflict(#[from] tierkv_tree::EditConflict),
+    #[error("orphans are kept while the namespace has damaged objects")]
+    OrphansKept,
     #[error("cannot purge the SSD cache: {0}")]
     Cache(String),
 }

@@ -105,6 +105,10 @@ pub struct NamespaceStatistics {
     /// From 0 (compaction keeps up) to 1 (writes stop).
     pub compaction_debt: f64,
     pub damaged_range_count: u64,
+    /// Table objects that answer 404 or invalid bytes, and that the manifest does not record as damaged.
+    pub suspected_object_count: u64,
+    /// Runs that compaction and erasure cannot merge, because of an unreadable object.
+    pub blocked_run_count: u64,
     /// Objects that no manifest names any more, and that are not yet deleted.
     pub retired_object_count: u64,
     /// An upper bound on the age of the oldest delete, overwrite or expiry that is not yet erased.
@@ -130,6 +134,9 @@ impl Namespace {
             .iter()
             .flat_map(|run| &run.damage)
             .filter(|damage| !damage.is_dropped);
+        let (suspected_object_count, blocked_run_count) = self.get_tree().map_or((0, 0), |tree| {
+            (tree.list_damaged_objects().len() as u64, tree.list_blocked_runs().len() as u64)
+        });
         let unsent_bytes = self.writer.lock().queue.get_unsent_bytes() as u64;
         let oldest_queued_ms = self.writer.lock().queue.get_oldest_evaluation_ms();
         NamespaceStatistics {
@@ -148,6 +155,8 @@ impl Namespace {
             estimated_key_count,
             compaction_debt,
             damaged_range_count: run_damage.count() as u64,
+            suspected_object_count,
+            blocked_run_count,
             retired_object_count: self.collector.lock().get_retired_object_count() as u64,
             erasure_lag_ms: self.get_time_ms().saturating_sub(manifest.erased_before_ms),
         }

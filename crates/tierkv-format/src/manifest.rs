@@ -130,7 +130,8 @@ impl Manifest {
         let manifest: Self = MANIFEST.decode(bytes)?;
         manifest.get_features().check_support(MANIFEST.name)?;
         let mut parts = manifest.tree.runs.iter().flat_map(|run| &run.parts);
-        let is_valid = parts.all(|part| part.summary.is_within_limits(part.byte_count));
+        let is_valid = parts.all(|part| part.summary.is_within_limits(part.byte_count))
+            && manifest.tree.has_unique_run_ids();
         if is_valid { Ok(manifest) } else { Err(FormatError::Malformed(MANIFEST.name)) }
     }
 

@@ -1,5 +1,6 @@
 //! The sorted runs of a namespace, as its manifest holds them. See `docs/formats/run-index.md`.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use serde::Serialize;
@@ -22,6 +23,12 @@ pub struct TreeManifest {
     /// In position order, without overlap.
     #[prost(message, repeated, tag = "3")]
     pub heat_summaries: Vec<HeatInfo>,
+}
+
+impl TreeManifest {
+    pub(crate) fn has_unique_run_ids(&self) -> bool {
+        self.runs.iter().map(|run| run.id).collect::<BTreeSet<_>>().len() == self.runs.len()
+    }
 }
 
 /// At most one version of each key, in segments that do not overlap.

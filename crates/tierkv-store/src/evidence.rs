@@ -34,6 +34,6 @@ impl DamageEvidence {
 
     /// Returns whether the failures have lasted for the confirmation time.
     pub fn is_confirmed(&self) -> bool {
-        self.failed_interval_count == INTERVAL_COUNT
+        self.interval.is_zero() || self.failed_interval_count == INTERVAL_COUNT
     }
 }

@@ -10,7 +10,7 @@ use tierkv_format::segment::{DamageFilter, Filter};
 use tierkv_format::{DamageInfo, Position, SegmentId, SegmentKind};
 
 use crate::error::ReadError;
-use crate::run::intersect;
+use crate::run::{intersect, overlaps};
 use crate::source::{Access, Source};
 
 #[derive(Clone)]
@@ -97,6 +97,14 @@ impl DamagedRange {
         let object = source.get_object_key(self.info.object, self.info.get_object_kind());
         ReadError::Corrupt { object }
     }
+}
+
+/// Returns whether `damage`, one of a run's `ranges`, is of a table object and overlaps no other
+/// range. Only then is the order of its lost records and the run's `Damaged` records known.
+pub(crate) fn is_withdrawable(damage: &DamageInfo, ranges: &[DamagedRange]) -> bool {
+    let positions = damage.get_positions();
+    let ranges = ranges.iter().filter(|range| overlaps(&range.info.get_positions(), &positions));
+    !damage.is_log_segment && !damage.is_dropped && ranges.count() == 1
 }
 
 /// Adds `later`, whose positions all follow those of `ranges`, keeping the order of both lists.

@@ -15,7 +15,7 @@ use crate::tree::Tree;
 pub(crate) enum Change {
     /// Adds a run that is newer than all others.
     AddRun(Arc<Run>),
-    /// Puts `new` at the index of the oldest of `old`.
+    /// Replaces the adjacent runs `old`, of which there is at least one.
     ReplaceRuns {
         old: Vec<Arc<Run>>,
         new: Vec<Arc<Run>>,
@@ -79,13 +79,16 @@ impl Tree {
             match change {
                 Change::AddRun(run) => tree.runs.insert(0, run.clone()),
                 Change::ReplaceRuns { old, new } => {
-                    let mut index = 0;
-                    for old_run in old {
-                        let is_old_run = |run| Arc::ptr_eq(run, old_run);
-                        index = tree.runs.iter().position(is_old_run).ok_or(EditConflict)?;
-                        tree.runs.remove(index);
-                    }
-                    tree.runs.splice(index..index, new.iter().cloned());
+                    let find_index =
+                        |old_run| tree.runs.iter().position(|run| Arc::ptr_eq(run, old_run));
+                    let indexes: Vec<_> =
+                        old.iter().map(find_index).collect::<Option<_>>().ok_or(EditConflict)?;
+                    let is_adjacent = indexes.is_sorted_by(|newer, older| newer + 1 == *older);
+                    assert!(
+                        is_adjacent,
+                        "an edit replaces the runs at {indexes:?}, which are not adjacent"
+                    );
+                    tree.runs.splice(indexes[0]..indexes[0] + old.len(), new.iter().cloned());
                 }
                 Change::ReplaceHeat { info, purge_count } => {
                     Arc::make_mut(&mut tree.heat).replace(info, *purge_count)
@@ -97,7 +100,15 @@ impl Tree {
                 }
             }
         }
+        assert!(
+            tree.is_ordered_by_age() || !self.is_ordered_by_age(),
+            "an edit put a run above a newer one"
+        );
         Ok(Arc::new(tree))
+    }
+
+    fn is_ordered_by_age(&self) -> bool {
+        self.runs.is_sorted_by(|newer, older| newer.last_batch >= older.last_batch)
     }
 
     /// Discards the data of the ranges of [`Self::get_damage`] that `is_selected` accepts.

@@ -166,7 +166,7 @@ impl Tree {
     /// Returns the summary of exactly `positions`, unless it is known to be damaged.
     fn find_heat_info(&self, positions: &RangeInclusive<Position>) -> Option<&HeatInfo> {
         let info = self.heat.infos.iter().find(|info| info.get_positions() == *positions);
-        info.filter(|info| !self.source.damage_reports.lock().contains_key(&info.object.id))
+        info.filter(|info| !self.source.suspects.lock().is_damaged(info.object.id))
     }
 
     async fn save_heat_range(

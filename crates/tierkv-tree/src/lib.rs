@@ -7,7 +7,8 @@
 //! - Runs are ordered by age, and a lookup stops at the first run that holds the key or that may
 //!   have held it in a damaged object. An unreadable object is never skipped (R3).
 //! - A compaction merges adjacent runs, and drops tombstones only if no older run exists (G2).
-//! - Only a confirmed checksum failure or a 404 is recorded as damage, never an outage.
+//! - A merge records damage only of a segment that has failed every check for hours, and only if it
+//!   can be withdrawn. Any other unreadable input stops the merge.
 
 mod compaction;
 mod context;
@@ -22,11 +23,13 @@ mod merge;
 mod output_check;
 mod provisional;
 mod reader;
+mod recheck;
 mod run;
 mod scan;
 mod scrub;
 mod source;
 mod statistics;
+mod suspects;
 mod tree;
 mod warm_up;
 mod writer;

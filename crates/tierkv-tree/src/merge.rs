@@ -1,5 +1,6 @@
 //! Merges the runs of a range into the newest version of each key.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -10,10 +11,20 @@ use parking_lot::Mutex;
 use tierkv_format::{Position, RecordKind, RecordRef, SegmentId};
 
 use crate::damage::DamagedRange;
-use crate::error::{ReadError, catch_damage};
+use crate::error::ReadError;
 use crate::reader::{ChunkStream, list_segments, read_segments};
 use crate::run::{Run, intersect};
 use crate::source::{Access, Source};
+
+/// What a merge does with an unreadable object that the manifest does not record as damaged.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum DamagePolicy {
+    /// Continues, and lists the damage. For readers that publish nothing, and for an operator.
+    Accept,
+    /// Continues only past segments whose damage is confirmed.
+    AcceptConfirmed,
+    Fail,
+}
 
 /// The records of one run within a range of positions.
 pub(crate) struct Cursor {
@@ -30,6 +41,10 @@ pub(crate) struct Cursor {
     is_cleared: bool,
     /// Newest first, and complete up to `position`.
     damage: Vec<DamagedRange>,
+    /// The segments in which this cursor found damage.
+    damaged_segments: BTreeSet<SegmentId>,
+    source: Arc<Source>,
+    policy: DamagePolicy,
 }
 
 impl Cursor {
@@ -41,15 +56,25 @@ impl Cursor {
         positions: &RangeInclusive<Position>,
         is_cleared: bool,
         access: Access,
+        policy: DamagePolicy,
     ) -> Result<Self, ReadError> {
         let positions = intersect(positions, &run.get_positions());
         let parts = run.get_parts_from(*positions.start());
         let (mut segments, mut damage) = list_segments(source, parts, &positions, access).await?;
+        // The loss of a run index or of a filter could not be withdrawn.
+        if let Some(range) = damage.first().filter(|_| policy != DamagePolicy::Accept) {
+            return Err(range.create_error(source));
+        }
         // A tombstone at a request position only hides a record that is below the floor (W8).
         segments.retain(|segment| !is_cleared || segment.summary.request_count > 0);
         for range in run.damage.iter().filter_map(|range| range.clip(&positions)) {
-            let has_filter = catch_damage(range.load_filter(source, access).await)?.is_some();
-            damage.push(if has_filter { range } else { range.remove_filter() });
+            damage.push(match range.load_filter(source, access).await {
+                Ok(()) => range,
+                Err(error) if error.is_damage() && policy == DamagePolicy::Accept => {
+                    range.remove_filter()
+                }
+                Err(error) => return Err(error),
+            });
         }
         let reads = segments.into_iter().map(|segment| (segment, positions.clone())).collect();
         let mut cursor = Self {
@@ -63,6 +88,9 @@ impl Cursor {
             positions,
             is_cleared,
             damage: Vec::new(),
+            damaged_segments: BTreeSet::new(),
+            source: source.clone(),
+            policy,
         };
         damage.into_iter().rev().for_each(|range| cursor.add_damage(range));
         cursor.read_next_chunk().await?;
@@ -105,7 +133,20 @@ impl Cursor {
     async fn read_next_chunk(&mut self) -> Result<(), ReadError> {
         self.position = None;
         while let Some(chunk) = self.chunks.get_mut().try_next().await? {
-            chunk.damage.into_iter().for_each(|range| self.add_damage(range));
+            for range in chunk.damage {
+                let is_accepted = match self.policy {
+                    DamagePolicy::Accept => true,
+                    DamagePolicy::AcceptConfirmed => {
+                        self.source.suspects.lock().is_confirmed(chunk.segment)
+                    }
+                    DamagePolicy::Fail => false,
+                };
+                if !is_accepted {
+                    return Err(range.create_error(&self.source));
+                }
+                self.damaged_segments.insert(chunk.segment);
+                self.add_damage(range);
+            }
             (self.segment, self.blocks) = (chunk.segment, chunk.blocks.into_iter());
             // Lets the read-ahead tasks and other compactions use this thread.
             tokio::task::yield_now().await;
@@ -143,10 +184,11 @@ impl Merger {
         runs: &[(Arc<Run>, bool)],
         positions: &RangeInclusive<Position>,
         access: Access,
+        policy: DamagePolicy,
     ) -> Result<Self, ReadError> {
         let mut opens = Vec::new();
         for (run, is_cleared) in runs {
-            opens.push(Cursor::open(source, run, positions, *is_cleared, access));
+            opens.push(Cursor::open(source, run, positions, *is_cleared, access, policy));
         }
         let cursors = try_join_all(opens).await?;
         let has_damage = cursors.iter().any(|cursor| !cursor.damage.is_empty());
@@ -203,6 +245,11 @@ impl Merger {
             None if !is_marked => Status::Current,
             _ => Status::Doubtful,
         }
+    }
+
+    /// Returns whether this merge, and not an earlier one, found damage in `segment`.
+    pub fn has_found_damage(&self, segment: SegmentId) -> bool {
+        self.cursors.iter().any(|cursor| cursor.damaged_segments.contains(&segment))
     }
 
     /// Returns the damage of all runs, newest first. It is complete up to the current key.

@@ -6,11 +6,12 @@ use std::sync::{Arc, OnceLock};
 use tierkv_format::run_index::validate_segments;
 use tierkv_format::segment::RecordSummary;
 use tierkv_format::{
-    LogEntry, Position, RunIndex, RunInfo, RunPart, SegmentId, SegmentInfo, SegmentKind,
+    DamageInfo, LogEntry, ObjectInfo, Position, RunIndex, RunInfo, RunPart, SegmentId, SegmentInfo,
+    SegmentKind,
 };
 use tierkv_runtime::instrument::record_probe;
 
-use crate::damage::DamagedRange;
+use crate::damage::{DamagedRange, is_withdrawable};
 use crate::error::ReadError;
 use crate::source::{Access, Source};
 
@@ -24,6 +25,10 @@ pub(crate) fn intersect(
 
 pub(crate) fn overlaps(left: &RangeInclusive<Position>, right: &RangeInclusive<Position>) -> bool {
     !intersect(left, right).is_empty()
+}
+
+pub(crate) fn describe_object(segment: &SegmentInfo) -> ObjectInfo {
+    ObjectInfo { id: segment.id, length: segment.length, checksum: segment.checksum }
 }
 
 /// Consecutive segments of a run. Their list stays in memory once loaded: about 2 MB per TB.
@@ -217,6 +222,24 @@ impl Run {
     pub fn list_loaded_segments(&self) -> impl Iterator<Item = &Arc<SegmentInfo>> {
         let segments = self.parts.iter().filter_map(|part| part.get_loaded_segments()).flatten();
         segments.filter(|segment| segment.last_position >= self.first_position)
+    }
+
+    /// Returns the loaded segments, the run indexes and the damage filters.
+    pub fn list_read_objects(&self) -> impl Iterator<Item = ObjectInfo> {
+        let indexes = self.parts.iter().flat_map(|part| &part.info.index_copies).copied();
+        let filters = self.damage.iter().filter_map(|range| range.info.filter);
+        self.list_loaded_segments()
+            .map(|segment| describe_object(segment))
+            .chain(indexes)
+            .chain(filters)
+    }
+
+    /// Returns the recorded ranges that can end once their segments are intact again.
+    pub fn list_withdrawable_damage(&self) -> impl Iterator<Item = DamageInfo> {
+        self.damage
+            .iter()
+            .map(|range| range.info)
+            .filter(|damage| is_withdrawable(damage, &self.damage))
     }
 
     /// Returns the objects that this run names, except for the segments of parts that are not loaded.

@@ -5,7 +5,7 @@ use tierkv_format::{Position, Record};
 use tokio::time::Instant;
 
 use crate::error::{ReadError, catch_damage};
-use crate::merge::{Merger, Status};
+use crate::merge::{DamagePolicy, Merger, Status};
 use crate::reader::find_block_end;
 use crate::run::{Run, find_segment};
 use crate::source::Access;
@@ -37,7 +37,8 @@ impl Tree {
         }
         let last = try_join_all(page_ends).await?.into_iter().min().unwrap_or(Position::MAX);
 
-        let mut merger = Merger::open(&self.source, &runs, &(from..=last), access).await?;
+        let mut merger =
+            Merger::open(&self.source, &runs, &(from..=last), access, DamagePolicy::Accept).await?;
         let mut page = ScanPage { records: Vec::new(), next: last.checked_add(1) };
         while merger.advance().await? {
             let record = merger.get_record();

@@ -1,14 +1,15 @@
 //! Finds damaged objects before a reader needs them.
 
-use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use tierkv_format::{ObjectInfo, Position, SegmentId};
 use tierkv_runtime::Placement;
+use tokio::time::Instant;
 
 use crate::error::{ReadError, catch_damage};
-use crate::run::intersect;
-use crate::source::{Access, DamageReport};
+use crate::run::{describe_object, intersect};
+use crate::source::Access;
+use crate::suspects::{Check, CheckResult};
 use crate::tree::Tree;
 
 /// The progress of a scrub. It stays valid when compaction replaces runs.
@@ -48,7 +49,6 @@ impl Tree {
     /// [`Self::plan_compaction`] next tries to republish the object from cached copies.
     pub async fn scrub_step(&self, cursor: ScrubCursor) -> Result<ScrubStep, ReadError> {
         let Some((next, object, positions)) = self.find_next_object(cursor).await? else {
-            self.remove_obsolete_reports();
             return Ok(ScrubStep::default());
         };
         let source = self.source.clone();
@@ -58,18 +58,19 @@ impl Tree {
             source.fetch(object.id, 0..object.length, Access::COMPACTION, verify).await.map(drop)
         });
         let damage = match verification.await {
-            Ok(()) => {
-                self.source.damage_reports.lock().remove(&object.id);
-                None
-            }
+            Ok(()) => None,
             Err(error) if error.is_damage() => {
-                // The caches may hold more of the object than at the last attempt.
-                let mut reports = self.source.damage_reports.lock();
-                reports.entry(object.id).and_modify(|report| *report = DamageReport::NEW);
                 Some(DamagedObject { id: object.id, positions, error })
             }
             Err(error) => return Err(error),
         };
+        let result = if damage.is_some() { CheckResult::Failed } else { CheckResult::Passed };
+        self.source.suspects.lock().record_check(
+            object.id,
+            Check::Checksum,
+            result,
+            Instant::now(),
+        );
         self.source.context.counters.scrubbed_bytes_total.add(object.length);
         Ok(ScrubStep { next: Some(next), byte_count: object.length, damage })
     }
@@ -101,24 +102,10 @@ impl Tree {
                 let segments =
                     catch_damage(part.load_segments(&self.source, Access::COMPACTION).await)?;
                 for segment in segments.unwrap_or_default() {
-                    let (id, length, checksum) = (segment.id, segment.length, segment.checksum);
-                    add_object(ObjectInfo { id, length, checksum }, segment.get_positions());
+                    add_object(describe_object(segment), segment.get_positions());
                 }
             }
         }
         Ok(objects.into_iter().min_by_key(|(next, ..)| *next))
-    }
-
-    fn remove_obsolete_reports(&self) {
-        if !self.source.damage_reports.lock().is_empty() {
-            let objects: BTreeSet<_> = self.list_known_objects().collect();
-            self.source.damage_reports.lock().retain(|id, _| objects.contains(id));
-        }
-    }
-
-    /// Returns the table objects of this tree that a read or a scrub has found damaged.
-    pub fn list_damaged_objects(&self) -> Vec<SegmentId> {
-        self.remove_obsolete_reports();
-        self.source.damage_reports.lock().keys().copied().collect()
     }
 }

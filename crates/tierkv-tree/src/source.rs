@@ -1,24 +1,24 @@
 //! Verified reads of one namespace's table objects, through the caches.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tierkv_cache::MetadataKey;
 use tierkv_format::segment::{Partition, is_frame_intact};
 use tierkv_format::{FormatError, NamespaceId, ObjectInfo, SegmentId, SegmentInfo, SegmentKind};
+use tierkv_runtime::instrument::record_probe;
 use tierkv_store::Priority;
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::context::TreeContext;
 use crate::error::ReadError;
 use crate::heat::SaveSchedule;
+use crate::suspects::Suspects;
 use crate::warm_up::WarmUpProgress;
-
-const MAX_DAMAGE_REPORT_COUNT: usize = 1024;
 
 /// The priority and deadline of store requests, and whether their metadata is worth caching.
 #[derive(Clone, Copy)]
@@ -38,21 +38,13 @@ impl Access {
     }
 }
 
-/// An object of a run that was found corrupt or missing, and that the manifest does not yet mark.
-#[derive(Clone, Copy)]
-pub(crate) struct DamageReport {
-    pub needs_repair_attempt: bool,
-}
-
-impl DamageReport {
-    pub const NEW: Self = Self { needs_repair_attempt: true };
-}
-
 /// What all versions of one tree share.
 pub(crate) struct Source {
     pub context: Arc<TreeContext>,
     pub namespace: NamespaceId,
-    pub damage_reports: Mutex<BTreeMap<SegmentId, DamageReport>>,
+    pub suspects: Mutex<Suspects>,
+    pub suspect_added: Notify,
+    pub withdrawal_count: AtomicU64,
     /// Another node owns the namespace, and may delete any object.
     pub is_unpinned: AtomicBool,
     pub save_schedule: SaveSchedule,
@@ -63,9 +55,11 @@ pub(crate) struct Source {
 impl Source {
     pub fn new(context: Arc<TreeContext>, namespace: NamespaceId) -> Self {
         Self {
+            suspects: Suspects::new(context.store.get_damage_confirmation_time()).into(),
+            suspect_added: Notify::new(),
+            withdrawal_count: AtomicU64::new(0),
             context,
             namespace,
-            damage_reports: Mutex::default(),
             is_unpinned: AtomicBool::new(false),
             save_schedule: SaveSchedule::default(),
             warm_up: Mutex::default(),
@@ -85,15 +79,25 @@ impl Source {
         if matches!(error, ReadError::Missing { .. }) && self.is_unpinned.load(Ordering::Relaxed) {
             return;
         }
-        let mut reports = self.damage_reports.lock();
-        if !reports.contains_key(&id) && reports.len() < MAX_DAMAGE_REPORT_COUNT {
-            reports.insert(id, DamageReport::NEW);
+        if self.suspects.lock().record_damage(id, Instant::now()) {
+            self.suspect_added.notify_one();
             self.context.counters.damaged_objects_total.add(1);
             tracing::error!(namespace = self.namespace, %error, "found a damaged table object");
         }
     }
 
-    /// Reads `range` of table object `id` from the store, and reports confirmed damage.
+    /// Blocks the run of the damaged object that `error` names, if it names one.
+    pub fn report_failed_merge(&self, error: &ReadError) {
+        if let ReadError::Corrupt { object } | ReadError::Missing { object } = error
+            && let Some(id) = SegmentId::parse_object_key(object)
+        {
+            record_probe("tree.merge_stopped_by_damage");
+            self.suspects.lock().record_failed_merge(id, Instant::now());
+            self.suspect_added.notify_one();
+        }
+    }
+
+    /// Reads `range` of table object `id` from the store, and reports a failure.
     pub async fn fetch(
         &self,
         id: SegmentId,
@@ -107,6 +111,9 @@ impl Source {
         result.map_err(ReadError::from).inspect_err(|error| {
             if error.is_damage() {
                 self.report_damage(id, error);
+            } else if access.priority == Priority::Compaction {
+                self.suspects.lock().record_unreachable(id, Instant::now());
+                self.suspect_added.notify_one();
             }
         })
     }

@@ -52,6 +52,8 @@ define_statistics! {
     damaged_objects_total,
     /// Damaged objects that were republished with no loss.
     repaired_objects_total,
+    /// Damaged objects that passed their checksum again.
+    recovered_objects_total,
     /// New objects that did not decode to their input, and were not published.
     rejected_outputs_total,
     warm_up_fetched_bytes_total,

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tierkv_format::{DamageInfo, NamespaceId, Retention, SegmentId, SegmentInfo, TreeManifest};
+use tierkv_format::{
+    DamageInfo, NamespaceId, ObjectInfo, Retention, SegmentId, SegmentInfo, TreeManifest,
+};
 
 use crate::context::TreeContext;
 use crate::error::ReadError;
@@ -80,9 +82,16 @@ impl Tree {
         Ok(self.list_known_objects().collect())
     }
 
-    pub(crate) fn list_known_objects(&self) -> impl Iterator<Item = SegmentId> {
+    /// Like [`Self::list_objects`], without I/O, so without the segments of unloaded run indexes.
+    pub fn list_known_objects(&self) -> impl Iterator<Item = SegmentId> {
         let heat_ids = self.heat.infos.iter().map(|info| info.object.id);
         self.runs.iter().flat_map(|run| run.list_known_objects()).chain(heat_ids)
+    }
+
+    /// Like [`Self::list_known_objects`], without the objects that are kept only as evidence of damage.
+    pub(crate) fn list_read_objects(&self) -> impl Iterator<Item = ObjectInfo> {
+        let heat_objects = self.heat.infos.iter().map(|info| info.object);
+        self.runs.iter().flat_map(|run| run.list_read_objects()).chain(heat_objects)
     }
 
     /// Returns the ranges that flush and compaction have recorded as damaged, and that no operator

@@ -5,7 +5,7 @@ use std::fmt::Debug;
 use crate::checker::{Case, Protocol};
 use crate::identity::{self, Identity};
 use crate::ownership::{self, Ownership};
-use crate::{abandoned_writes, admission, clock, init, repair, requests, runs};
+use crate::{abandoned_writes, admission, clock, damage, init, repair, requests, runs};
 
 pub fn list_cases() -> Vec<Case> {
     let mut cases = list_ownership_cases();
@@ -47,6 +47,17 @@ pub fn list_cases() -> Vec<Case> {
             SuccessorIgnoresManifest,
             ReadIgnoresQueuedPersist,
             CompactAtLocalTime,
+        ]
+    }));
+    cases.extend(list_small_cases("damage", damage::Damage, {
+        use damage::Defect::*;
+        &[
+            MergePastUnconfirmed,
+            MergePastIndex,
+            EvidenceSurvivesSuccess,
+            CollectDuringDamage,
+            NoWithdrawal,
+            FailedMergeKeepsItsRuns,
         ]
     }));
     cases.extend(list_small_cases("requests", requests::Requests, {

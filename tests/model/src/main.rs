@@ -7,6 +7,7 @@ mod admission;
 mod cases;
 mod checker;
 mod clock;
+mod damage;
 mod following_logs;
 mod identity;
 mod init;

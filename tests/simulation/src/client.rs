@@ -134,7 +134,7 @@ impl Client {
             let reply = reply.map(|(reply, _)| reply);
             self.update_route(request.key, reply);
             let attempt = match reply {
-                Some(reply) => self.decode_attempt(request, reply),
+                Some(reply) => self.decode_attempt(request, start_us, reply),
                 None if replies.is_none() => {
                     Attempt { outcome: Outcome::Refused, error: "".into() }
                 }
@@ -163,11 +163,14 @@ impl Client {
         attempts
     }
 
-    fn decode_attempt(&self, request: &Request, reply: &Reply) -> Attempt {
+    fn decode_attempt(&self, request: &Request, start_us: u64, reply: &Reply) -> Attempt {
         let world = &self.world;
         let error = if let Reply::Error(error) = reply { error.clone() } else { String::new() };
         let outcome = request.decode_outcome(&world.parameters, reply);
-        if outcome.is_none() || (error.starts_with("CORRUPT") && !world.monitor.has_damage()) {
+        if outcome.is_none()
+            || (error.starts_with("CORRUPT")
+                && !world.damage_oracle.allows_corrupt(world, request, start_us))
+        {
             world.failures.report(Check::Reply, format!("{request:?} got {error}"));
         }
         record_probe(match error.split(' ').next() {

@@ -3,6 +3,7 @@
 
 pub mod abandonment;
 pub mod client;
+pub mod damage_oracle;
 pub mod erasure;
 pub mod failure;
 pub mod import;

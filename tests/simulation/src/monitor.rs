@@ -1,15 +1,17 @@
 //! Checks the bucket after every PUT and DELETE that applies.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tierkv_format::{Manifest, NamespaceId, RunIndex, SegmentId, SegmentKind};
+use tierkv_format::{Manifest, NamespaceId, Position, RunIndex, SegmentId, SegmentKind};
 use tierkv_store::{Mutation, Objects};
 use tokio::time::Instant;
 
+use crate::damage_oracle::get_object_positions;
 use crate::failure::{Check, FailureLog};
 
 type CheckResult = Result<(), (Check, String)>;
@@ -89,8 +91,16 @@ impl BucketMonitor {
         self.state.lock().damaged_keys.insert(key.into());
     }
 
-    pub fn has_damage(&self) -> bool {
-        !self.state.lock().damaged_keys.is_empty()
+    pub fn is_damaged(&self, key: &str) -> bool {
+        self.state.lock().damaged_keys.contains(key)
+    }
+
+    /// Returns the positions of each object that a fault has damaged.
+    pub fn list_damaged_ranges(&self) -> Vec<RangeInclusive<Position>> {
+        let state = self.state.lock();
+        let get_positions =
+            |key: &String| get_object_positions(key, &state.uploads.get(key)?.bytes);
+        state.damaged_keys.iter().filter_map(get_positions).collect()
     }
 
     /// Stops the checks, before a fault replaces or damages the manifests.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tierkv_cache::disk::DiskSnapshot;
-use tierkv_store::FaultRule;
+use tierkv_store::{Fault, FaultRule};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
@@ -58,6 +58,10 @@ pub enum FaultKind {
     AmbiguousWrites,
     DamagedUploads,
     DamagedDownloads,
+    /// Intact objects answer 404.
+    WrongNotFound,
+    /// Every download of an intact object is damaged in the same way.
+    RepeatedDamagedDownloads,
     /// Requests for manifests apply at once, and their replies are late.
     DelayedReplies,
     /// Manifests are torn to no bytes.
@@ -98,6 +102,8 @@ impl FaultKind {
         Self::AmbiguousWrites,
         Self::DamagedUploads,
         Self::DamagedDownloads,
+        Self::WrongNotFound,
+        Self::RepeatedDamagedDownloads,
         Self::DelayedReplies,
         Self::EmptyManifests,
         Self::DiskErrors,
@@ -151,6 +157,7 @@ pub async fn inject_faults(world: &Arc<World>, stop: &CancellationToken) {
     tracing::info!("the faults stop");
     stop.cancel();
     join_all(tasks).await;
+    world.damage_oracle.end_wrong_replies(world).await;
 }
 
 impl Injection {
@@ -174,6 +181,10 @@ impl Injection {
             StoreCutOff | StoreOutage | StoreErrors | AmbiguousWrites | DamagedUploads
             | DamagedDownloads => self.run_store_fault(kind, index).await,
             DelayedReplies | EmptyManifests => self.degrade_links(kind, index).await,
+            WrongNotFound => self.send_wrong_replies(Fault::NotFound, index).await,
+            RepeatedDamagedDownloads => {
+                self.send_wrong_replies(Fault::RepeatedFlipDownload, index).await
+            }
             DiskErrors => self.degrade_disk(index).await,
             ClockJump | ClockFreeze => self.disturb_clock(kind, index).await,
             DamagedSegment => self.damage_segment(),

@@ -18,6 +18,7 @@ use tierkv_runtime::{Env, Executor, Placement, SeededRandom, Task};
 use tierkv_store::MemoryBackend;
 use tokio::time::{Instant, sleep};
 
+use crate::damage_oracle::DamageOracle;
 use crate::failure::{Check, FailureLog};
 use crate::monitor::BucketMonitor;
 use crate::parameters::{ClockMode, Parameters, get_node_id, get_peer_address, parse_node_index};
@@ -57,6 +58,7 @@ pub struct World {
     pub backend: MemoryBackend,
     pub network: MemoryNetwork,
     pub monitor: Arc<BucketMonitor>,
+    pub damage_oracle: DamageOracle,
     pub failures: Arc<FailureLog>,
     pub record: ClusterRecord,
     pub machines: Vec<Machine>,
@@ -121,6 +123,7 @@ impl World {
             backend,
             network: MemoryNetwork::new(random.draw_seed()),
             monitor,
+            damage_oracle: DamageOracle::default(),
             failures,
             record: record.expect("init succeeds without faults"),
             machines,

@@ -174,6 +174,8 @@ impl NamedProcess {
             if self.namespace.get_statistics().run_count == 1 {
                 return;
             }
+            // A merge passes a damaged segment only after hours.
+            tokio::time::advance(std::time::Duration::from_secs(1800)).await;
         }
     }
 

@@ -89,8 +89,8 @@ async fn segment_that_is_restored_after_compaction_recorded_its_loss_is_served_a
         let owner = bucket.start_owner(1 << 20).await;
         owner.merge_all_runs().await;
         drop(owner);
-        bucket.backend.write_object(key, bytes.clone());
         let has_errors = bucket.read_values().await.contains(&None);
+        bucket.backend.write_object(key, bytes.clone());
         let plan = bucket.repair(false).await;
         assert!(!has_errors || plan.contains("is intact again"), "{plan}");
         restored_count += usize::from(has_errors);

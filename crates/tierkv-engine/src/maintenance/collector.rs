@@ -209,6 +209,21 @@ impl Namespace {
         !self.collector.lock().unevicted_ids.is_empty()
     }
 
+    /// Panics if the published state names one of `object_keys`.
+    fn assert_unnamed(&self, object_keys: &[String]) {
+        let ids: BTreeSet<_> =
+            object_keys.iter().filter_map(|key| SegmentId::parse_object_key(key)).collect();
+        if ids.is_empty() {
+            return;
+        }
+        let (tree, logs) = {
+            let collector = self.collector.lock();
+            (collector.published_tree.clone(), collector.published_logs.clone())
+        };
+        let named_id = tree.list_known_objects().chain(logs).find(|id| ids.contains(id));
+        assert_eq!(named_id, None, "namespace {} would delete an object that it names", self.id);
+    }
+
     async fn delete_retired_objects(&self, deleter: &Deleter) -> Result<(), EngineError> {
         self.evict_retired_objects().await;
         let (sequence, grace) = (self.get_published().sequence, self.engine.get_gc_grace());
@@ -223,6 +238,7 @@ impl Namespace {
             entry_count += 1;
             object_keys.extend_from_slice(&entry.object_keys);
         }
+        self.assert_unnamed(&object_keys);
         let (deleted, result) = deleter.delete_objects(&self.engine.store, object_keys).await;
         self.engine.counters.deleted_objects.add(deleted.len() as u64);
         let mut collector = self.collector.lock();
@@ -270,8 +286,9 @@ impl Namespace {
         }
     }
 
-    /// Lists the namespace's objects, and queues the orphans for deletion.
+    /// Lists the namespace's objects, and queues the orphans for deletion. Fails while there is damage.
     pub(super) async fn retire_orphans(&self) -> Result<(), EngineError> {
+        self.ensure_no_damage(&*self.get_tree()?)?;
         let mut candidates = Vec::new();
         for prefix in list_segment_prefixes(self.id) {
             for entry in self.engine.store.list_all(&prefix, Priority::Compaction).await? {
@@ -294,6 +311,7 @@ impl Namespace {
             return Err(EngineError::Fenced);
         }
         known.append(&mut tree.list_objects().await?);
+        self.ensure_no_damage(&tree)?;
         drop(tree);
         let (cached_ids, object_keys): (Vec<_>, Vec<_>) =
             candidates.into_iter().filter(|(id, _)| !known.contains(id)).unzip();

@@ -1,7 +1,8 @@
 //! Scheduling compactions, and publishing their steps.
 
+use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -10,7 +11,7 @@ use tierkv_format::Retention;
 use tierkv_runtime::instrument::record_probe;
 use tierkv_tree::Compaction;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::error::EngineError;
 use crate::namespace::Namespace;
@@ -33,6 +34,15 @@ pub(super) struct FullCompactionRequest {
     pub sender: oneshot::Sender<u64>,
 }
 
+/// What the compactions of one namespace share.
+#[derive(Default)]
+struct Signals {
+    /// An erasure waits for the other compactions to end.
+    is_interrupted: AtomicBool,
+    /// The steps that have failed since one was published.
+    failure_count: AtomicU64,
+}
+
 impl Namespace {
     /// Returns what compaction may discard, according to the published manifest alone (R4, W8).
     pub(super) fn get_retention(&self) -> Retention {
@@ -49,76 +59,109 @@ impl Namespace {
         self: Arc<Self>,
         mut full_requests: mpsc::Receiver<FullCompactionRequest>,
     ) {
-        let is_interrupted = AtomicBool::new(false);
+        let signals = Signals::default();
         let mut published = self.published.subscribe();
         let mut busy: Vec<Compaction> = Vec::new();
         let mut running = FuturesUnordered::new();
+        let mut recheck = pin!(self.recheck_object());
         let mut full_request: Option<FullCompactionRequest> = None;
+        // The running merge for `full_request`, and the time with which that merge started.
+        let mut erasure: Option<(Compaction, u64)> = None;
+        let mut earliest_erasure = Instant::now();
         loop {
             let Ok(tree) = self.get_tree() else { return };
-            if busy.is_empty()
-                && let Some(request) = full_request.take()
-            {
-                is_interrupted.store(false, Ordering::Relaxed);
-                match tree.plan_erasure(request.erasure_ms) {
-                    Some((compaction, erasure_ms)) => {
-                        let request = FullCompactionRequest { erasure_ms, ..request };
+            let is_delayed = Instant::now() < earliest_erasure;
+            let is_erasure_due = full_request.is_some()
+                && erasure.is_none()
+                && !is_delayed
+                && tree.list_blocked_runs().is_empty();
+            let is_interrupted = is_erasure_due && !busy.is_empty();
+            signals.is_interrupted.store(is_interrupted, Ordering::Relaxed);
+            if let Some(request) = full_request.take_if(|_| is_erasure_due && busy.is_empty()) {
+                erasure = tree.plan_erasure(request.erasure_ms);
+                match &erasure {
+                    Some((compaction, _)) => {
                         busy.push(compaction.clone());
-                        running.push(self.run_compaction(
-                            compaction,
-                            Some(request),
-                            &is_interrupted,
-                        ));
+                        running.push(self.run_compaction(compaction.clone(), true, &signals));
+                        full_request = Some(request);
                     }
                     None => drop(request.sender.send(request.erasure_ms)),
                 }
             }
-            while full_request.is_none()
+            while !is_interrupted
                 && busy.len() < MAX_RUNNING_COMPACTION_COUNT
                 && let Some(compaction) = tree.plan_compaction(&busy.iter().collect::<Vec<_>>())
             {
                 busy.push(compaction.clone());
-                running.push(self.run_compaction(compaction, None, &is_interrupted));
+                running.push(self.run_compaction(compaction, false, &signals));
             }
             drop(tree);
             tokio::select! {
                 biased;
-                Some(finished) = running.next() => busy.retain(|compaction| *compaction != finished),
+                Some((ended, is_finished)) = running.next() => {
+                    busy.retain(|compaction| *compaction != ended);
+                    if let Some((_, erasure_ms)) = erasure.take_if(|(merge, _)| *merge == ended) {
+                        match full_request.take_if(|_| is_finished) {
+                            Some(request) => drop(request.sender.send(erasure_ms)),
+                            None => earliest_erasure = Instant::now() + self.get_erasure_retry_delay(),
+                        }
+                    }
+                }
                 Some(request) = full_requests.recv(), if full_request.is_none() => {
-                    is_interrupted.store(true, Ordering::Relaxed);
                     full_request = Some(request);
                 }
                 _ = published.changed() => {}
+                () = &mut recheck => recheck.set(self.recheck_object()),
+                () = sleep_until(earliest_erasure), if is_delayed => {}
             }
         }
     }
 
-    /// Runs `compaction` to its end, or to a step boundary if a full compaction interrupts it.
+    /// Returns how long other compactions have the runs after the merge of an erasure has failed.
+    fn get_erasure_retry_delay(&self) -> Duration {
+        (self.engine.get_settings().erasure_deadline / 64).min(Duration::from_secs(60))
+    }
+
+    /// Runs `compaction`, and returns it with whether it finished. It releases its runs early if a
+    /// step fails twice, or if an erasure or a withdrawal of damage needs them.
     async fn run_compaction(
         self: &Arc<Self>,
         compaction: Compaction,
-        full_request: Option<FullCompactionRequest>,
-        is_interrupted: &AtomicBool,
-    ) -> Compaction {
-        let is_for_erasure = full_request.is_some();
-        let run_step = || async {
+        is_for_erasure: bool,
+        signals: &Signals,
+    ) -> (Compaction, bool) {
+        let mut is_retry = false;
+        loop {
             if !is_for_erasure {
-                self.wait_for_backlog(is_interrupted).await;
+                self.wait_for_backlog(&signals.is_interrupted).await;
             }
-            self.run_compaction_step(&compaction).await
-        };
-        while self.retry_until_done("compaction", run_step).await {
-            if is_for_erasure {
-                tokio::time::sleep(self.get_erasure_pause()).await;
-            } else if is_interrupted.load(Ordering::Relaxed) {
+            match self.run_compaction_step(&compaction).await {
+                Ok(false) => return (compaction, true),
+                Ok(true) => {
+                    is_retry = false;
+                    signals.failure_count.store(0, Ordering::Relaxed);
+                    if is_for_erasure {
+                        sleep(self.get_erasure_pause()).await;
+                    }
+                }
+                Err(error) => {
+                    let failure_count = signals.failure_count.fetch_add(1, Ordering::Relaxed) + 1;
+                    self.report_error("compaction", &error, failure_count);
+                    if std::mem::replace(&mut is_retry, true) {
+                        return (compaction, false);
+                    }
+                    let delay = Duration::from_millis(10 << failure_count.min(9));
+                    sleep(self.engine.env.apply_jitter(delay)).await;
+                }
+            }
+            if !is_for_erasure
+                && (signals.is_interrupted.load(Ordering::Relaxed)
+                    || self.get_tree().is_ok_and(|tree| tree.delays_withdrawal(&compaction)))
+            {
                 record_probe("engine.compaction_interrupted");
-                break;
+                return (compaction, false);
             }
         }
-        if let Some(request) = full_request {
-            let _ = request.sender.send(request.erasure_ms);
-        }
-        compaction
     }
 
     /// Leaves the background threads to flushes while they limit the commits of a backlog. The wait
@@ -131,7 +174,7 @@ impl Namespace {
             && Instant::now() < deadline
         {
             record_probe("engine.compaction_yields_to_backlog");
-            tokio::time::sleep(BACKLOG_CHECK_INTERVAL).await;
+            sleep(BACKLOG_CHECK_INTERVAL).await;
         }
     }
 

@@ -80,6 +80,7 @@ impl Namespace {
     ) -> Result<ErasureProgress, EngineError> {
         self.publish_barrier().await?;
         let retention = self.get_retention();
+        let withdrawal_count = self.get_tree()?.get_withdrawal_count();
         self.flush_memtable().await?;
         let mut erasure_ms = retention.reply_cutoff_ms;
         if self.get_tree()?.needs_erasure(retention) {
@@ -92,8 +93,9 @@ impl Namespace {
         }
         let mut progress = self.get_published().erasure_progress.unwrap_or_default();
         progress.merged_before_ms = progress.merged_before_ms.max(erasure_ms);
-        // A damaged object is kept, and may hold dead data.
-        if self.get_tree()?.get_damage().is_empty() {
+        // A damaged object is kept, and may hold dead data. So may a run whose damage was just withdrawn.
+        let tree = self.get_tree()?;
+        if tree.get_damage().is_empty() && tree.get_withdrawal_count() == withdrawal_count {
             progress.cleaned_before_ms = progress.cleaned_before_ms.max(erasure_ms);
         }
         Ok(progress)

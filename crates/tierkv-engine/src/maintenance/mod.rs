@@ -3,6 +3,7 @@
 mod clock_adjustment;
 mod collector;
 mod compaction;
+mod damage;
 mod deleter;
 mod erasure;
 mod flush;

@@ -12,3 +12,4 @@ mod requests;
 mod takeover;
 mod threads;
 mod unreadable_logs;
+mod unreadable_tables;

@@ -4,6 +4,7 @@
 //! positions below a cursor, its inputs follow it directly and cover the rest, and the output's
 //! `pending_input_count` says how many they are.
 
+mod blocked;
 mod policy;
 mod range_merge;
 mod repair;
@@ -26,14 +27,23 @@ use crate::run::Run;
 use crate::tree::Tree;
 use crate::writer::Uploader;
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Job {
+    #[default]
+    Merge,
+    /// Republishes a damaged object from cached copies. The output is the run that names it.
+    Repair(SegmentId),
+    /// Ends the recorded damage of an object. The output and inputs are the group that records it.
+    Withdrawal(SegmentId),
+}
+
 /// A merge of adjacent runs into one, or the repair of one run.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Compaction {
     output_id: u64,
     /// Newest first.
     input_ids: Vec<u64>,
-    /// The object to republish. The output is then the run that names it, and there are no inputs.
-    damaged_object: Option<SegmentId>,
+    job: Job,
     erasure_ms: Option<u64>,
 }
 
@@ -60,11 +70,20 @@ impl Compaction {
         retention: Retention,
     ) -> Result<Option<TreeEdit>, ReadError> {
         let uploader = Uploader::new(tree.source.clone(), allocator);
-        let task = match self.damaged_object {
-            Some(object) => repair::repair_object(tree.clone(), uploader, object, false).boxed(),
-            None => step::run_step(self.clone(), tree.clone(), uploader, retention).boxed(),
+        let task = match self.job {
+            Job::Merge => step::run_step(self.clone(), tree.clone(), uploader, retention).boxed(),
+            Job::Repair(object) => {
+                repair::repair_object(tree.clone(), uploader, object, false).boxed()
+            }
+            Job::Withdrawal(object) => {
+                restore::withdraw_damage(tree.clone(), uploader, self.output_id, object).boxed()
+            }
         };
-        tree.source.context.env.spawn(Placement::Background, task).await
+        let result = tree.source.context.env.spawn(Placement::Background, task).await;
+        if let (Job::Merge, Err(error)) = (self.job, &result) {
+            tree.source.report_failed_merge(error);
+        }
+        result
     }
 }
 
@@ -91,17 +110,20 @@ impl Tree {
         }
     }
 
-    /// Returns the most urgent compaction that shares no run with those in `busy`.
+    /// Returns the most urgent compaction that shares no run with those in `busy`, and that merges
+    /// none of [`Self::list_blocked_runs`].
     ///
     /// A merge of the oldest run can take hours, so the caller must run others beside it.
     pub fn plan_compaction(&self, busy: &[&Compaction]) -> Option<Compaction> {
         let is_busy = |run: &Arc<Run>| busy.iter().any(|compaction| compaction.uses_run(run));
-        if let Some(repair) = self.plan_repair(is_busy) {
+        if let Some(repair) = self.plan_withdrawal(is_busy).or_else(|| self.plan_repair(is_busy)) {
             return Some(repair);
         }
         let is_busy = |run: &Arc<Run>| is_busy(run) || !run.source_logs.is_empty();
         let groups: Vec<_> = self.list_run_groups().collect();
-        let is_free = |group: &&[Arc<Run>]| group.len() == 1 && !is_busy(&group[0]);
+        let blocked_ids = self.list_blocked_runs();
+        let is_excluded = |run: &Arc<Run>| is_busy(run) || blocked_ids.contains(&run.id);
+        let is_free = |group: &&[Arc<Run>]| group.len() == 1 && !is_excluded(&group[0]);
         let busy_count = self.runs.iter().filter(|run| is_busy(run)).count();
         let free_group_count = groups.iter().filter(|group| !group.iter().any(is_busy)).count();
         let run_count = free_group_count + busy.len().min(busy_count);
@@ -112,7 +134,7 @@ impl Tree {
                 if let Some(inputs) = self.choose_inputs(&runs, run_count) {
                     return Some(self.create_compaction(inputs));
                 }
-            } else if !groups[0].iter().any(is_busy) {
+            } else if !groups[0].iter().any(is_excluded) {
                 return Some(Compaction::resume(groups[0]));
             }
         }
@@ -120,15 +142,29 @@ impl Tree {
     }
 
     fn plan_repair(&self, is_busy: impl Fn(&Arc<Run>) -> bool) -> Option<Compaction> {
-        let reports = self.source.damage_reports.lock().clone();
-        reports.into_iter().filter(|(_, report)| report.needs_repair_attempt).find_map(|(id, _)| {
+        let objects = self.source.suspects.lock().list_due_repairs();
+        objects.into_iter().find_map(|id| {
             let run = self.find_run_of(id).filter(|run| !is_busy(run))?;
-            Some(Compaction {
-                output_id: run.id,
-                damaged_object: Some(id),
-                ..Compaction::default()
-            })
+            Some(Compaction { output_id: run.id, job: Job::Repair(id), ..Compaction::default() })
         })
+    }
+
+    fn plan_withdrawal(&self, is_busy: impl Fn(&Arc<Run>) -> bool) -> Option<Compaction> {
+        let objects = self.source.suspects.lock().list_restorable();
+        if objects.is_empty() || is_bug_planted("no_withdrawal") {
+            return None;
+        }
+        self.list_run_groups().filter(|group| !group.iter().any(&is_busy)).find_map(|group| {
+            let mut ranges = group.iter().flat_map(|run| run.list_withdrawable_damage());
+            let object = ranges.find(|damage| objects.contains(&damage.object))?.object;
+            Some(Compaction { job: Job::Withdrawal(object), ..Compaction::resume(group) })
+        })
+    }
+
+    /// Returns whether `compaction` keeps recorded damage from being withdrawn, so that it should
+    /// pause after its current step.
+    pub fn delays_withdrawal(&self, compaction: &Compaction) -> bool {
+        self.plan_withdrawal(|run| !compaction.uses_run(run)).is_some()
     }
 
     /// Chooses among the adjacent, free `runs` of a tree with `run_count` runs.

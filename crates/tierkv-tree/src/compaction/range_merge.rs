@@ -7,9 +7,9 @@ use tierkv_cache::SegmentHeat;
 use tierkv_format::{Position, Record, RecordKind, RecordRef, Retention, SegmentId, SegmentInfo};
 use tierkv_runtime::instrument::record_probe;
 
-use crate::damage::DamagedRange;
+use crate::damage::{DamagedRange, is_withdrawable};
 use crate::error::ReadError;
-use crate::merge::{Merger, Status};
+use crate::merge::{DamagePolicy, Merger, Status};
 use crate::reader::READ_AHEAD_COUNT;
 use crate::run::{Run, overlaps};
 use crate::source::Access;
@@ -39,6 +39,7 @@ pub(super) struct RangeMerge<'a> {
     pub retention: Retention,
     pub has_older_runs: bool,
     pub run_size: RunSize,
+    pub damage_policy: DamagePolicy,
 }
 
 pub(super) struct MergeOutput {
@@ -66,8 +67,14 @@ impl RangeMerge<'_> {
         let memory_bytes = read_bytes as usize + writer.get_memory_bytes();
         let _memory = source.context.reserve_memory(memory_bytes).await;
 
-        let mut merger =
-            Merger::open(source, &self.inputs, &self.positions, Access::COMPACTION).await?;
+        let mut merger = Merger::open(
+            source,
+            &self.inputs,
+            &self.positions,
+            Access::COMPACTION,
+            self.damage_policy,
+        )
+        .await?;
         let mut heats: Vec<Option<(SegmentId, SegmentHeat)>> =
             self.inputs.iter().map(|_| None).collect();
         let mut has_discarded_keys = self.inputs.iter().any(|(_, is_cleared)| *is_cleared);
@@ -111,6 +118,15 @@ impl RangeMerge<'_> {
             })
         {
             damage.pop();
+        }
+        for range in damage.iter().filter(|range| merger.has_found_damage(range.info.object)) {
+            let error = range.create_error(source);
+            if self.damage_policy != DamagePolicy::Accept && !is_withdrawable(&range.info, &damage)
+            {
+                return Err(error);
+            }
+            record_probe("tree.damage_recorded");
+            tracing::error!(namespace = source.namespace, %error, "recording a damaged range");
         }
         Ok(MergeOutput { segments: writer.finish().await?, damage, has_discarded_keys })
     }

@@ -12,6 +12,7 @@ use crate::context::SegmentAllocator;
 use crate::damage::DamagedRange;
 use crate::edit::TreeEdit;
 use crate::error::{ReadError, catch_damage};
+use crate::merge::DamagePolicy;
 use crate::run::{Run, intersect};
 use crate::source::Access;
 use crate::tree::Tree;
@@ -36,10 +37,7 @@ impl Tree {
 
     /// Returns the run that reads from `object`.
     pub(super) fn find_run_of(&self, object: SegmentId) -> Option<&Arc<Run>> {
-        self.runs.iter().find(|run| {
-            find_part_index(run, object).is_some()
-                || run.damage.iter().any(|range| has_filter_object(range, object))
-        })
+        self.runs.iter().find(|run| run.list_read_objects().any(|other| other.id == object))
     }
 }
 
@@ -72,18 +70,20 @@ pub(super) async fn repair_object(
         run: Run::clone(old_run),
         added: Vec::new(),
         has_loss: false,
+        damage_policy: if allows_loss { DamagePolicy::Accept } else { DamagePolicy::Fail },
     };
     let mut removable = BTreeSet::from([object]);
     match find_part_index(old_run, object) {
         Some(index) => {
             removable.extend(old_run.parts[index].list_index_ids());
-            repair.replace_part(index).await?;
+            match repair.replace_part(index).await {
+                Err(error) if error.is_damage() && !allows_loss => repair.has_loss = true,
+                result => result?,
+            }
         }
         None => repair.replace_filter().await?,
     }
-    if let Some(report) = tree.source.damage_reports.lock().get_mut(&object) {
-        report.needs_repair_attempt = false;
-    }
+    tree.source.suspects.lock().record_attempt(object);
     let Repair { run, added, has_loss, .. } = repair;
     if !has_loss {
         record_probe("tree.object_republished");
@@ -101,6 +101,7 @@ struct Repair<'a> {
     run: Run,
     added: Vec<SegmentId>,
     has_loss: bool,
+    damage_policy: DamagePolicy,
 }
 
 impl Repair<'_> {
@@ -125,6 +126,7 @@ impl Repair<'_> {
                 positions: segments[segment_index].get_positions(),
                 retention: Retention::default(),
                 has_older_runs: true,
+                damage_policy: self.damage_policy,
                 run_size: RunSize { record_bytes: self.run.get_record_bytes(), older_bytes },
             };
             let output = merge.write_segments().await?;

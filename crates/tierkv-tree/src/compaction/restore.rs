@@ -1,58 +1,52 @@
-//! Ends recorded damage of table segments that an operator has restored from a backup.
+//! Withdraws recorded damage of table segments that are intact again.
 //!
 //! Within a recorded range, the run's own records are newer than the segment's, and its `Damaged`
 //! records are older. That gives the order only if no other range of the run overlaps it.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
+use bytes::Bytes;
 use tierkv_format::{
     DamageInfo, Record, RecordKind, RecordRef, SegmentId, SegmentInfo, SegmentKind, decode_segment,
 };
 use tierkv_runtime::instrument::record_probe;
-use tierkv_store::Priority;
+use tierkv_store::{Object, Priority};
 
 use super::restore_logs::IntactLogs;
 use crate::context::SegmentAllocator;
+use crate::damage::is_withdrawable;
 use crate::edit::{Change, TreeEdit};
-use crate::error::{ReadError, catch_damage};
-use crate::merge::Merger;
+use crate::error::ReadError;
+use crate::merge::{DamagePolicy, Merger};
 use crate::run::{Run, overlaps};
 use crate::source::{Access, Source};
 use crate::tree::Tree;
 use crate::writer::{RunSize, RunWriter, Uploader};
-
-/// Returns whether `damage`, a range of `run`, is of a table object and overlaps no other range.
-fn is_order_known(run: &Run, damage: &DamageInfo) -> bool {
-    let positions = damage.get_positions();
-    let ranges =
-        run.damage.iter().filter(|range| overlaps(&range.info.get_positions(), &positions));
-    !damage.is_log_segment && !damage.is_dropped && ranges.count() == 1
-}
 
 /// Returns the records that `damage` lost, if its object is a segment that is now intact there.
 async fn read_lost_records(
     source: &Source,
     damage: &DamageInfo,
 ) -> Result<Option<Vec<Record>>, ReadError> {
-    /// A download can be damaged too.
-    const MAX_DOWNLOAD_COUNT: usize = 4;
-    let key = source.get_object_key(damage.object, SegmentKind::Table);
-    for _ in 0..MAX_DOWNLOAD_COUNT {
-        let download = source.context.store.get_object(&key, Priority::Compaction).await;
-        let Some(object) = catch_damage(download.map_err(ReadError::from))? else { break };
-        let Ok(info) = SegmentInfo::from_footer(damage.object, &object.bytes) else { continue };
-        let mut decoded = decode_segment(&info, object.bytes)
-            .map_err(|error| source.convert_error(damage.object, error))?;
-        if !decoded.damaged.iter().any(|range| overlaps(range, &damage.get_positions()))
-            && info.first_position <= damage.first_position
-            && damage.last_position <= info.last_position
-        {
-            decoded.records.retain(|record| damage.contains_position(record.get_position()));
-            return Ok(Some(decoded.records));
-        }
-    }
-    Ok(None)
+    let decode = |bytes: &Bytes| {
+        let info = SegmentInfo::from_footer(damage.object, bytes).ok()?;
+        let mut decoded = decode_segment(&info, bytes.clone()).ok()?;
+        let is_intact =
+            !decoded.damaged.iter().any(|range| overlaps(range, &damage.get_positions()))
+                && info.first_position <= damage.first_position
+                && damage.last_position <= info.last_position;
+        decoded.records.retain(|record| damage.contains_position(record.get_position()));
+        is_intact.then_some(decoded.records)
+    };
+    let (key, mut records) = (source.get_object_key(damage.object, SegmentKind::Table), None);
+    let verify = |object: &Object| {
+        records = decode(&object.bytes);
+        records.is_some()
+    };
+    source.context.store.get_verified_object(&key, Priority::Compaction, verify).await?;
+    Ok(records)
 }
 
 /// Writes the newest version of each key in `damage` that has no current record in `run`.
@@ -66,7 +60,8 @@ async fn write_range(
 ) -> Result<bool, ReadError> {
     let inputs = [(Arc::new(Run { damage: Vec::new(), ..run.clone() }), false)];
     let positions = damage.get_positions();
-    let mut merger = Merger::open(source, &inputs, &positions, Access::COMPACTION).await?;
+    let mut merger =
+        Merger::open(source, &inputs, &positions, Access::COMPACTION, DamagePolicy::Accept).await?;
     let mut lost_records = lost_records.into_iter().peekable();
     while merger.advance().await? {
         let record = merger.get_record();
@@ -90,12 +85,28 @@ async fn write_range(
 impl Tree {
     /// Returns the objects whose recorded ranges [`Self::restore_damage`] can all end.
     pub async fn list_restorable_objects(&self) -> Result<BTreeSet<SegmentId>, ReadError> {
+        self.select_restorable_objects(|_| true).await
+    }
+
+    pub(crate) async fn is_restorable(&self, object: SegmentId) -> Result<bool, ReadError> {
+        Ok(self.select_restorable_objects(|other| other == object).await?.contains(&object))
+    }
+
+    async fn select_restorable_objects(
+        &self,
+        is_candidate: impl Fn(SegmentId) -> bool,
+    ) -> Result<BTreeSet<SegmentId>, ReadError> {
         let (mut restorable, mut unrestorable) = (BTreeSet::new(), BTreeSet::new());
         for run in &self.runs {
+            let mut ranges: Vec<DamageInfo> = run.damage.iter().map(|range| range.info).collect();
+            ranges.retain(|damage| is_candidate(damage.object));
+            if ranges.is_empty() {
+                continue;
+            }
             let logs = IntactLogs::read(self, run).await?;
-            for damage in run.damage.iter().map(|range| &range.info) {
+            for damage in &ranges {
                 let is_restorable = logs.contains(damage.object)
-                    || (is_order_known(run, damage)
+                    || (is_withdrawable(damage, &run.damage)
                         && read_lost_records(&self.source, damage).await?.is_some());
                 if is_restorable { &mut restorable } else { &mut unrestorable }
                     .insert(damage.object);
@@ -114,30 +125,71 @@ impl Tree {
         let uploader = Uploader::new(self.source.clone(), allocator);
         let mut edit = TreeEdit::default();
         for group in self.list_run_groups() {
-            let mut new_runs: Vec<Run> = Vec::new();
-            let mut output_index = 0;
-            for (index, run) in group.iter().enumerate() {
-                let mut runs =
-                    IntactLogs::read(self, run).await?.restore_run(&uploader, run).await?;
-                let run = runs.pop().expect("the last run replaces `run`");
-                runs.extend(restore_run(&uploader, &run, objects).await?);
-                if index == 0 {
-                    output_index = runs.len() - 1;
-                }
-                new_runs.extend(runs);
-            }
-            if group.len() > 1 {
-                let pending_input_count = new_runs.len() - output_index - 1;
-                let output = &mut new_runs[output_index];
-                output.pending_input_count = pending_input_count;
-                // Its finished steps may hold versions that the restored records now shadow.
-                output.erasure_ms = None;
-            }
-            let new = new_runs.into_iter().map(Arc::new).collect();
-            edit.changes.push(Change::ReplaceRuns { old: group.to_vec(), new });
+            edit.changes.extend(restore_group(self, &uploader, group, objects).await?.changes);
         }
         Ok(self.apply(&edit).expect("the edit replaces runs of this version"))
     }
+}
+
+/// Withdraws the ranges of `object` in the group of run `run_id`. Returns `None` if none can end.
+pub(super) async fn withdraw_damage(
+    tree: Arc<Tree>,
+    uploader: Uploader,
+    run_id: u64,
+    object: SegmentId,
+) -> Result<Option<TreeEdit>, ReadError> {
+    let source = &tree.source;
+    let Some(group) = tree.list_run_groups().find(|group| group[0].id == run_id) else {
+        return Ok(None);
+    };
+    // The stored segment, its decoded records, and the output.
+    let _memory = source.context.reserve_memory(3 * source.context.config.segment_bytes).await;
+    let result = restore_group(&tree, &uploader, group, &BTreeSet::from([object])).await;
+    source.suspects.lock().record_attempt(object);
+    let edit = result?;
+    if edit.changes.is_empty() {
+        return Ok(None);
+    }
+    source.withdrawal_count.fetch_add(1, Ordering::SeqCst);
+    source.context.counters.recovered_objects_total.add(1);
+    let object = source.get_object_key(object, SegmentKind::Table);
+    tracing::warn!(namespace = source.namespace, object, "withdrawing recorded damage");
+    Ok(Some(edit))
+}
+
+/// Returns the edit that ends the ranges of `objects` in `group`: a run, or an unfinished merge.
+async fn restore_group(
+    tree: &Tree,
+    uploader: &Uploader,
+    group: &[Arc<Run>],
+    objects: &BTreeSet<SegmentId>,
+) -> Result<TreeEdit, ReadError> {
+    let (mut edit, mut new_runs) = (TreeEdit::default(), Vec::new());
+    let (mut output_index, mut is_changed) = (0, false);
+    for (index, run) in group.iter().enumerate() {
+        let mut restored = IntactLogs::read(tree, run).await?.restore_run(uploader, run).await?;
+        let remainder = restored.pop().expect("the last run replaces `run`");
+        let (restored_segments, remainder) = restore_run(uploader, &remainder, objects).await?;
+        restored.extend(restored_segments);
+        if index == 0 {
+            output_index = restored.len();
+        }
+        is_changed |= remainder.to_info().damage != run.to_info().damage;
+        edit.added.extend(restored.iter().flat_map(Run::list_known_objects));
+        new_runs.extend(restored.into_iter().chain([remainder]));
+    }
+    if group.len() > 1 {
+        let pending_input_count = new_runs.len() - output_index - 1;
+        let output = &mut new_runs[output_index];
+        output.pending_input_count = pending_input_count;
+        // Its finished steps may hold versions that the restored records now shadow.
+        output.erasure_ms = None;
+    }
+    if is_changed {
+        let new = new_runs.into_iter().map(Arc::new).collect();
+        edit.changes.push(Change::ReplaceRuns { old: group.to_vec(), new });
+    }
+    Ok(edit)
 }
 
 /// Returns the replacement of `run`: a run of the restored records, if there are any, and then
@@ -146,10 +198,10 @@ async fn restore_run(
     uploader: &Uploader,
     run: &Run,
     objects: &BTreeSet<SegmentId>,
-) -> Result<Vec<Run>, ReadError> {
+) -> Result<(Option<Run>, Run), ReadError> {
     let source = &uploader.source;
-    let mut ranges: Vec<DamageInfo> = run.damage.iter().map(|range| range.info).collect();
-    ranges.retain(|damage| objects.contains(&damage.object) && is_order_known(run, damage));
+    let mut ranges: Vec<DamageInfo> = run.list_withdrawable_damage().collect();
+    ranges.retain(|damage| objects.contains(&damage.object));
     ranges.sort_by_key(|damage| damage.first_position);
     let run_size = RunSize { record_bytes: 0, older_bytes: run.get_record_bytes() };
     let mut writer = RunWriter::new(uploader.clone(), run_size, 0);
@@ -158,7 +210,7 @@ async fn restore_run(
         let records = read_lost_records(source, damage).await?;
         let records = records.ok_or(ReadError::Corrupt { object })?;
         if !write_range(&mut writer, source, run, damage, records).await? {
-            return Ok(vec![run.clone()]);
+            return Ok((None, run.clone()));
         }
         record_probe("tree.recorded_damage_restored");
     }
@@ -169,5 +221,5 @@ async fn restore_run(
     uploader.append_segments(&mut restored, writer.finish().await?).await?;
     let mut run = run.clone();
     run.damage.retain(|range| !ranges.contains(&range.info));
-    Ok(if restored.is_empty() { vec![run] } else { vec![restored, run] })
+    Ok(((!restored.is_empty()).then_some(restored), run))
 }

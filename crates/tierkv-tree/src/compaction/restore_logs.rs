@@ -18,7 +18,7 @@ use tierkv_store::{Download, Object, Priority};
 
 use crate::damage::DamagedRange;
 use crate::error::{ReadError, catch_damage};
-use crate::merge::Merger;
+use crate::merge::{DamagePolicy, Merger};
 use crate::run::{Run, overlaps};
 use crate::source::Access;
 use crate::tree::Tree;
@@ -105,7 +105,9 @@ impl IntactLogs {
         };
 
         let inputs = [(Arc::new(Run { damage: Vec::new(), ..run.clone() }), false)];
-        let mut merger = Merger::open(source, &inputs, &positions, Access::COMPACTION).await?;
+        let mut merger =
+            Merger::open(source, &inputs, &positions, Access::COMPACTION, DamagePolicy::Accept)
+                .await?;
         let run_size = RunSize { record_bytes: 0, older_bytes: run.get_record_bytes() };
         let mut writer = RunWriter::new(uploader.clone(), run_size, 0);
         let (mut restored, mut uncertain_positions) =

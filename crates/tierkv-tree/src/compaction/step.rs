@@ -9,7 +9,8 @@ use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use super::range_merge::{MergeOutput, RangeMerge, upload_filters};
 use crate::damage::append_ranges;
 use crate::edit::{Change, TreeEdit};
-use crate::error::{ReadError, catch_damage};
+use crate::error::ReadError;
+use crate::merge::DamagePolicy;
 use crate::run::Run;
 use crate::source::{Access, Source};
 use crate::tree::Tree;
@@ -53,6 +54,11 @@ pub(super) async fn run_step(
         retention,
         has_older_runs: older_runs.clone().next().is_some()
             && !is_bug_planted("drop_any_tombstone"),
+        damage_policy: if is_bug_planted("merge_past_unreadable") {
+            DamagePolicy::Accept
+        } else {
+            DamagePolicy::AcceptConfirmed
+        },
         run_size: RunSize {
             record_bytes: inputs
                 .iter()
@@ -117,8 +123,7 @@ async fn choose_last_position(
             if byte_count >= step_bytes {
                 break;
             }
-            let segments = catch_damage(part.load_segments(source, Access::COMPACTION).await)?;
-            for segment in segments.unwrap_or_default() {
+            for segment in part.load_segments(source, Access::COMPACTION).await? {
                 if segment.last_position >= first.max(run.first_position) {
                     segment_ends.push((segment.last_position, segment.summary.record_bytes));
                     byte_count += segment.summary.record_bytes;

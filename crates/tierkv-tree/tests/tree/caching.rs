@@ -136,7 +136,7 @@ async fn compaction_saves_the_cached_rows_of_a_lost_segment() {
     harness.reopen_on_disk(&disk, LARGE_CAPACITY_BYTES).await;
     harness.assert_records(&records[..40]).await;
     harness.backend.remove_object(&harness.backend.list_keys("/table/")[0]);
-    harness.compact_fully().await;
+    harness.compact_past_damage().await;
     harness.reopen();
     assert_eq!(harness.list_failing_records(&records).await, records[40..]);
 }

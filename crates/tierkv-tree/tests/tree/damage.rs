@@ -1,6 +1,7 @@
 //! Corrupt and missing objects give the right value or an error, before and after compaction (P5).
 
 use tierkv_format::{DamageInfo, Record, SegmentId, SegmentKind};
+use tierkv_store::{Fault, FaultRule, Method};
 use tierkv_tree::{ReadError, TreeConfig};
 
 use crate::harness::*;
@@ -28,7 +29,7 @@ async fn check_damaged_tree(mut harness: Harness, id: SegmentId, records: &[Reco
     assert_eq!((&found_ids, &harness.tree.list_damaged_objects()), (&vec![id], &vec![id]));
 
     harness.reopen();
-    harness.compact_fully().await;
+    harness.compact_past_damage().await;
     harness.reopen();
     let lost_records = harness.list_failing_records(records).await;
     assert!(lost_records.len() <= failing_count);
@@ -84,9 +85,10 @@ async fn missing_or_truncated_object_never_exposes_an_older_value() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn loss_of_both_index_copies_stops_garbage_collection_until_it_is_recorded() {
+async fn loss_of_both_index_copies_stops_merges_and_garbage_collection_until_one_returns() {
     let (mut harness, _, records) = create_shadowing_tree(100).await;
     let part = harness.tree.get_manifest().runs[0].parts[0].clone();
+    let backup = harness.backend.read_object(&get_table_key(part.index_copies[1].id)).unwrap();
     for copy in &part.index_copies {
         harness.backend.remove_object(&get_table_key(copy.id));
     }
@@ -94,9 +96,61 @@ async fn loss_of_both_index_copies_stops_garbage_collection_until_it_is_recorded
     assert_eq!(harness.tree.list_objects().await, Err(ReadError::Missing { object }));
     let failing_records = harness.list_failing_records(&records).await;
     assert_eq!(failing_records.len() as u64, part.summary.record_count);
+    for _ in 0..3 {
+        assert!(harness.run_step(&harness.tree.plan_full_compaction().unwrap()).await.is_err());
+        assert_eq!(harness.tree.list_blocked_runs().len(), 1);
+        harness.confirm_damage().await;
+    }
+    harness.backend.write_object(&get_table_key(part.index_copies[1].id), backup.bytes);
     harness.compact_fully().await;
     harness.delete_orphans().await;
-    assert_eq!(harness.list_failing_records(&records).await, failing_records);
+    harness.assert_records(&records).await;
+}
+
+/// Every segment fails for hours, so the ranges would overlap and could not be withdrawn.
+#[tokio::test(start_paused = true)]
+async fn wrong_replies_for_all_segments_never_become_recorded_damage() {
+    for fault in [Fault::NotFound, Fault::RepeatedFlipDownload] {
+        let mut harness = Harness::new(1, TreeConfig::default());
+        harness.flush(create_strings(0..100, "old")).await;
+        harness.flush(create_strings(0..100, "new")).await;
+        harness.backend.set_faults([FaultRule::new(fault).with_method(Method::Get)]);
+        for _ in 0..3 {
+            assert!(harness.run_step(&harness.tree.plan_full_compaction().unwrap()).await.is_err());
+            harness.scrub_all().await;
+            harness.confirm_damage().await;
+        }
+        harness.backend.clear_faults();
+        harness.compact_fully().await;
+        harness.assert_records(&create_strings(0..100, "new")).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn overlapping_ranges_of_two_runs_are_not_merged_and_are_both_withdrawn() {
+    let (mut harness, mut backups) = (Harness::new(1, TreeConfig::default()), Vec::new());
+    for records in [create_strings(0..100, "old"), create_tombstones(0..50)] {
+        let edit = harness.create_flush(records, Vec::new()).await;
+        harness.publish(&edit);
+        let key = get_table_key(edit.added[0]);
+        backups.push((key.clone(), harness.backend.read_object(&key).unwrap().bytes));
+        harness.backend.remove_object(&key);
+        harness.isolate_damage(edit.added[0]).await;
+    }
+    for index in 100..140 {
+        harness.flush(create_strings([index], "old")).await;
+        harness.run_planned_compactions().await;
+    }
+    backups.into_iter().for_each(|(key, bytes)| harness.backend.write_object(&key, bytes));
+    harness.reopen();
+    for _ in 0..2 {
+        harness.tree.wait_for_recheck().await;
+        harness.tree.recheck_object().await;
+        harness.run_planned_compactions().await;
+    }
+    harness
+        .assert_records(&[create_tombstones(0..50), create_strings(50..140, "old")].concat())
+        .await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -136,7 +190,7 @@ async fn filter_confines_the_damage_of_a_small_run_to_its_own_keys() {
     let edit = harness.create_flush(create_strings(0..20, "new"), vec![]).await;
     harness.publish(&edit);
     harness.backend.corrupt_object(&get_table_key(edit.added[0]), 30);
-    harness.compact_fully().await;
+    harness.compact_past_damage().await;
     harness.reopen();
     let records = [create_strings(0..5000, "old"), create_tombstones(5000..6000)].concat();
     assert_eq!(harness.list_failing_records(&records).await, records[..20]);
@@ -177,6 +231,7 @@ async fn restoring_a_segment_does_not_reveal_keys_that_an_operator_dropped() {
     let backup = harness.backend.read_object(&key).unwrap().bytes;
     harness.backend.remove_object(&key);
     harness.reopen();
+    harness.isolate_damage(edit.added[0]).await;
     harness.compact_fully().await;
 
     harness.backend.write_object(&key, backup);

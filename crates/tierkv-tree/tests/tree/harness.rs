@@ -187,6 +187,26 @@ impl Harness {
         }
     }
 
+    /// Checks the suspected objects for hours, until each is intact or its damage is confirmed.
+    pub async fn confirm_damage(&self) {
+        while self.tree.has_unconfirmed_damage() {
+            tokio::time::sleep(Duration::from_secs(1800)).await;
+            self.tree.recheck_object().await;
+        }
+    }
+
+    pub async fn compact_past_damage(&mut self) {
+        self.scrub_all().await;
+        self.confirm_damage().await;
+        self.compact_fully().await;
+    }
+
+    /// Records the damage of `object`, as `tierkv repair` does.
+    pub async fn isolate_damage(&mut self, object: SegmentId) {
+        let edit = self.tree.isolate_damage(self.allocator.clone(), object).await.unwrap();
+        edit.inspect(|edit| self.publish(edit));
+    }
+
     /// Returns the record of `key`, with a tombstone as `None`.
     pub async fn get(&self, key: Key<'_>) -> Result<Option<Record>, ReadError> {
         let record = self.tree.get(key, create_deadline()).await?;
@@ -237,8 +257,7 @@ impl Harness {
     /// Does what `tierkv repair --drop-damaged` does.
     pub async fn drop_all_damage(&mut self) {
         for object in self.scrub_all().await {
-            let result = self.tree.isolate_damage(self.allocator.clone(), object.id).await;
-            result.unwrap().inspect(|edit| self.publish(edit));
+            self.isolate_damage(object.id).await;
         }
         self.publish(&self.tree.drop_damage(|_| true));
     }

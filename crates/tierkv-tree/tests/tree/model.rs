@@ -15,7 +15,7 @@ use tierkv_format::{
 };
 use tierkv_runtime::instrument::{plant_bug, take_probe_counts};
 use tierkv_store::{Fault, FaultRule};
-use tierkv_tree::{Compaction, TreeConfig, TreeEdit};
+use tierkv_tree::{Compaction, ReadError, TreeConfig, TreeEdit};
 
 use crate::harness::{Harness, create_small_config, get_table_key};
 
@@ -156,10 +156,33 @@ impl Simulation {
         let (compaction, edit) = &mut self.compactions[index];
         match edit.take() {
             Some(edit) => self.harness.publish(&edit),
-            None => match self.harness.run_step(compaction).await.unwrap() {
-                None => drop(self.compactions.remove(index)),
-                new_edit => *edit = new_edit,
+            None => match self.harness.run_step(compaction).await {
+                Ok(None) => drop(self.compactions.remove(index)),
+                Err(ReadError::Corrupt { object } | ReadError::Missing { object })
+                    if self.has_damage =>
+                {
+                    self.compactions.remove(index);
+                    if self.random.random() {
+                        self.harness.confirm_damage().await;
+                    } else {
+                        self.compactions.clear();
+                        self.harness
+                            .isolate_damage(SegmentId::parse_object_key(&object).unwrap())
+                            .await;
+                    }
+                }
+                result => *edit = result.unwrap(),
             },
+        }
+    }
+
+    /// Copies every damaged object back while the owner runs, and lets it check some of them.
+    async fn restore_objects(&mut self) {
+        for (key, bytes) in &self.backups {
+            self.harness.backend.write_object(key, bytes.clone());
+        }
+        for _ in 0..4 {
+            self.harness.tree.recheck_object().await;
         }
     }
 
@@ -221,9 +244,7 @@ impl Simulation {
     /// Copies every damaged object back. Keys may become readable, and none may become an error.
     async fn restore_damage(&mut self) {
         (self.compactions, self.heat_edit) = (Vec::new(), None);
-        for (key, bytes) in &self.backups {
-            self.harness.backend.write_object(key, bytes.clone());
-        }
+        self.restore_objects().await;
         self.harness.reopen();
         let failing_indexes = self.check_reads().await;
         let (tree, allocator) = (&self.harness.tree, self.harness.allocator.clone());
@@ -274,6 +295,7 @@ impl Simulation {
                 53..55 if injects_damage => self.drop_damage().await,
                 55..65 => self.advance_heat_save().await,
                 65..67 if injects_damage => self.restore_damage().await,
+                67..69 if injects_damage => self.restore_objects().await,
                 _ => self.advance_compaction().await,
             }
         }

@@ -87,6 +87,21 @@ impl Injection {
         self.hold_fault(50, 3000).await;
     }
 
+    pub(super) async fn send_wrong_replies(&mut self, fault: Fault, index: usize) {
+        self.world.damage_oracle.start_wrong_replies();
+        // Only `tierkv repair` withdraws the recorded damage of a log.
+        let key_contains = match self.world.parameters.node.store.damage_confirmation_time {
+            Duration::ZERO => "/table/",
+            _ => self.random.choose(&["", "/manifest/", "/log/", "/table/"]),
+        };
+        let rule = FaultRule::new(fault)
+            .with_key(key_contains)
+            .with_probability(self.random.choose(&[0.3, 0.8, 1.0, 1.0]));
+        let node = self.random.draw_flag(0.3).then_some(index);
+        self.add_store_rule(node, rule);
+        self.hold_fault(200, 3000).await;
+    }
+
     /// Applies to one node, or to all.
     pub(super) async fn degrade_links(&mut self, kind: FaultKind, index: usize) {
         let mut faults = LinkFaults::default();

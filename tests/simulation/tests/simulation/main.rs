@@ -17,3 +17,4 @@ mod seeds;
 mod stage;
 mod swaps;
 mod takeovers;
+mod unreadable_tables;

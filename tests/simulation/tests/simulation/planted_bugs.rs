@@ -54,7 +54,8 @@ define_tests! {
     gc_pending: Reachability, [AmbiguousWrites, DelayedReplies];
     gc_unpublished: Reachability, [];
     lookup_accepts_any_manifest: History, [Isolate];
-    no_adjacent_runs: ManifestOrder, [];
+    merge_past_unreadable: Progress, [WrongNotFound, RepeatedDamagedDownloads];
+    no_adjacent_runs: Panic, [];
     no_confirmation: History, [Isolate];
     no_etag_void_test: ManifestOrder, [DamagedDownloads, AmbiguousWrites];
     no_failure_record: History, [];

@@ -29,6 +29,8 @@ const REQUIRED_PROBES: &str = "
     fault.store_conflict fault.store_delayed_apply fault.store_delayed_reply fault.store_empty_write
     fault.store_flip_download fault.store_flip_upload fault.store_latency fault.store_lost_ack
     fault.store_throttle fault.store_timeout fault.store_torn_write fault.store_truncate_download
+    fault.store_not_found fault.store_repeated_flip_download
+    engine.orphans_kept tree.merge_stopped_by_damage tree.suspicion_cleared
     fault.store_unavailable fault.task_stalls
     reply.applied reply.corrupt reply.expired_id reply.indeterminate reply.oom reply.unavailable
     server.confirmation_after_unreadable_segment server.ownership_lost_during_request

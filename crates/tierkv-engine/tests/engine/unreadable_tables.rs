@@ -1,0 +1,97 @@
+//! An intact table segment that the store does not serve, with the default confirmation time.
+
+use tierkv_engine::{EngineConfig, read_head};
+use tierkv_store::{Fault, FaultRule, Method};
+
+use crate::harness::{Cluster, Node, sleep_seconds};
+
+/// Returns a value that fills most of its segment, so that every damaged download affects it.
+fn create_value() -> String {
+    "value".repeat(200)
+}
+
+/// Returns a node whose only segment holds the keys `kept` and `deleted`, and gets `fault`.
+async fn start_with_fault(cluster: &Cluster, fault: Fault) -> Node {
+    let node = cluster.take_over().await;
+    node.set("kept", &create_value()).await;
+    node.set("deleted", "secret").await;
+    node.namespace.flush_memtable().await.unwrap();
+    let rule = FaultRule::new(fault).with_method(Method::Get);
+    cluster.backend.set_faults([rule.with_key(&cluster.list_objects("/table/")[0])]);
+    node.delete("deleted").await;
+    node
+}
+
+/// Adds `run_count` runs, one in each `interval_seconds`, and checks that compaction keeps up.
+async fn write_runs(node: &Node, run_count: u64, interval_seconds: u64) {
+    for index in 0..run_count {
+        node.set(&format!("key{index}"), "value").await;
+        node.namespace.flush_memtable().await.unwrap();
+        sleep_seconds(interval_seconds).await;
+        assert_eq!(node.namespace.get_statistics().compaction_debt, 0.0, "debt at run {index}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn damage_is_published_after_six_hours_and_withdrawn_by_the_next_owner() {
+    for fault in [Fault::NotFound, Fault::RepeatedFlipDownload] {
+        let mut cluster = Cluster::create(1).await;
+        cluster.config.gc_grace = EngineConfig::default().gc_grace;
+        let node = start_with_fault(&cluster, fault).await;
+        let get_counts = |node: &Node| {
+            let statistics = node.namespace.get_statistics();
+            (
+                statistics.suspected_object_count,
+                statistics.blocked_run_count,
+                statistics.damaged_range_count,
+            )
+        };
+        write_runs(&node, 70, 300).await;
+        assert_eq!(get_counts(&node), (1, 1, 0));
+        write_runs(&node, 40, 300).await;
+        assert_eq!(get_counts(&node), (0, 0, 1));
+
+        drop(node);
+        let node = cluster.take_over().await;
+        assert!(node.start_get("kept").await.is_err());
+        cluster.backend.clear_faults();
+        sleep_seconds(310).await;
+        assert_eq!(get_counts(&node), (0, 0, 0));
+        assert_eq!(
+            (node.get("kept").await, node.get("deleted").await),
+            (Some(create_value()), None)
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn erasure_that_cannot_read_its_input_stays_pending_and_stops_no_other_merge() {
+    check_blocked_erasure().await;
+}
+
+#[cfg(debug_assertions)]
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "debt at run")]
+async fn runs_accumulate_if_merges_keep_including_the_unreadable_run() {
+    tierkv_runtime::instrument::plant_bug(Some("no_blocked_runs"));
+    check_blocked_erasure().await;
+}
+
+async fn check_blocked_erasure() {
+    for fault in [Fault::Unavailable, Fault::Denied, Fault::NotFound] {
+        let mut cluster = Cluster::create(2).await;
+        cluster.config.default_settings.erasure_deadline = std::time::Duration::from_secs(100);
+        let node = start_with_fault(&cluster, fault).await;
+        let store = cluster.backend.create_store(&cluster.env);
+        let read_manifest = async || read_head(&store, 0).await.unwrap().manifest;
+        let deleted_ms = read_manifest().await.clock_ms;
+        write_runs(&node, 100, 4).await;
+        assert!(read_manifest().await.erased_before_ms <= deleted_ms);
+
+        cluster.backend.clear_faults();
+        sleep_seconds(400).await;
+        assert!(read_manifest().await.erased_before_ms > deleted_ms);
+        assert!(!cluster.contains_bytes("secret"));
+        assert_eq!(node.get("kept").await, Some(create_value()));
+    }
+}

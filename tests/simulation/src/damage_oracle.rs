@@ -1,0 +1,78 @@
+//! Decides which requests may get `CORRUPT`.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tierkv_format::key::get_slot_positions;
+use tierkv_format::{Manifest, NamespaceId, Position, RunIndex, SegmentId, SegmentInfo};
+
+use crate::request::{KeyKind, Request, get_key_name};
+use crate::world::World;
+
+#[derive(Default)]
+pub struct DamageOracle {
+    /// Requests that start before this time may meet wrong 404s or equally damaged downloads.
+    wrong_replies_end_us: Mutex<u64>,
+}
+
+impl DamageOracle {
+    pub fn start_wrong_replies(&self) {
+        *self.wrong_replies_end_us.lock() = u64::MAX;
+    }
+
+    /// Waits until the owners have read the logs again that their takeovers could not read. The
+    /// store's faults must have stopped.
+    pub async fn end_wrong_replies(&self, world: &World) {
+        if *self.wrong_replies_end_us.lock() != u64::MAX {
+            return;
+        }
+        let is_recovered = |head: &Arc<Manifest>| {
+            let namespace = head.namespace as NamespaceId;
+            let nodes = world.list_processes().into_iter().filter_map(|process| process.get_node());
+            let mut owned = nodes.flat_map(|node| node.cluster.list_owned_namespaces());
+            let mut ranges = head.tree.runs.iter().flat_map(|run| &run.damage);
+            owned.any(|owned| (owned.get_id(), owned.get_epoch()) == (namespace, head.epoch))
+                && ranges.all(|range| {
+                    world.monitor.is_damaged(
+                        &range.object.get_object_key(namespace, range.get_object_kind()),
+                    )
+                })
+        };
+        let description = "the end of the damage of intact objects";
+        world.wait_until(description, || world.monitor.list_heads().iter().all(is_recovered)).await;
+        // A request can share a load that began earlier.
+        tokio::time::sleep(world.parameters.node.engine.read_timeout).await;
+        *self.wrong_replies_end_us.lock() = world.take_timestamp_us();
+    }
+
+    /// Returns whether `request`, sent at `start_us`, reads a position of an unreadable object.
+    pub fn allows_corrupt(&self, world: &World, request: &Request, start_us: u64) -> bool {
+        let (hasher, name) =
+            (world.record.get_hasher(), get_key_name(&world.parameters, request.key));
+        let key = hasher.hash_key(name.as_bytes());
+        let mut read_ranges = vec![key.position..=key.position];
+        if KeyKind::from_key(request.key) == KeyKind::Pair {
+            let position = hasher.hash_key(format!("{name}b").as_bytes()).position;
+            read_ranges.push(position..=position);
+        }
+        // The record of a request ID is in the slot of its key.
+        read_ranges.extend(request.id.map(|_| get_slot_positions(key.get_slot()..=key.get_slot())));
+        let is_read = |damaged: &RangeInclusive<Position>| {
+            read_ranges
+                .iter()
+                .any(|read| read.start() <= damaged.end() && damaged.start() <= read.end())
+        };
+        start_us < *self.wrong_replies_end_us.lock()
+            || world.monitor.list_damaged_ranges().iter().any(is_read)
+    }
+}
+
+/// Returns the positions that the segment or run index `key` describes, given its intact `bytes`.
+pub(crate) fn get_object_positions(key: &str, bytes: &Bytes) -> Option<RangeInclusive<Position>> {
+    if let Ok(RunIndex { segments }) = RunIndex::from_bytes(bytes) {
+        return Some(segments.first()?.first_position..=segments.last()?.last_position);
+    }
+    Some(SegmentInfo::from_footer(SegmentId::parse_object_key(key)?, bytes).ok()?.get_positions())
+}
