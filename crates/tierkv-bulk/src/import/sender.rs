@@ -190,10 +190,6 @@ fn interpret_replies(transaction: &Transaction, mut replies: Vec<Value>) -> Outc
         return match error.code() {
             "APPLIED" => Outcome::Applied(vec![Value::Nil; transaction.origins.len()]),
             code if RETRIED_CODES.contains(&code) => Outcome::Retry(anyhow!(description)),
-            "LOSTDELETES" => Outcome::Fatal(anyhow!(
-                "deleted keys could return ({description}); pass the data's --source-time, \
-                 or else --accept-lost-deletes"
-            )),
             _ => Outcome::Fatal(anyhow!("the cluster refused the import: {description}")),
         };
     }
