@@ -67,6 +67,21 @@ groups:
           summary: >-
             Namespace {{ $labels.namespace_id }} holds deleted data close to its erasure deadline. Look for a
             node that is down and not forgotten.
+      - alert: TierkvClocksDisagree
+        expr: tierkv_engine_clock_dispute_seconds > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            {{ $labels.instance }} cannot validate the time, so commands that depend on a TTL can fail. Check the
+            clocks of the nodes and of the store.
+      - alert: TierkvNamespaceClockInFuture
+        expr: tierkv_namespace_clock_lead_seconds > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            The clock of namespace {{ $labels.namespace_id }} is in the future. See `tierkv repair --reset-clock`.
       - alert: TierkvStoreFailing
         expr: >-
           rate(tierkv_store_failed_requests_total[5m]) + rate(tierkv_store_timeouts_total[5m]) +

@@ -32,6 +32,14 @@ tests:
         values: 95x30
       - series: tierkv_namespace_erasure_lag_seconds{job="tierkv", instance="healthy", namespace_id="3"}
         values: 50x30
+      - series: tierkv_engine_clock_dispute_seconds{job="tierkv", instance="unhealthy"}
+        values: 10x30
+      - series: tierkv_engine_clock_dispute_seconds{job="tierkv", instance="healthy"}
+        values: 0x30
+      - series: tierkv_namespace_clock_lead_seconds{job="tierkv", instance="unhealthy", namespace_id="3"}
+        values: 10x30
+      - series: tierkv_namespace_clock_lead_seconds{job="tierkv", instance="healthy", namespace_id="3"}
+        values: 0x30
       - series: tierkv_server_erasure_deadline_seconds{job="tierkv", instance="unhealthy"}
         values: 100x30
       - series: tierkv_server_erasure_deadline_seconds{job="tierkv", instance="healthy"}
@@ -52,6 +60,8 @@ tests:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 20m
         exp_samples:
+          - {labels: '{alertname="TierkvClocksDisagree", instance="unhealthy"}', value: 1}
+          - {labels: '{alertname="TierkvNamespaceClockInFuture", instance="unhealthy"}', value: 1}
           - {labels: '{alertname="TierkvErasureLate", instance="unhealthy"}', value: 1}
           - {labels: '{alertname="TierkvObjectUnreadable", instance="unhealthy"}', value: 1}
           - {labels: '{alertname="TierkvRequestsFailing", instance="unhealthy"}', value: 1}

@@ -118,17 +118,10 @@ fn describe_situation(node: &Node, namespace: NamespaceId) -> (bool, Option<Node
 
 async fn serve_namespace(node: &Node, owned: &OwnedNamespace, witnesses: Vec<Arc<Member>>) {
     let namespace = owned.namespace.get_id();
-    // With no successor to ask for it, a node with a wrong clock gives the namespace up by itself.
-    let release_if_clock_is_skewed = async {
-        let is_skewed = || node.get_local_member().state == NodeState::ClockSkewed;
-        node.wait_for_layout(|layout| layout.targets.is_empty() && is_skewed()).await;
-        handover::release_namespace(node, owned).await;
-    };
     tokio::select! {
         biased;
         () = owned.namespace.wait_until_fenced() => {}
         () = maintain_witnesses(node, owned, witnesses) => {}
-        () = release_if_clock_is_skewed => {}
     }
     owned.namespace.fence();
     node.record_owned_progress(namespace);
@@ -276,11 +269,6 @@ impl Manager {
         node.observe_epoch(namespace, epoch);
         if !is_revocation_skipped {
             revocation::revoke_owner(node, manifest, epoch).await?;
-        }
-
-        // The activation adopts the wall clock, and the namespace clock never goes back (R4).
-        if crate::clock_check::is_clock_skewed(node).await {
-            return Err(AcquireError::Deferred);
         }
 
         let witnesses = node.get_layout().witnesses.clone();

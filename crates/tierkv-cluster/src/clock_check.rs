@@ -1,21 +1,29 @@
-//! Compares this node's clock with the store's and with its peers'.
+//! Reads the peers' clocks for the time source, and gives up the namespaces of a node whose clock is
+//! wrong to nodes whose clocks are right. The state is a hint: safety rests on the time source.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use tierkv_engine::PeerClock;
 use tierkv_runtime::instrument::record_probe;
+use tierkv_store::{ClockSample, STORE_CLOCK_TOLERANCE_MS};
 use tokio::time::{Instant, sleep};
 
 use crate::health::update_health;
 use crate::member::{Member, NodeState};
+use crate::message::Pong;
 use crate::node::Node;
 use crate::rpc::Attempts;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
-/// The error of the store's clock as a node sees it, through `Date` headers.
-const STORE_CLOCK_ERROR: Duration = Duration::from_secs(2);
 const CLOCK_PEER_COUNT: usize = 5;
+
+struct PeerReading {
+    clock: PeerClock,
+    /// The peer is active, and its own time is not disputed.
+    can_take_over: bool,
+}
 
 pub(crate) async fn watch_clock(node: Arc<Node>) {
     loop {
@@ -24,42 +32,84 @@ pub(crate) async fn watch_clock(node: Arc<Node>) {
     }
 }
 
-/// Returns `None` before the store's first reply.
-fn is_store_clock_far(node: &Node) -> Option<bool> {
-    let offset = Duration::from_millis(node.store.get_clock_offset_ms()?.unsigned_abs());
-    Some(offset > node.engine.get_settings().max_clock_skew + STORE_CLOCK_ERROR)
-}
-
-/// Returns whether the wall clock is wrong, also if it has jumped since the last periodic check.
-pub(crate) async fn is_clock_skewed(node: &Node) -> bool {
-    if is_store_clock_far(node) == Some(true) {
-        check_clock(node).await;
+pub(crate) fn create_pong(node: &Node) -> Pong {
+    let time_source = node.engine.get_time_source();
+    Pong {
+        process_id: node.process_id,
+        unix_ms: node.env.get_unix_ms(),
+        monotonic_time_ms: time_source.get_monotonic_time_ms(),
+        is_time_disputed: time_source.is_disputed(),
     }
-    node.health.lock().is_clock_skewed
 }
 
-/// Compares this node's wall clock with the store's and with a few peers' (R4).
-pub(crate) async fn check_clock(node: &Node) {
-    let max_skew = node.engine.get_settings().max_clock_skew;
-    let is_far =
-        |offset_ms: u64, error: Duration| Duration::from_millis(offset_ms) > max_skew + error;
-    let compare_with_peer = |peer: Arc<Member>| async move {
-        let start_time = Instant::now();
-        let pong = node.rpc.ping(&peer, Attempts::new(1, 100)).await?;
-        Some(is_far(node.env.get_unix_ms().abs_diff(pong.unix_ms), start_time.elapsed()))
+async fn read_peer_clock(node: &Node, peer: &Member) -> Option<PeerReading> {
+    let sent_at = Instant::now();
+    let pong = node.rpc.ping(peer, Attempts::new(1, 100)).await?;
+    let received_at = Instant::now();
+    let create_sample = |unix_ms| ClockSample { unix_ms, resolution_ms: 1, sent_at, received_at };
+    let clock = PeerClock {
+        wall: create_sample(pong.unix_ms),
+        monotonic: pong.monotonic_time_ms.map(create_sample),
     };
-    let peers = node.list_peers(|peer| peer.is_live() && peer.state != NodeState::ClockSkewed);
-    let peer_votes =
-        join_all(node.sample(peers, CLOCK_PEER_COUNT).into_iter().map(compare_with_peer)).await;
-    let store_vote = is_store_clock_far(node);
-    let votes: Vec<bool> = peer_votes.into_iter().chain([store_vote]).flatten().collect();
-    let far_count = votes.iter().filter(|is_far| **is_far).count();
-    // One peer's word is not enough: it may be the one whose clock is wrong.
-    let is_skewed = far_count * 2 > votes.len() && (far_count >= 2 || store_vote == Some(true));
-    if is_skewed {
-        record_probe("cluster.clock_skewed");
+    let can_take_over = peer.state == NodeState::Active && !pong.is_time_disputed;
+    Some(PeerReading { clock, can_take_over })
+}
+
+pub(crate) async fn check_clock(node: &Node) {
+    let time_source = node.engine.get_time_source();
+    // The source discards the samples that were requested before it noticed a pause.
+    time_source.get_time();
+    let peers = node.sample(node.list_peers(Member::is_live), CLOCK_PEER_COUNT);
+    let readings = join_all(peers.iter().map(|peer| read_peer_clock(node, peer))).await;
+    let readings: Vec<_> = readings.into_iter().flatten().collect();
+    if readings.is_empty() && !peers.is_empty() {
+        return;
     }
-    if is_skewed || far_count * 2 < votes.len() {
-        update_health(node, |health| health.is_clock_skewed = is_skewed);
+    let max_skew = node.engine.get_settings().max_clock_skew;
+    time_source.set_peer_clocks(readings.iter().map(|reading| reading.clock).collect(), max_skew);
+    let Some(store) = time_source.get_store_sample() else { return };
+
+    let max_skew_ms = max_skew.as_millis() as u64;
+    let (wall_ms, now) = (node.env.get_unix_ms(), Instant::now());
+    let is_vetoed =
+        |unix_ms| store.get_distance_ms(unix_ms, now) > max_skew_ms + STORE_CLOCK_TOLERANCE_MS;
+    let successors = readings.iter().filter(|reading| {
+        reading.can_take_over && !is_vetoed(*reading.clock.wall.get_range_ms(now).start())
+    });
+    let is_far =
+        |reading: &&PeerReading| reading.clock.wall.get_distance_ms(wall_ms, now) > max_skew_ms;
+    let comparison = Comparison {
+        is_vetoed: is_vetoed(wall_ms),
+        peer_count: readings.len(),
+        successor_count: successors.clone().count(),
+        far_successor_count: successors.filter(is_far).count(),
+    };
+    update_health(node, |health| {
+        health.is_clock_skewed = comparison.is_skewed(health.is_clock_skewed);
+        if health.is_clock_skewed {
+            record_probe("cluster.clock_skewed");
+        }
+    });
+}
+
+/// How this node's wall clock compares with the store's and with those of the peers that answered.
+struct Comparison {
+    /// The store contradicts this node's wall clock.
+    is_vetoed: bool,
+    peer_count: usize,
+    /// The peers that can take over, and whose wall clocks the store does not contradict.
+    successor_count: usize,
+    /// Those of them whose wall clocks are more than `max_clock_skew` from this node's.
+    far_successor_count: usize,
+}
+
+impl Comparison {
+    fn is_skewed(&self, was_skewed: bool) -> bool {
+        // The store's agreement is one vote, so that one peer with the wrong clock is no majority.
+        let near_count = self.successor_count - self.far_successor_count + 1;
+        let is_outvoted = self.far_successor_count + usize::from(was_skewed) > near_count;
+        // A node with a wrong clock gives no wrong answer, so it does not overload a few successors.
+        let has_capacity = was_skewed || self.successor_count * 2 >= self.peer_count;
+        self.far_successor_count > 0 && (self.is_vetoed || is_outvoted) && has_capacity
     }
 }

@@ -145,6 +145,11 @@ pub(crate) struct Pong {
     pub process_id: u64,
     #[prost(uint64, tag = "2")]
     pub unix_ms: u64,
+    /// The sender's last validated time, advanced by its monotonic clock.
+    #[prost(uint64, optional, tag = "30")]
+    pub monotonic_time_ms: Option<u64>,
+    #[prost(bool, tag = "31")]
+    pub is_time_disputed: bool,
 }
 
 /// Tells the recipient a claimed epoch (T2).

@@ -18,7 +18,7 @@ use tokio::sync::mpsc;
 
 use crate::clients::{self, PeerReply};
 use crate::inbox::Inbox;
-use crate::message::{Body, Confirm, Pong, Verdict};
+use crate::message::{Body, Confirm, Verdict};
 use crate::node::Node;
 use crate::rpc::Origin;
 use crate::{detector, gossip, handover, health, store_access};
@@ -92,10 +92,7 @@ impl PeerService {
     fn handle_request(&mut self, node: &Arc<Node>, origin: Origin, body: Body) -> Option<Body> {
         match body {
             Body::Confirm(round) => return Some(self.confirm_round(&round)),
-            Body::Ping(()) => {
-                let pong = Pong { process_id: node.process_id, unix_ms: node.env.get_unix_ms() };
-                return Some(Body::Pong(pong));
-            }
+            Body::Ping(()) => return Some(Body::Pong(crate::clock_check::create_pong(node))),
             Body::Inspect(number) => {
                 let namespace = node.parse_namespace(number)?;
                 self.ensure_head_read(namespace);

@@ -183,7 +183,7 @@ impl WriteContext<'_> {
     /// Converts a time argument to Unix milliseconds, refusing an argument below `minimum`.
     /// A time before 1970 becomes 0.
     fn parse_time(
-        &self,
+        &mut self,
         text: &[u8],
         format: time::TimeFormat,
         minimum: i64,
@@ -192,12 +192,13 @@ impl WriteContext<'_> {
             .filter(|argument| *argument >= minimum);
         let time_ms =
             argument.and_then(|argument| format.convert_to_unix_ms(argument, self.now_ms));
-        time_ms.ok_or(CommandError::InvalidExpireTime(self.command.name))
+        let time_ms = time_ms.ok_or(CommandError::InvalidExpireTime(self.command.name))?;
+        Ok(self.keyspace.resolve_expiry_ms(time_ms, format.is_relative()))
     }
 
     /// Returns the time of an `EX`, `PX`, `EXAT` or `PXAT` option, if there is one.
     fn parse_expiry_option(
-        &self,
+        &mut self,
         option: options::ExpiryOption<'_>,
         minimum: i64,
     ) -> CommandResult<Option<u64>> {

@@ -55,6 +55,7 @@ pub fn execute(
             records.iter().map(|record| record.as_ref().map(Record::view)).collect();
         return execute_read(command, arguments, &views, now_ms, writer);
     }
+    keyspace.record_write_command();
     let start = writer.get_length();
     let result = dispatch_write(&mut WriteContext { command, arguments, keyspace, now_ms }, writer);
     finish_reply(result, start, writer)

@@ -10,6 +10,15 @@ pub trait Keyspace {
     /// Returns the time in Unix milliseconds. It does not advance during a command.
     fn get_time_ms(&self) -> u64;
 
+    /// Returns the time to store for a command's `expiry_ms`, which was counted from
+    /// [`Self::get_time_ms`] if it is relative. They differ only while the time is uncertain.
+    fn resolve_expiry_ms(&mut self, expiry_ms: u64, _is_relative: bool) -> u64 {
+        expiry_ms
+    }
+
+    /// Called before each write command, also one that changes nothing.
+    fn record_write_command(&mut self) {}
+
     /// Returns the current record, without expired fields; `None` if the key is absent or expired.
     /// Called only for the command's keys, and only if [`crate::Command::needs_old_value`].
     fn get(&mut self, key: &[u8]) -> Option<Record>;

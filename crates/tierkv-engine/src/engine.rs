@@ -13,6 +13,7 @@ use tierkv_store::Store;
 use tierkv_tree::{Tree, TreeContext};
 use tokio::sync::Semaphore;
 
+use crate::clock::TimeSource;
 use crate::config::EngineConfig;
 use crate::error::EngineError;
 use crate::manifest::{Head, read_head};
@@ -23,6 +24,7 @@ use crate::statistics::{Counters, EngineStatistics};
 pub struct Engine {
     pub(crate) env: Env,
     pub(crate) store: Store,
+    pub(crate) time_source: Arc<TimeSource>,
     pub(crate) tree_context: Arc<TreeContext>,
     pub(crate) row_cache: Arc<RowCache>,
     pub(crate) config: EngineConfig,
@@ -46,6 +48,7 @@ impl Engine {
         Arc::new(Self {
             env: tree_context.env.clone(),
             store: tree_context.store.clone(),
+            time_source: TimeSource::start(&tree_context.env, &tree_context.store),
             tree_context,
             row_cache,
             queue_memory: MemoryPool::new(config.write_queue_bytes),
@@ -65,6 +68,10 @@ impl Engine {
 
     pub fn get_store(&self) -> &Store {
         &self.store
+    }
+
+    pub fn get_time_source(&self) -> &TimeSource {
+        &self.time_source
     }
 
     pub fn get_tree_context(&self) -> &Arc<TreeContext> {

@@ -19,6 +19,12 @@ impl ReadError {
         Self::Tree(TreeError::Corrupt { object: object.into() })
     }
 
+    pub(crate) fn for_disputed_time() -> Self {
+        tierkv_runtime::instrument::record_probe("engine.reply_depends_on_disputed_time");
+        let reason = "the clocks disagree, and the result depends on the time; see `tierkv status`";
+        Self::Tree(TreeError::Unavailable(reason.into()))
+    }
+
     pub(crate) fn for_damaged_record() -> Self {
         Self::for_corrupt_object("a log segment that may have changed the key")
     }
@@ -66,6 +72,8 @@ pub enum EngineError {
     Store(#[from] StoreError),
     #[error(transparent)]
     Read(#[from] ReadError),
+    #[error(transparent)]
+    Clock(#[from] tierkv_store::ClockError),
     #[error("{0} did not finish in time")]
     Timeout(&'static str),
     #[error("{object} is missing; see `tierkv repair`")]

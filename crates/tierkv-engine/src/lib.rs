@@ -13,6 +13,7 @@ mod config;
 mod engine;
 mod error;
 mod expiring_keys;
+mod expiry;
 mod following_logs;
 mod ledger;
 mod log;
@@ -27,15 +28,18 @@ mod read;
 mod recovery;
 mod scan;
 mod settings;
+mod snapshot;
 mod sorted_batch;
 mod statistics;
 mod takeover;
 mod visible;
 mod write;
 
+pub use clock::{MAX_CLOCK_LEAD_MS, PeerClock, TimeBounds, TimeSource};
 pub use config::{CommitMode, EngineConfig};
 pub use engine::Engine;
 pub use error::{EngineError, ReadError, TreeError, WriteError};
+pub use expiry::TransactionTime;
 pub use following_logs::{FollowingLogs, list_following_logs};
 pub use ledger::{ErasureState, Source, SourceError};
 pub use log_replay::{LogReread, read_logs, reread_source_logs};
@@ -45,10 +49,11 @@ pub use manifest::{
     update_cluster_record,
 };
 pub use namespace::Namespace;
-pub use read::{Read, Snapshot};
+pub use read::Read;
 pub use recovery::{EpochAllocator, rebuild_provisional_runs};
 pub use scan::{ScanResult, StoredSnapshot};
 pub use settings::ClusterSettings;
+pub use snapshot::{LoadedRead, Snapshot};
 pub use statistics::{EngineStatistics, NamespaceStatistics};
 pub use takeover::{Activation, Claim};
 pub use write::{

@@ -16,10 +16,11 @@ use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
-use crate::clock::NamespaceClock;
+use crate::clock::{NamespaceClock, TimeBounds};
 use crate::commit::{Change, ChangeRequest};
 use crate::engine::Engine;
 use crate::error::{EngineError, ReadError};
+use crate::expiry::ExpiryIndex;
 use crate::ledger::Ledger;
 use crate::maintenance::Collector;
 use crate::manifest::Head;
@@ -53,6 +54,9 @@ pub struct Namespace {
     is_serving: AtomicBool,
     pub(crate) clock: NamespaceClock,
     published_clock_ms: AtomicU64,
+    /// The time of the last [`Self::request_clock_publication`] that took effect.
+    clock_request_ms: AtomicU64,
+    pub(crate) expiry_index: Arc<ExpiryIndex>,
     published_sequence: AtomicU64,
     /// The features that both manifest objects require.
     feature_bits: AtomicU64,
@@ -79,13 +83,16 @@ pub struct Namespace {
 impl Namespace {
     pub(crate) fn new(engine: Arc<Engine>, head: Head, visible: Visible) -> Self {
         let manifest = head.manifest.clone();
-        let ledger = Ledger::new(engine.clone(), &manifest, manifest.clock_ms);
+        let clock = NamespaceClock::new(engine.time_source.clone(), manifest.clock_ms);
+        let ledger = Ledger::new(engine.clone(), &manifest, clock.get_time());
         Self {
             id: manifest.namespace as NamespaceId,
             epoch: manifest.epoch,
             generation: engine.row_cache.create_generation().into(),
             is_serving: true.into(),
-            clock: NamespaceClock::new(manifest.clock_ms.max(engine.env.get_unix_ms())),
+            clock,
+            clock_request_ms: 0.into(),
+            expiry_index: ExpiryIndex::new(),
             published_clock_ms: manifest.clock_ms.into(),
             published_sequence: manifest.sequence.into(),
             feature_bits: head.get_common_features().to_bits().into(),
@@ -126,7 +133,41 @@ impl Namespace {
     /// Returns the namespace clock in Unix milliseconds. It never decreases.
     #[inline]
     pub fn get_time_ms(&self) -> u64 {
-        self.clock.get_time_ms()
+        self.get_time().now_ms
+    }
+
+    /// Returns the namespace clock, and the latest time that is possible while clocks disagree.
+    #[inline]
+    pub fn get_time(&self) -> TimeBounds {
+        self.clock.get_time()
+    }
+
+    /// Returns the highest result of [`Self::get_time_ms`] so far, with one atomic load.
+    #[inline]
+    pub fn get_observed_time_ms(&self) -> u64 {
+        self.clock.get_observed_time_ms()
+    }
+
+    /// Requests a swap, at most once a second. A swap that is due anyway satisfies the request.
+    pub(crate) fn request_clock_publication(&self, now_ms: u64) {
+        const MIN_INTERVAL_MS: u64 = 1000;
+        let update = |last_ms| (now_ms >= last_ms + MIN_INTERVAL_MS).then_some(now_ms);
+        if self.clock_request_ms.fetch_update(Ordering::Relaxed, Ordering::Relaxed, update).is_ok()
+        {
+            self.barrier_count.fetch_add(1, Ordering::SeqCst);
+            self.commit_wakeup.notify_one();
+        }
+    }
+
+    /// Returns the time before which compaction may discard expired data. Watches and queued writes
+    /// need the data that expired after they began.
+    pub(crate) fn get_expiry_cutoff_ms(&self, published_clock_ms: u64) -> u64 {
+        let settings = self.engine.get_settings();
+        let watch_limit_ms = published_clock_ms.saturating_sub(settings.get_max_watch_ms());
+        let watch_ms = self.expiry_index.get_oldest_watch_ms().map(|ms| ms.max(watch_limit_ms));
+        let queued_ms = self.writer.lock().queue.get_oldest_evaluation_ms();
+        let cutoff_ms = published_clock_ms.saturating_sub(settings.get_expiry_lag_ms());
+        watch_ms.into_iter().chain(queued_ms).fold(cutoff_ms, u64::min)
     }
 
     #[inline]
@@ -151,7 +192,10 @@ impl Namespace {
     /// Announces a swap. The sequence number is announced first, by [`Self::set_published_head`].
     pub(crate) fn set_published(&self, published: Published) {
         self.published_clock_ms.store(published.manifest.clock_ms, Ordering::SeqCst);
-        self.ledger.record_visible_batches(published.manifest.last_batch, self.get_time_ms());
+        // A disputed clock may lag. Until a later swap gives them a time, deletions apply to every source.
+        if let Some(now_ms) = self.get_time().get_undisputed_ms() {
+            self.ledger.record_visible_batches(published.manifest.last_batch, now_ms);
+        }
         self.published.send_replace(published);
         self.writer.lock().record_commit(self.get_time_ms());
     }

@@ -9,60 +9,40 @@ use tierkv_cache::Guard;
 use tierkv_format::{Key, OwnedKey, Record, RecordKind, RecordRef};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_tree::Tree;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
-use crate::error::{ReadError, TreeError};
+use crate::clock::TimeBounds;
+use crate::error::ReadError;
 use crate::namespace::Namespace;
+use crate::snapshot::{LoadedRead, QueuedWrites, Snapshot};
 use crate::visible::Lookup;
-use crate::write::QueuedVersion;
-
-/// The records of some keys at one instant, without deleted or expired data.
-pub struct Snapshot {
-    pub records: SmallVec<[Option<Record>; 1]>,
-    pub now_ms: u64,
-    /// The clock value that must be published, or held by witnesses, before the reply (R4).
-    /// Zero if nothing was expired.
-    pub required_clock_ms: u64,
-}
 
 pub enum Read {
+    /// It depends on no expiry, so its `required_clock_ms` is zero.
     Ready(Snapshot),
+    /// The records were in RAM, but some data is expired or the time is disputed.
+    Loaded(LoadedRead),
     /// Ends within `read_timeout`.
-    Pending(BoxFuture<'static, Result<Snapshot, ReadError>>),
+    Pending(BoxFuture<'static, Result<LoadedRead, ReadError>>),
 }
 
 impl Read {
+    /// Returns the snapshot for a caller that uses the whole records.
     pub async fn wait(self) -> Result<Snapshot, ReadError> {
+        self.wait_for_reply(|left, right| left.records == right.records).await
+    }
+
+    /// See [`LoadedRead::resolve_expiry`].
+    pub async fn wait_for_reply(
+        self,
+        is_same_reply: impl Fn(&Snapshot, &Snapshot) -> bool,
+    ) -> Result<Snapshot, ReadError> {
         match self {
             Self::Ready(snapshot) => Ok(snapshot),
-            Self::Pending(future) => future.await,
+            Self::Loaded(read) => read.resolve_expiry(is_same_reply).await,
+            Self::Pending(load) => load.await?.resolve_expiry(is_same_reply).await,
         }
     }
-}
-
-impl Snapshot {
-    fn new<'a>(records: impl Iterator<Item = &'a Record>, now_ms: u64) -> Result<Self, ReadError> {
-        let mut snapshot = Self { records: SmallVec::new(), now_ms, required_clock_ms: 0 };
-        for record in records {
-            let (record, required_clock_ms) = get_live_record(record, now_ms)?;
-            snapshot.records.push(record);
-            snapshot.required_clock_ms = snapshot.required_clock_ms.max(required_clock_ms);
-        }
-        Ok(snapshot)
-    }
-}
-
-/// Returns what a client sees of `record` at `now_ms`, and the clock value on which that depends.
-pub(crate) fn get_live_record(
-    record: &Record,
-    now_ms: u64,
-) -> Result<(Option<Record>, u64), ReadError> {
-    if record.get_kind() == RecordKind::Damaged {
-        return Err(ReadError::for_damaged_record());
-    }
-    let (record, required_clock_ms) =
-        record.view().apply_expiry(now_ms)?.unwrap_or_else(|| (record.clone(), 0));
-    Ok(((record.get_kind() != RecordKind::Tombstone).then_some(record), required_clock_ms))
 }
 
 /// Reads a key from the sorted runs. An absent key has a tombstone.
@@ -84,20 +64,10 @@ struct View {
     sources: SmallVec<[Source; 1]>,
     /// Pins the tree (G1), if a key needs it.
     tree: Option<Arc<Tree>>,
-    change_count: u64,
     removal_count: u64,
 }
 
 impl View {
-    fn may_have_expired_data(&self, now_ms: u64) -> bool {
-        self.sources.iter().any(|source| match (source, &self.tree) {
-            (Source::Ram(record), _) => record.view().has_expired_data(now_ms),
-            (Source::Tree(key), tree) => {
-                tree.iter().any(|tree| tree.may_have_expired_data(key.view().position, now_ms))
-            }
-        })
-    }
-
     fn get_ram_records(&self) -> impl Iterator<Item = &Record> {
         self.sources
             .iter()
@@ -107,7 +77,7 @@ impl View {
 
 impl Namespace {
     /// Looks `key` up in the row cache, without locks. `Some(None)` means that the key is absent, and
-    /// `None` that the caller must use [`Self::read`].
+    /// `None` that the caller must use [`Self::read`]. `now_ms` is a recent [`Self::get_time_ms`].
     #[inline]
     pub fn read_cached<'a>(
         &'a self,
@@ -116,7 +86,9 @@ impl Namespace {
         now_ms: u64,
     ) -> Option<Option<RecordRef<'a>>> {
         let record = self.engine.row_cache.get(guard, self.get_generation(), key)?;
-        (self.is_serving() && !record.has_expired_data(now_ms))
+        let is_alive = (record.get_expiry().get_earliest_ms())
+            .is_none_or(|expiry_ms| now_ms <= expiry_ms && !self.clock.is_disputed());
+        (self.is_serving() && is_alive)
             .then(|| (record.get_kind() != RecordKind::Tombstone).then_some(record))
     }
 
@@ -127,73 +99,81 @@ impl Namespace {
     }
 
     fn start_read(self: &Arc<Self>, keys: &[Key<'_>]) -> Result<Read, ReadError> {
-        let now_ms = self.get_time_ms();
-        let mut view = self.create_view(keys)?;
-        if !view.may_have_expired_data(now_ms) {
-            return self.read_view(view, SmallVec::new(), now_ms);
+        let published_clock_ms = self.get_published_clock_ms();
+        let time = self.get_time();
+        let visible_batch = self.progress.get_visible_batch();
+        let may_have_extension = |key: &Key<'_>| {
+            self.expiry_index.may_have_extension(key.position, time.now_ms, visible_batch)
+        };
+        let (view, queued) = if keys.iter().any(may_have_extension) {
+            let writer = self.writer.lock();
+            let queued = QueuedWrites {
+                versions: keys.iter().map(|key| writer.queue.list_versions(*key)).collect(),
+                progress: self.progress.clone(),
+                deadline: Instant::now() + self.engine.config.read_timeout,
+            };
+            (self.create_view(keys, 0)?, Some(Box::new(queued)))
+        } else {
+            (self.create_view(keys, published_clock_ms)?, None)
+        };
+        let has_expired_data = |record: &&Record| record.view().has_expired_data(time.now_ms);
+        let expired_kind = view.get_ram_records().find(has_expired_data).map(Record::get_kind);
+        if expired_kind == Some(RecordKind::Hash) {
+            self.request_clock_publication(time.now_ms);
+        } else if expired_kind.is_none() && view.tree.is_none() && !time.is_disputed() {
+            return Snapshot::new(view.get_ram_records(), time.now_ms).map(Read::Ready);
         }
+        if view.tree.is_none() {
+            let records = view.get_ram_records().cloned().collect();
+            return Ok(Read::Loaded(LoadedRead { records, time, published_clock_ms, queued }));
+        }
+        Ok(Read::Pending(self.clone().load_view(view, queued, time).boxed()))
+    }
 
-        // A queued write that was evaluated before a record expired, such as PERSIST, can keep it alive.
-        // Writes that are evaluated after this point see a clock of at least `now_ms`.
-        let writer = self.writer.lock();
-        if self
-            .visible
-            .read()
-            .as_ref()
-            .is_none_or(|visible| visible.change_count != view.change_count)
+    /// Returns `record` without what is expired at the published time `clock_ms`, if that changes it.
+    fn prune_record(&self, record: &Record, clock_ms: u64) -> Result<Option<Record>, ReadError> {
+        if !record.view().has_expired_data(clock_ms)
+            || self.expiry_index.may_be_watched(record.get_position())
         {
-            view = self.create_view(keys)?;
+            return Ok(None);
         }
-        let queued: SmallVec<[_; 1]> =
-            keys.iter().map(|key| writer.queue.get_version(*key)).collect();
-        drop(writer);
-        self.read_view(view, queued, now_ms)
+        record_probe("engine.cached_row_pruned");
+        Ok(record.view().apply_expiry(clock_ms)?.map(|(record, _)| record))
     }
 
-    /// `queued` has the queued version of each key, and is empty if no key can be expired.
-    fn read_view(
-        self: &Arc<Self>,
-        view: View,
-        queued: SmallVec<[Option<QueuedVersion>; 1]>,
-        now_ms: u64,
-    ) -> Result<Read, ReadError> {
-        if view.tree.is_none() && queued.iter().all(Option::is_none) {
-            return Snapshot::new(view.get_ram_records(), now_ms).map(Read::Ready);
-        }
-        Ok(Read::Pending(self.clone().finish_read(view, queued, now_ms).boxed()))
-    }
-
-    fn create_view(&self, keys: &[Key<'_>]) -> Result<View, ReadError> {
+    /// Removes what is expired at `prune_ms` from the cached rows, so that [`Self::read_cached`] serves them again.
+    fn create_view(&self, keys: &[Key<'_>], prune_ms: u64) -> Result<View, ReadError> {
         let guard = self.visible.read();
         let visible = guard.as_ref().ok_or(ReadError::NotOwner)?;
-        let mut view = View {
-            sources: SmallVec::new(),
-            tree: None,
-            change_count: visible.change_count,
-            removal_count: visible.removal_count,
-        };
+        let mut view =
+            View { sources: SmallVec::new(), tree: None, removal_count: visible.removal_count };
         for key in keys {
-            view.sources.push(match self.look_up_in_ram(visible, *key)? {
-                Lookup::Cached(record) => Source::Ram(record),
-                Lookup::Uncached(record) => {
-                    self.engine.row_cache.insert(self.get_generation(), record.view());
-                    Source::Ram(record)
-                }
+            let (record, is_cached) = match self.look_up_in_ram(visible, *key)? {
+                Lookup::Cached(record) => (record, true),
+                Lookup::Uncached(record) => (record, false),
                 Lookup::NeedsIo => {
                     view.tree.get_or_insert_with(|| visible.tree.clone());
-                    Source::Tree(key.to_owned_key())
+                    view.sources.push(Source::Tree(key.to_owned_key()));
+                    continue;
                 }
-            });
+            };
+            let pruned = self.prune_record(&record, prune_ms)?;
+            let needs_insert = !is_cached || pruned.is_some();
+            let record = pruned.unwrap_or(record);
+            if needs_insert {
+                self.engine.row_cache.insert(self.get_generation(), record.view());
+            }
+            view.sources.push(Source::Ram(record));
         }
         Ok(view)
     }
 
-    async fn finish_read(
+    async fn load_view(
         self: Arc<Self>,
         view: View,
-        queued: SmallVec<[Option<QueuedVersion>; 1]>,
-        now_ms: u64,
-    ) -> Result<Snapshot, ReadError> {
+        queued: Option<Box<QueuedWrites>>,
+        time: TimeBounds,
+    ) -> Result<LoadedRead, ReadError> {
         let deadline = Instant::now() + self.engine.config.read_timeout;
         let records: SmallVec<[Record; 1]> = match &view.sources[..] {
             [source] => SmallVec::from_buf([self.load_source(&view, source, deadline).await?]),
@@ -203,26 +183,7 @@ impl Namespace {
                     .into()
             }
         };
-        drop(view);
-        let snapshot = Snapshot::new(records.iter(), now_ms)?;
-        let versions = || queued.iter().flatten();
-        if versions().all(|version| version.first_evaluated_ms >= snapshot.required_clock_ms) {
-            return Ok(snapshot);
-        }
-
-        record_probe("engine.expired_read_waits_for_commit");
-        let last_batch = versions().map(|version| version.batch).max().unwrap_or(0);
-        timeout_at(deadline, self.progress.wait_for_batch(last_batch))
-            .await
-            .map_err(|_| {
-                TreeError::Unavailable("a queued write decides whether the key has expired".into())
-            })?
-            .map_err(|_| ReadError::NotOwner)?;
-        let newest = records
-            .iter()
-            .zip(&queued)
-            .map(|(record, queued)| queued.as_ref().map_or(record, |queued| &queued.record));
-        Snapshot::new(newest, now_ms)
+        Ok(LoadedRead { records, time, published_clock_ms: self.get_published_clock_ms(), queued })
     }
 
     async fn load_source(

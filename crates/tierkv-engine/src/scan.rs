@@ -6,12 +6,13 @@ use tierkv_format::{NamespaceId, Position, Record};
 use tierkv_tree::{Tree, TreeContext};
 use tokio::time::Instant;
 
+use crate::clock::TimeBounds;
 use crate::error::{EngineError, ReadError};
 use crate::following_logs::read_head_with_following_logs;
 use crate::log_replay::read_data_batches;
 use crate::memtable::is_request;
 use crate::namespace::Namespace;
-use crate::read::get_live_record;
+use crate::snapshot::{Snapshot, get_live_record};
 use crate::sorted_batch::{SortedBatch, merge_batches};
 
 /// The live records of a range of positions.
@@ -30,7 +31,7 @@ impl Namespace {
         cursor: Position,
         byte_limit: usize,
     ) -> Result<ScanResult, ReadError> {
-        let now_ms = self.get_time_ms();
+        let TimeBounds { now_ms, latest_ms } = self.get_time();
         let oldest_queued_ms = self.writer.lock().queue.get_oldest_evaluation_ms();
         let (batches, tree) = {
             let guard = self.visible.read();
@@ -48,8 +49,18 @@ impl Namespace {
         for record in records {
             let (mut live_record, mut required_clock_ms) = get_live_record(&record, now_ms)?;
             // A write that was queued before the record expired can keep it alive.
-            if oldest_queued_ms.is_some_and(|queued_ms| queued_ms < required_clock_ms) {
-                let mut snapshot = self.read(&[record.get_key()]).wait().await?;
+            let may_be_extended =
+                oldest_queued_ms.is_some_and(|time_ms| time_ms < required_clock_ms);
+            if may_be_extended
+                || (latest_ms > now_ms
+                    && live_record.is_some()
+                    && get_live_record(&record, latest_ms)?.0.is_none())
+            {
+                let is_same_reply = |left: &Snapshot, right: &Snapshot| {
+                    left.records[0].is_some() == right.records[0].is_some()
+                };
+                let mut snapshot =
+                    self.read(&[record.get_key()]).wait_for_reply(is_same_reply).await?;
                 (live_record, required_clock_ms) =
                     (snapshot.records.remove(0), snapshot.required_clock_ms);
             }
@@ -73,9 +84,11 @@ impl StoredSnapshot {
         context: Arc<TreeContext>,
         namespace: NamespaceId,
     ) -> Result<Self, EngineError> {
+        // The time precedes the head, so data that a later write extends does not count as expired.
+        let validated_ms = context.store.read_validated_time_ms().await?;
         let manifest = read_head_with_following_logs(&context.store, namespace).await?;
         let batches = read_data_batches(&context.store, &manifest).await?;
-        let now_ms = manifest.clock_ms.max(context.env.get_unix_ms());
+        let now_ms = manifest.clock_ms.max(validated_ms);
         Ok(Self { tree: Tree::open(context, namespace, manifest.tree.clone()), batches, now_ms })
     }
 

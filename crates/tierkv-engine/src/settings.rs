@@ -57,9 +57,14 @@ impl ClusterSettings {
         Duration::from_secs(60 * 60).min(self.erasure_deadline / 16)
     }
 
-    /// Returns how long compaction keeps expired data, so that a WATCH can see that it expired.
+    /// Returns how long compaction keeps expired data at least.
     pub(crate) fn get_expiry_lag_ms(&self) -> u64 {
         Duration::from_secs(60).min(self.erasure_deadline / 8).as_millis() as u64
+    }
+
+    /// Returns how long a WATCH can make compaction keep expired data without delaying erasure.
+    pub(crate) fn get_max_watch_ms(&self) -> u64 {
+        (self.erasure_deadline / 8).as_millis() as u64
     }
 
     /// Returns how long the reply of a request ID is kept at least.

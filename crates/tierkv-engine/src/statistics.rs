@@ -58,6 +58,8 @@ pub struct EngineStatistics {
     /// The time by which commits were delayed so that compaction could catch up.
     pub write_delay_ms_total: u64,
     pub maintenance_errors_total: u64,
+    /// The length of the interval on which the clocks disagree, or 0.
+    pub clock_dispute_ms: u64,
 }
 
 impl EngineStatistics {
@@ -79,6 +81,7 @@ impl EngineStatistics {
             orphans_total: counters.orphans.get(),
             write_delay_ms_total: counters.write_delay_ms.get(),
             maintenance_errors_total: counters.maintenance_errors.get(),
+            clock_dispute_ms: engine.time_source.get_disputed_ms(),
         }
     }
 }
@@ -92,6 +95,8 @@ pub struct NamespaceStatistics {
     pub format_version: u32,
     /// Whether the namespace lacks a feature that `tierkv upgrade` enables.
     pub is_upgrade_pending: bool,
+    /// How far the namespace clock is ahead of every time source, or 0 if that is tolerated.
+    pub clock_lead_ms: u64,
     /// The memory of the writes whose upload has not begun.
     pub unsent_bytes: u64,
     /// The age of the oldest write that is not yet committed, or 0.
@@ -145,6 +150,7 @@ impl Namespace {
             manifest_sequence: manifest.sequence,
             format_version: self.get_features().get_format_version(),
             is_upgrade_pending: !self.get_features().is_superset(FeatureSet::STABLE),
+            clock_lead_ms: self.clock.get_lead_ms(),
             unsent_bytes,
             queue_age_ms: oldest_queued_ms
                 .map_or(0, |time_ms| self.get_time_ms().saturating_sub(time_ms)),

@@ -85,8 +85,10 @@ impl Claim {
     pub async fn activate(self, activation: Activation) -> Result<Arc<Namespace>, EngineError> {
         let Self { engine, head: claim, replay, adoption } = self;
         let id = claim.manifest.namespace as NamespaceId;
-        let clock_ms =
-            activation.clock_ms.max(claim.manifest.clock_ms).max(engine.env.get_unix_ms());
+        let clock_ms = activation
+            .clock_ms
+            .max(claim.manifest.clock_ms)
+            .max(engine.time_source.validate_time(engine.get_settings().max_clock_skew).now_ms);
         let mut proposal = Manifest {
             owner: Some(activation.owner),
             read_lease_ms: activation.read_lease_ms,
@@ -140,7 +142,6 @@ impl Claim {
             active: Memtable::from_batches(&engine.memtable_memory, batches),
             frozen: None,
             tree: tree.clone(),
-            change_count: 0,
             removal_count: 0,
         };
         let namespace = Arc::new(Namespace::new(engine.clone(), head.clone(), visible));

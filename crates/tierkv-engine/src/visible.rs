@@ -27,8 +27,6 @@ pub(crate) struct Visible {
     /// The memtable that is being flushed.
     pub frozen: Option<Arc<Memtable>>,
     pub tree: Arc<Tree>,
-    /// Increases whenever a key's visible record can change.
-    pub change_count: u64,
     /// Increases whenever records leave the memtables.
     pub removal_count: u64,
 }
@@ -85,7 +83,6 @@ impl Namespace {
             let mut guard = self.visible.write();
             let Some(visible) = guard.as_mut() else { return };
             visible.active.add_records(batch, start..end);
-            visible.change_count += 1;
             for slot_locations in locations[start..end].chunk_by(is_same_slot) {
                 // A lock-free reader must not see one row change and then the old version of another, so
                 // all rows of a slot but the first leave the cache, and their readers wait for the lock.
@@ -135,7 +132,6 @@ impl Namespace {
         let visible = guard.as_mut()?;
         std::mem::swap(&mut visible.active, &mut active);
         std::mem::swap(&mut visible.frozen, &mut frozen);
-        visible.change_count += 1;
         visible.removal_count += 1;
         let old_tree = std::mem::replace(&mut visible.tree, tree);
         let old_generation =

@@ -8,6 +8,9 @@ use crate::record::{Expiry, Record, RecordKind, Retention};
 
 type Digest = [u8; 16];
 
+/// The start of 2016, when the format was defined. An ID with an earlier time is a zero-padded name.
+const EARLIEST_ULID_MS: u64 = 1_451_606_400_000;
+
 /// The keyed digests of a client's request ID and of the request's arguments.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct RequestId {
@@ -63,7 +66,8 @@ fn parse_id_time_ms(id: &str) -> Option<u64> {
     match id.len() {
         // The decoder discards the two excess bits of the first digit; decimal IDs are not ULIDs.
         26 if id.starts_with('0') && !id.bytes().all(|byte| byte.is_ascii_digit()) => {
-            ulid::Ulid::from_string(id).ok().map(|ulid| ulid.timestamp_ms())
+            let time_ms = ulid::Ulid::from_string(id).ok()?.timestamp_ms();
+            (time_ms >= EARLIEST_ULID_MS).then_some(time_ms)
         }
         36 => {
             let uuid = uuid::Uuid::try_parse(id).ok()?;
@@ -133,9 +137,12 @@ mod tests {
             Some(1_645_557_742_000)
         );
         assert_eq!(parse_id_time_ms("01ARYZ6S41TSV4RRFFQ69G5FAV"), Some(1_469_918_176_385));
-        for id in
-            ["017f22e2-79b0-4cc3-98c4-dc0c0c07398f", "00000000000000000000000042", "payment-42"]
-        {
+        for id in [
+            "017f22e2-79b0-4cc3-98c4-dc0c0c07398f",
+            "00000000000000000000000042",
+            "payment-42",
+            "0000000000000000000PAY1234",
+        ] {
             assert_eq!(parse_id_time_ms(id), None);
         }
     }

@@ -135,16 +135,6 @@ impl Store {
         self.executor.traffic.get_hedge_delay(Method::Put, 0)
     }
 
-    /// Returns the store's clock, accurate to about a second, if it has replied recently.
-    pub fn estimate_unix_ms(&self) -> Option<u64> {
-        Some(self.get_clock_sample()?.get_range_ms(tokio::time::Instant::now()).start() + 500)
-    }
-
-    /// Returns the store's clock minus this node's, if the store has replied recently.
-    pub fn get_clock_offset_ms(&self) -> Option<i64> {
-        Some(self.estimate_unix_ms()? as i64 - self.executor.env.get_unix_ms() as i64)
-    }
-
     /// Returns whether an upload has shown that the bucket keeps deleted versions, which defeats erasure.
     pub fn is_bucket_versioned(&self) -> bool {
         self.executor.backend.is_versioned()

@@ -15,7 +15,6 @@ mod context;
 mod damage;
 mod edit;
 mod error;
-mod expiry;
 mod heat;
 mod inherited_heat;
 mod lookup;

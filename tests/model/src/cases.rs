@@ -39,6 +39,18 @@ pub fn list_cases() -> Vec<Case> {
             IgnoreExistingRecord,
         ]
     }));
+    cases.extend(list_small_cases("validated_time", crate::validated_time::ValidatedTime, {
+        use crate::validated_time::Defect::*;
+        &[
+            StoreIsOneVote,
+            StoreAloneDecides,
+            ActivationAdoptsWallClock,
+            TrustMonotonicGap,
+            WitnessVotesAcrossGap,
+            ServeDisputedKey,
+            DeleteWritesNothing,
+        ]
+    }));
     cases.extend(list_small_cases("clock", clock::Clock, {
         use clock::Defect::*;
         &[

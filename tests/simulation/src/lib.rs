@@ -5,6 +5,7 @@ pub mod abandonment;
 pub mod client;
 pub mod damage_oracle;
 pub mod erasure;
+mod expiry;
 pub mod failure;
 pub mod import;
 pub mod keyspace;
@@ -86,6 +87,7 @@ pub fn run_scenario<F: Future<Output = ()> + Send + 'static>(
         finished_flag.store(true, Ordering::Relaxed);
     });
     world.env.spawn_detached(Placement::Current, memory::watch_memory(world.clone()));
+    world.env.spawn_detached(Placement::Current, expiry::watch_namespace_clocks(world.clone()));
     let is_done = || is_finished.load(Ordering::Relaxed) || world.failures.get_failure().is_some();
     let run = AssertUnwindSafe(|| runtime.block_on(world.scheduler.run_until(is_done)));
     if let Err(payload) = catch_unwind(run) {
@@ -132,6 +134,8 @@ pub async fn run_random_scenario(world: Arc<World>) {
     }
     let start_client = |_| world.spawn(workload::run_client(world.clone(), stop.clone()));
     let clients: Vec<_> = (0..parameters.client_count).map(start_client).collect();
+    let _expiry_clients = (parameters.has_expiry_clients)
+        .then(|| world.spawn(expiry::run_expiry_clients(world.clone(), stop.clone())));
     let marker_client = (parameters.has_markers)
         .then(|| world.spawn(MarkerClient::new(&world).run_until_stopped(stop.clone())));
     let import_client = (parameters.has_markers)

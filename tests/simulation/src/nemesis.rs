@@ -17,6 +17,7 @@ use crate::random::Random;
 use crate::workload::read_keys_from;
 use crate::world::World;
 
+mod clocks;
 mod environment;
 mod head_overwrite;
 mod identity;
@@ -71,6 +72,9 @@ pub enum FaultKind {
     DiskErrors,
     ClockJump,
     ClockFreeze,
+    /// Most or all wall clocks jump by the same amount, and all nodes may crash meanwhile.
+    CorrelatedClockJump,
+    StoreClockJump,
     /// A segment or run index that a head names rots or vanishes.
     DamagedSegment,
 }
@@ -186,6 +190,8 @@ impl Injection {
                 self.send_wrong_replies(Fault::RepeatedFlipDownload, index).await
             }
             DiskErrors => self.degrade_disk(index).await,
+            CorrelatedClockJump => self.shift_many_clocks().await,
+            StoreClockJump => self.shift_store_clock().await,
             ClockJump | ClockFreeze => self.disturb_clock(kind, index).await,
             DamagedSegment => self.damage_segment(),
         }

@@ -24,6 +24,8 @@ pub enum ClockMode {
     Skewed,
     /// Wall clocks also jump by hours and stop.
     Faulty,
+    /// The store's clock jumps by hours instead.
+    FaultyStore,
 }
 
 /// What happens after the faults have stopped and the cluster has recovered.
@@ -54,6 +56,7 @@ pub struct Parameters {
     pub network_latency: Duration,
     pub reorder_probability: f64,
     pub clock_mode: ClockMode,
+    pub has_expiry_clients: bool,
 
     pub client_count: usize,
     pub key_count: u64,
@@ -105,6 +108,7 @@ impl Parameters {
             network_latency: Duration::ZERO,
             reorder_probability: 0.0,
             clock_mode: ClockMode::Exact,
+            has_expiry_clients: false,
             client_count: 0,
             key_count: 8,
             tag_count: 1,
@@ -129,6 +133,7 @@ impl Parameters {
         let clock_mode = match random.draw(0..10) {
             0 => ClockMode::Faulty,
             1 | 2 => ClockMode::Skewed,
+            3 if !has_markers => ClockMode::FaultyStore,
             _ => ClockMode::Exact,
         };
         // Few kinds at a time reach deeper states than all kinds at once.
@@ -136,7 +141,13 @@ impl Parameters {
         let mut fault_kinds = vec![random.choose(FaultKind::COMMON)];
         fault_kinds.extend(FaultKind::COMMON.iter().filter(|_| random.draw_flag(kind_probability)));
         if clock_mode == ClockMode::Faulty {
-            fault_kinds.extend([FaultKind::ClockJump, FaultKind::ClockFreeze]);
+            fault_kinds.extend([
+                FaultKind::ClockJump,
+                FaultKind::ClockFreeze,
+                FaultKind::CorrelatedClockJump,
+            ]);
+        } else if clock_mode == ClockMode::FaultyStore {
+            fault_kinds.extend([FaultKind::StoreClockJump; 2]);
         }
         let epilogue = match random.draw(0..20) {
             0..10 if has_markers && clock_mode != ClockMode::Faulty => Epilogue::AwaitErasure,
@@ -171,6 +182,8 @@ impl Parameters {
             network_latency: Duration::from_millis(random.choose(&[0, 0, 0, 1, 3])),
             reorder_probability: random.choose(&[0.0, 0.1, 1.0]),
             clock_mode,
+            has_expiry_clients: !parameters.node.server.allow_flush
+                && (clock_mode != ClockMode::Exact || seed.is_multiple_of(4)),
             client_count: random.draw(2..=if is_long || is_busy { 6 } else { 4 }),
             key_count: random.draw_size(4, 40 * scale) as u64,
             tag_count: random.choose(&[1, 2, 3, 8]),
@@ -203,7 +216,8 @@ impl Parameters {
             ClockMode::Skewed => {
                 self.node.engine.default_settings.max_clock_skew.as_micros() as u64
             }
-            ClockMode::Faulty => u64::MAX,
+            // A date cannot reveal an error of 3 s, which can affect both the write and the read.
+            ClockMode::Faulty | ClockMode::FaultyStore => 6_000_000,
         }
     }
 }

@@ -42,7 +42,7 @@ impl Admin {
             self.read_manifest_pair(namespace).await? == plan.stored,
             "it changed after the plan was made"
         );
-        let now_ms = self.env.get_unix_ms();
+        let now_ms = self.store.read_validated_time_ms().await?;
         let mut manifest = plan.base.as_deref().cloned().unwrap_or_else(|| Manifest {
             cluster_id: self.cluster_record.cluster_id,
             namespace: namespace.into(),

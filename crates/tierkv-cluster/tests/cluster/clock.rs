@@ -4,7 +4,7 @@ use tierkv_cluster::NodeState;
 use tierkv_runtime::instrument::plant_bug;
 use tokio::time::sleep;
 
-use crate::client::{Reply, Request};
+use crate::client::Request;
 use crate::harness::{SECOND, TestCluster, wait_until};
 
 const HOUR_MS: i64 = 3_600_000;
@@ -68,7 +68,7 @@ async fn node_with_a_wrong_clock_owns_nothing_until_it_is_corrected() {
 
 #[tokio::test(start_paused = true)]
 async fn owner_whose_clock_jumps_gives_up_its_namespaces_and_expires_nothing() {
-    for node_count in [1, 2, 3] {
+    for node_count in [2, 3] {
         let cluster = TestCluster::start(1, node_count).await;
         let namespace = cluster.list_owned_namespaces(0)[0];
         cluster.execute(0, namespace, Request::SetExpiring { time_to_live_ms: 600_000 }).await;
@@ -77,14 +77,20 @@ async fn owner_whose_clock_jumps_gives_up_its_namespaces_and_expires_nothing() {
             cluster.list_owned_namespaces(0).is_empty()
         })
         .await;
-        if node_count == 1 {
-            let reply = cluster.send_request(0, namespace, Request::Get).await;
-            assert!(
-                matches!(&reply, Reply::Unavailable(reason) if reason.contains("clock")),
-                "{reply:?}"
-            );
-            cluster.get_node(0).process.clock_offset_ms.store(0, Ordering::Relaxed);
-        }
         assert_eq!(cluster.execute(0, namespace, Request::Get).await, Some(1));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_the_store_contradicts_are_skewed_only_while_another_node_can_take_over() {
+    let cluster = TestCluster::start(1, 3).await;
+    for wrong_count in [2, 3, 0] {
+        for index in 0..3 {
+            let offset_ms = if index < wrong_count { HOUR_MS } else { 0 };
+            cluster.get_node(index).process.clock_offset_ms.store(offset_ms, Ordering::Relaxed);
+        }
+        sleep(10 * SECOND).await;
+        let is_skewed = [0, 1, 2].map(|index| get_state(&cluster, index) == NodeState::ClockSkewed);
+        assert_eq!(is_skewed, [wrong_count == 2, wrong_count == 2, false], "{wrong_count} wrong");
     }
 }

@@ -28,6 +28,10 @@ impl TimeFormat {
         }
     }
 
+    pub fn is_relative(self) -> bool {
+        matches!(self, Self::RelativeSeconds | Self::RelativeMilliseconds)
+    }
+
     /// Returns the unit and the origin in milliseconds.
     fn get_scale(self, now_ms: u64) -> (u64, u64) {
         match self {

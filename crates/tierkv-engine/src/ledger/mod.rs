@@ -70,10 +70,11 @@ impl Engine {
 }
 
 impl Ledger {
-    /// `now_ms` is at or after the last instant at which a former owner served a read.
-    pub fn new(engine: Arc<Engine>, manifest: &Manifest, now_ms: u64) -> Arc<Self> {
+    /// `time` is at or after the last instant at which a former owner served a read.
+    pub fn new(engine: Arc<Engine>, manifest: &Manifest, time: crate::TimeBounds) -> Arc<Self> {
         let key = engine.get_ledger_key();
-        let timeline = Timeline::new(manifest, key.get_fingerprint(), now_ms).into();
+        let timeline =
+            Timeline::new(manifest, key.get_fingerprint(), time.get_undisputed_ms()).into();
         Arc::new(Self { engine, key, is_recording: manifest.ledger.is_some().into(), timeline })
     }
 
@@ -150,6 +151,9 @@ impl Namespace {
         record_probe("engine.ledger_floor_reset");
         // A queued deletion may lack its entry, so the floor must follow its commit.
         self.wait_for_queued_writes().await?;
+        while self.get_time().is_disputed() {
+            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        }
         self.ledger.timeline.lock().set_floor(self.get_time_ms() + 1);
         self.publish_barrier().await
     }

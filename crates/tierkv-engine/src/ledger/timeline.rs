@@ -49,7 +49,8 @@ pub(super) struct Timeline {
 }
 
 impl Timeline {
-    pub fn new(manifest: &Manifest, key_fingerprint: u64, now_ms: u64) -> Self {
+    /// Without `now_ms`, the replayed batches count as queued until the next recorded commit.
+    pub fn new(manifest: &Manifest, key_fingerprint: u64, now_ms: Option<u64>) -> Self {
         let info = manifest.ledger.map(|info| LedgerInfo {
             // Entries under another key cannot be found.
             floor_ms: info.floor_ms.filter(|_| info.key_fingerprint == key_fingerprint),
@@ -57,12 +58,12 @@ impl Timeline {
             ..info
         });
         let cleared_batch = manifest.tree.cleared_through_batch.map_or(0, |batch| batch + 1);
-        let replay_ms = if is_bug_planted("ledger_replay_has_no_time") { 1 } else { now_ms };
+        let replay_ms = if is_bug_planted("ledger_replay_has_no_time") { Some(1) } else { now_ms };
         Self {
             info,
             key_fingerprint,
             cleared_batch,
-            commits: [(manifest.last_batch, replay_ms)].into(),
+            commits: replay_ms.map(|time_ms| (manifest.last_batch, time_ms)).into_iter().collect(),
         }
     }
 
@@ -173,7 +174,7 @@ mod tests {
             ..LedgerInfo::default()
         };
         let manifest = Manifest { last_batch: 3, ledger: Some(info), ..Manifest::default() };
-        Timeline::new(&manifest, key_fingerprint, 1000)
+        Timeline::new(&manifest, key_fingerprint, Some(1000))
     }
 
     fn check_source(timeline: &Timeline, time_ms: u64) -> Result<u64, SourceError> {

@@ -47,11 +47,15 @@ impl Namespace {
     /// Returns what compaction may discard, according to the published manifest alone (R4, W8).
     pub(super) fn get_retention(&self) -> Retention {
         let (manifest, settings) = (self.get_published(), self.engine.get_settings());
+        let now_ms = self.get_expiry_cutoff_ms(manifest.clock_ms);
         Retention {
-            now_ms: manifest.clock_ms.saturating_sub(settings.get_expiry_lag_ms()),
+            now_ms,
             request_floor_ms: manifest.request_floor_ms,
             ledger_floor_ms: manifest.ledger.and_then(|ledger| ledger.floor_ms).unwrap_or(0),
-            reply_cutoff_ms: manifest.clock_ms.saturating_sub(settings.get_reply_retention_ms()),
+            reply_cutoff_ms: manifest
+                .clock_ms
+                .saturating_sub(settings.get_reply_retention_ms())
+                .min(now_ms),
         }
     }
 

@@ -1,6 +1,5 @@
 //! The background work of an owner. All of it is harmless on a paused former owner.
 
-mod clock_adjustment;
 mod collector;
 mod compaction;
 mod damage;
@@ -35,7 +34,6 @@ impl Namespace {
             Placement::Control,
             self.clone().run_erasure_merges(full_compaction_sender),
         );
-        self.spawn_task(Placement::Control, self.clone().run_clock_adjustment());
         self.spawn_task(Placement::Control, self.clone().run_log_recovery());
         self.spawn_task(Placement::Control, self.clone().run_erasure_confirmations(purger));
         self.spawn_task(Placement::Control, self.clone().start_ledger().map(drop));

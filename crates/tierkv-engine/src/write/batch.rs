@@ -33,6 +33,8 @@ pub(super) struct Entry {
     pub record: Record,
     /// The time of the key's first write in this batch.
     pub first_evaluated_ms: u64,
+    /// That write did not read the key.
+    pub is_blind: bool,
     is_in_chunk: bool,
 }
 
@@ -110,7 +112,7 @@ impl Batch {
             }
             TableEntry::Vacant(vacant) => {
                 vacant.insert(entries.len() as u32);
-                let record = version.into_record();
+                let (is_blind, record) = (version.is_blind, version.into_record());
                 let (position, length) = (record.get_position(), record.as_bytes().len());
                 let chunk_bytes = (self.reservation.get_byte_count() / 8).min(MAX_CHUNK_BYTES);
                 let is_in_chunk = length <= MAX_CHUNK_RECORD_BYTES.min(chunk_bytes / 8);
@@ -127,7 +129,13 @@ impl Batch {
                 } else {
                     record
                 };
-                entries.push(Entry { position, record, first_evaluated_ms: now_ms, is_in_chunk });
+                entries.push(Entry {
+                    position,
+                    record,
+                    first_evaluated_ms: now_ms,
+                    is_blind,
+                    is_in_chunk,
+                });
                 &entries[entries.len() - 1].record
             }
         }

@@ -191,7 +191,7 @@ impl Transaction {
         fields: impl Iterator<Item = &'a [u8]>,
     ) -> RowFilter {
         let ledger = &self.deletions.ledger;
-        let cutoff_ms = match ledger.get_cutoff_ms(source, self.get_time_ms()) {
+        let cutoff_ms = match ledger.get_cutoff_ms(source, self.time.get_bounds().latest_ms) {
             Ok(cutoff_ms) => cutoff_ms,
             Err(error) => {
                 self.deletions.source_error = Some(error);

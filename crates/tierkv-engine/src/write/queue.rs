@@ -10,12 +10,26 @@ use super::admission::Admission;
 use super::batch::{Batch, get_memory_bytes};
 use crate::memtable::is_request;
 
-/// The newest queued version of a key.
+/// A key's last version in one batch.
 pub(crate) struct QueuedVersion {
     pub record: Record,
     pub batch: u64,
-    /// At or before the evaluation of the key's oldest queued write.
-    pub first_evaluated_ms: u64,
+    /// When the key's first write in the batch read the previous version. `None` for a blind write.
+    pub read_at_ms: Option<u64>,
+}
+
+#[inline]
+fn find_version(batch: &Batch, key: Key<'_>) -> Option<QueuedVersion> {
+    let (record, read_at_ms) = match batch.get_entry(key) {
+        Some(entry) => {
+            (entry.record.clone(), (!entry.is_blind).then_some(entry.first_evaluated_ms))
+        }
+        None if batch.is_clearing && !is_request(key.position) => {
+            (Record::new_tombstone(key), None)
+        }
+        None => return None,
+    };
+    Some(QueuedVersion { record, batch: batch.number, read_at_ms })
 }
 
 pub(crate) struct Queue {
@@ -40,27 +54,19 @@ impl Queue {
 
     /// Returns the newest queued record of `key`, and its batch.
     pub fn get_record(&self, key: Key<'_>) -> Option<(Record, u64)> {
-        self.list_batches().rev().find_map(|batch| {
-            let record = match batch.get_entry(key) {
-                Some(entry) => entry.record.clone(),
-                None if batch.is_clearing && !is_request(key.position) => {
-                    Record::new_tombstone(key)
-                }
-                None => return None,
-            };
-            Some((record, batch.number))
-        })
+        let version = self.list_batches().rev().find_map(|batch| find_version(batch, key))?;
+        Some((version.record, version.batch))
     }
 
-    pub fn get_version(&self, key: Key<'_>) -> Option<QueuedVersion> {
-        let (record, batch) = self.get_record(key)?;
-        let first_evaluated_ms = self.list_batches().find_map(|batch| {
-            if batch.is_clearing && !is_request(key.position) {
-                return Some(0);
-            }
-            batch.get_entry(key).map(|entry| entry.first_evaluated_ms)
-        })?;
-        Some(QueuedVersion { record, batch, first_evaluated_ms })
+    /// Returns the version of `key` in each batch, oldest first.
+    pub fn list_versions(&self, key: Key<'_>) -> Vec<QueuedVersion> {
+        self.list_batches().filter_map(|batch| find_version(batch, key)).collect()
+    }
+
+    /// Returns the number of the batch that takes the next write.
+    pub fn get_open_batch(&self) -> u64 {
+        let open_batch = self.unsent.back().filter(|batch| !self.is_full(batch));
+        open_batch.map_or(self.next_batch, |batch| batch.number)
     }
 
     fn is_full(&self, batch: &Batch) -> bool {

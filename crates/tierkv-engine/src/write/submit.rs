@@ -17,10 +17,11 @@ use super::queue::Queue;
 use super::ticket::{Evaluation, Outcome, Stage, Ticket};
 use super::transaction::{Transaction, Version};
 use super::watch::{Watch, WatchRegistry};
+use crate::clock::TimeBounds;
 use crate::error::{ReadError, WriteError};
 use crate::ledger::Ledger;
 use crate::namespace::Namespace;
-use crate::read::get_live_record;
+use crate::snapshot::get_live_record;
 use crate::visible::Lookup;
 
 /// Applies commands to a transaction, and returns their reply.
@@ -224,7 +225,20 @@ impl Namespace {
         inputs: Inputs,
         evaluate: impl FnOnce(&mut Transaction) -> Vec<u8>,
     ) -> Evaluation {
-        let now_ms = self.get_time_ms();
+        for Input { record, .. } in &inputs {
+            if let Some(expiry_ms) = record.view().get_expiry().get_earliest_ms() {
+                let (batch, visible_batch) =
+                    (writer.queue.get_open_batch(), self.progress.get_visible_batch());
+                self.expiry_index.record_input(
+                    record.get_position(),
+                    expiry_ms,
+                    batch,
+                    visible_batch,
+                );
+            }
+        }
+        let time = self.get_time();
+        let now_ms = time.now_ms;
         if let Some(request_id) = request.request_id {
             if is_repeat(&inputs[0]) {
                 return evaluate_repeat(request_id, &inputs[0]);
@@ -239,7 +253,7 @@ impl Namespace {
                 return WriteError::ExpiredId.into();
             }
         }
-        writer.transaction.begin(request.slot, now_ms);
+        writer.transaction.begin(request.slot, time);
         let evaluation = self
             .run_transaction(writer, request, inputs, evaluate)
             .unwrap_or_else(Evaluation::from);
@@ -255,25 +269,32 @@ impl Namespace {
         evaluate: impl FnOnce(&mut Transaction) -> Vec<u8>,
     ) -> Result<Evaluation, WriteError> {
         let transaction = &mut writer.transaction;
-        let now_ms = transaction.get_time_ms();
+        let TimeBounds { now_ms, latest_ms } = transaction.time.get_bounds();
         let first_data_index = usize::from(request.request_id.is_some());
         let input_batch = inputs.iter().map(|input| input.batch).max();
         transaction.has_watch_failed = (request.watches.iter().zip(&inputs[first_data_index..]))
             .any(|(watch, input)| {
-                let expiry_lag_ms = self.engine.get_settings().get_expiry_lag_ms();
-                watch.has_failed(self.epoch, &input.record, now_ms, expiry_lag_ms)
+                let max_watch_ms = self.engine.get_settings().get_max_watch_ms();
+                watch.has_failed(self.epoch, &input.record, now_ms, max_watch_ms)
             });
-        let mut required_clock_ms = 0;
+        let (mut required_clock_ms, mut pruned_record) = (0, None);
         for Input { record, .. } in inputs.into_iter().skip(first_data_index) {
-            if record.get_kind() != RecordKind::Damaged && !record.view().has_expired_data(now_ms) {
+            if record.get_kind() != RecordKind::Damaged
+                && !record.view().has_expired_data(latest_ms)
+            {
                 transaction.add_read(record);
                 continue;
             }
             let (live_record, clock_ms) =
                 get_live_record(&record, now_ms).map_err(WriteError::Read)?;
+            let record = live_record.unwrap_or_else(|| Record::new_tombstone(record.get_key()));
+            if record.view().has_expired_data(latest_ms) {
+                return Err(WriteError::Read(ReadError::for_disputed_time()));
+            } else if clock_ms > self.get_published_clock_ms() {
+                pruned_record = Some(record.clone());
+            }
             required_clock_ms = required_clock_ms.max(clock_ms);
-            transaction
-                .add_read(live_record.unwrap_or_else(|| Record::new_tombstone(record.get_key())));
+            transaction.add_read(record);
         }
 
         let reply = evaluate(transaction);
@@ -281,6 +302,18 @@ impl Namespace {
             return Err(WriteError::Internal(misuse));
         } else if let Some(error) = transaction.deletions.get_source_error() {
             return Err(WriteError::Source(error));
+        } else if transaction.time.depends_on_dispute() {
+            return Err(WriteError::Read(ReadError::for_disputed_time()));
+        }
+        // Any commit publishes the clock, so one record makes every expiry that was seen durable.
+        let has_changes = transaction.has_writes();
+        if let Some(record) = pruned_record
+            && !has_changes
+            && transaction.time.has_write_command()
+            && !is_bug_planted("delete_of_expired_key_writes_nothing")
+        {
+            record_probe("engine.expiry_stored");
+            transaction.add_write(record);
         }
         if let Some(request_id) = &request.request_id
             && (transaction.has_writes() || !is_bug_planted("no_failure_record"))
@@ -314,7 +347,9 @@ impl Namespace {
         let mut slot_queue = writer.slot_queues.get_mut(&request.slot);
         for version in transaction.take_writes() {
             let record = batch.insert_record(version, now_ms);
-            writer.watches.mark_changed(record.get_position());
+            if has_changes {
+                writer.watches.mark_changed(record.get_position());
+            }
             slot_queue.iter_mut().for_each(|slot_queue| slot_queue.update_record(record));
         }
         let batch = batch.number;
@@ -335,7 +370,7 @@ impl Namespace {
         Watch {
             key: key.to_owned_key(),
             epoch: self.epoch,
-            created_ms: self.get_time_ms(),
+            pin: Arc::new(self.expiry_index.pin_watch(key.position, || self.get_time_ms())),
             is_changed,
             clear: writer.watches.watch_clear(),
         }

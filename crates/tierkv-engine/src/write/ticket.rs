@@ -30,6 +30,11 @@ impl Progress {
         self.changed.notify_waiters();
     }
 
+    #[inline]
+    pub fn get_visible_batch(&self) -> u64 {
+        self.visible_batch.load(Ordering::SeqCst)
+    }
+
     pub fn set_fenced(&self, first_unsent_batch: u64) {
         self.first_unsent_batch.store(first_unsent_batch, Ordering::SeqCst);
         self.changed.notify_waiters();

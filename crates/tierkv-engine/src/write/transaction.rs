@@ -10,6 +10,8 @@ use tierkv_format::record::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 use tierkv_format::{Expiry, Key, Record, RecordKind};
 
 use super::deletions::Deletions;
+use crate::clock::TimeBounds;
+use crate::expiry::TransactionTime;
 use crate::ledger::Ledger;
 
 pub(super) struct Version {
@@ -17,6 +19,8 @@ pub(super) struct Version {
     /// A change to `record` that waits until the queue can give up its reference to the buffer.
     pub patch: Option<Box<HashPatch>>,
     is_written: bool,
+    /// The transaction wrote the key without reading it.
+    pub is_blind: bool,
 }
 
 impl Version {
@@ -38,7 +42,7 @@ impl Version {
 /// Its changes apply atomically, or not at all. It is reused, to keep its allocations.
 pub struct Transaction {
     slot: u16,
-    now_ms: u64,
+    pub time: TransactionTime,
     /// One for each key, in the order of first use.
     versions: Vec<Version>,
     index: HashTable<usize>,
@@ -54,7 +58,7 @@ impl Transaction {
     pub(super) fn new(ledger: Arc<Ledger>) -> Self {
         Self {
             slot: 0,
-            now_ms: 0,
+            time: TransactionTime::default(),
             versions: Vec::new(),
             index: HashTable::new(),
             patched_index: None,
@@ -64,8 +68,8 @@ impl Transaction {
         }
     }
 
-    pub(super) fn begin(&mut self, slot: u16, now_ms: u64) {
-        (self.slot, self.now_ms) = (slot, now_ms);
+    pub(super) fn begin(&mut self, slot: u16, time: TimeBounds) {
+        (self.slot, self.time) = (slot, TransactionTime::new(time));
     }
 
     pub(super) fn reset(&mut self) {
@@ -96,11 +100,12 @@ impl Transaction {
         let get_hash = |index: &usize| get_table_hash(versions[*index].record.get_position());
         match self.index.entry(get_table_hash(key.position), is_match, get_hash) {
             TableEntry::Occupied(occupied) => {
-                versions[*occupied.get()] = Version { record, patch: None, is_written };
+                let version = &mut versions[*occupied.get()];
+                *version = Version { record, patch: None, is_written, is_blind: version.is_blind };
             }
             TableEntry::Vacant(vacant) => {
                 vacant.insert(versions.len());
-                versions.push(Version { record, patch: None, is_written });
+                versions.push(Version { record, patch: None, is_written, is_blind: is_written });
             }
         }
     }
@@ -121,7 +126,7 @@ impl Transaction {
 
     /// Returns the namespace clock, which is constant during the transaction.
     pub fn get_time_ms(&self) -> u64 {
-        self.now_ms
+        self.time.get_bounds().now_ms
     }
 
     /// Returns whether a watched key has changed or expired (W9). The caller must then write nothing.
@@ -176,8 +181,9 @@ impl Transaction {
     /// Makes the result of [`Self::patch_hash`] readable.
     pub fn apply_patch(&mut self) {
         if let Some(index) = self.patched_index.take() {
+            let is_blind = self.versions[index].is_blind;
             let record = self.versions.swap_remove(index).into_record();
-            self.versions.push(Version { record, patch: None, is_written: true });
+            self.versions.push(Version { record, patch: None, is_written: true, is_blind });
             let last_index = self.versions.len() - 1;
             self.versions.swap(index, last_index);
         }
@@ -196,7 +202,7 @@ impl Transaction {
             self.cancel_key_entry(key);
         }
         let record = Record::new(key, kind, expiry, value);
-        match record.view().apply_expiry(self.now_ms) {
+        match record.view().apply_expiry(self.get_time_ms()) {
             Ok(pruned) => self.add_write(pruned.map_or(record, |(pruned, _)| pruned)),
             Err(_) => self.misuse.set(Some("a command wrote a malformed hash")),
         }

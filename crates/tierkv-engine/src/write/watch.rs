@@ -6,6 +6,7 @@ use std::sync::{Arc, Weak};
 
 use tierkv_format::{OwnedKey, Position, Record, RecordKind};
 
+use crate::expiry::WatchPin;
 use crate::namespace::Namespace;
 
 /// A watched key. It fails any transaction of another epoch.
@@ -13,7 +14,7 @@ use crate::namespace::Namespace;
 pub struct Watch {
     pub(super) key: OwnedKey,
     pub(super) epoch: u64,
-    pub(super) created_ms: u64,
+    pub(super) pin: Arc<WatchPin>,
     pub(super) is_changed: Arc<AtomicBool>,
     pub(super) clear: Arc<ClearWatch>,
 }
@@ -52,19 +53,19 @@ impl Watch {
         epoch: u64,
         record: &Record,
         now_ms: u64,
-        expiry_lag_ms: u64,
+        max_watch_ms: u64,
     ) -> bool {
         let get_required_clock_ms =
             || record.view().apply_expiry(now_ms).ok().flatten().map_or(0, |(_, time_ms)| time_ms);
-        // After the lag, compaction may have removed the evidence that the key or a field expired.
+        // After that time, compaction may have removed the evidence that the key or a field expired.
         let may_hide_expiry =
-            now_ms > self.created_ms + expiry_lag_ms && record.get_kind() != RecordKind::String;
+            now_ms > self.pin.start_ms + max_watch_ms && record.get_kind() != RecordKind::String;
         self.epoch != epoch
             || self.is_changed.load(Ordering::Relaxed)
             || (self.clear.is_cleared.load(Ordering::SeqCst)
                 && !self.clear.is_key_absent.load(Ordering::SeqCst))
             || may_hide_expiry
-            || get_required_clock_ms() > self.created_ms
+            || get_required_clock_ms() > self.pin.start_ms
     }
 }
 

@@ -89,10 +89,32 @@ async fn cold_key_is_not_reported_expired_while_a_queued_write_keeps_it_alive() 
     let expiry_ms = cluster.take_over().await.namespace.get_time_ms() + 10_000;
     let node = create_cold_key(&cluster, Some(expiry_ms)).await;
     node.namespace.pause_commits(Duration::from_millis(11_300));
-    let overwrite = node.submit_write("key", Some("new"), None);
+    let append = node.submit_append("key", "new", None);
     sleep_seconds(11).await;
-    assert_eq!(node.start_get("key").await.unwrap().unwrap(), "new");
-    get_reply(overwrite).await.unwrap();
+    assert_eq!(node.start_get("key").await.unwrap().unwrap(), "oldnew");
+    get_reply(append).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_of_expired_data_starts_while_another_write_holds_the_write_lock() {
+    let cluster = Cluster::create(4).await;
+    let expiry_ms = cluster.take_over().await.namespace.get_time_ms() + 10_000;
+    let node = create_cold_key(&cluster, Some(expiry_ms)).await;
+    sleep_seconds(11).await;
+    for state in ["cold", "cached"] {
+        let mut read = None;
+        // The lock is not reentrant, so a read that takes it deadlocks here.
+        node.namespace.try_submit(
+            0,
+            tierkv_engine::Admission::Admitted,
+            std::iter::empty(),
+            |_| {
+                read = Some(node.start_get("key"));
+                Vec::new()
+            },
+        );
+        assert_eq!(read.unwrap().await.unwrap(), None, "{state}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -31,28 +31,22 @@ const NOT_HELD: u16 = u16::MAX;
 pub(crate) struct HeldNamespace {
     pub(super) id: NamespaceId,
     pub guard: NamespaceGuard,
-    /// The current batch's confirmation, and the namespace time of its cached reads.
-    batch: Option<(Confirmation, u64)>,
+    /// The current batch's confirmation.
+    batch: Option<Confirmation>,
     moving_since: Option<Instant>,
     /// A planned move waits for the guard, so no further commands may use it.
     is_closed: bool,
 }
 
 impl HeldNamespace {
-    /// Makes the current batch wait for a confirmation, and returns it with the namespace time.
+    /// Makes the current batch wait for a confirmation, and advances the namespace clock once per batch.
     #[inline]
-    pub fn join_confirmation(&mut self) -> &(Confirmation, u64) {
+    pub fn join_confirmation(&mut self) -> &Confirmation {
         let guard = &self.guard;
         self.batch.get_or_insert_with(|| {
-            (guard.start_confirmation(), guard.get_namespace().get_time_ms())
+            guard.get_namespace().get_time();
+            guard.start_confirmation()
         })
-    }
-
-    /// Keeps the batch's later cached reads from seeing a key that an earlier read found expired.
-    pub fn refresh_time(&mut self) {
-        if let Some((_, now_ms)) = &mut self.batch {
-            *now_ms = self.guard.get_namespace().get_time_ms();
-        }
     }
 }
 
@@ -277,7 +271,7 @@ impl Router {
     ) -> Option<impl Future<Output = FailedConfirmations> + use<>> {
         let mut unfinished = SmallVec::<[(NamespaceId, Confirmation); 4]>::new();
         for held in &mut self.held {
-            if let Some((confirmation, _)) = held.batch.take()
+            if let Some(confirmation) = held.batch.take()
                 && confirmation.try_finish(0) != Some(Ok(()))
             {
                 unfinished.push((held.id, confirmation));

@@ -9,6 +9,7 @@ mod import;
 mod keyspace;
 mod library;
 mod read;
+mod read_transaction;
 mod split_pipeline;
 mod topology;
 mod transaction;

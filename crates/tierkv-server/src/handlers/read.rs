@@ -2,6 +2,7 @@
 
 use smallvec::SmallVec;
 use tierkv_cache::Guard;
+use tierkv_cluster::{Confirmation, NamespaceGuard};
 use tierkv_commands::{Arguments, Command, ReplyWriter, execute_read};
 use tierkv_engine::{Read, Snapshot};
 use tierkv_format::{Key, Record, RecordRef};
@@ -14,6 +15,13 @@ use crate::monitoring::CommandLabel;
 
 /// While the client buffers are exhausted, a read that has loaded more than this is refused.
 const LARGE_READ_BYTES: usize = 64 * 1024;
+
+/// A read of published state, and the confirmation that started beside it.
+pub(super) struct StartedRead {
+    pub read: Read,
+    pub confirmation: Confirmation,
+    pub guard: NamespaceGuard,
+}
 
 impl Session {
     #[inline]
@@ -30,8 +38,11 @@ impl Session {
         if let (Some(key), 1) = (request.first_key, request.key_count)
             && self.replies.writes.get_key_use(key.position) == KeyUse::None
         {
-            let now_ms = held.join_confirmation().1;
-            if let Some(record) = held.guard.get_namespace().read_cached(cache_guard, key, now_ms) {
+            held.join_confirmation();
+            // No earlier command on this namespace has used a later time.
+            let namespace = held.guard.get_namespace();
+            let now_ms = namespace.get_observed_time_ms();
+            if let Some(record) = namespace.read_cached(cache_guard, key, now_ms) {
                 let mut writer = self.replies.get_writer(self.protocol);
                 execute_read(request.command, request.arguments, &[record], now_ms, &mut writer);
                 self.replies.push_rendered(
@@ -60,13 +71,12 @@ impl Session {
             Ok(held) => held,
             Err(flow) => return Ok(flow),
         };
-        let confirmation = held.join_confirmation().0.clone();
+        let confirmation = held.join_confirmation().clone();
         let read = held.guard.get_namespace().read(&keys);
-        held.refresh_time();
         let read = match read {
-            Read::Ready(snapshot) if snapshot.required_clock_ms == 0 => {
+            Read::Ready(snapshot) => {
                 let mut writer = self.replies.get_writer(self.protocol);
-                render_snapshot(command, arguments, &snapshot, &mut writer);
+                render_records(command, arguments, &snapshot.records, snapshot.now_ms, &mut writer);
                 self.replies.push_rendered(
                     CommandLabel::new(request, Some(slot)),
                     held.require_confirmation(),
@@ -75,23 +85,48 @@ impl Session {
             }
             read => read,
         };
-        let (worker, guard, protocol) = (self.worker.clone(), held.guard.clone(), self.protocol);
+        let read = StartedRead { read, confirmation, guard: held.guard.clone() };
         let arguments = arguments.to_owned_arguments();
         let cost = Cost { request_bytes: arguments.get_size_bytes(), read_count: keys.len() };
+        self.queue_read_reply(request, slot, read, cost, move |snapshot, writer| {
+            render_records(command, arguments.view(), &snapshot.records, snapshot.now_ms, writer);
+        });
+        Ok(Flow::Started)
+    }
+
+    /// `render` writes the reply. It also runs to find out whether the reply depends on an uncertain expiry.
+    pub(super) fn queue_read_reply(
+        &mut self,
+        request: Request<'_>,
+        slot: u16,
+        StartedRead { read, confirmation, guard }: StartedRead,
+        cost: Cost,
+        render: impl Fn(&Snapshot, &mut ReplyWriter<'_>) + Send + Sync + 'static,
+    ) {
+        let (worker, protocol) = (self.worker.clone(), self.protocol);
         let label = CommandLabel::new(request, Some(slot));
         let read_timeout = worker.server.config.read_timeout;
         let deadline =
             request.batch.backlog.get_load_deadline(read_timeout, self.replies.last_load_failure);
         self.replies.push_operation(label, cost, async move {
+            let render_reply = |snapshot: &Snapshot| {
+                let mut reply = Vec::with_capacity(count_value_bytes(snapshot).min(2048) + 64);
+                render(snapshot, &mut ReplyWriter::new(&mut reply, protocol));
+                reply
+            };
+            let is_same_reply =
+                |left: &Snapshot, right: &Snapshot| render_reply(left) == render_reply(right);
             let result = match (read, deadline) {
-                (Read::Pending(load), Some(deadline)) => {
+                (read @ Read::Pending(_), Some(deadline)) => {
                     // An overdue read is not started, so that it sends no request to the store.
                     if Instant::now() >= deadline {
                         return Err(Failure::Overdue);
                     }
-                    Box::pin(timeout_at(deadline, load)).await.map_err(|_| Failure::Overdue)?
+                    Box::pin(timeout_at(deadline, read.wait_for_reply(is_same_reply)))
+                        .await
+                        .map_err(|_| Failure::Overdue)?
                 }
-                (read, _) => read.wait().await,
+                (read, _) => read.wait_for_reply(is_same_reply).await,
             };
             let snapshot = match result {
                 Ok(snapshot) => snapshot,
@@ -103,27 +138,28 @@ impl Session {
                 Box::pin(worker.wait_for_confirmation(namespace, confirmation, required_clock_ms))
                     .await?;
             }
-            let record_bytes: usize =
-                snapshot.records.iter().flatten().map(|record| record.get_value().len()).sum();
-            if record_bytes > LARGE_READ_BYTES && worker.server.is_client_memory_exhausted() {
+            if count_value_bytes(&snapshot) > LARGE_READ_BYTES
+                && worker.server.is_client_memory_exhausted()
+            {
                 return Err(Failure::ClientBuffersFull);
             }
-            let mut reply = Vec::with_capacity(record_bytes.min(2048) + 64);
-            let mut writer = ReplyWriter::new(&mut reply, protocol);
-            render_snapshot(command, arguments.view(), &snapshot, &mut writer);
-            Ok(reply)
+            Ok(render_reply(&snapshot))
         });
-        Ok(Flow::Started)
     }
 }
 
-fn render_snapshot(
+fn count_value_bytes(snapshot: &Snapshot) -> usize {
+    snapshot.records.iter().flatten().map(|record| record.get_value().len()).sum()
+}
+
+pub(super) fn render_records(
     command: &'static Command,
     arguments: Arguments<'_>,
-    snapshot: &Snapshot,
+    records: &[Option<Record>],
+    now_ms: u64,
     writer: &mut ReplyWriter<'_>,
 ) {
     let records: SmallVec<[Option<RecordRef<'_>>; 4]> =
-        snapshot.records.iter().map(|record| record.as_ref().map(Record::view)).collect();
-    execute_read(command, arguments, &records, snapshot.now_ms, writer);
+        records.iter().map(|record| record.as_ref().map(Record::view)).collect();
+    execute_read(command, arguments, &records, now_ms, writer);
 }

@@ -137,7 +137,10 @@ impl Session {
                 transaction.script.run_without_keys(now_ms, &mut self.get_writer());
             }
             Some(slot) => {
-                let flow = self.submit_script(request, slot, &mut transaction.script);
+                let flow = match self.can_use_published_state(&transaction.script) {
+                    true => self.start_read_transaction(request, slot, &mut transaction.script),
+                    false => self.submit_script(request, slot, &mut transaction.script),
+                };
                 if matches!(flow, Flow::Blocked) {
                     self.transaction = Some(transaction);
                 }

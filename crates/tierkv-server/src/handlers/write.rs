@@ -31,6 +31,7 @@ const MAX_REQUEST_ID_BYTES: usize = 256;
 const SHORT_REPLY_BYTES: usize = 32;
 /// A reply above this size counts against the client buffers while it waits for its commit.
 const LARGE_REPLY_BYTES: usize = 4 * 1024;
+pub(super) const REPLY_TOO_LARGE: &str = "ERR the command ran, but the reply to EXEC is too large";
 
 struct Step {
     command: &'static Command,
@@ -41,7 +42,7 @@ struct Step {
 #[derive(Default)]
 pub(super) struct Script {
     steps: SmallVec<[Step; 1]>,
-    read_keys: Vec<OwnedKey>,
+    pub read_keys: Vec<OwnedKey>,
     /// The position of each key, and whether it may be written.
     positions: SmallVec<[(Position, bool); 1]>,
     /// `None` if no command writes.
@@ -58,6 +59,16 @@ pub(super) struct Script {
 impl Script {
     pub fn is_empty(&self) -> bool {
         self.steps.is_empty() && self.once.is_none()
+    }
+
+    pub fn is_read_only(&self) -> bool {
+        self.watches.is_empty() && self.positions.iter().all(|(_, is_written)| !is_written)
+    }
+
+    pub fn list_commands(
+        &self,
+    ) -> impl ExactSizeIterator<Item = (&'static Command, tierkv_commands::Arguments<'_>)> {
+        self.steps.iter().map(|step| (step.command, step.arguments.view()))
     }
 
     pub fn add_command(&mut self, request: Request<'_>, hasher: KeyHasher) -> HandlerResult<()> {
@@ -168,6 +179,14 @@ impl Keyspace for TransactionKeyspace<'_> {
         self.transaction.get_time_ms()
     }
 
+    fn resolve_expiry_ms(&mut self, expiry_ms: u64, is_relative: bool) -> u64 {
+        self.transaction.time.resolve_expiry_ms(expiry_ms, is_relative)
+    }
+
+    fn record_write_command(&mut self) {
+        self.transaction.time.record_write_command();
+    }
+
     fn get(&mut self, key: &[u8]) -> Option<Record> {
         self.transaction.apply_patch();
         self.transaction.get(self.hash_key(key)).cloned()
@@ -242,7 +261,7 @@ impl Evaluator {
             }
             if is_full {
                 writer.truncate(start);
-                writer.write_error("ERR the command ran, but the reply to EXEC is too large");
+                writer.write_error(REPLY_TOO_LARGE);
             }
         }
     }

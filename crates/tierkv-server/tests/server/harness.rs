@@ -34,8 +34,10 @@ pub struct Deployment {
     pub engine_config: EngineConfig,
     pub tree_config: TreeConfig,
     pub row_cache_bytes: usize,
-    /// Shared by all nodes. Otherwise each has its own, whose wall clock starts with the node.
+    /// Shared by all nodes. Otherwise each uses its element of `node_envs`.
     pub env: Option<Env>,
+    /// Created with the store, so that their clocks agree with it.
+    pub node_envs: Vec<Env>,
 }
 
 impl Default for Deployment {
@@ -50,13 +52,14 @@ impl Default for Deployment {
             tree_config: TreeConfig::default(),
             row_cache_bytes: 64 << 20,
             env: None,
+            node_envs: (0..16).map(Env::for_test).collect(),
         }
     }
 }
 
 impl Deployment {
     pub async fn start_node(&self, index: u16) -> Node {
-        let env = self.env.clone().unwrap_or_else(|| Env::for_test(index.into()));
+        let env = self.env.clone().unwrap_or_else(|| self.node_envs[usize::from(index)].clone());
         let backend = self.backend.create_client();
         let store = backend.create_store(&env);
         let record =

@@ -7,6 +7,7 @@ mod collisions;
 mod commands;
 mod compatibility;
 mod erasure;
+mod expiry;
 mod failures;
 mod harness;
 mod import;

@@ -106,7 +106,7 @@ async fn fragmented_and_half_closed_input_is_answered() {
 #[tokio::test(start_paused = true)]
 async fn reads_never_go_back_after_a_command_saw_a_queued_write() {
     let queued_reads: [&[&str]; 3] = [
-        &["MULTI", "GET {a}1", "EXEC"],
+        &["MULTI", "PERSIST {a}absent", "GET {a}1", "EXEC"],
         &["SET {a}2 x", "MGET {a}2 {a}1"],
         &["MULTI", "SET {a}2 x", "GET {a}1", "EXEC"],
     ];

@@ -65,6 +65,8 @@ define_tests! {
     no_revocation: History, [InterruptedTakeover, Partition];
     no_segment_create_only: Reachability, [DamagedUploads, AmbiguousWrites];
     no_segment_verification: Reachability, [DamagedUploads];
+    no_store_clock_veto: ManifestOrder, [CorrelatedClockJump];
+    read_ignores_queued_extension: History, [];
     report_not_applied: History, [Pause, DelayedReplies];
     serve_before_activation: Progress, [];
     skip_unreadable: History, [DamagedSegment];

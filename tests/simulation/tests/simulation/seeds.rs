@@ -36,6 +36,9 @@ const REQUIRED_PROBES: &str = "
     server.confirmation_after_unreadable_segment server.ownership_lost_during_request
     simulation.erasure_checked simulation.erasure_complete simulation.rollback_refused
     simulation.scan_checked
+    engine.cached_row_pruned engine.expired_read_waits_for_commit engine.monotonic_gap
+    engine.reply_depends_on_disputed_time fault.correlated_clock_jump fault.store_clock_jump
+    simulation.expiry_checked
     store.corruption_confirmed store.damaged_upload store.invalid_download
     tree.compaction_resumed tree.partial_compaction_step tree.upload_damaged";
 

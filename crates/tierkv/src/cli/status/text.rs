@@ -147,6 +147,28 @@ impl fmt::Display for Report {
                 "The cluster has an earlier format. Run `tierkv upgrade` once every node runs this release."
             )?;
         }
+        for node in &self.nodes {
+            if let Some(dispute_ms @ 1..) = node.statistics["engine"]["clock_dispute_ms"].as_u64() {
+                writeln!(
+                    formatter,
+                    "Node {}: the clocks disagree by {}, so commands that depend on that interval fail. \
+                     Check the clocks of the nodes and of the store.",
+                    node.node_id,
+                    format_age(dispute_ms + 999)
+                )?;
+            }
+        }
+        for entry in &self.namespaces {
+            if let Some(lead_ms @ 1..) = entry["statistics"]["clock_lead_ms"].as_u64() {
+                writeln!(
+                    formatter,
+                    "Namespace {}: its clock is {} in the future, so commands that depend on a TTL fail. \
+                     See `tierkv repair --reset-clock`.",
+                    entry["namespace"],
+                    format_age(lead_ms)
+                )?;
+            }
+        }
         let put_rate: f64 = self.nodes.iter().map(|node| node.rates.store_puts_per_second).sum();
         let get_rate: f64 = self.nodes.iter().map(|node| node.rates.store_gets_per_second).sum();
         write!(

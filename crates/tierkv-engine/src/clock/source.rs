@@ -1,0 +1,178 @@
+//! A node's one source of validated time. It gives the clocks' readings to the [`Validator`].
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::{Mutex, MutexGuard};
+use tierkv_runtime::instrument::record_probe;
+use tierkv_runtime::{Env, Placement};
+use tierkv_store::{ClockSample, Store};
+use tokio::time::{Instant, sleep};
+
+use super::TimeBounds;
+use super::validator::{MAX_GAP_MS, PeerClock, Readings, UNKNOWN_TIME, Validator};
+
+const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
+/// Readers of a disputed time update it this often, so that a new sample ends the dispute at once.
+const DISPUTED_UPDATE_INTERVAL_MS: u64 = 5;
+const WARNING_INTERVAL_MS: u64 = 60_000;
+/// The value of `validated_at_ms` while the time is disputed. No elapsed time is near it.
+const DISPUTED: u64 = 1 << 63;
+
+struct State {
+    validator: Validator,
+    /// `None` until the peers were asked, because the first validation must consider them.
+    peers: Option<Vec<PeerClock>>,
+    /// The result of the last update.
+    time: TimeBounds,
+    updated_at_ms: u64,
+    next_warning_ms: u64,
+}
+
+/// Fields that end in `_at_ms` count from `origin`.
+pub struct TimeSource {
+    env: Env,
+    store: Store,
+    max_skew_ms: AtomicU64,
+    origin: Instant,
+    validated_at_ms: AtomicU64,
+    /// The validated time minus the time since `origin`, modulo 2^64.
+    offset_ms: AtomicU64,
+    state: Mutex<State>,
+}
+
+impl TimeSource {
+    pub(crate) fn start(env: &Env, store: &Store) -> Arc<Self> {
+        let origin = Instant::now();
+        let source = Arc::new(Self {
+            env: env.clone(),
+            store: store.clone(),
+            max_skew_ms: 0.into(),
+            origin,
+            validated_at_ms: DISPUTED.into(),
+            offset_ms: 0.into(),
+            state: Mutex::new(State {
+                validator: Validator::new(origin),
+                peers: None,
+                time: UNKNOWN_TIME,
+                updated_at_ms: 0,
+                next_warning_ms: 0,
+            }),
+        });
+        env.spawn_detached(Placement::Control, Self::run_updates(Arc::downgrade(&source)));
+        source
+    }
+
+    /// It sends no request: a node polls its registration, and each reply has a date.
+    async fn run_updates(source: Weak<Self>) {
+        loop {
+            sleep(UPDATE_INTERVAL).await;
+            let Some(source) = source.upgrade() else { return };
+            source.update_state(&mut source.state.lock());
+        }
+    }
+
+    #[inline]
+    fn get_elapsed_ms(&self) -> u64 {
+        self.origin.elapsed().as_millis() as u64
+    }
+
+    /// Returns the current time. Unlike a namespace clock, it can decrease.
+    #[inline]
+    pub fn get_time(&self) -> TimeBounds {
+        let validated_at_ms = self.validated_at_ms.load(Ordering::Acquire);
+        let offset_ms = self.offset_ms.load(Ordering::Relaxed);
+        let elapsed_ms = self.get_elapsed_ms();
+        if elapsed_ms.wrapping_sub(validated_at_ms) <= MAX_GAP_MS {
+            return TimeBounds::from_time(offset_ms.wrapping_add(elapsed_ms));
+        }
+        self.get_disputed_time()
+    }
+
+    #[cold]
+    fn get_disputed_time(&self) -> TimeBounds {
+        let mut state = self.state.lock();
+        if self.get_elapsed_ms().wrapping_sub(state.updated_at_ms) >= DISPUTED_UPDATE_INTERVAL_MS {
+            self.update_state(&mut state);
+        }
+        state.time
+    }
+
+    /// Returns whether the clocks disagreed at the last update. It reads no clock.
+    #[inline]
+    pub fn is_disputed(&self) -> bool {
+        self.validated_at_ms.load(Ordering::Relaxed) == DISPUTED
+    }
+
+    /// Returns the length of the disputed interval at the last update.
+    pub(crate) fn get_disputed_ms(&self) -> u64 {
+        self.state.lock().time.get_disputed_ms()
+    }
+
+    pub(super) fn get_max_skew_ms(&self) -> u64 {
+        self.max_skew_ms.load(Ordering::Relaxed)
+    }
+
+    /// Reads all clocks now, with whatever is known of the peers, and returns the time.
+    pub(crate) fn validate_time(&self, max_skew: Duration) -> TimeBounds {
+        self.max_skew_ms.store(max_skew.as_millis() as u64, Ordering::Relaxed);
+        self.state.lock().peers.get_or_insert_default();
+        self.lock_updated_state().time
+    }
+
+    /// Replaces the readings of the peers' clocks.
+    pub fn set_peer_clocks(&self, peers: Vec<PeerClock>, max_skew: Duration) {
+        self.state.lock().peers = Some(peers);
+        self.validate_time(max_skew);
+    }
+
+    /// Returns this node's contribution to its peers' [`PeerClock::monotonic`].
+    pub fn get_monotonic_time_ms(&self) -> Option<u64> {
+        match self.get_time() {
+            time if time.is_disputed() => self.state.lock().validator.get_confirmed_monotonic_ms(),
+            time => Some(time.now_ms),
+        }
+    }
+
+    /// Returns the store's latest date, unless the monotonic clock may have jumped since.
+    pub fn get_store_sample(&self) -> Option<ClockSample> {
+        let state = self.lock_updated_state();
+        let sample = self.store.get_clock_sample();
+        sample.filter(|sample| state.validator.is_sample_usable(sample, Instant::now()))
+    }
+
+    fn lock_updated_state(&self) -> MutexGuard<'_, State> {
+        let mut state = self.state.lock();
+        self.update_state(&mut state);
+        state
+    }
+
+    fn update_state(&self, state: &mut State) {
+        // In this order, a preemption between the readings makes no clock seem fast.
+        let (store, wall_ms) = (self.store.get_clock_sample(), self.env.get_unix_ms());
+        let now = Instant::now();
+        let Some(peers) = state.peers.clone() else { return state.validator.advance_to(now) };
+        let readings = Readings { now, wall_ms, store, peers, max_skew_ms: self.get_max_skew_ms() };
+        let time = state.validator.validate_time(readings);
+        let elapsed_ms = (now - self.origin).as_millis() as u64;
+        (state.time, state.updated_at_ms) = (time, elapsed_ms);
+        if !time.is_disputed() {
+            self.offset_ms.store(time.now_ms.wrapping_sub(elapsed_ms), Ordering::Relaxed);
+            return self.validated_at_ms.store(elapsed_ms, Ordering::Release);
+        }
+        record_probe("engine.time_disputed");
+        self.validated_at_ms.store(DISPUTED, Ordering::Release);
+        if elapsed_ms >= state.next_warning_ms {
+            state.next_warning_ms = elapsed_ms + WARNING_INTERVAL_MS;
+            tracing::warn!(
+                earliest_ms = time.now_ms,
+                latest_ms = time.latest_ms,
+                wall_ms,
+                store_ms = store.map(|sample| sample.unix_ms),
+                "the clocks disagree, or a pause is unconfirmed; commands that depend on a time \
+                 between earliest_ms and latest_ms fail"
+            );
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! Tells readers, without a lock, whether a queued write or a watch depends on a key's expiry.
+//!
+//! Keys share buckets, so an answer can be a false positive, which only selects a slower path.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+
+use parking_lot::Mutex;
+use tierkv_format::Position;
+use tierkv_format::key::get_table_hash;
+
+const BUCKET_COUNT: usize = 1024;
+
+#[derive(Default)]
+struct Bucket {
+    /// The earliest expiry time in the records that the writes up to `last_batch` have read.
+    earliest_expiry_ms: AtomicU64,
+    last_batch: AtomicU64,
+    watch_count: AtomicUsize,
+}
+
+pub(crate) struct ExpiryIndex {
+    buckets: Box<[Bucket]>,
+    /// The number of watches by their start time.
+    watch_counts: Mutex<BTreeMap<u64, usize>>,
+}
+
+impl ExpiryIndex {
+    pub fn new() -> Arc<Self> {
+        let buckets = (0..BUCKET_COUNT).map(|_| Bucket::default()).collect();
+        Arc::new(Self { buckets, watch_counts: Mutex::default() })
+    }
+
+    #[inline]
+    fn get_bucket(&self, position: Position) -> &Bucket {
+        &self.buckets[(get_table_hash(position) >> 32) as usize % BUCKET_COUNT]
+    }
+
+    /// Records that a write of `batch` reads data that expires at `expiry_ms`.
+    ///
+    /// The caller holds the write lock, and reads the clock afterwards. A reader does the reverse, so
+    /// a write that it misses is evaluated at the reader's time or later.
+    #[inline]
+    pub fn record_input(&self, position: Position, expiry_ms: u64, batch: u64, visible_batch: u64) {
+        let bucket = self.get_bucket(position);
+        if bucket.last_batch.load(SeqCst) <= visible_batch
+            || expiry_ms < bucket.earliest_expiry_ms.load(SeqCst)
+        {
+            bucket.earliest_expiry_ms.store(expiry_ms, SeqCst);
+        }
+        if bucket.last_batch.load(SeqCst) < batch {
+            bucket.last_batch.store(batch, SeqCst);
+        }
+    }
+
+    /// Returns false if no write after `visible_batch` has read data at `position` that is expired at `now_ms`.
+    #[inline]
+    pub fn may_have_extension(&self, position: Position, now_ms: u64, visible_batch: u64) -> bool {
+        let bucket = self.get_bucket(position);
+        bucket.last_batch.load(SeqCst) > visible_batch
+            && bucket.earliest_expiry_ms.load(SeqCst) < now_ms
+    }
+
+    /// A watch that starts after this returned false has a time that is at least the caller's.
+    pub fn may_be_watched(&self, position: Position) -> bool {
+        self.get_bucket(position).watch_count.load(SeqCst) > 0
+    }
+
+    pub fn get_oldest_watch_ms(&self) -> Option<u64> {
+        self.watch_counts.lock().keys().next().copied()
+    }
+
+    pub fn pin_watch(
+        self: &Arc<Self>,
+        position: Position,
+        get_time_ms: impl FnOnce() -> u64,
+    ) -> WatchPin {
+        self.get_bucket(position).watch_count.fetch_add(1, SeqCst);
+        let mut watch_counts = self.watch_counts.lock();
+        let start_ms = get_time_ms();
+        *watch_counts.entry(start_ms).or_default() += 1;
+        WatchPin { index: self.clone(), position, start_ms }
+    }
+}
+
+/// Keeps data that expires from `start_ms` on in the row cache and the runs, where EXEC finds it.
+pub(crate) struct WatchPin {
+    index: Arc<ExpiryIndex>,
+    position: Position,
+    pub start_ms: u64,
+}
+
+impl Drop for WatchPin {
+    fn drop(&mut self) {
+        self.index.get_bucket(self.position).watch_count.fetch_sub(1, SeqCst);
+        let mut watch_counts = self.index.watch_counts.lock();
+        let watch_count = watch_counts.get_mut(&self.start_ms).expect("pin_watch counted this pin");
+        *watch_count -= 1;
+        if *watch_count == 0 {
+            watch_counts.remove(&self.start_ms);
+        }
+    }
+}

@@ -1,0 +1,54 @@
+//! The time of one transaction, and whether its commands depend on a disputed part of it.
+
+use crate::clock::TimeBounds;
+
+/// A TTL of at least this many times the disputed interval counts from the end of that interval.
+const MIN_TTL_TO_DISPUTE_RATIO: u64 = 100;
+
+#[derive(Default)]
+pub struct TransactionTime {
+    bounds: TimeBounds,
+    depends_on_dispute: bool,
+    has_write_command: bool,
+}
+
+impl TransactionTime {
+    pub(crate) fn new(bounds: TimeBounds) -> Self {
+        Self { bounds, ..Self::default() }
+    }
+
+    pub fn get_bounds(&self) -> TimeBounds {
+        self.bounds
+    }
+
+    /// Returns the time to store for a command's `expiry_ms`, which was counted from `now_ms` if it
+    /// `is_relative`. If no such time is right for the whole disputed interval, the transaction fails.
+    pub fn resolve_expiry_ms(&mut self, expiry_ms: u64, is_relative: bool) -> u64 {
+        let (TimeBounds { now_ms, latest_ms }, disputed_ms) =
+            (self.bounds, self.bounds.get_disputed_ms());
+        if !is_relative {
+            // A namespace clock in the future is ahead of the true time by `disputed_ms`.
+            self.depends_on_dispute |=
+                expiry_ms > now_ms.saturating_sub(disputed_ms) && expiry_ms <= latest_ms;
+        } else if expiry_ms > now_ms {
+            self.depends_on_dispute |=
+                (expiry_ms - now_ms) / MIN_TTL_TO_DISPUTE_RATIO < disputed_ms;
+            return expiry_ms.saturating_add(disputed_ms).min(i64::MAX as u64);
+        }
+        expiry_ms
+    }
+
+    /// Makes the transaction store the expiry of the data that it finds expired, even if it changes
+    /// nothing else. A DEL that returns 0 is then as durable as one that returns 1.
+    pub fn record_write_command(&mut self) {
+        self.has_write_command = true;
+    }
+
+    pub(crate) fn has_write_command(&self) -> bool {
+        self.has_write_command
+    }
+
+    pub(crate) fn depends_on_dispute(&self) -> bool {
+        self.depends_on_dispute
+    }
+}

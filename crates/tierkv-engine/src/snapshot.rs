@@ -1,0 +1,142 @@
+//! Applies expiry to the records of a read, and decides whether its reply is certain.
+
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+use tierkv_format::{Record, RecordKind};
+use tierkv_runtime::instrument::{is_bug_planted, record_probe};
+use tokio::time::{Instant, timeout_at};
+
+use crate::clock::TimeBounds;
+use crate::error::{ReadError, TreeError};
+use crate::expiry::apply_unextended_expiry;
+use crate::write::{Progress, QueuedVersion};
+
+/// The records of some keys at one instant, without deleted or expired data.
+pub struct Snapshot {
+    pub records: SmallVec<[Option<Record>; 1]>,
+    pub now_ms: u64,
+    /// The clock value that must be published, or held by witnesses, before the reply (R4).
+    /// Zero if the reply depends on no expiry.
+    pub required_clock_ms: u64,
+}
+
+impl Snapshot {
+    pub(crate) fn new<'a>(
+        records: impl IntoIterator<Item = &'a Record>,
+        now_ms: u64,
+    ) -> Result<Self, ReadError> {
+        let mut snapshot = Self { records: SmallVec::new(), now_ms, required_clock_ms: 0 };
+        for record in records {
+            let (record, required_clock_ms) = get_live_record(record, now_ms)?;
+            snapshot.records.push(record);
+            snapshot.required_clock_ms = snapshot.required_clock_ms.max(required_clock_ms);
+        }
+        Ok(snapshot)
+    }
+
+    fn new_without_expiry<'a>(
+        records: impl IntoIterator<Item = &'a Record>,
+        now_ms: u64,
+    ) -> Result<Self, ReadError> {
+        Ok(Self { now_ms, ..Self::new(records, 0)? })
+    }
+}
+
+/// Returns what a client sees of `record` at `now_ms`, and the clock value on which that depends.
+pub(crate) fn get_live_record(
+    record: &Record,
+    now_ms: u64,
+) -> Result<(Option<Record>, u64), ReadError> {
+    if record.get_kind() == RecordKind::Damaged {
+        return Err(ReadError::for_damaged_record());
+    }
+    let (record, required_clock_ms) =
+        record.view().apply_expiry(now_ms)?.unwrap_or_else(|| (record.clone(), 0));
+    Ok(((record.get_kind() != RecordKind::Tombstone).then_some(record), required_clock_ms))
+}
+
+/// The queued writes of a read's keys, at the instant of the read.
+pub(crate) struct QueuedWrites {
+    /// For each key, oldest first.
+    pub versions: Vec<Vec<QueuedVersion>>,
+    pub progress: Arc<Progress>,
+    pub deadline: Instant,
+}
+
+impl QueuedWrites {
+    /// Returns the `published` records at `now_ms` with the data that the writes extend, if there is any.
+    fn create_extended_snapshot(
+        &self,
+        published: &[Record],
+        now_ms: u64,
+    ) -> Result<Option<Snapshot>, ReadError> {
+        let (mut snapshot, mut is_extended) = (Snapshot::new(published, now_ms)?, false);
+        for (index, versions) in self.versions.iter().enumerate() {
+            if let Some(record) = apply_unextended_expiry(&published[index], versions, now_ms)? {
+                (snapshot.records[index], is_extended) = (Some(record), true);
+            }
+        }
+        Ok((is_extended && !is_bug_planted("read_ignores_queued_extension")).then_some(snapshot))
+    }
+
+    /// Waits for the commit of the writes, and applies them to `records`.
+    async fn apply_after_commit(&self, records: &mut [Record]) -> Result<(), ReadError> {
+        record_probe("engine.expired_read_waits_for_commit");
+        let last_batch = self.versions.iter().flatten().map(|version| version.batch).max();
+        timeout_at(self.deadline, self.progress.wait_for_batch(last_batch.unwrap_or(0)))
+            .await
+            .map_err(|_| {
+                TreeError::Unavailable("a queued write decides whether the key has expired".into())
+            })?
+            .map_err(|_| ReadError::NotOwner)?;
+        for (record, versions) in records.iter_mut().zip(&self.versions) {
+            if let Some(newest) = versions.last() {
+                record.clone_from(&newest.record);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The published records of a read, before expiry is applied.
+pub struct LoadedRead {
+    pub(crate) records: SmallVec<[Record; 1]>,
+    pub(crate) time: TimeBounds,
+    pub(crate) published_clock_ms: u64,
+    /// `None` if no queued write can extend the life of expired data.
+    pub(crate) queued: Option<Box<QueuedWrites>>,
+}
+
+impl LoadedRead {
+    /// Returns the snapshot from which to reply. `is_same_reply` tells whether two snapshots give the
+    /// same reply, so that data which the reply does not use can neither delay it nor make it fail.
+    pub async fn resolve_expiry(
+        mut self,
+        is_same_reply: impl Fn(&Snapshot, &Snapshot) -> bool,
+    ) -> Result<Snapshot, ReadError> {
+        let TimeBounds { now_ms, latest_ms } = self.time;
+        let mut snapshot = Snapshot::new(&self.records, now_ms)?;
+        if let Some(queued) = self.queued.filter(|_| snapshot.required_clock_ms > 0)
+            && (queued.create_extended_snapshot(&self.records, now_ms)?)
+                .is_some_and(|extended| !is_same_reply(&snapshot, &extended))
+        {
+            // Boxed, so that this rare path does not enlarge the future of every read.
+            Box::pin(queued.apply_after_commit(&mut self.records)).await?;
+            snapshot = Snapshot::new(&self.records, now_ms)?;
+        }
+        // Data only disappears with time, so a reply that is equal at both ends is equal in between.
+        if self.time.is_disputed()
+            && !is_same_reply(&snapshot, &Snapshot::new(&self.records, latest_ms)?)
+            && !is_bug_planted("serve_disputed_expiry")
+        {
+            return Err(ReadError::for_disputed_time());
+        }
+        if snapshot.required_clock_ms > self.published_clock_ms
+            && is_same_reply(&snapshot, &Snapshot::new_without_expiry(&self.records, now_ms)?)
+        {
+            snapshot.required_clock_ms = 0;
+        }
+        Ok(snapshot)
+    }
+}

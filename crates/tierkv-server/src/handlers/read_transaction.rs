@@ -1,0 +1,61 @@
+//! Transactions that only read. Like single reads they use the published state, so they wait for no commit.
+
+use tierkv_commands::{CommandKind, MAX_REPLY_BYTES, ReplyWriter};
+use tierkv_engine::Snapshot;
+use tierkv_format::OwnedKey;
+
+use super::client::run_stateless_command;
+use super::read::{StartedRead, render_records};
+use super::write::{REPLY_TOO_LARGE, Script};
+use super::{Flow, Session, route_request};
+use crate::connection::{Cost, KeyUse, Request};
+
+impl Session {
+    /// Returns false if `script` needs the write queue, which also orders it after this connection's writes.
+    pub(super) fn can_use_published_state(&self, script: &Script) -> bool {
+        let is_unused =
+            |key: &OwnedKey| self.replies.writes.get_key_use(key.position) == KeyUse::None;
+        script.is_read_only() && script.read_keys.iter().all(is_unused)
+    }
+
+    /// Takes `script` unless routing blocks it.
+    pub(super) fn start_read_transaction(
+        &mut self,
+        request: Request<'_>,
+        slot: u16,
+        script: &mut Script,
+    ) -> Flow {
+        let held = match route_request(&mut self.router, &mut self.replies, request, slot) {
+            Ok(held) => held,
+            Err(flow) => return flow,
+        };
+        let script = std::mem::take(script);
+        let confirmation = held.join_confirmation().clone();
+        let keys: Vec<_> = script.read_keys.iter().map(OwnedKey::view).collect();
+        let read = held.guard.get_namespace().read(&keys);
+        let read = StartedRead { read, confirmation, guard: held.guard.clone() };
+        let cost = Cost { request_bytes: script.size_bytes, read_count: keys.len() };
+        let wall_ms = self.worker.server.env.get_unix_ms();
+        self.queue_read_reply(request, slot, read, cost, move |snapshot, writer| {
+            render_script(&script, snapshot, wall_ms, writer);
+        });
+        Flow::Started
+    }
+}
+
+fn render_script(script: &Script, snapshot: &Snapshot, wall_ms: u64, writer: &mut ReplyWriter<'_>) {
+    writer.write_array_header(script.list_commands().len());
+    let mut remaining_records = &snapshot.records[..];
+    for (command, arguments) in script.list_commands() {
+        let records;
+        (records, remaining_records) =
+            remaining_records.split_at(command.get_keys(arguments).len());
+        if writer.get_length() > MAX_REPLY_BYTES {
+            writer.write_error(REPLY_TOO_LARGE);
+        } else if command.kind == CommandKind::Read {
+            render_records(command, arguments, records, snapshot.now_ms, writer);
+        } else if let Err(refusal) = run_stateless_command(command.id, arguments, wall_ms, writer) {
+            writer.write_error(refusal);
+        }
+    }
+}
