@@ -96,6 +96,7 @@ pub fn run(args: &Args, report: &mut Report) -> anyhow::Result<()> {
     })?;
     let verify = generator.verify_rows(&mut create_progress_logger(report, "verify"))?;
     check_answers(report, "every answer is right", &[&restart, &failures, &verify]);
+    late_writes::check_late_writes(report, &target, deployment)?;
     target.check_processes(report);
     Ok(())
 }

@@ -4,6 +4,7 @@ pub mod churn;
 pub mod cold_start;
 pub mod failover;
 pub mod faults;
+mod late_writes;
 pub mod outage;
 
 use std::thread::{Scope, ScopedJoinHandle};

@@ -60,6 +60,8 @@ pub(super) struct ArrivalTracker {
     /// the window held back follow within a round trip.
     window_open_time: Option<Instant>,
     peer_state: PeerState,
+    /// The client has closed the connection, and the input in front of that close has been read.
+    is_close_confirmed: bool,
     /// The client had not closed the connection by this time.
     open_time: Instant,
     /// The send time of the latest reply that caused no reset within a round trip.
@@ -79,6 +81,7 @@ impl ArrivalTracker {
             is_socket_empty: false,
             window_open_time: None,
             peer_state: PeerState::Open,
+            is_close_confirmed: false,
             open_time: connect_time,
             accepted_reply_time: connect_time,
             unverified_reply_time: None,
@@ -161,10 +164,17 @@ impl ArrivalTracker {
         }
     }
 
+    /// Returns when the input that a full window held back, and a FIN behind it, will have arrived.
+    pub fn get_close_check_time(&self) -> Option<Instant> {
+        let window_open_time = self.window_open_time.filter(|_| self.peer_state == PeerState::Open);
+        window_open_time.map(|time| time + ROUND_TRIP_TIME)
+    }
+
     /// Records that a close before `time` would have been seen, because no input is in front of it.
     pub fn record_close_check(&mut self, time: Instant) {
-        if self.peer_state == PeerState::Open {
-            self.open_time = time;
+        match self.peer_state {
+            PeerState::Open => self.open_time = time,
+            PeerState::Closed | PeerState::Reset => self.is_close_confirmed = true,
         }
     }
 
@@ -194,9 +204,12 @@ impl ArrivalTracker {
     pub fn get_arrival(&self) -> Arrival {
         let chunk = &self.chunks[0];
         let last_data_time = self.get_last_data_time(chunk);
-        // A close follows the last data, unless a full window delayed that data.
+        // A close follows the last data, unless a full window delayed that data. The size of the burst
+        // is known only once it has been read.
         let (send_time, send_time_error) = match last_data_time {
-            Some(time) if !self.may_hide_close(chunk) => (time, KERNEL_TICK),
+            Some(time) if self.is_close_confirmed && !self.may_hide_close(chunk) => {
+                (time, KERNEL_TICK)
+            }
             _ => (chunk.burst_time, MAX_UNNOTICED_DELAY),
         };
         let earliest_send_time = send_time.checked_sub(send_time_error).unwrap_or(self.open_time);
@@ -208,7 +221,7 @@ impl ArrivalTracker {
             },
             latest_time: last_data_time
                 .map_or(chunk.read_time, |time| chunk.read_time.min(time + KERNEL_TICK)),
-            is_connection_closed: self.peer_state != PeerState::Open,
+            is_connection_closed: self.is_close_confirmed,
             earliest_close_time: self.open_time.max(earliest_send_time),
             concurrency_end_time: self.open_time.max(send_time + ARRIVAL_TOLERANCE),
             input_end_time: last_data_time.unwrap_or(chunk.read_time).max(self.open_time)

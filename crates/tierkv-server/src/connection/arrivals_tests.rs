@@ -64,6 +64,8 @@ fn time_of_the_last_data_bounds_a_close_only_if_the_window_was_not_full() {
         let socket_state =
             SocketState { peer_state: PeerState::Closed, last_data_time: get_time(900) };
         tracker.record_probe(Some(socket_state), get_time(1000));
+        assert_eq!(tracker.get_arrival().earliest_close_time, get_time(68), "input may be unread");
+        tracker.record_close_check(get_time(1000));
         assert_eq!(tracker.get_arrival().earliest_close_time, get_time(expected_ms));
         assert_eq!(tracker.get_arrival().latest_time, get_time(904));
     }

@@ -209,11 +209,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         self.session.write_turn.poll_wait(context);
         for _ in 0..STEPS_PER_TURN {
             let mut has_progress = self.poll_input(context);
-            if self.session.write_gate.needs_close_check() && !has_progress {
-                self.check_for_close();
-            }
+            let is_check_postponed = self.session.write_gate.needs_close_check()
+                && (has_progress || !self.try_check_for_close());
             has_progress |= self.start_commands(context);
-            has_progress |= self.session.write_gate.needs_close_check();
+            has_progress |= self.session.write_gate.needs_close_check() && !is_check_postponed;
             self.report_abandoned_write();
             self.session.write_turn.end_batch();
             has_progress |= self.session.router.poll_wait(context);
@@ -351,13 +350,18 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
     }
 
     /// Determines whether the client has closed the connection. Call it once reading has stopped.
+    /// Returns false if it is too early to tell.
     #[cold]
-    fn check_for_close(&mut self) {
-        record_probe("server.close_checked");
+    fn try_check_for_close(&mut self) -> bool {
         let now = Instant::now();
+        if self.arrivals.get_close_check_time().is_some_and(|check_time| now < check_time) {
+            return false;
+        }
+        record_probe("server.close_checked");
         self.arrivals.record_probe((self.probe_socket)(), now);
         self.arrivals.record_close_check(now);
         self.session.write_gate.finish_close_check();
+        true
     }
 
     #[inline]
@@ -365,7 +369,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         let Session { replies, write_gate, .. } = &self.session;
         if self.arrivals.get_peer_state() != PeerState::Open
             && self.abandonment_token.is_none()
-            && (replies.writes.has_writes() || write_gate.has_write_after_close())
+            && write_gate.has_unanswered_write(replies)
         {
             self.abandonment_token = Some(self.worker.server.abandonment_token.clone());
             self.worker.record_abandoned_connection(&self.session.peer_address);

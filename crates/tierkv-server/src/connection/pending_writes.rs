@@ -89,11 +89,6 @@ impl PendingWrites {
         }
     }
 
-    #[inline]
-    pub(super) fn has_writes(&self) -> bool {
-        !self.writes.is_empty()
-    }
-
     fn index_keys(&self) -> HashMap<Position, KeyCommands> {
         let mut by_position = HashMap::<_, KeyCommands>::new();
         for &(sequence, position, is_written) in &self.keys {

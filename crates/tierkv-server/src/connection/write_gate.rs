@@ -92,7 +92,7 @@ pub(crate) struct WriteGate {
     state: State,
     previous: Option<PreviousWrite>,
     needs_close_check: bool,
-    has_write_after_close: bool,
+    last_write_sequence: Option<u64>,
 }
 
 impl WriteGate {
@@ -105,7 +105,7 @@ impl WriteGate {
             state: State::Open,
             previous: None,
             needs_close_check: false,
-            has_write_after_close: false,
+            last_write_sequence: None,
         }
     }
 
@@ -140,10 +140,10 @@ impl WriteGate {
         self.needs_close_check = false;
     }
 
-    /// Returns whether a write was offered after the client had closed the connection.
+    /// Returns whether `replies` holds the reply to a write, whether that was admitted or refused.
     #[inline]
-    pub(super) fn has_write_after_close(&self) -> bool {
-        self.has_write_after_close
+    pub(super) fn has_unanswered_write(&self, replies: &ReplyQueue) -> bool {
+        self.last_write_sequence >= Some(replies.get_first_sequence())
     }
 
     /// Returns whether a write to `position` completes the previous write, so that no limit of the
@@ -191,7 +191,7 @@ impl WriteGate {
     ) -> Result<WritePermit<'a>, Rejection> {
         let Write { batch, kind, .. } = write;
         let position = write.list_written_positions().next().expect("a write has a written key");
-        self.has_write_after_close |= batch.arrival.is_connection_closed;
+        self.last_write_sequence = Some(replies.get_next_sequence());
         if guard.is_after_failover()
             && self.connect_time < guard.get_activation_time()
             && !is_bug_planted("connections_outlive_failover")

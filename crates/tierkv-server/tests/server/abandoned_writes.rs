@@ -7,7 +7,7 @@ use tierkv_store::Latency;
 use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, sleep};
 
-use crate::client::{CLOSED, Client};
+use crate::client::{CLOSED, Client, encode_commands};
 use crate::harness::{Deployment, Node, start_single_node, wait_until};
 
 const SLOW_STORE: Latency = Latency::Fixed(Duration::from_millis(400));
@@ -95,6 +95,19 @@ async fn close_behind_unread_input_is_found() {
     let node = start_single_node(ServerConfig::default()).await;
     let commands = [&["SET key 1"][..], &["PING"; 5000]].concat();
     drop(send_delayed_commands(&node, &commands).await);
+    node.connect().call("DEL key").await;
+    assert_eq!(read_final_value(&node, "key").await, "$null");
+}
+
+/// The task stands for the client's kernel, which delivers the FIN a round trip after the window opens.
+#[tokio::test(start_paused = true)]
+async fn close_behind_a_full_window_is_found() {
+    let node = start_single_node(ServerConfig::default()).await;
+    let mut client = send_delayed_commands(&node, &["SET key 1"]).await;
+    tokio::spawn(async move {
+        client.send_bytes(&encode_commands(&["PING"; 20_000])).await;
+        sleep(Duration::from_millis(5)).await;
+    });
     node.connect().call("DEL key").await;
     assert_eq!(read_final_value(&node, "key").await, "$null");
 }
