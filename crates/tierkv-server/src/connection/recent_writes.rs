@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use super::write_kind::WriteKind;
 
 const ENTRIES_PER_BUCKET: usize = 4;
-/// The table takes less than 1% of the write queue's limit, and at most 7 MB.
+/// The table takes less than 1% of the write queue's limit, and at most 9 MB.
 const QUEUE_BYTES_PER_BUCKET: usize = 32 * 1024;
 const MIN_BUCKET_COUNT: usize = 512;
 const MAX_BUCKET_COUNT: usize = 32 * 1024;
@@ -27,12 +27,14 @@ pub(super) struct Timestamp(u64);
 #[derive(Clone, Copy, Default)]
 struct WriteTimes {
     store_time: Timestamp,
+    /// Increments are not included in `store_time`.
+    increment_time: Timestamp,
     delete_time: Timestamp,
 }
 
 impl WriteTimes {
     fn get_latest_time(self) -> Timestamp {
-        self.store_time.max(self.delete_time)
+        self.store_time.max(self.increment_time).max(self.delete_time)
     }
 }
 
@@ -58,6 +60,7 @@ struct Bucket {
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(super) struct KeyHistory {
     pub store_time: Timestamp,
+    pub increment_time: Timestamp,
     pub delete_time: Timestamp,
     /// The keys may also have had writes that arrived up to this time.
     pub unknown_time: Timestamp,
@@ -118,6 +121,7 @@ impl RecentWrites {
                 let is_own = entry.client_id == client_id as u32;
                 let times = if is_own { entry.earlier_writes } else { entry.all_writes };
                 history.store_time = history.store_time.max(times.store_time);
+                history.increment_time = history.increment_time.max(times.increment_time);
                 history.delete_time = history.delete_time.max(times.delete_time);
                 history.is_awaiting_expiry |= is_own && entry.is_awaiting_expiry;
             }
@@ -145,12 +149,16 @@ impl RecentWrites {
             (entry.client_id, entry.earlier_writes) = (client_id as u32, entry.all_writes);
         }
         entry.is_awaiting_expiry = kind.stores_data();
-        let WriteTimes { store_time, delete_time } = &mut entry.all_writes;
-        if kind != WriteKind::Delete {
-            *store_time = arrival_time.max(*store_time);
-        }
-        if kind != WriteKind::Store {
-            *delete_time = arrival_time.max(*delete_time);
+        let WriteTimes { store_time, increment_time, delete_time } = &mut entry.all_writes;
+        let advance_time = |time: &mut Timestamp| *time = arrival_time.max(*time);
+        match kind {
+            WriteKind::Store => advance_time(store_time),
+            WriteKind::Increment => advance_time(increment_time),
+            WriteKind::Delete => advance_time(delete_time),
+            WriteKind::Expiry | WriteKind::Mixed => {
+                advance_time(store_time);
+                advance_time(delete_time);
+            }
         }
     }
 

@@ -1,7 +1,8 @@
 //! Decides whether a connection's next write may enter the write queue (A1-A3).
 //!
 //! Invariants:
-//! - A write from a closed connection is not queued behind a write to its key that arrived later.
+//! - A write from a closed connection is not queued behind a write to its key that arrived later,
+//!   unless both are increments or both are deletes.
 //! - Once a write is refused for its age or for that of its connection, no later write is queued.
 //! - A full queue never refuses the expiry time of a row that it took from the same connection.
 
@@ -283,12 +284,16 @@ fn is_overtaken(
     arrival: &Arrival,
 ) -> bool {
     let to_timestamp = |time| recent_writes.to_timestamp(time);
+    let store_time = match kind {
+        WriteKind::Increment => history.store_time,
+        _ => history.store_time.max(history.increment_time),
+    };
     if is_bug_planted("no_overtaking_check") {
         false
     } else if arrival.is_connection_closed && !kind.stores_data() {
-        history.store_time > to_timestamp(arrival.input_end_time)
+        store_time > to_timestamp(arrival.input_end_time)
     } else {
-        history.store_time > to_timestamp(arrival.concurrency_end_time)
+        store_time > to_timestamp(arrival.concurrency_end_time)
             || history.delete_time.max(history.unknown_time)
                 > to_timestamp(arrival.earliest_close_time)
     }

@@ -5,10 +5,12 @@ use tierkv_commands::CommandId;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum WriteKind {
     Store,
+    /// Adds to a number. Increments commute, so one does not supersede another.
+    Increment,
     Delete,
     /// Sets an expiry time, which can shorten or extend the life of data.
     Expiry,
-    /// A transaction that stores data, and also deletes or expires some.
+    /// A transaction that stores data, and has commands of several kinds.
     Mixed,
 }
 
@@ -20,6 +22,7 @@ impl WriteKind {
             Del | Unlink | GetDel | DelIfEq | HDel | HGetDel | Erase => Self::Delete,
             Expire | PExpire | ExpireAt | PExpireAt | HExpire | HPExpire | HExpireAt
             | HPExpireAt => Self::Expiry,
+            Incr | Decr | IncrBy | DecrBy | IncrByFloat | HIncrBy | HIncrByFloat => Self::Increment,
             _ => Self::Store,
         }
     }
@@ -35,6 +38,6 @@ impl WriteKind {
 
     #[inline]
     pub fn stores_data(self) -> bool {
-        matches!(self, Self::Store | Self::Mixed)
+        matches!(self, Self::Store | Self::Increment | Self::Mixed)
     }
 }

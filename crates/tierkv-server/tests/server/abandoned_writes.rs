@@ -69,6 +69,14 @@ async fn writes_of_a_client_that_closes_without_reading_apply() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn increment_does_not_supersede_an_abandoned_increment() {
+    let node = start_single_node(ServerConfig::default()).await;
+    drop(send_delayed_commands(&node, &["INCR key"]).await);
+    assert_eq!(node.connect().call("INCR key").await, ":1");
+    assert_eq!(read_final_value(&node, "key").await, "$2");
+}
+
+#[tokio::test(start_paused = true)]
 async fn overtaken_write_applies_if_its_client_still_waits() {
     let node = start_single_node(ServerConfig::default()).await;
     let mut client = send_delayed_commands(&node, &["SET key 1"]).await;
