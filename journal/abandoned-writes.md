@@ -1,0 +1,84 @@
+# Abandoned writes, and admission by batch
+
+## The problem
+
+A client times out, closes its connection, repeats a write on another one and deletes the key. In 0.1.0 the first attempt
+could run afterwards. The history checker allows an unanswered write to apply at any time, so no random test objected.
+Directed scripts found three causes: TCP retransmission after a partition, flow control, and a busy or paused thread.
+Separately, a full write queue took Feast's `HSET` and refused its `EXPIRE`.
+
+Each cell is one run on four shared cores. 0.1.0 is the release binary and the new code an unoptimized build, so only the
+counts compare.
+
+| Case: deleted keys that exist | 0.1.0 | Now | Rule |
+|---|---|---|---|
+| 3,000 `HSET`s abandoned after 200 ms, no fault | 117 of 800 | 0 | A3 |
+| The same during a 1.5 s write stall | 73 of 300 | 0 | A3 |
+| The same in a 140 ms pause | 157 of 500 | 0 | A3 |
+| One `SET` in a 90 ms pause | 38 of 50 | 0 | A3 |
+| 2,000 cold `HSET`s behind a slow namespace | 222 of 1,320 | 0 | A3 |
+| 50,000 `SET`s behind a slow store | 27 of 1,000 | 0 | A3 |
+| redis-py with a 5 s timeout on a saturated thread | 16 of 1,074 | 0 of 772 | A3 |
+| redis-py across a 16 s partition | 1 of 1 | 0 | A2 |
+| Feast rows without a TTL after three outages | 1 of 120,000 | 0 | Admission |
+
+Each rule's own effect is shown by a planted bug in the simulation and a defect in the model, not by these runs.
+CPU cost was not measured.
+
+## Which writes to drop
+
+The first three options were argued, not built.
+
+| Option | Why not |
+|---|---|
+| Only a deadline | Client timeouts below 3 s stay unsafe, which is six rows of the table |
+| Drop every waiting write of a closed connection | Loses the deletes of a client that closes without reading, and breaks half-closing clients |
+| Check for a close before every write | A system call per command, and the thread can still be descheduled after the check |
+| **Check only when another connection has overtaken the write** | Chosen |
+
+A fixed table holds each key's latest arrival times. A write that finds a later one there reads its socket to the end
+and asks the kernel for its state. The lookup and the submission share a lock for the slot; the model fails without it.
+An evicted entry, or a namespace that has just moved here, counts as a possible later delete.
+
+Arrival times are inexact by up to 32 ms, and doubt favors the delete. A closed connection's store is dropped if a delete
+*may* have followed it. Its delete is dropped only if a store *certainly* did. If that store was a partial `HSET`, the
+row's other fields survive; applying the delete late would instead destroy an acknowledged write.
+
+## Arrival times
+
+Kernel receive timestamps would need `recvmsg` in both backends and a side channel around TLS, and follow the wall clock.
+Instead each thread runs a 25 ms timer, and while it is late, input counts from its previous tick. `TCP_INFO` narrows
+that for writes that waited. Its `tcpi_last_data_sent` also gives the age of a connection in the accept queue, so A2
+needs no new listening socket. The price: after a pause of 3 s, even a write that has only just arrived is refused.
+
+Counting all held-back bytes from the start of the backlog would fail every pipeline that takes over 3 s. A closed client
+answers a reply with a reset, so a reply that causes none proves that the client was still there. Bytes behind the first
+32 KiB count from the latest such reply. Two concurrent pipelines of 400,000 `SET`s on the same keys took 15 s without an error.
+
+## What failed
+
+- **The time of the last data as a bound on the close.** 4 of 500 keys still returned in the pause case. Reading reopens
+  the window, so held-back data looks recent while only 4 KiB of the burst has been read. That time now counts only after
+  the burst has been read, and a check waits 20 ms for a FIN behind a full window. The two changes were measured together.
+- **Treating all stores alike.** Of 500 connections that each sent `INCR` and closed, 376 counted on a loaded machine.
+  Increments commute, and no longer supersede one another.
+- **Requiring that no ACK followed the last retransmission (A4).** In a one-way partition the connection stayed open for
+  the test's 120 s. Suspected cause: the client's own retransmissions carry ACKs, with the same backoff.
+
+`TCP_USER_TIMEOUT` was not used for A4, because Linux also applies it to a closed receive window, and redis-py reads
+nothing until it has sent its whole pipeline. Keepalive covers idle connections, at one probe a second each, and a scan
+of `TCP_INFO` every 400 ms covers unacknowledged replies.
+
+## Admission
+
+A batch is refused when the queue is within a sixteenth of its limit, or 8 MiB, so an admitted batch normally fits. That
+alone does not help a pipeline that is split over reads. So up to three consecutive writes to a key share the decision
+of the first, and an expiry command is admitted whenever the same connection wrote its key last. Those may use up to twice the
+limit, since each can queue a second copy of its row. A write that waits for a load is decided before the load.
+
+## Costs
+
+- After a failover, each pooled connection to the successor gets one `TRYAGAIN` and closes, however much later it writes.
+  Closing them all at the activation would also interrupt readers.
+- Where reads starve a thread's writers, writes that took 28 s now fail after 3 s. In the saturated case above most of
+  the background writes failed. The write scheduler, which serves one connection per turn, is the cause.
