@@ -42,6 +42,6 @@ random flushes, steps, clears and restarts, and passed 2,500 seeds. It detects a
 
 ## Limits
 
-- Log segments have no filter, nor does a missing segment whose metadata was not cached. Their whole
+- A missing segment whose metadata was not cached has no filter; [logs](log-damage.md) have digests. Its whole
   range of positions fails, which for a small segment is most of the namespace.
 - If both a partition's index and one of its blocks are damaged, the whole partition is lost.

@@ -56,6 +56,8 @@ One flipped bit in a listing made `repair --trust-logs` miss a log and undo a DE
 against it, and only the names that matter are compared, so that garbage collection causes no disagreement. The first plan was to fail
 on any malformed name, but then one stray object would block every failover. A HEAD request tells it from a damaged name.
 
+Erasure also concludes absence from listings. There the names change all the time, so it repeats its orphan scan until one finds nothing new.
+
 ## Opaque ETags
 
 A torn upload was recognized only by an ETag equal to its MD5, so under SSE-KMS one torn manifest stopped the namespace. The stored

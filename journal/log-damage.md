@@ -48,6 +48,8 @@ Two things were not as expected. 0.1.0 listed the ranges of one flush oldest fir
 comes from the batch numbers in the IDs. And its `repair --trust-logs` recorded keys under the IDs of intact logs, with nothing to tell
 them from damage. Replay recorded whole blocks, so a log is restored only if all its ranges end at block limits. A log of one record
 passes that test in both cases; restoring it applies a write that was acknowledged or indeterminate. New records carry `is_uncertain`.
+The test also passes a log that was unreadable during such a repair, whose range may have absorbed another log's keys. So only `repair`
+restores ranges without a filter; the owner withdraws the others by itself.
 
 A wrapped older version is known to precede only the newest range over it. If an older log also holds that key, either could be
 current, and the key stays an error.

@@ -33,6 +33,12 @@ impl Tree {
         }
     }
 
+    /// Adds checks for the objects that this version newly records as damaged.
+    pub fn schedule_rechecks(&self) {
+        self.update_suspects();
+        self.source.suspect_added.notify_one();
+    }
+
     /// Checks the unreadable object whose check is due first. The result can give
     /// [`Self::plan_compaction`] new work.
     pub async fn recheck_object(&self) {
@@ -79,8 +85,8 @@ impl Tree {
 
     /// Forgets the objects that this version does not name, and adds those that it records as damaged.
     fn update_suspects(&self) {
-        let ranges = self.runs.iter().flat_map(|run| run.list_withdrawable_damage());
-        let recorded_objects: BTreeSet<_> = ranges.map(|damage| damage.object).collect();
+        let recorded_objects: BTreeSet<_> =
+            self.runs.iter().flat_map(|run| run.list_withdrawable_objects()).collect();
         if !recorded_objects.is_empty() || !self.source.suspects.lock().is_empty() {
             let read_objects = self.list_read_objects().map(|object| object.id).collect();
             self.source.suspects.lock().update_objects(

@@ -242,6 +242,22 @@ impl Run {
             .filter(|damage| is_withdrawable(damage, &self.damage))
     }
 
+    /// Returns the objects whose recorded ranges the owner withdraws once they are intact. A log range
+    /// without a filter may be from release 0.1.0, whose records are ambiguous, so it needs `repair`.
+    pub fn list_withdrawable_objects(&self) -> impl Iterator<Item = SegmentId> {
+        let logs = self.damage.iter().map(|range| range.info);
+        let logs = logs.filter(|damage| self.is_recorded_log(damage) && damage.filter.is_some());
+        self.list_withdrawable_damage().chain(logs).map(|damage| damage.object)
+    }
+
+    /// Returns whether `damage`, a range of this run, stands for the unreadable records of a log.
+    pub fn is_recorded_log(&self, damage: &DamageInfo) -> bool {
+        damage.is_log_segment
+            && !damage.is_dropped
+            && !damage.is_uncertain
+            && self.source_logs.is_empty()
+    }
+
     /// Returns the objects that this run names, except for the segments of parts that are not loaded.
     pub fn list_known_objects(&self) -> impl Iterator<Item = SegmentId> {
         let index_ids = self.parts.iter().flat_map(|part| part.list_index_ids());

@@ -21,6 +21,7 @@ use super::deleter::Deleter;
 use crate::error::EngineError;
 use crate::namespace::Namespace;
 
+const LISTING_CONCURRENCY: usize = 4;
 const ABANDONED_UPLOAD_CHECK_INTERVAL: Duration = Duration::from_secs(15);
 
 /// Objects that the published state stopped naming at one swap.
@@ -286,12 +287,16 @@ impl Namespace {
         }
     }
 
-    /// Lists the namespace's objects, and queues the orphans for deletion. Fails while there is damage.
-    pub(super) async fn retire_orphans(&self) -> Result<(), EngineError> {
+    /// Lists the namespace's objects, and queues the orphans for deletion. Returns their count.
+    /// Fails while there is damage.
+    pub(super) async fn retire_orphans(&self) -> Result<usize, EngineError> {
         self.ensure_no_damage(&*self.get_tree()?)?;
         let mut candidates = Vec::new();
-        for prefix in list_segment_prefixes(self.id) {
-            for entry in self.engine.store.list_all(&prefix, Priority::Compaction).await? {
+        let prefixes: Vec<_> = list_segment_prefixes(self.id).collect();
+        for prefixes in prefixes.chunks(LISTING_CONCURRENCY) {
+            let list = |prefix| self.engine.store.list_all(prefix, Priority::Compaction);
+            let listings: Vec<_> = prefixes.iter().map(String::as_str).map(list).collect();
+            for entry in futures::future::try_join_all(listings).await?.into_iter().flatten() {
                 let id = SegmentId::parse_object_key(&entry.key);
                 let id = id.filter(|id| id.epoch <= self.epoch || is_bug_planted("gc_later_epoch"));
                 candidates.extend(id.map(|id| (id, entry.key)));
@@ -315,9 +320,10 @@ impl Namespace {
         drop(tree);
         let (cached_ids, object_keys): (Vec<_>, Vec<_>) =
             candidates.into_iter().filter(|(id, _)| !known.contains(id)).unzip();
-        if !object_keys.is_empty() {
+        let orphan_count = object_keys.len();
+        if orphan_count > 0 {
             record_probe("engine.orphan_found");
-            self.engine.counters.orphans.add(object_keys.len() as u64);
+            self.engine.counters.orphans.add(orphan_count as u64);
             // An edit that stops naming an object without retiring it makes an orphan that the
             // previous manifest still names. The barrier overwrites that manifest.
             if !is_bug_planted("gc_later_epoch") {
@@ -333,6 +339,6 @@ impl Namespace {
             };
             self.collector.lock().retired.push_back(retirement);
         }
-        Ok(())
+        Ok(orphan_count)
     }
 }

@@ -104,7 +104,7 @@ impl Namespace {
     /// Removes what it can of a cycle's copies, although that cycle cannot be confirmed yet.
     async fn remove_unconfirmed_copies(&self) {
         record_probe("engine.erasure_cycle_unconfirmed");
-        for result in [self.purge_local_caches().await, self.retire_orphans().await] {
+        for result in [self.purge_local_caches().await, self.retire_orphans().await.map(drop)] {
             if let Err(error) = result {
                 self.report_error("erasure", &error, 1);
             }
@@ -157,7 +157,10 @@ impl Namespace {
     }
 
     async fn delete_unnamed_objects(&self) {
-        self.retry_until_done("erasure", || self.retire_orphans()).await;
+        let scan = || self.retry_until_done("erasure", || self.retire_orphans());
+        scan().await;
+        // One listing can omit or misspell an orphan, so a further one must show no other.
+        while scan().await > 0 {}
         self.wait_for_deletions().await;
     }
 

@@ -69,6 +69,7 @@ impl Namespace {
         }
         if !failed_ids.is_empty() && failed_ids.iter().all(|id| evidence[id].is_confirmed()) {
             self.publish_edit(run.confirm_damage(), self.create_upload_scope()).await?;
+            self.get_tree()?.schedule_rechecks();
             for id in failed_ids {
                 let object = id.get_object_key(self.id, SegmentKind::Log);
                 tracing::error!(

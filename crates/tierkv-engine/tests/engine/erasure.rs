@@ -122,3 +122,26 @@ async fn erasure_outlasts_an_upload_that_applies_at_the_end_of_its_signature_val
     }
     assert!(node.namespace.is_erased(receipt_ms));
 }
+
+#[tokio::test(start_paused = true)]
+async fn erasure_does_not_trust_a_single_listing() {
+    let mut cluster = Cluster::create(1).await;
+    cluster.config.default_settings.erasure_deadline = Duration::from_secs(100);
+    let node = cluster.take_over().await;
+    node.delete("key").await;
+    let receipt_ms = node.namespace.get_time_ms();
+    cluster.peers.is_reachable.store(false, Ordering::Relaxed);
+    // The periodic scans are minutes apart by then.
+    sleep_seconds(600).await;
+    let orphan = SegmentId { epoch: 1, random: 1 }.get_object_key(0, SegmentKind::Log);
+    cluster.backend.write_object(&orphan, "MARKER");
+    cluster
+        .backend
+        .set_faults([FaultRule::new(Fault::OmitListEntry).with_key("/log/").with_count(1)]);
+    cluster.peers.is_reachable.store(true, Ordering::Relaxed);
+    for _ in 0..300 {
+        assert!(!node.namespace.is_erased(receipt_ms) || !cluster.contains_bytes("MARKER"));
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    assert!(node.namespace.is_erased(receipt_ms));
+}

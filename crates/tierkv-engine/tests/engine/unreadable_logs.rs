@@ -110,7 +110,7 @@ async fn successor_that_can_read_the_log_returns_no_error() {
 
 #[tokio::test(start_paused = true)]
 async fn restored_log_is_served_again_below_later_writes() {
-    for lost_hours in [0, 1] {
+    for lost_hours in [1, 8] {
         let (cluster, [_, log, _]) = create_cluster().await;
         let bytes = cluster.backend.read_object(&log).unwrap().bytes;
         cluster.backend.remove_object(&log);

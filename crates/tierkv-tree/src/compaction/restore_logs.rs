@@ -31,12 +31,7 @@ impl IntactLogs {
     /// Downloads the logs that `run` of `tree` records, and keeps those whose ranges can be ended.
     pub async fn read(tree: &Tree, run: &Run) -> Result<Self, ReadError> {
         let infos = || run.damage.iter().map(|range| range.info);
-        let is_candidate = |info: &DamageInfo| {
-            info.is_log_segment
-                && !info.is_dropped
-                && !info.is_uncertain
-                && run.source_logs.is_empty()
-        };
+        let is_candidate = |info: &DamageInfo| run.is_recorded_log(info);
         let mut logs = BTreeMap::new();
         for id in BTreeSet::from_iter(infos().filter(is_candidate).map(|info| info.object)) {
             logs.extend(read_log(tree, id).await?.map(|records| (id, records)));
