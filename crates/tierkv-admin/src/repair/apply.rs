@@ -62,6 +62,9 @@ impl Admin {
             manifest.sequence = manifest.sequence.max(now_ms * 1000 + manifest.sequence % 2);
         }
         self.repair_content(plan, options, &mut manifest).await?;
+        if options.resets_clock && plan.clock_lead_ms.is_some() {
+            self.reset_clock(&mut manifest, now_ms).await?;
+        }
         // The repaired runs need another erasure merge, and may lack entries of the deletion ledger.
         manifest.erasure_progress = None;
         if options.accepts_rollback || options.drops_damaged {

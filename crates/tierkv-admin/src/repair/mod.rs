@@ -4,6 +4,7 @@
 //! `CORRUPT`, or reads as absent if the operator drops it.
 
 mod apply;
+mod clock_reset;
 mod lost_manifest;
 
 use std::collections::BTreeSet;
@@ -31,6 +32,8 @@ pub struct RepairOptions {
     pub accepts_rollback: bool,
     /// The operator's word that no log segment was lost together with a manifest object.
     pub trusts_logs: bool,
+    /// Lowers a namespace clock that is in the future.
+    pub resets_clock: bool,
 }
 
 struct NamespacePlan {
@@ -47,6 +50,8 @@ struct NamespacePlan {
     /// The keys of those segments, and of the logs of provisional runs that are intact again.
     restorable_keys: Vec<String>,
     findings: Vec<Finding>,
+    /// How far the namespace clock is in the future.
+    clock_lead_ms: Option<u64>,
 }
 
 impl NamespacePlan {
@@ -84,6 +89,7 @@ impl NamespacePlan {
             }
             Some(_) => {
                 options.accepts_rollback
+                    || (options.resets_clock && self.clock_lead_ms.is_some())
                     || self.has_lost_commit()
                     || !self.continuation.following.logs.is_empty()
                     || !self.restorable_keys.is_empty()
@@ -166,6 +172,10 @@ impl NamespacePlan {
                 }
             });
         }
+        steps.extend(
+            self.clock_lead_ms
+                .map(|lead_ms| clock_reset::describe_clock_step(lead_ms, options.resets_clock)),
+        );
         if options.accepts_rollback {
             steps.push(format!(
                 "accept manifest {} as current: later writes are LOST and keys deleted later RETURN",
@@ -246,8 +256,10 @@ impl Admin {
             restorable: BTreeSet::new(),
             restorable_keys: Vec::new(),
             findings,
+            clock_lead_ms: None,
         };
         let Some(base) = &plan.base else { return Ok(plan) };
+        plan.clock_lead_ms = self.measure_clock_lead_ms(base).await?;
         let tree = self.open_tree(namespace, base);
         plan.restorable = tree.list_restorable_objects().await?;
         let mut intact_ids = plan.restorable.clone();

@@ -91,7 +91,7 @@ impl Bucket {
             namespaces: vec![0],
             drops_damaged,
             trusts_logs: true,
-            accepts_rollback: false,
+            ..RepairOptions::default()
         };
         let plan = admin.plan_repair(options).await.unwrap();
         admin.apply_repair(&plan).await.unwrap();
@@ -180,6 +180,15 @@ impl NamedProcess {
     }
 
     fn submit_write(&self, key: &str, value: Option<String>) -> Ticket {
+        self.submit_expiring_write(key, value, None)
+    }
+
+    pub fn submit_expiring_write(
+        &self,
+        key: &str,
+        value: Option<String>,
+        key_ms: Option<u64>,
+    ) -> Ticket {
         let key = self.hasher.hash_key(key.as_bytes()).to_owned_key();
         self.namespace.submit(WriteRequest {
             slot: key.view().get_slot(),
@@ -193,7 +202,7 @@ impl NamedProcess {
                     Some(value) => transaction.put(
                         key.view(),
                         RecordKind::String,
-                        Expiry::NEVER,
+                        Expiry { key_ms, ..Expiry::NEVER },
                         value.as_bytes(),
                     ),
                     None => transaction.delete(key.view()),

@@ -1,6 +1,7 @@
 //! The operator tools on buckets that a real engine wrote, read back through a real engine.
 
 mod bucket;
+mod clock;
 mod inspect;
 mod logs;
 mod lost_manifest;

@@ -56,6 +56,9 @@ pub struct RepairArgs {
     /// Rebuild a lost manifest object. If a log segment was lost with it, older values return
     #[arg(long)]
     trust_logs: bool,
+    /// Lower a namespace clock that is in the future. Keys that it expired stay absent
+    #[arg(long)]
+    reset_clock: bool,
     /// Carry out the plan. All nodes must be stopped
     #[arg(long)]
     apply: bool,
@@ -103,6 +106,7 @@ pub async fn run_repair(args: RepairArgs) -> Result<()> {
         drops_damaged: args.drop_damaged,
         accepts_rollback: args.accept_rollback,
         trusts_logs: args.trust_logs,
+        resets_clock: args.reset_clock,
     };
     let plan = admin.plan_repair(options).await?;
     if !plan.has_changes() {
