@@ -72,7 +72,16 @@ impl Source {
     }
 
     pub fn convert_error(&self, id: SegmentId, error: FormatError) -> ReadError {
+        if error.is_unsupported() {
+            self.report_unreachable(id);
+        }
         ReadError::from_format(self.get_object_key(id, SegmentKind::Table), error)
+    }
+
+    /// Blocks the run of `id` until the next check, so that the other runs are merged without it.
+    fn report_unreachable(&self, id: SegmentId) {
+        self.suspects.lock().record_unreachable(id, Instant::now());
+        self.suspect_added.notify_one();
     }
 
     fn report_damage(&self, id: SegmentId, error: &ReadError) {
@@ -112,8 +121,7 @@ impl Source {
             if error.is_damage() {
                 self.report_damage(id, error);
             } else if access.priority == Priority::Compaction {
-                self.suspects.lock().record_unreachable(id, Instant::now());
-                self.suspect_added.notify_one();
+                self.report_unreachable(id);
             }
         })
     }

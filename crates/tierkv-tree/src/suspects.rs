@@ -18,7 +18,7 @@ const MIN_CHECK_COUNT: u32 = 72;
 
 #[derive(Clone, Copy)]
 enum State {
-    /// A background request for the object failed, without a 404.
+    /// A background request for the object failed without a 404, or its format is unsupported.
     Unreachable,
     /// The object answered 404 or invalid bytes, and the manifest does not record that.
     Damaged { evidence: DamageEvidence, has_failed_merge: bool, needs_repair_attempt: bool },

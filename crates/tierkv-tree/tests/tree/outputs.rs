@@ -79,6 +79,7 @@ async fn unknown_record_or_frame_kind_is_an_error_and_never_damage() {
                 "{error:?}"
             );
         }
+        assert_eq!(harness.tree.list_blocked_runs().len(), 1);
         assert!(
             harness.scrub_all().await.is_empty() && harness.tree.list_damaged_objects().is_empty()
         );
