@@ -22,7 +22,7 @@ The first design subtracted newer dropped ranges from older damage. Filters make
 keeps an ordered list, and the first range that affects a key decides. That is also simpler.
 
 Older versions in a range are wrapped, not discarded. A wrong 404 must not destroy data that a person
-could still recover. No tool unwraps them yet.
+could still recover. [unreadable-tables.md](unreadable-tables.md) decides when a range is recorded and withdrawn.
 
 ## Repair
 
