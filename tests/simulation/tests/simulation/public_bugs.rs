@@ -169,7 +169,11 @@ fn no_read_command_returns_an_expired_value_or_the_value_below_it() {
                 assert_eq!(run(&[command]).await[0], *expected, "{command}");
             }
         }
-        assert_eq!(count_runs(&world), 0);
+        // Only the ledger entry of the DEL remains.
+        let head = world.monitor.list_heads().remove(0);
+        let parts = head.tree.runs.iter().flat_map(|run| &run.parts);
+        let counts = parts.map(|part| (part.summary.record_count, part.summary.request_count));
+        assert_eq!(Vec::from_iter(counts), [(1, 1)]);
     });
     expect_success("expiry", &report);
 }
