@@ -129,7 +129,7 @@ fn find_destination(node: &Node, layout: &Layout, namespace: NamespaceId) -> Des
     let view = node.view.lock();
     let find_address = |key: Option<NodeKey>| {
         let member = view.get_member(key.filter(|key| *key != node.key)?)?;
-        member.is_live().then(|| Arc::from(member.address.as_str()))
+        node.can_route_to(member).then(|| Arc::from(member.address.as_str()))
     };
     let target = layout.get_target(namespace);
     if let Some(address) = find_address(view.get_owner(namespace)) {

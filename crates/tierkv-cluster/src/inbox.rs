@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::future::poll_fn;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -108,6 +109,13 @@ impl Inbox {
                     record.node_id,
                 );
             }
+        }
+        let node = &self.node;
+        let is_known = sender.version != MessageVersion::Legacy
+            || node.rpc.is_known_to_legacy_nodes.load(Ordering::Relaxed);
+        if is_known && !node.is_known_to_peers.load(Ordering::Relaxed) {
+            node.is_known_to_peers.store(true, Ordering::Relaxed);
+            node.view_changed.notify_one();
         }
         self.accepted.push_back((message.origin, message.body));
         None

@@ -66,6 +66,8 @@ pub(crate) struct Node {
     pub health: Mutex<Health>,
     pub registration: RegistrationWatch,
     pub admission: Mutex<Admission>,
+    /// Another process has shown that it knows this one, so they use the same store.
+    pub is_known_to_peers: AtomicBool,
     pub supersessions: Supersessions,
     /// Ticks of the peer thread since it last received a reply.
     pub silent_tick_count: AtomicU32,
@@ -123,6 +125,7 @@ impl Node {
             health: Mutex::default(),
             registration: RegistrationWatch::new(registration),
             admission: Mutex::default(),
+            is_known_to_peers: AtomicBool::new(false),
             supersessions: Supersessions::default(),
             silent_tick_count: AtomicU32::new(0),
             is_isolated: AtomicBool::new(false),
@@ -206,6 +209,13 @@ impl Node {
         let member = self.get_local_member();
         member.has_abandoned_cache
             || ![0, self.config.cache_location].contains(&member.cache_location)
+    }
+
+    /// Returns whether clients may be sent to `member`. The registrations in a copy of the bucket name
+    /// the nodes of the original cluster, which the copy's clients must not reach.
+    pub fn can_route_to(&self, member: &Member) -> bool {
+        member.is_live()
+            && (member.key == self.key || self.is_known_to_peers.load(Ordering::Relaxed))
     }
 
     pub fn is_stopped(&self) -> bool {

@@ -152,7 +152,7 @@ fn describe_member(node: &Node, member: &Member) -> NodeInfo {
         port,
         peer_address: member.peer_address,
         state: member.state,
-        is_live: member.is_live(),
+        is_live: node.can_route_to(member),
         is_local: member.key == node.key,
         has_abandoned_cache: member.has_abandoned_cache,
     }
@@ -176,7 +176,7 @@ pub(crate) fn get_topology(node: &Node) -> Topology {
     let mut nodes: Vec<_> = members.iter().map(|member| describe_member(node, member)).collect();
     nodes.sort_by(|left, right| left.node_id.cmp(&right.node_id));
     let find_live_node = |key| {
-        let member = view.get_member(key).filter(|member| member.is_live())?;
+        let member = view.get_member(key).filter(|member| node.can_route_to(member))?;
         nodes.binary_search_by(|info| info.node_id.cmp(&member.node_id)).ok()
     };
     let local_index = nodes.iter().position(|info| info.is_local).expect("the view has this node");

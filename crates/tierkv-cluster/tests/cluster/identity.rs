@@ -6,7 +6,7 @@ use tierkv_format::FeatureSet;
 use tierkv_store::{Fault, FaultRule};
 use tokio::time::{Instant, sleep};
 
-use crate::client::Request;
+use crate::client::{Reply, Request};
 use crate::harness::{
     OPERATOR_INDEX, SECOND, TestCluster, get_peer_address, list_peer_addresses, wait_until,
 };
@@ -74,6 +74,14 @@ async fn nodes_on_a_copy_of_the_bucket_stay_separate() {
         let takeover_count = production.count_takeovers();
 
         copy.start_node(10).await;
+        sleep(5 * SECOND).await;
+        let topology = copy.get_node(10).cluster.get_topology();
+        assert!(topology.nodes.iter().all(|node| node.is_live == node.is_local));
+        assert!(topology.ranges.iter().all(|range| topology.nodes[range.node_index].is_local));
+        for namespace in 0..9 {
+            let reply = copy.send_request(10, namespace, Request::Delete).await;
+            assert!(!matches!(reply, Reply::Moved(_)), "{reply:?}");
+        }
         let config = ClusterConfig { node_id: "node0".into(), ..copy.create_config(11) };
         copy.try_start_node(11, config, 0).await.unwrap();
         for _ in 0..30 {

@@ -214,3 +214,15 @@ fn erasure_is_pending_until_a_dead_node_is_forgotten() {
     crate::harness::run_to_success(&mut forget);
     scenario.wait_until_erased();
 }
+
+#[test]
+fn erasure_is_pending_until_a_replaced_disk_is_confirmed_destroyed() {
+    let (mut scenario, index) = erase_while_a_node_is_down();
+    std::fs::remove_dir_all(scenario.cluster.get_cache_directory(index)).unwrap();
+    scenario.cluster.start_all_nodes();
+    std::thread::sleep(DEADLINE / 2);
+    assert_eq!(scenario.count_complete_receipts(), 0);
+    let arguments = ["node", "forget", &format!("node{index}"), "--former-caches"];
+    crate::harness::run_to_success(&mut scenario.cluster.store.create_command(&arguments));
+    scenario.wait_until_erased();
+}
