@@ -24,8 +24,13 @@ fn check_segment(input: &[u8]) {
     LogMetadata::from_segment(&info, input);
     let bytes = Bytes::copy_from_slice(input);
     let records = decode_segment(&info, bytes.clone()).unwrap_or_default().records;
-    let retention =
-        Retention { now_ms: 100, request_floor_ms: 5, reply_cutoff_ms: 10, ledger_floor_ms: 10 };
+    let retention = Retention {
+        now_ms: 100,
+        request_floor_ms: 5,
+        reply_cutoff_ms: 10,
+        ledger_floor_ms: 10,
+        ledger_commit: Some((10, 10)),
+    };
     records.iter().for_each(|record| drop(record.view().apply_retention(retention)));
     // Compaction and repair pass decoded records to a builder, which requires record order.
     build_segment(&records, Compression::None);

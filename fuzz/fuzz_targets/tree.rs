@@ -74,8 +74,13 @@ async fn check_tree(replaced_key: &str, replacement: &[u8]) {
     let _ = tree.scrub_step(ScrubCursor::new(0)).await;
     let _ = tree.warm_up_step().await;
     let _ = (tree.list_objects().await, tree.get_shape(), tree.estimate_key_count());
-    let retention =
-        Retention { now_ms: 100, request_floor_ms: 5, reply_cutoff_ms: 10, ledger_floor_ms: 10 };
+    let retention = Retention {
+        now_ms: 100,
+        request_floor_ms: 5,
+        reply_cutoff_ms: 10,
+        ledger_floor_ms: 10,
+        ledger_commit: Some((10, 10)),
+    };
     for compaction in tree.plan_compaction(&[]).into_iter().chain(tree.plan_full_compaction()) {
         let allocator = Arc::new(Allocator(env.next_u64().into()));
         if let Ok(Some(edit)) = compaction.run_step(&tree, allocator, retention).await {

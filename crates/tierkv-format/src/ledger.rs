@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use crate::error::FormatError;
 use crate::key::{Key, Position, make_position};
-use crate::record::{Expiry, Record, RecordKind, RecordRef};
+use crate::record::{Expiry, Record, RecordKind, RecordRef, Retention};
 use crate::request::compute_digest;
 
 /// The key of all ledger digests and erasure receipts. Its holder can test guessed keys.
@@ -118,6 +118,14 @@ impl LedgerEntry {
         Record::new(key, RecordKind::Ledger, Expiry::NEVER, words.as_flattened())
     }
 
+    pub(crate) fn apply_retention(self, key: Key<'_>, retention: Retention) -> Option<Record> {
+        if self.visible_ms.is_none() {
+            let (_, time_ms) = retention.ledger_commit.filter(|(batch, _)| self.batch <= *batch)?;
+            return Some(Self { visible_ms: Some(time_ms), ..self }.to_record(key));
+        }
+        (self.get_discard_ms()? < retention.ledger_floor_ms).then(|| Record::new_tombstone(key))
+    }
+
     /// Returns the time that the floor must exceed to discard this entry, or `None` to keep it.
     pub(crate) fn get_discard_ms(self) -> Option<u64> {
         self.visible_ms.filter(|_| self.receipt_ms.is_none())
@@ -148,7 +156,7 @@ pub struct LedgerInfo {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{KeyHasher, Retention};
+    use crate::KeyHasher;
 
     #[test]
     fn entry_keys_are_distinct_and_stay_in_the_slot() {
@@ -187,6 +195,19 @@ mod tests {
                 "LedgerKey(6f9866bd7068434f)"
             ]
         );
+    }
+
+    #[test]
+    fn compaction_gives_a_time_only_to_a_visible_entry_without_one() {
+        let key = Key { position: 1, bytes: b"digest" };
+        let create_record =
+            |visible_ms| LedgerEntry { batch: 7, visible_ms, receipt_ms: None }.to_record(key);
+        let retention = Retention { ledger_commit: Some((7, 50)), ..Retention::default() };
+        let results = [None, Some(10)]
+            .map(|time_ms| create_record(time_ms).view().apply_retention(retention));
+        assert_eq!(results, [Ok(Some(create_record(Some(50)))), Ok(None)]);
+        let earlier = Retention { ledger_commit: Some((6, 50)), ..retention };
+        assert_eq!(create_record(None).view().apply_retention(earlier), Ok(None));
     }
 
     #[test]

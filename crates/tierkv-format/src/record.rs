@@ -93,6 +93,8 @@ pub struct Retention {
     pub reply_cutoff_ms: u64,
     /// Ledger entries that became visible earlier are dropped, except those of ERASE.
     pub ledger_floor_ms: u64,
+    /// A batch and a time at which it was visible, for ledger entries that reached a run without one.
+    pub ledger_commit: Option<(u64, u64)>,
 }
 
 /// A view of one well-formed encoded record.
@@ -222,9 +224,7 @@ impl<'a> RecordRef<'a> {
                     .apply_retention(self.get_key(), retention))
             }
             RecordKind::Ledger => Ok(LedgerEntry::from_record(self)?
-                .and_then(LedgerEntry::get_discard_ms)
-                .filter(|time_ms| *time_ms < retention.ledger_floor_ms)
-                .map(|_| Record::new_tombstone(self.get_key()))),
+                .and_then(|entry| entry.apply_retention(self.get_key(), retention))),
             RecordKind::Tombstone | RecordKind::Damaged => Ok(None),
         }
     }

@@ -20,6 +20,7 @@ mod statistics;
 mod store;
 mod traffic;
 mod upload;
+mod upload_gate;
 mod verified_read;
 
 pub use backend::{

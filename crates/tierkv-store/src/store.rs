@@ -13,18 +13,24 @@ use crate::error::StoreError;
 use crate::executor::{Call, Executor};
 use crate::merge::Merger;
 use crate::statistics::StoreStatistics;
+use crate::upload_gate::UploadGate;
 
 /// Access to one cluster's objects. Any runtime may call it, and every call has a deadline.
 #[derive(Clone)]
 pub struct Store {
     pub(crate) executor: Arc<Executor>,
     pub(crate) merger: Arc<Merger>,
+    pub(crate) upload_gate: Arc<UploadGate>,
 }
 
 impl Store {
     pub fn new(env: Env, backend: Arc<dyn Backend>, config: StoreConfig) -> Self {
         let executor = Arc::new(Executor::new(env, backend, config));
-        Self { merger: Arc::new(Merger::new(executor.clone())), executor }
+        Self {
+            merger: Arc::new(Merger::new(executor.clone())),
+            executor,
+            upload_gate: Arc::default(),
+        }
     }
 
     /// Reads a whole object with a request that starts after this call. Never merged with another.

@@ -120,10 +120,15 @@ impl Store {
         condition: &Condition,
         on_stored: Option<mpsc::UnboundedSender<ObjectMetadata>>,
     ) -> Result<Option<ObjectMetadata>, StoreError> {
+        let is_create = call.is_repeatable;
         let send = |backend: Arc<dyn Backend>, key: String| {
+            let gate = is_create.then(|| self.upload_gate.clone());
             let (upload, condition, on_stored) =
                 (upload.clone(), condition.clone(), on_stored.clone());
             async move {
+                if let Some(gate) = gate {
+                    gate.wait_until_open().await;
+                }
                 match backend.put(&key, &upload, &condition).await {
                     Err(BackendError::PreconditionFailed) => Ok(None),
                     Err(error) => Err(error),

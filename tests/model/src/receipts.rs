@@ -122,6 +122,10 @@ impl Protocol for Receipts {
             state.receipt_time.get_or_insert(state.time);
         });
         steps.add(0, "writes the same value again", |state| state.bucket.key = StoredKey::Readable);
+        if state.bucket.key == StoredKey::Readable && state.bucket.erase_time < state.receipt_time {
+            steps
+                .add(0, "deletes the restored value", |state| state.bucket.key = StoredKey::Hidden);
+        }
         steps.add(1, "caches the value", |state| {
             state.has_cached_copy |= state.bucket.key == StoredKey::Readable
         });
@@ -142,6 +146,8 @@ impl Protocol for Receipts {
                 steps.add(ENVIRONMENT, "the copy is restored, which takes time", |state| {
                     (state.bucket, state.confirmation, state.is_restored) = (backup, None, true);
                     state.time += 1;
+                    // Each node purges what the head does not name before it serves again.
+                    state.has_cached_copy &= backup.key != StoredKey::Absent;
                 });
             }
         }

@@ -87,6 +87,11 @@ impl Ledger {
         &self.key
     }
 
+    /// Returns a batch, no older than those of earlier epochs, and a time at which it was visible.
+    pub fn get_oldest_commit(&self) -> Option<(u64, u64)> {
+        self.timeline.lock().get_oldest_commit()
+    }
+
     fn get_max_skew_ms(&self) -> u64 {
         self.engine.get_settings().max_clock_skew.as_millis() as u64
     }

@@ -98,6 +98,10 @@ impl Timeline {
         }
     }
 
+    pub fn get_oldest_commit(&self) -> Option<(u64, u64)> {
+        self.commits.front().copied()
+    }
+
     /// Returns `None` if `batch` is still queued.
     pub fn get_visible_ms(&self, batch: u64) -> Option<u64> {
         let index = self.commits.partition_point(|(last_batch, _)| *last_batch < batch);

@@ -51,6 +51,7 @@ impl Namespace {
         Retention {
             now_ms,
             request_floor_ms: manifest.request_floor_ms,
+            ledger_commit: self.ledger.get_oldest_commit(),
             ledger_floor_ms: manifest.ledger.and_then(|ledger| ledger.floor_ms).unwrap_or(0),
             reply_cutoff_ms: manifest
                 .clock_ms

@@ -76,8 +76,13 @@ async fn full_compaction_erases_each_kind_of_obsolete_data() {
     };
     let expiry = Expiry { key_ms: Some(10), ..Expiry::NEVER };
     let expiring = Record::new(hash_key("secret"), RecordKind::String, expiry, b"");
-    let never =
-        Retention { now_ms: 10, request_floor_ms: 10, reply_cutoff_ms: 10, ledger_floor_ms: 10 };
+    let never = Retention {
+        now_ms: 10,
+        request_floor_ms: 10,
+        reply_cutoff_ms: 10,
+        ledger_floor_ms: 10,
+        ledger_commit: Some((10, 10)),
+    };
     let cases = [
         (create_string("key", "secret"), Some(create_string("key", "public")), never),
         (create_string("secret", ""), Some(Record::new_tombstone(hash_key("secret"))), never),

@@ -8,6 +8,7 @@ mod differential;
 mod durability;
 mod erasure;
 mod harness;
+mod ledger_key;
 mod lifecycle;
 mod memory;
 mod model;

@@ -1,6 +1,7 @@
 //! Imports of older copies and erasure receipts, around queued deletes, takeovers and retention.
 
-use tierkv_simulation::erasure::{MarkerClient, Removal};
+use tierkv_simulation::erasure::{MarkerClient, Removal, find_marker};
+use tierkv_simulation::failure::Check;
 use tierkv_simulation::import::{CopiedRow, ImportClient};
 use tierkv_simulation::recovery::check_erasure;
 use tierkv_simulation::resp::Reply;
@@ -100,5 +101,35 @@ fn successor_deletes_the_replaced_objects_before_a_receipt_is_complete() {
         markers.poll_receipts().await;
         world.backend.clear_faults();
         check_erasure(&world, &mut markers).await;
+    });
+}
+
+/// The owner is paused while it retries the upload of a value, and resumes after its erasure.
+#[test]
+fn replaced_process_uploads_nothing_when_it_resumes() {
+    let mut parameters = create_parameters(1);
+    parameters.node.engine.default_settings.erasure_deadline = 10 * SECOND;
+    parameters.node.engine.flush_log_count = 2;
+    check_rule("no_upload_gate", parameters, |world| async move {
+        let (mut stage, mut markers) =
+            (Stage::start(world.clone()).await, MarkerClient::new(&world));
+        world.backend.set_faults([create_rule(Fault::Unavailable, Method::Put, "/table/")]);
+        let marker = markers.store_marker(Removal::Delete).await.unwrap();
+        let (text, process) = (marker.text.clone(), world.get_process(stage.owner));
+        process.pause();
+        world.backend.clear_faults();
+        world.replace_disk(stage.owner);
+        world.start_node(stage.owner);
+        stage.write_keys([0]).await;
+        assert!(markers.remove_marker(marker).await);
+        let has_marker = || find_marker(&world, &text, |_| false).is_some();
+        world.wait_until("the erasure", || !has_marker()).await;
+
+        world.backend.set_faults([create_rule(Fault::Latency(SECOND / 2), Method::Get, "")]);
+        process.resume();
+        sleep(2 * SECOND).await;
+        if has_marker() {
+            world.failures.report(Check::Erasure, "the replaced process stored the marker".into());
+        }
     });
 }

@@ -21,6 +21,7 @@ const REQUIRED_PROBES: &str = "
     engine.cache_fill_skipped engine.compaction_interrupted engine.damaged_manifest_download
     engine.embedded_copy_adopted engine.embedded_log_renamed engine.erasure_completed
     engine.indeterminate_write engine.orphan_found engine.swap_fenced engine.swap_retried
+    engine.import_loads_field_entries engine.imported_row_dropped simulation.import_checked
     engine.void_manifest
     fault.breakpoint fault.clock_freeze fault.clock_jump fault.crash fault.crash_all
     fault.damaged_manifest
