@@ -99,6 +99,7 @@ impl Cluster {
         let mut running = Running { node: node.clone(), directory: directory.clone(), tasks };
         running.spawn_task(gossip::run_gossip(node.clone(), gossip_receiver));
         running.spawn_task(registration_watch::poll_registration(node.clone()));
+        purge::set_upload_gate(&node);
         running.spawn_task(registration_watch::rewrite_on_request(node.clone()));
         registry::add_listed_members(&node).await?;
         running.spawn_task(legacy::wait_for_recognition(node.clone()));

@@ -62,6 +62,14 @@ async fn purge_registered_nodes(node: &Arc<Node>, namespace: NamespaceId) -> boo
     stream::iter(purges).buffer_unordered(PEER_CONCURRENCY).all(std::future::ready).await
 }
 
+/// No purge reaches a replaced process, so after a pause it must read its registration before it uploads.
+pub(crate) fn set_upload_gate(node: &Arc<Node>) {
+    let weak_node = Arc::downgrade(node);
+    node.store.set_upload_gate(move || {
+        weak_node.upgrade().is_none_or(|node| node.registration.has_recent_read())
+    });
+}
+
 /// Drops all cached data that the heads no longer name. Returns the namespaces for which it failed.
 pub(crate) async fn purge_local_caches(
     node: &Node,

@@ -73,9 +73,7 @@ impl Transaction {
             let entries = entry_groups.next().unwrap_or_default();
             let mut arguments: Vec<&[u8]> = Vec::with_capacity(12 + 2 * entries.len());
             arguments.extend([b"IMPORT", row.key, filter.source_time_ms.as_bytes()]);
-            if filter.accepts_lost_deletes {
-                arguments.push(b"ACCEPTLOST");
-            }
+            arguments.extend(&filter.keywords);
             if let Some(expiry_ms) = &expiry_ms {
                 arguments.extend([b"PXAT", expiry_ms.as_bytes()]);
             }
@@ -109,7 +107,7 @@ impl Transaction {
 /// Selects the deletes that drop a row.
 struct Filter {
     source_time_ms: String,
-    accepts_lost_deletes: bool,
+    keywords: Vec<&'static [u8]>,
 }
 
 /// It is sent only after the previous chunk has applied, so the last row of a key wins.
@@ -136,11 +134,11 @@ pub struct ChunkBuilder {
 }
 
 impl ChunkBuilder {
-    pub fn new(id: ImportId, accepts_lost_deletes: bool, sender: SyncSender<Chunk>) -> Self {
+    pub fn new(id: ImportId, keywords: Vec<&'static [u8]>, sender: SyncSender<Chunk>) -> Self {
         let request_id = id.format_request_id(0);
         Self {
             id,
-            filter: Filter { source_time_ms: String::new(), accepts_lost_deletes },
+            filter: Filter { source_time_ms: String::new(), keywords },
             sender,
             chunk: Chunk::default(),
             chunk_index: 0,

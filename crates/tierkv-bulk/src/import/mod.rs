@@ -60,7 +60,7 @@ pub fn import_files(
     }
 
     let (chunk_sender, chunks) = sync_channel(0);
-    let builder = ChunkBuilder::new(state.id, options.accept_lost_deletes, chunk_sender);
+    let builder = ChunkBuilder::new(state.id, options.list_filter_keywords(), chunk_sender);
     let mut mapper = RowMapper::new(builder, &options.mapping, state.id.start_ms);
     let result = std::thread::scope(|scope| {
         let files = &files;

@@ -73,6 +73,9 @@ pub struct ImportOptions {
     /// deleted keys may return
     #[arg(long)]
     pub(super) accept_lost_deletes: bool,
+    /// Import rows that a later FLUSHALL removed. Keys and fields that were deleted otherwise stay deleted
+    #[arg(long)]
+    pub(super) undo_flushall: bool,
     /// Import an export without a manifest, as tierkv 0.1.0 wrote. Missing or damaged files go unnoticed
     #[arg(long)]
     pub(super) accept_unverified_export: bool,
@@ -101,4 +104,15 @@ fn parse_unix_ms(text: &str) -> Result<u64, &'static str> {
     let time = chrono::DateTime::parse_from_rfc3339(text).ok();
     (time.and_then(|time| time.timestamp_millis().try_into().ok()))
         .ok_or("expected a time with its UTC offset, such as 2026-05-01T08:00:00Z")
+}
+
+impl ImportOptions {
+    /// Returns the options of IMPORT that relax its filter.
+    pub(super) fn list_filter_keywords(&self) -> Vec<&'static [u8]> {
+        let keywords = [
+            self.accept_lost_deletes.then_some("ACCEPTLOST"),
+            self.undo_flushall.then_some("IGNOREFLUSH"),
+        ];
+        keywords.into_iter().flatten().map(str::as_bytes).collect()
+    }
 }

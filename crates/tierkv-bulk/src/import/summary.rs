@@ -58,7 +58,7 @@ impl ImportSummary {
         ensure!(
             self.flushed_row_count == 0,
             "a FLUSHALL after the source time dropped {} rows; if the data is newer than the \
-             FLUSHALL, pass its --source-time",
+             FLUSHALL, pass its --source-time, or else --undo-flushall",
             self.flushed_row_count
         );
         ensure!(self.bad_row_count == 0, "rows that were not imported: {}", self.bad_row_count);

@@ -48,6 +48,7 @@ pub struct ImportRow<'a> {
     pub key: &'a [u8],
     pub source_ms: u64,
     pub accepts_lost_deletes: bool,
+    pub ignores_flushall: bool,
     mode: Mode,
     expiry_ms: Option<u64>,
     removed_fields: Arguments<'a>,
@@ -75,7 +76,7 @@ impl<'a> ImportRow<'a> {
     pub fn parse(arguments: Arguments<'a>) -> Result<Self, CommandError> {
         let mut rest = arguments.skip(2);
         let source_ms = take_unsigned(&mut rest)?;
-        let (mut accepts_lost_deletes, mut expiry_ms) = (false, None);
+        let (mut accepts_lost_deletes, mut ignores_flushall, mut expiry_ms) = (false, false, None);
         let (mut removed_fields, mut arguments_per_field) = (rest.take(0), 2);
         let mode = loop {
             let keyword = take_arguments(&mut rest, 1)?.get(0);
@@ -88,6 +89,8 @@ impl<'a> ImportRow<'a> {
                 break Mode::Replace;
             } else if is_keyword("acceptlost") {
                 accepts_lost_deletes = true;
+            } else if is_keyword("ignoreflush") {
+                ignores_flushall = true;
             } else if is_keyword("fieldpxat") {
                 arguments_per_field = 3;
             } else if is_keyword("pxat") && expiry_ms.is_none() {
@@ -110,6 +113,7 @@ impl<'a> ImportRow<'a> {
             key: arguments.get(1),
             source_ms,
             accepts_lost_deletes,
+            ignores_flushall,
             mode,
             expiry_ms,
             removed_fields,

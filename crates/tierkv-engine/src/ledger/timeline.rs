@@ -14,12 +14,14 @@ use tierkv_runtime::instrument::is_bug_planted;
 const MAX_COMMIT_COUNT: usize = 1024;
 
 /// An older copy of the data, such as an export.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Source {
     /// At or before the source's first read, in Unix milliseconds. Zero if unknown.
     pub time_ms: u64,
     /// Use the source even if the ledger may lack deletions that followed it.
     pub accepts_lost_deletes: bool,
+    /// Undoes a mistaken FLUSHALL. All other deletions still apply.
+    pub ignores_flushall: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -182,7 +184,7 @@ mod tests {
     }
 
     fn check_source(timeline: &Timeline, time_ms: u64) -> Result<u64, SourceError> {
-        timeline.get_cutoff_ms(Source { time_ms, accepts_lost_deletes: false }, 2000, 10)
+        timeline.get_cutoff_ms(Source { time_ms, ..Source::default() }, 2000, 10)
     }
 
     #[test]

@@ -202,7 +202,7 @@ impl Transaction {
             self.get(entry_key).is_some_and(|record| ledger.is_deleted_since(record, cutoff_ms))
         };
         let [deleted, erased, summary] = ledger.get_key().compute_row_keys(key);
-        if ledger.is_cleared_since(cutoff_ms) {
+        if !source.ignores_flushall && ledger.is_cleared_since(cutoff_ms) {
             return RowFilter::Cleared;
         } else if is_deleted(deleted.view()) || is_deleted(erased.view()) {
             record_probe("engine.imported_row_dropped");

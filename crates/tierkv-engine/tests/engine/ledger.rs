@@ -38,11 +38,13 @@ async fn try_filter_row(node: &Node, key: &str, source: Source) -> Result<String
 }
 
 async fn filter_row(node: &Node, key: &str, time_ms: u64) -> Result<String, SourceError> {
-    try_filter_row(node, key, Source { time_ms, accepts_lost_deletes: false }).await
+    try_filter_row(node, key, Source { time_ms, ..Source::default() }).await
 }
 
 async fn filter_row_below_floor(node: &Node, key: &str) -> String {
-    try_filter_row(node, key, Source { time_ms: 0, accepts_lost_deletes: true }).await.unwrap()
+    try_filter_row(node, key, Source { accepts_lost_deletes: true, ..Source::default() })
+        .await
+        .unwrap()
 }
 
 async fn erase_key(node: &Node, key: &str) -> String {

@@ -7,7 +7,11 @@ use tierkv_format::KeyHasher;
 use super::write::TransactionKeyspace;
 
 fn get_source(row: &ImportRow<'_>) -> Source {
-    Source { time_ms: row.source_ms, accepts_lost_deletes: row.accepts_lost_deletes }
+    Source {
+        time_ms: row.source_ms,
+        accepts_lost_deletes: row.accepts_lost_deletes,
+        ignores_flushall: row.ignores_flushall,
+    }
 }
 
 /// Makes `request` load the ledger entries for [`run_import`], which reports malformed `arguments`.

@@ -175,4 +175,10 @@ async fn flushall_drops_earlier_sources_and_entries_are_no_keys() {
     client.check_steps(false, &[("FLUSHALL", "+OK"), (&import, ":-2")]).await;
     let later_import = format!("IMPORT kept {} STRING 1", wait_for_source_time(&mut client).await);
     client.check_steps(false, &[(&import, ":-2"), ("DBSIZE", ":0"), (&later_import, ":0")]).await;
+    let steps = [
+        ("IMPORT kept 0 IGNOREFLUSH STRING 1", ":0"),
+        ("IMPORT absent 0 IGNOREFLUSH STRING 1", ":-1"),
+        ("IMPORT row 0 IGNOREFLUSH MERGE field 1 other 2", ":1"),
+    ];
+    client.check_pipeline(&steps).await;
 }

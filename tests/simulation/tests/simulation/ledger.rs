@@ -116,6 +116,7 @@ fn replaced_process_uploads_nothing_when_it_resumes() {
         world.backend.set_faults([create_rule(Fault::Unavailable, Method::Put, "/table/")]);
         let marker = markers.store_marker(Removal::Delete).await.unwrap();
         let (text, process) = (marker.text.clone(), world.get_process(stage.owner));
+        stage.write_keys([0, 0]).await;
         process.pause();
         world.backend.clear_faults();
         world.replace_disk(stage.owner);
@@ -127,9 +128,11 @@ fn replaced_process_uploads_nothing_when_it_resumes() {
 
         world.backend.set_faults([create_rule(Fault::Latency(SECOND / 2), Method::Get, "")]);
         process.resume();
-        sleep(2 * SECOND).await;
-        if has_marker() {
-            world.failures.report(Check::Erasure, "the replaced process stored the marker".into());
+        for _ in 0..200 {
+            sleep(SECOND / 100).await;
+            if has_marker() {
+                world.failures.report(Check::Erasure, "the marker is stored again".into());
+            }
         }
     });
 }

@@ -30,6 +30,9 @@ fn older_export_restores_no_deleted_key_or_field() {
     fixture.run_command("FLUSHALL");
     fixture.assert_import_fails("export", "a FLUSHALL after the source time");
     fixture.assert_hash("changed", "");
+    assert_eq!(fixture.run_import("export --undo-flushall"), format_summary(2, 2, 1));
+    fixture.assert_hash("erased", "");
+    fixture.assert_hash("reduced", "b=2");
 }
 
 #[test]

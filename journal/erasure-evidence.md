@@ -1,0 +1,46 @@
+# Erasure as evidence
+
+## Receipts
+
+A receipt of 0.1.0 was a bare time, so ERASURE said `complete` for a mistyped key, and for a key that a backup had restored.
+
+| Check | What still passes with only this and the ones above |
+|---|---|
+| A keyed tag of cluster, time and key | A restored backup: it has the same secret |
+| The ledger has an ERASE no older than the receipt | A restore and a second ERASE: the first receipt completes while the restored bytes exist |
+| The erased time has passed the *latest* ERASE | A client or an old importer that writes the value again |
+| The key has no record | A value that was written again and deleted, between its compaction and the next cycle |
+
+The last check also refuses a key that has legitimate new data, because ERASE is blind and cannot compare values. It is an error and not
+`pending`, so that a polling loop ends. Counting later DELs would close the remaining case, but a periodic DEL of an absent key would then
+keep a receipt pending forever. Such a value is a new version with its own deadline.
+
+Receipts of 0.1.0 cannot be bound afterwards. Accepting them for absent keys would still confirm a mistyped key, so they are refused after the upgrade.
+
+The first run of the model failed: a value written after the erasure stayed in a cache when a restore removed it from the bucket. The model
+lacked the purge that each node does at its start, so the claim depends on stopping all nodes for a restore.
+
+## Cycles
+
+One loop ran all steps, and retried them together. A failing listing repeated the merge, an undeletable object stopped all later cycles,
+and a takeover forgot a merge that waited for a peer. Now one task merges and publishes that, and another confirms.
+
+That alone did not help when a store fails a whole DELETE request for one key. Failed keys are now retried in eight separate
+requests. The test still failed, because cache eviction, which must precede a deletion, was outside the retry loop.
+
+Three nodes of an unoptimized build on the S3 stand-in, a 40 s deadline, 1,200 deletes, one run each:
+
+| Fault | Values past the deadline | Uploads, as a multiple of the data |
+|---|---|---|
+| None | 0 | 5.0 |
+| One undeletable object | 0 (0.1.0: 197) | 5.0 |
+| Listings fail | 0 | 4.7 (0.1.0: 1.4 times its healthy run) |
+| A read-only cache disk | 0 | 4.8 (0.1.0: 1.8 times) |
+
+## Late uploads
+
+A replaced process retried its upload as soon as it resumed. Uploads now wait for the registration read that already guards its reads.
+
+For a PUT that the network delays, the default wait of an hour exceeds a signature's validity. Rejected for shorter deadlines: more orphan scans after
+completion, since the PUT's arrival is unrelated to that time; and an empty object in place of each upload that got no reply, which would make
+the late create fail but needs its own collection.
