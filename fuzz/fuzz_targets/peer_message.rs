@@ -2,6 +2,9 @@
 #![no_main]
 
 #[allow(dead_code)]
+#[path = "../../crates/tierkv-cluster/src/clients/message.rs"]
+mod clients;
+#[allow(dead_code)]
 #[path = "../../crates/tierkv-cluster/src/message.rs"]
 mod message;
 

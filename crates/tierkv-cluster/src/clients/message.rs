@@ -1,6 +1,7 @@
 //! The peer messages that serve clients' commands. See `docs/formats/peer-messages.md`.
 
-use super::write_order::WriteSummary;
+use tierkv_format::Position;
+
 use crate::message::Body;
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -48,4 +49,14 @@ pub(crate) struct ClearToken {
     /// The process to which `clear_count` and `uptime_ms` belong.
     #[prost(fixed64, tag = "5")]
     pub process_id: u64,
+}
+
+/// Identifies a write without its keys or values.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct WriteSummary {
+    #[prost(fixed64, repeated, tag = "1")]
+    pub positions: Vec<Position>,
+    /// A keyed hash of the arguments.
+    #[prost(fixed64, tag = "2")]
+    pub digest: u64,
 }

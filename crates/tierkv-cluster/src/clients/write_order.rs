@@ -14,7 +14,7 @@ use tierkv_runtime::instrument::record_probe;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
-use super::message::RequestKind;
+use super::message::{RequestKind, WriteSummary};
 use super::{ClientSupport, has_client_requests};
 use crate::member::NodeKey;
 use crate::rpc::{Attempts, Origin};
@@ -30,16 +30,6 @@ const MAX_TRACKED_KEY_COUNT: usize = 64 * 1024;
 const MAX_TRACKED_REDIRECT_COUNT: usize = 64 * 1024;
 const MAX_KEY_REDIRECT_COUNT: usize = 1024;
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
-
-/// Identifies a write without its keys or values.
-#[derive(Clone, PartialEq, prost::Message)]
-pub struct WriteSummary {
-    #[prost(fixed64, repeated, tag = "1")]
-    pub positions: Vec<Position>,
-    /// A keyed hash of the arguments.
-    #[prost(fixed64, tag = "2")]
-    pub digest: u64,
-}
 
 /// The node that redirected a write, or `None` for one that came directly.
 type Source = Option<NodeKey>;
