@@ -140,7 +140,12 @@ async fn serve_connection(mut stream: TcpStream, service: Arc<Service>) {
     let hang = Notify::new();
     let handler = service_fn(|request| async {
         match handle_request(service.clone(), request).await {
-            Outcome::Reply(response) => Ok(response),
+            Outcome::Reply(mut response) => {
+                // The date that hyper caches does not follow a clock that steps back.
+                let date = httpdate::fmt_http_date(std::time::SystemTime::now());
+                crate::response::set_header(&mut response, "date", date);
+                Ok(response)
+            }
             Outcome::Close => Err(io::Error::other("lost_ack")),
             Outcome::Hang => {
                 hang.notify_one();

@@ -232,7 +232,14 @@ impl Session {
                 if id == CommandId::Unwatch {
                     self.take_watches();
                 }
-                let now_ms = self.worker.server.env.get_unix_ms();
+                // `tierkv import` derives its TTLs and request IDs from `TIME`.
+                let time = self.worker.server.engine.get_time_source().get_time();
+                if id == CommandId::Time && time.is_disputed() {
+                    return Err(Refusal::Fixed(
+                        "UNAVAILABLE the clocks disagree; see `tierkv status`",
+                    ));
+                }
+                let now_ms = time.now_ms;
                 client::run_stateless_command(id, arguments, now_ms, &mut self.get_writer())?;
             }
         }

@@ -157,6 +157,8 @@ async fn only_commands_that_depend_on_the_disputed_interval_fail() {
         ("PERSIST short", DISPUTED),
         ("GET long", "$1"),
         ("TTL long", DISPUTED),
+        ("TIME", DISPUTED),
+        ("PING", "+PONG"),
         ("INCR long", ":2"),
         ("HGET row a", DISPUTED),
         ("HGET row b", "$2"),
