@@ -35,6 +35,9 @@ no format feature to stay safe.
 The activation builds that run before it serves, which removed all damage handling from the memtables. At first only a background task
 rebuilt it, and the first reads after a restart on a healthy store still got `CORRUPT`. Now the activation also tries for 500 ms.
 
+After six hours of failed reads the run is released for merging, so that erasure continues, but only if one log with a known digest is
+missing: that range can still be withdrawn exactly. Any other provisional run waits for its logs or for `repair --drop-damaged`.
+
 With three logs of 50 keys over 10,000 older ones, and every download of them damaged in the same bit:
 
 | | `CORRUPT` during the fault | Afterwards |

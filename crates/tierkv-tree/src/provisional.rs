@@ -64,6 +64,13 @@ impl ProvisionalRun {
         self.is_covered_by(log) && log.damaged != self.list_ranges(log.entry.segment.id)
     }
 
+    /// Returns whether the owner could still withdraw this run's damage after a merge. The order of
+    /// versions under the ranges of several logs would be lost.
+    pub fn is_withdrawable_after_merge(&self) -> bool {
+        let mut infos = self.0.damage.iter().map(|range| range.info);
+        infos.all(|info| info.filter.is_some() && info.object == self.0.damage[0].info.object)
+    }
+
     /// Returns the edit that gives the logs up. Their ranges become recorded damage of an ordinary
     /// run, which compaction merges.
     pub fn confirm_damage(&self) -> TreeEdit {

@@ -85,8 +85,12 @@ impl Tree {
 
     /// Forgets the objects that this version does not name, and adds those that it records as damaged.
     fn update_suspects(&self) {
-        let recorded_objects: BTreeSet<_> =
-            self.runs.iter().flat_map(|run| run.list_withdrawable_objects()).collect();
+        let recorded_objects: BTreeSet<_> = self
+            .runs
+            .iter()
+            .flat_map(|run| run.list_rechecked_damage())
+            .map(|damage| damage.object)
+            .collect();
         if !recorded_objects.is_empty() || !self.source.suspects.lock().is_empty() {
             let read_objects = self.list_read_objects().map(|object| object.id).collect();
             self.source.suspects.lock().update_objects(

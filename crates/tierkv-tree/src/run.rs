@@ -242,12 +242,12 @@ impl Run {
             .filter(|damage| is_withdrawable(damage, &self.damage))
     }
 
-    /// Returns the objects whose recorded ranges the owner withdraws once they are intact. A log range
+    /// Returns the table and log ranges that the owner withdraws once they are readable. A log range
     /// without a filter may be from release 0.1.0, whose records are ambiguous, so it needs `repair`.
-    pub fn list_withdrawable_objects(&self) -> impl Iterator<Item = SegmentId> {
+    pub fn list_rechecked_damage(&self) -> impl Iterator<Item = DamageInfo> {
         let logs = self.damage.iter().map(|range| range.info);
         let logs = logs.filter(|damage| self.is_recorded_log(damage) && damage.filter.is_some());
-        self.list_withdrawable_damage().chain(logs).map(|damage| damage.object)
+        self.list_withdrawable_damage().chain(logs)
     }
 
     /// Returns whether `damage`, a range of this run, stands for the unreadable records of a log.

@@ -38,7 +38,7 @@ impl Namespace {
     }
 
     /// Rebuilds `run` if more of its logs is readable, or gives them up once all have failed for
-    /// the store's confirmation time.
+    /// the store's confirmation time, if that can be undone.
     async fn recover_logs(
         self: &Arc<Self>,
         run: &ProvisionalRun,
@@ -67,7 +67,10 @@ impl Namespace {
         for log in logs.iter().filter(|log| log.damaged.is_empty()) {
             evidence.remove(&log.entry.segment.id);
         }
-        if !failed_ids.is_empty() && failed_ids.iter().all(|id| evidence[id].is_confirmed()) {
+        if run.is_withdrawable_after_merge()
+            && !failed_ids.is_empty()
+            && failed_ids.iter().all(|id| evidence[id].is_confirmed())
+        {
             self.publish_edit(run.confirm_damage(), self.create_upload_scope()).await?;
             self.get_tree()?.schedule_rechecks();
             for id in failed_ids {

@@ -28,7 +28,7 @@ impl Tree {
     /// Returns whether a merge could put a withdrawable range of `run` in one run with a range that
     /// overlaps it, after which it could never be withdrawn.
     fn has_overlapped_damage(&self, run: &Run) -> bool {
-        run.list_withdrawable_damage().any(|damage| {
+        run.list_rechecked_damage().any(|damage| {
             let others = self.runs.iter().filter(|other| other.id != run.id);
             let mut ranges = others.flat_map(|other| &other.damage);
             ranges.any(|range| overlaps(&range.info.get_positions(), &damage.get_positions()))

@@ -155,8 +155,8 @@ impl Tree {
             return None;
         }
         self.list_run_groups().filter(|group| !group.iter().any(&is_busy)).find_map(|group| {
-            let mut recorded = group.iter().flat_map(|run| run.list_withdrawable_objects());
-            let object = recorded.find(|object| objects.contains(object))?;
+            let mut ranges = group.iter().flat_map(|run| run.list_rechecked_damage());
+            let object = ranges.find(|damage| objects.contains(&damage.object))?.object;
             Some(Compaction { job: Job::Withdrawal(object), ..Compaction::resume(group) })
         })
     }

@@ -89,11 +89,7 @@ impl Injection {
 
     pub(super) async fn send_wrong_replies(&mut self, fault: Fault, index: usize) {
         self.world.damage_oracle.start_wrong_replies();
-        // Only `tierkv repair` withdraws the recorded damage of a log.
-        let key_contains = match self.world.parameters.node.store.damage_confirmation_time {
-            Duration::ZERO => "/table/",
-            _ => self.random.choose(&["", "/manifest/", "/log/", "/table/"]),
-        };
+        let key_contains = self.random.choose(&["", "/manifest/", "/log/", "/table/"]);
         let rule = FaultRule::new(fault)
             .with_key(key_contains)
             .with_probability(self.random.choose(&[0.3, 0.8, 1.0, 1.0]));
