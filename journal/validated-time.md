@@ -49,3 +49,5 @@ options below were compared in the `validated_time` model or by argument, not by
 - Reading the statistics updated the validator, so the simulation's monitor hid the gaps of paused nodes.
 - Stamping ledger entries with the upper end is safe, but a store that is a year fast would then block imports for a year.
   Entries get their time from the first commit after the dispute.
+- An undisputed time is no upper bound either. A random seed let a wall clock step back 1.4 s, and an import restored a deleted
+  field. Ledger times now also respect the upper end of the store's date.

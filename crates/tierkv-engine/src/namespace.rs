@@ -84,7 +84,7 @@ impl Namespace {
     pub(crate) fn new(engine: Arc<Engine>, head: Head, visible: Visible) -> Self {
         let manifest = head.manifest.clone();
         let clock = NamespaceClock::new(engine.time_source.clone(), manifest.clock_ms);
-        let ledger = Ledger::new(engine.clone(), &manifest, clock.get_time());
+        let ledger = Ledger::new(engine.clone(), &manifest, clock.get_deletion_time_ms());
         Self {
             id: manifest.namespace as NamespaceId,
             epoch: manifest.epoch,
@@ -192,8 +192,8 @@ impl Namespace {
     /// Announces a swap. The sequence number is announced first, by [`Self::set_published_head`].
     pub(crate) fn set_published(&self, published: Published) {
         self.published_clock_ms.store(published.manifest.clock_ms, Ordering::SeqCst);
-        // A disputed clock may lag. Until a later swap gives them a time, deletions apply to every source.
-        if let Some(now_ms) = self.get_time().get_undisputed_ms() {
+        // Until a later swap gives them a time, deletions apply to every source.
+        if let Some(now_ms) = self.clock.get_deletion_time_ms() {
             self.ledger.record_visible_batches(published.manifest.last_batch, now_ms);
         }
         self.published.send_replace(published);

@@ -78,6 +78,15 @@ impl NamespaceClock {
         TimeBounds { now_ms, latest_ms }
     }
 
+    /// Returns a time that is at most `max_clock_skew` before the true time, if one is known. The
+    /// clock itself can lag further: in a dispute, or through an error that a date does not reveal.
+    pub fn get_deletion_time_ms(&self) -> Option<u64> {
+        let now_ms = self.get_time().get_undisputed_ms()?;
+        let store_ms = self.source.get_store_bound_ms()?;
+        // A later date starts a dispute at the next update.
+        (store_ms <= now_ms + MAX_CLOCK_LEAD_MS).then_some(now_ms.max(store_ms))
+    }
+
     /// Returns the highest `now_ms` so far. It reads no clock.
     #[inline]
     pub fn get_observed_time_ms(&self) -> u64 {

@@ -110,6 +110,13 @@ impl TimeSource {
         self.state.lock().time.get_disputed_ms()
     }
 
+    /// Returns the latest time that the store's clock can show, minus `max_clock_skew`.
+    pub(super) fn get_store_bound_ms(&self) -> Option<u64> {
+        let (sample, now) = (self.store.get_clock_sample()?, Instant::now());
+        let is_usable = self.state.lock().validator.is_sample_usable(&sample, now);
+        is_usable.then(|| sample.get_range_ms(now).end().saturating_sub(self.get_max_skew_ms()))
+    }
+
     pub(super) fn get_max_skew_ms(&self) -> u64 {
         self.max_skew_ms.load(Ordering::Relaxed)
     }

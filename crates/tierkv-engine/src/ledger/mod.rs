@@ -70,11 +70,10 @@ impl Engine {
 }
 
 impl Ledger {
-    /// `time` is at or after the last instant at which a former owner served a read.
-    pub fn new(engine: Arc<Engine>, manifest: &Manifest, time: crate::TimeBounds) -> Arc<Self> {
+    /// `now_ms` is at or after the last instant at which a former owner served a read.
+    pub fn new(engine: Arc<Engine>, manifest: &Manifest, now_ms: Option<u64>) -> Arc<Self> {
         let key = engine.get_ledger_key();
-        let timeline =
-            Timeline::new(manifest, key.get_fingerprint(), time.get_undisputed_ms()).into();
+        let timeline = Timeline::new(manifest, key.get_fingerprint(), now_ms).into();
         Arc::new(Self { engine, key, is_recording: manifest.ledger.is_some().into(), timeline })
     }
 
@@ -156,10 +155,13 @@ impl Namespace {
         record_probe("engine.ledger_floor_reset");
         // A queued deletion may lack its entry, so the floor must follow its commit.
         self.wait_for_queued_writes().await?;
-        while self.get_time().is_disputed() {
-            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
-        }
-        self.ledger.timeline.lock().set_floor(self.get_time_ms() + 1);
+        let now_ms = loop {
+            match self.clock.get_deletion_time_ms() {
+                Some(now_ms) => break now_ms,
+                None => tokio::time::sleep(std::time::Duration::from_secs(1)).await,
+            }
+        };
+        self.ledger.timeline.lock().set_floor(now_ms + 1);
         self.publish_barrier().await
     }
 }

@@ -199,3 +199,27 @@ fn cluster_starts_and_serves_with_a_wrong_store_clock() {
         expect_success(offset_ms, &report);
     }
 }
+
+#[test]
+fn delete_applies_to_an_earlier_source_although_all_clocks_are_slightly_slow() {
+    for (seed, error_ms) in (0..).zip([700, 1400, 1900]) {
+        let report = run_scenario(seed, create_clock_parameters(3), None, |world| async move {
+            shift_clocks(&world, ALL_NODES, -error_ms);
+            let mut stage = Stage::start(world.clone()).await;
+            for _ in 0..20 {
+                stage.client.read_key(0).await;
+                let import = format!("IMPORT {{t0}}row {} STRING old", world.env.get_unix_ms());
+                assert_eq!(
+                    stage.client.send_command(0, "DEL {t0}row").await,
+                    Some(Reply::Integer(0))
+                );
+                sleep(2 * SECOND).await;
+                let reply = stage.client.send_command(0, &import).await;
+                assert!(!matches!(reply, None | Some(Reply::Error(_))), "{reply:?}");
+                assert_eq!(stage.client.send_command(0, "GET {t0}row").await, Some(Reply::Null));
+                sleep(SECOND / 3).await;
+            }
+        });
+        expect_success(error_ms, &report);
+    }
+}
