@@ -18,7 +18,7 @@ use tokio_util::task::TaskTracker;
 
 use crate::config::ServerConfig;
 use crate::connection::{PollMonitor, RecentWrites, WriteScheduler};
-use crate::handlers::ClientInfo;
+use crate::handlers::{ClientInfo, DetachedClients};
 use crate::monitoring::{SlowLog, WorkerMetrics};
 use crate::worker::Worker;
 
@@ -52,6 +52,7 @@ pub struct Server {
     pub(crate) refused_connection_count: AtomicU64,
     pub(crate) last_client_id: AtomicU64,
     pub(crate) clients: Mutex<BTreeMap<u64, ClientInfo>>,
+    pub(crate) detached_clients: Mutex<DetachedClients>,
     pub(crate) slow_log: Mutex<SlowLog>,
     pub(crate) worker_metrics: Mutex<Vec<Arc<Mutex<WorkerMetrics>>>>,
 }
@@ -81,6 +82,7 @@ impl Server {
             refused_connection_count: AtomicU64::new(0),
             last_client_id: AtomicU64::new(0),
             clients: Mutex::default(),
+            detached_clients: Mutex::default(),
             slow_log: Mutex::default(),
             worker_metrics: Mutex::default(),
             config,

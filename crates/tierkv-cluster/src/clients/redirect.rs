@@ -71,7 +71,12 @@ fn has_owner_published(node: &Node, namespace: NamespaceId) -> bool {
             && node.clients.history.lock().get_namespace(namespace).has_changed_while_cut_off)
 }
 
-impl ClientSupport<'_> {
+impl<'a> ClientSupport<'a> {
+    /// Returns the `host:port` by which redirects name this node.
+    pub fn get_local_address(self) -> &'a str {
+        &self.0.config.address
+    }
+
     /// Like [`Worker::wait_for_route`], but holds a request instead of redirecting it to a node that
     /// does not answer. One check of that node may end after `deadline`.
     pub async fn wait_for_live_route(

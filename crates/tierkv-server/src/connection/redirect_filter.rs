@@ -1,6 +1,7 @@
 //! Replaces the redirects that a client cannot follow safely with `UNAVAILABLE`.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use tierkv_runtime::instrument::record_probe;
 
@@ -20,6 +21,8 @@ struct WatchSpan {
 pub(crate) struct RedirectFilter {
     /// The client resends each command by itself after `TRYAGAIN`, in any order.
     pub refuses_try_again: bool,
+    /// If present, a connection that predates a failover is redirected to this node itself.
+    pub local_address: Option<Arc<str>>,
     /// In the order of their sequence numbers.
     spans: VecDeque<WatchSpan>,
 }
@@ -54,15 +57,22 @@ impl RedirectFilter {
         slot: Option<u16>,
         failure: Failure,
     ) -> Failure {
+        self.remove_spans_before(sequence);
         let redirect = match &failure {
             Failure::Redirect(redirect) => redirect,
             // Its code is `TRYAGAIN` too.
             Failure::StaleConnection if self.refuses_try_again => {
-                return Failure::unavailable("this connection predates a failover; reconnect");
+                return match self
+                    .local_address
+                    .clone()
+                    .filter(|_| slot.is_some() && self.spans.is_empty())
+                {
+                    Some(address) => Failure::Redirect(Redirect::Moved(address)),
+                    None => Failure::unavailable("this connection predates a failover; reconnect"),
+                };
             }
             _ => return failure,
         };
-        self.remove_spans_before(sequence);
         if let Some(span) = self.spans.front_mut()
             && span.first_sequence <= sequence
             && Some(span.slot) == slot

@@ -84,6 +84,7 @@ pub(super) fn register_client(worker: &Worker, peer_address: &Arc<str>) -> u64 {
 
 impl Drop for Session {
     fn drop(&mut self) {
+        self.record_detached_client();
         self.worker.server.clients.lock().remove(&self.client_id);
     }
 }
@@ -278,6 +279,10 @@ impl Session {
                     *select(info) = value;
                     Library::from_name(&info.library_name)
                 });
+                self.replies.redirect_filter.local_address =
+                    self.library.needs_redirect_to_reconnect().then(|| {
+                        self.worker.server.cluster.get_client_support().get_local_address().into()
+                    });
                 self.router.has_extended_hold = self.library.reorders_retries();
                 self.replies.redirect_filter.refuses_try_again = self.library.reorders_retries();
                 self.get_writer().write_ok();

@@ -51,6 +51,21 @@ impl Library {
         self == Self::RedisPy
     }
 
+    /// Returns whether a new cluster client may close all its connections until its first use.
+    pub fn detaches_after_start(self) -> bool {
+        self == Self::RedisPy
+    }
+
+    /// Returns whether its cluster scan reloads the slot map after each node, until it has all slots.
+    pub fn tracks_scanned_slots(self) -> bool {
+        self == Self::Glide
+    }
+
+    /// Returns whether it forgets a node that closes its connection, until a redirect names that node.
+    pub fn needs_redirect_to_reconnect(self) -> bool {
+        self == Self::IoRedis
+    }
+
     pub fn reloads_periodically(self) -> bool {
         self == Self::Glide
     }

@@ -27,6 +27,7 @@ use tierkv_format::get_slot;
 use tokio::time::Instant;
 
 pub(crate) use self::client::ClientInfo;
+pub(crate) use self::keyspace::DetachedClients;
 use self::library::Library;
 use self::transaction::{OpenTransaction, WatchedKeys};
 use crate::connection::{
@@ -78,6 +79,8 @@ pub(crate) struct Session {
     /// The client may have loaded its slot map at any time since this version.
     slot_map_version: SlotMapVersion,
     has_sent_cluster_command: bool,
+    /// The sequence number of the latest `COMMAND`.
+    introspection_sequence: Option<u64>,
     /// Set by `CLIENT MAINT_NOTIFICATIONS ON`.
     accepts_notifications: bool,
     transaction: Option<Box<OpenTransaction>>,
@@ -106,6 +109,7 @@ impl Session {
             protocol: Protocol::Resp2,
             library: Library::Unnamed,
             has_sent_cluster_command: false,
+            introspection_sequence: None,
             accepts_notifications: false,
             transaction: None,
             watched_keys: WatchedKeys::default(),
@@ -134,7 +138,8 @@ impl Session {
         }
         self.is_behind_barrier = false;
         if self.write_gate.is_fenced() {
-            self.replies.push_failure(CommandLabel::new(request, None), Failure::StaleConnection);
+            let label = CommandLabel::new(request, request.first_key.map(|key| key.get_slot()));
+            self.replies.push_failure(label, Failure::StaleConnection);
             return Flow::Started;
         }
         let result = match self.check_permission(request) {
@@ -218,6 +223,7 @@ impl Session {
                 self.get_writer().write_verbatim(text);
             }
             CommandId::Command => {
+                self.introspection_sequence = Some(self.replies.get_next_sequence());
                 tierkv_commands::execute_command_introspection(arguments, &mut self.get_writer());
             }
             CommandId::Quit => {

@@ -124,6 +124,19 @@ async fn redis_py_is_told_once_to_reload_its_map() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn redis_py_that_kept_no_connection_gets_all_keys() {
+    let deployment = create_deployment();
+    let nodes: [_; 1] = deployment.start_nodes().await;
+    let (expected, mut keys) = (write_keys(&nodes).await, Vec::new());
+    nodes[0].connect().run_pipeline(&["CLIENT SETINFO LIB-NAME redis-py", "COMMAND"]).await;
+    let _added = add_node(&deployment, &nodes).await;
+    let mut client = nodes[0].connect();
+    client.call("CLIENT SETINFO LIB-NAME redis-py").await;
+    finish_scan(&mut client, 0, &mut keys).await;
+    assert_eq!(sort_distinct(keys), expected);
+}
+
+#[tokio::test(start_paused = true)]
 async fn count_fails_while_a_move_is_pending() {
     let deployment = create_deployment();
     let [node] = deployment.start_nodes().await;

@@ -126,6 +126,33 @@ async fn ioredis_is_held_longer_and_never_told_to_try_again() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn connection_from_before_a_failover_gets_an_error_that_its_library_handles_in_order() {
+    for (library_name, is_watching, expected) in [
+        ("ioredis", false, "-MOVED"),
+        ("ioredis", true, "-UNAVAILABLE"),
+        ("GlidePy", false, "-UNAVAILABLE"),
+    ] {
+        let deployment = Deployment::default();
+        let [crashed, nodes @ ..] = deployment.start_nodes::<3>().await;
+        let key = crashed.find_owned_key();
+        let mut clients =
+            [connect_as(&nodes[0], library_name).await, connect_as(&nodes[1], library_name).await];
+        disconnect_node(&deployment, &crashed, &nodes);
+        wait_until(|| nodes.iter().any(|node| is_owner(node, &key))).await;
+        let client = &mut clients[usize::from(is_owner(&nodes[1], &key))];
+        if is_watching {
+            client.call(&format!("WATCH {key}")).await;
+        }
+        client
+            .check_pipeline(&[
+                (&format!("SET {key} 1"), expected),
+                (&format!("DEL {key}"), expected),
+            ])
+            .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn watched_transaction_is_aborted_instead_of_redirected() {
     let [node, _successor] = Deployment::default().start_nodes().await;
     let key = node.find_owned_key();

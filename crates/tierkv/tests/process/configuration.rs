@@ -66,6 +66,8 @@ fn invalid_file_gives_one_line_that_names_the_cause() {
         ("zone = 'eu west'", "zone \"eu west\" must be"),
         ("memory_limit = '1GB'\nmemory_cache = '1GB'", "but memory_limit is"),
         ("listen = '0.0.0.0:7000'", "without authentication"),
+        // The resolver expands this name to 127.0.1.1 without a query.
+        ("advertise = '127.257:7000'\npeer_listen = '0.0.0.0:8000'", "loopback address 127.0.1.1"),
         ("listen = '127.0.0.1:65000'", "--peer-listen"),
         (&"#".repeat(2 << 20), "exceeds the limit"),
     ] {

@@ -6,6 +6,7 @@
 
 mod count;
 mod cursor;
+mod detached_clients;
 mod page;
 mod scan;
 
@@ -18,6 +19,7 @@ use tierkv_format::NamespaceId;
 use tokio::time::{Instant, sleep};
 
 use self::cursor::Cursor;
+pub(crate) use self::detached_clients::DetachedClients;
 use super::library::Library;
 use super::{Flow, HandlerResult, Refusal, Session, get_keyword};
 use crate::connection::{Cost, OperationResult, Request};
@@ -77,6 +79,37 @@ impl Session {
             .then_some(self.slot_map_version)
     }
 
+    fn get_scan_client_version(&self, is_first_page: bool) -> SlotMapVersion {
+        let server = &self.worker.server;
+        if self.library.tracks_scanned_slots() {
+            server.cluster.get_client_support().get_slot_map_version()
+        } else if is_first_page && self.library.detaches_after_start() {
+            let topology = server.cluster.get_topology();
+            let version =
+                server.detached_clients.lock().find_stale_version(&self.peer_address, &topology);
+            version.unwrap_or(self.slot_map_version)
+        } else {
+            self.slot_map_version
+        }
+    }
+
+    /// Called when the connection closes.
+    pub(super) fn record_detached_client(&self) {
+        let server = &self.worker.server;
+        if self.library.detaches_after_start()
+            && self
+                .introspection_sequence
+                .is_some_and(|sequence| sequence + 1 == self.replies.get_next_sequence())
+        {
+            let topology = server.cluster.get_topology();
+            server.detached_clients.lock().record_client(
+                &self.peer_address,
+                &topology,
+                self.slot_map_version,
+            );
+        }
+    }
+
     pub(super) fn start_scan(&mut self, request: Request<'_>) -> HandlerResult {
         let options = ScanOptions::parse(request.arguments)?;
         let cursor = if options.cursor == 0 {
@@ -85,7 +118,7 @@ impl Session {
         } else {
             Some(Cursor::from_number(options.cursor).ok_or(Refusal::Fixed("ERR invalid cursor"))?)
         };
-        let client_version = self.slot_map_version;
+        let client_version = self.get_scan_client_version(cursor.is_none());
         Ok(self.start_behind_barrier(request, |worker, protocol| {
             scan::scan_keys(worker, protocol, Arc::new(options), cursor, client_version)
         }))

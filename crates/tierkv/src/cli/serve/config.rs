@@ -77,6 +77,14 @@ impl ServeOptions {
             peer_address.set_ip(
                 advertised.map_err(|error| anyhow!("advertise is {address:?}: {error}"))?.ip(),
             );
+            // Debian's installer maps a machine's own name to 127.0.1.1.
+            let is_loopback_intended =
+                address.parse::<SocketAddr>().is_ok() || address.starts_with("localhost:");
+            ensure!(
+                is_loopback_intended || !peer_address.ip().is_loopback(),
+                "advertise is {address:?}, which resolves here to the loopback address {}; set --peer-advertise to an address that other nodes reach",
+                peer_address.ip()
+            );
         }
         Ok(ClusterConfig {
             zone: self.zone.clone().unwrap_or_default(),
