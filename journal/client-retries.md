@@ -76,6 +76,47 @@ A crash leaves no time for any of this. With each of three nodes killed for 5 s 
 `DEL`, ioredis 4 of 860, and redis-py 0 of 770. The owner gets an ordinary `DEL` and then an ordinary `SET`, so it cannot tell. The other
 nodes could answer `UNAVAILABLE` instead of `MOVED`, but a client that gets no `MOVED` does not find the new owner for a minute.
 
+## Order after a crash
+
+The conclusion above, that a crash leaves the server no means, was wrong again. 16 loops of each client sent `SET`, `DEL` on new keys while each of
+three nodes was killed for 5 s. Cells are keys that survived / pipelines without an error, over three runs on a loaded machine.
+
+| Server | ioredis 6.2.0 | GLIDE 2.6.2 (Node.js) | Failed pipelines: ioredis, GLIDE |
+|---|---|---|---|
+| 0.1.0 | 25 / 8,707 | 251 / 8,640 | 0.07%, 1.5% |
+| Valkey 9.1 with replicas | 5 / 18,112 | 2 / 20,223 | 0.3%, 3.7% |
+| Checked redirects, no `TRYAGAIN`, reported writes (debug build) | 0 / 7,920 | 0 / 7,398 | 0, 6.1% |
+| The same, with A1 answering `UNAVAILABLE` | 0 / 6,088 | 0 / 6,170 | 2.7%, 9.1% |
+| **The same, with A1 answering ioredis `MOVED`** | 0 / 6,713 | 0 / 6,393 | 0, 9.0% |
+
+The three changes of the third row were not measured separately. The first two address ioredis, and the third GLIDE.
+
+ioredis resends each command to a random node after a refused connection or `TRYAGAIN`. So a node pings the target before it redirects, and holds
+the request meanwhile. A first draft would have left the clients of a cut-off node without any `MOVED`; such a node still redirects when the store
+shows a new owner.
+
+GLIDE splits the pipeline before any reply, and resends the redirected parts in the order of a hash map.
+
+| Option | Result |
+|---|---|
+| Hold, or forward (emulated in a relay) | 238 / 7,238 and 121 / 4,360 |
+| List standbys as replicas under alias ports (relay) | 16 / 8,090, and a port for each pair of nodes |
+| Refuse every misdirected write | Safe, but only `MOVED` corrects the map, so a pipelining client fails for a minute. Not built |
+| Refuse at the redirecting node only on a conflict | The retry of `HSET`, `EXPIRE` is split and conflicts again. Not built |
+| **Redirect, tell the owner, and let it refuse the resent write on a conflict** | Chosen. Other writes succeed, and so does the retry. Another client's write to the key within 5 s also counts as a conflict |
+
+A1 had a cost for redis-py too. It resends refused commands one at a time, so a Feast materialization after a failover, with 22,192 refused writes, had not
+finished after five minutes. Feast reads before it writes, so a node now closes such a connection after those reads, and the pool replaces it silently.
+A pipeline of only writes is still resent serially, as after `MOVED`.
+
+## WATCH and notifications
+
+ioredis and GLIDE follow a transaction's redirect without its `WATCH`. `EXEC` now returns nil instead. Both clients restored a deleted key after a
+failback and after a drain, and now neither does. After a kill both still do, as they do in a Valkey failover: no surviving node has seen the `WATCH`.
+
+go-redis 9.16 to 9.21 asks for notifications and then returns `SMIGRATED` as a pipeline's reply. Only node-redis, which needs it, gets it now.
+The test sends go-redis's handshake; the library itself was not run against the fix.
+
 ## Not tested
 
 No Java client: Maven Central was unreachable from the build machine, and neither Debian nor conda-forge packages Jedis or

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tierkv_format::{NamespaceId, Position, Record};
+use tierkv_format::{Manifest, NamespaceId, Position, Record};
 use tierkv_tree::{Tree, TreeContext};
 use tokio::time::Instant;
 
@@ -87,9 +87,24 @@ impl StoredSnapshot {
         // The time precedes the head, so data that a later write extends does not count as expired.
         let validated_ms = context.store.read_validated_time_ms().await?;
         let manifest = read_head_with_following_logs(&context.store, namespace).await?;
-        let batches = read_data_batches(&context.store, &manifest).await?;
+        Self::from_manifest(context, &manifest, validated_ms).await
+    }
+
+    /// Opens the state that `manifest` names. `validated_ms` must precede the read of `manifest`.
+    pub async fn from_manifest(
+        context: Arc<TreeContext>,
+        manifest: &Manifest,
+        validated_ms: u64,
+    ) -> Result<Self, EngineError> {
+        let namespace = manifest.namespace as NamespaceId;
+        let batches = read_data_batches(&context.store, manifest).await?;
         let now_ms = manifest.clock_ms.max(validated_ms);
         Ok(Self { tree: Tree::open(context, namespace, manifest.tree.clone()), batches, now_ms })
+    }
+
+    /// Keeps a node from reporting an object that the owner has collected as damage.
+    pub fn mark_as_unpinned(&self) {
+        self.tree.mark_as_unpinned();
     }
 
     /// Returns the live records from `cursor` on, and the cursor of the next page.

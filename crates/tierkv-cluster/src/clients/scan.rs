@@ -7,13 +7,16 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
+use tierkv_engine::StoredSnapshot;
 use tierkv_format::NamespaceId;
 use tierkv_runtime::instrument::is_bug_planted;
 use tokio::time::Instant;
 
 use super::message::RequestKind;
 use super::{ClientSupport, SlotMapVersion, has_client_requests};
+use crate::detector::get_probe_attempts;
 use crate::member::Member;
+use crate::message::Body;
 use crate::rpc::Attempts;
 
 /// With `MAX_SCAN_GAP`, this lets a client pause for 60 s between two nodes.
@@ -83,6 +86,33 @@ impl ClientSupport<'_> {
         }
         *node.clients.announcer.last_time.lock() = Some(now);
         Ok(start_version)
+    }
+
+    /// Opens the published state of another node's namespace, with every write that was acknowledged
+    /// before this call. It fails if the head is older than the owner or this node knows it to be.
+    pub async fn open_published_snapshot(
+        self,
+        namespace: NamespaceId,
+    ) -> Result<StoredSnapshot, String> {
+        let node = self.0;
+        let owner = node.view.lock().get_owner(namespace);
+        let inspect_owner = async {
+            let owner =
+                node.get_member(owner?).filter(|owner| owner.is_live() && owner.key != node.key)?;
+            node.rpc
+                .get_report(&owner, Body::Inspect(namespace.into()), get_probe_attempts(node))
+                .await
+        };
+        let (report, time) =
+            tokio::join!(biased; inspect_owner, node.store.read_validated_time_ms());
+        let validated_ms = time.map_err(|error| error.to_string())?;
+        let head = node.read_checked_head(namespace).await.map_err(|error| error.to_string())?;
+        if report.is_some_and(|report| report.sequence > head.manifest.sequence) {
+            return Err("the manifest is older than the one that the owner has published".into());
+        }
+        let context = node.engine.get_tree_context().clone();
+        let snapshot = StoredSnapshot::from_manifest(context, &head.manifest, validated_ms).await;
+        snapshot.inspect(StoredSnapshot::mark_as_unpinned).map_err(|error| error.to_string())
     }
 
     /// Returns whether this node must list the keys of `namespace` although another node owns it.

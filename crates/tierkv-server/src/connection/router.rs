@@ -69,6 +69,8 @@ pub(crate) struct Router {
     has_wait_timed_out: bool,
     wait: Option<BoxFuture<'static, (NamespaceId, Route)>>,
     is_blocked: bool,
+    /// The latest activation after a failover among the namespaces that the connection has used.
+    pub failover_time: Option<Instant>,
     /// The client gets no `TRYAGAIN`, so its commands are held twice as long.
     pub has_extended_hold: bool,
 }
@@ -86,6 +88,7 @@ impl Router {
             has_wait_timed_out: false,
             wait: None,
             is_blocked: false,
+            failover_time: None,
             has_extended_hold: false,
         }
     }
@@ -118,6 +121,9 @@ impl Router {
                 Route::Local(guard) => guard,
                 route => return Err(route),
             };
+            if guard.is_after_failover() {
+                self.failover_time = self.failover_time.max(Some(guard.get_activation_time()));
+            }
             *index = self.held.len() as u16;
             let (batch, moving_since, is_closed) = (None, None, false);
             self.held.push(HeldNamespace { id: namespace, guard, batch, moving_since, is_closed });

@@ -91,6 +91,8 @@ pub(crate) struct WriteGate {
     /// The connection waited in the accept queue while the previous incarnation ended.
     predates_incarnation: bool,
     state: State,
+    /// The connection closes once it is idle, unless a write comes first.
+    is_closing_early: bool,
     previous: Option<PreviousWrite>,
     needs_close_check: bool,
     last_write_sequence: Option<u64>,
@@ -104,6 +106,7 @@ impl WriteGate {
             predates_incarnation: Some(connect_time) < incarnation.get_start_time(),
             incarnation,
             state: State::Open,
+            is_closing_early: false,
             previous: None,
             needs_close_check: false,
             last_write_sequence: None,
@@ -123,7 +126,17 @@ impl WriteGate {
     /// Returns whether the connection takes no more writes, and so closes once it is idle.
     #[inline]
     pub(super) fn is_closed(&self) -> bool {
-        self.state != State::Open || self.has_incarnation_ended()
+        self.state != State::Open || self.is_closing_early || self.has_incarnation_ended()
+    }
+
+    /// Closes the connection after its reads, if A1 would refuse its writes since `failover_time`.
+    pub fn close_before_refusal(&mut self, failover_time: Instant, replies: &ReplyQueue) {
+        self.is_closing_early = self.connect_time < failover_time
+            && self.last_write_sequence < Some(replies.get_first_sequence());
+    }
+
+    pub fn is_closing_early(&self) -> bool {
+        self.is_closing_early
     }
 
     /// Returns whether every command gets [`Failure::StaleConnection`].
@@ -193,6 +206,7 @@ impl WriteGate {
         let Write { batch, kind, .. } = write;
         let position = write.list_written_positions().next().expect("a write has a written key");
         self.last_write_sequence = Some(replies.get_next_sequence());
+        self.is_closing_early = false;
         if guard.is_after_failover()
             && self.connect_time < guard.get_activation_time()
             && !is_bug_planted("connections_outlive_failover")

@@ -146,7 +146,13 @@ impl Session {
             Err(refusal) => Err(refusal),
             Ok(()) if self.transaction.is_some() => self.start_in_transaction(request),
             Ok(()) if request.command.kind == CommandKind::Read => {
-                self.start_read(request, cache_guard)
+                let result = self.start_read(request, cache_guard);
+                if self.library.resends_pipelines_serially()
+                    && let Some(failover_time) = self.router.failover_time
+                {
+                    self.write_gate.close_before_refusal(failover_time, &self.replies);
+                }
+                result
             }
             Ok(())
                 if self.library.splits_pipelines()

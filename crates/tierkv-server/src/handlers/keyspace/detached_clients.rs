@@ -1,7 +1,8 @@
 //! Clients that hold a slot map but no connection, whose age would show that the map is stale.
 //!
 //! A new cluster client of redis-py 8 loads the map, sends `COMMAND` to one of its nodes, and
-//! disconnects until its first use. Only its host identifies it then.
+//! disconnects until its first use. A failover can also close a redis-py client's connections. Only
+//! its host identifies it then.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

@@ -96,10 +96,11 @@ impl Session {
     /// Called when the connection closes.
     pub(super) fn record_detached_client(&self) {
         let server = &self.worker.server;
+        let has_just_started = self
+            .introspection_sequence
+            .is_some_and(|sequence| sequence + 1 == self.replies.get_next_sequence());
         if self.library.detaches_after_start()
-            && self
-                .introspection_sequence
-                .is_some_and(|sequence| sequence + 1 == self.replies.get_next_sequence())
+            && (has_just_started || self.write_gate.is_closing_early())
         {
             let topology = server.cluster.get_topology();
             server.detached_clients.lock().record_client(

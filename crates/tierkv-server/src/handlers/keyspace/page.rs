@@ -1,7 +1,7 @@
 //! Reads one page of a namespace, as its owner or from the object store.
 
 use tierkv_cluster::NamespaceGuard;
-use tierkv_engine::{EngineError, ReadError, ScanResult, StoredSnapshot};
+use tierkv_engine::{ReadError, ScanResult};
 use tierkv_format::{NamespaceId, Position, Record};
 use tierkv_runtime::instrument::record_probe;
 use tierkv_runtime::{Placement, Reservation};
@@ -79,15 +79,16 @@ pub(super) async fn read_stored_page<T: Send + 'static>(
     // One `read_timeout` each for the head, the logs and the page.
     let deadline = Instant::now() + 3 * server.config.read_timeout;
     let _reservation = reserve_memory(server, request).await?;
-    let context = server.engine.get_tree_context().clone();
+    let cluster = server.cluster.clone();
     let scan = async move {
-        let snapshot = &StoredSnapshot::open(context, namespace).await?;
+        let snapshot = &cluster.get_client_support().open_published_snapshot(namespace).await?;
         let read = |start| async move {
             let (records, next) = snapshot.scan(start, request.byte_limit, deadline).await?;
             Ok(ScanResult { records, next, required_clock_ms: 0 })
         };
-        let page = read_to_boundary(request.start, read).await?;
-        Ok::<_, EngineError>((summarize(&page.records), page.next))
+        let page =
+            read_to_boundary(request.start, read).await.map_err(|error| error.to_string())?;
+        Ok::<_, String>((summarize(&page.records), page.next))
     };
     let scan = async {
         let _permit = server.stored_scan_permits.acquire().await;
@@ -96,7 +97,7 @@ pub(super) async fn read_stored_page<T: Send + 'static>(
     // Nothing pins the objects, so a missing one is no evidence of damage.
     let reason = match timeout_at(deadline, scan).await {
         Ok(Ok(page)) => return Ok(page),
-        Ok(Err(error)) => error.to_string(),
+        Ok(Err(reason)) => reason,
         Err(_) => "timeout".into(),
     };
     Err(Failure::unavailable(&format!(
