@@ -13,6 +13,7 @@ use tierkv_store::Store;
 use tierkv_tree::{Tree, TreeContext};
 use tokio::sync::Semaphore;
 
+use crate::backpressure::Backpressure;
 use crate::clock::TimeSource;
 use crate::config::EngineConfig;
 use crate::error::EngineError;
@@ -32,6 +33,7 @@ pub struct Engine {
     pub(crate) memtable_memory: MemoryPool,
     pub(crate) compaction_permits: Semaphore,
     pub(crate) counters: Counters,
+    pub(crate) backpressure: Backpressure,
     /// The namespaces that are not fenced.
     pub(crate) namespaces: Mutex<BTreeMap<NamespaceId, Weak<Namespace>>>,
     cluster_record: ClusterRecord,
@@ -57,6 +59,7 @@ impl Engine {
             revision: CurrentRevision::new(&cluster_record, config.default_settings),
             config,
             counters: Counters::default(),
+            backpressure: Backpressure::default(),
             namespaces: Mutex::default(),
             cluster_record,
         })

@@ -7,6 +7,7 @@
 //! Lock order: the write state, then the visible state, then the collector.
 
 mod backoff;
+mod backpressure;
 mod clock;
 mod commit;
 mod config;
@@ -35,6 +36,7 @@ mod takeover;
 mod visible;
 mod write;
 
+pub use backpressure::{Backlog, BackpressureToken};
 pub use clock::{MAX_CLOCK_LEAD_MS, PeerClock, TimeBounds, TimeSource};
 pub use config::{CommitMode, EngineConfig};
 pub use engine::Engine;

@@ -1,0 +1,42 @@
+//! Reports backlogs to the server, which slows writers before commits stall or writes are refused.
+
+use std::sync::Arc;
+
+use crate::engine::Engine;
+
+/// Work that has fallen behind the writers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Backlog {
+    /// Unpublished writes occupy more than half of the write queue's memory.
+    WriteQueue,
+    Flush,
+    Compaction,
+}
+
+const BACKLOGS: [Backlog; 3] = [Backlog::WriteQueue, Backlog::Flush, Backlog::Compaction];
+
+/// Slows the node's writers until it is dropped.
+#[must_use = "writers are slowed only while the token exists"]
+pub struct BackpressureToken {
+    _reference: Arc<()>,
+}
+
+/// One reference count for each [`Backlog`].
+#[derive(Default)]
+pub(crate) struct Backpressure([Arc<()>; BACKLOGS.len()]);
+
+impl Engine {
+    /// Hold the token while `backlog` exceeds its soft limit.
+    pub fn slow_writers(&self, backlog: Backlog) -> BackpressureToken {
+        BackpressureToken { _reference: self.backpressure.0[backlog as usize].clone() }
+    }
+
+    pub fn find_backlog(&self) -> Option<Backlog> {
+        if self.queue_memory.get_used_bytes() > self.queue_memory.get_limit_bytes() / 2 {
+            return Some(Backlog::WriteQueue);
+        }
+        let has_token =
+            |backlog: &Backlog| Arc::strong_count(&self.backpressure.0[*backlog as usize]) > 1;
+        BACKLOGS.into_iter().find(has_token)
+    }
+}
