@@ -10,6 +10,7 @@
 //! - A merge records damage only of a segment that has failed every check for hours, and only if it
 //!   can be withdrawn. Any other unreadable input stops the merge.
 
+mod cache_fill;
 mod compaction;
 mod context;
 mod damage;

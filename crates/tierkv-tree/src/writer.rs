@@ -177,28 +177,6 @@ impl Uploader {
     }
 }
 
-impl Source {
-    /// Puts the metadata of a whole, verified segment in both caches, and offers its rows to the SSD.
-    async fn cache_segment(
-        &self,
-        segment: &SegmentInfo,
-        bytes: &Bytes,
-        blocks: &[Bytes],
-        heats: Vec<u8>,
-    ) -> Result<(), ReadError> {
-        self.cache_partitions(segment, &bytes[segment.data_length as usize..], true)?;
-        if !self.context.has_disk_cache() {
-            return Ok(());
-        }
-        let rows = BlockRecords::new(blocks).zip(heats);
-        self.context.disk_cache.write_extract(self.namespace, segment.id, rows).await;
-        if self.warm_up.lock().is_finished {
-            self.mark_as_warm(segment.id, 0);
-        }
-        Ok(())
-    }
-}
-
 /// The size of a run and of all older ones, before compression.
 #[derive(Clone, Copy)]
 pub(crate) struct RunSize {
