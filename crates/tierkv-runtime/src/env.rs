@@ -26,7 +26,7 @@ pub trait Random: Send + Sync {
 
 /// The group of threads that runs a task.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Placement {
+pub enum TaskClass {
     /// The caller's runtime: no thread hand-off.
     Current,
     /// Commits, store requests and membership.
@@ -37,7 +37,7 @@ pub enum Placement {
 
 /// Runs tasks. A simulation wraps each task so that it can pause or kill a node at any await point.
 pub trait Executor: Send + Sync {
-    fn spawn(&self, placement: Placement, future: BoxFuture<'static, ()>);
+    fn spawn(&self, class: TaskClass, future: BoxFuture<'static, ()>);
 }
 
 /// A reproducible [`Random`] for tests and simulation.
@@ -68,7 +68,7 @@ impl Clock for TokioClock {
 struct CurrentRuntime;
 
 impl Executor for CurrentRuntime {
-    fn spawn(&self, _placement: Placement, future: BoxFuture<'static, ()>) {
+    fn spawn(&self, _class: TaskClass, future: BoxFuture<'static, ()>) {
         tokio::spawn(future);
     }
 }
@@ -131,20 +131,20 @@ impl Env {
     /// Starts a task, which is cancelled when the returned handle is dropped.
     pub fn spawn<T: Send + 'static>(
         &self,
-        placement: Placement,
+        class: TaskClass,
         future: impl Future<Output = T> + Send + 'static,
     ) -> Task<T> {
         let (task, driver) = Task::wrap(future);
-        self.executor.spawn(placement, driver.boxed());
+        self.executor.spawn(class, driver.boxed());
         task
     }
 
     /// Starts a task that runs to completion.
     pub fn spawn_detached(
         &self,
-        placement: Placement,
+        class: TaskClass,
         future: impl Future<Output = ()> + Send + 'static,
     ) {
-        self.executor.spawn(placement, future.boxed());
+        self.executor.spawn(class, future.boxed());
     }
 }

@@ -7,11 +7,16 @@ mod env;
 pub mod instrument;
 mod memory;
 mod scheduling;
+mod slice;
 mod system;
 mod task;
 
-pub use env::{Clock, Env, Executor, Placement, Random, SeededRandom};
+pub use env::{Clock, Env, Executor, Random, SeededRandom, TaskClass};
 pub use memory::{MemoryPool, Reservation};
 pub use scheduling::{ThreadClass, set_thread_class};
+pub use slice::{SliceBudget, consume_slice, run_slice, yield_if_due, yield_slice};
 pub use system::SystemExecutor;
 pub use task::Task;
+
+/// The former name of [`TaskClass`].
+pub type Placement = TaskClass;

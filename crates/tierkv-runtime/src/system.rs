@@ -6,7 +6,7 @@ use futures::future::BoxFuture;
 use rand::RngCore;
 use tokio::runtime::{Builder, Handle, Runtime};
 
-use crate::env::{Clock, Executor, Placement, Random};
+use crate::env::{Clock, Executor, Random, TaskClass};
 use crate::scheduling::{ThreadClass, set_thread_class};
 
 pub(crate) struct SystemClock;
@@ -44,10 +44,10 @@ impl SystemExecutor {
 }
 
 impl Executor for SystemExecutor {
-    fn spawn(&self, placement: Placement, future: BoxFuture<'static, ()>) {
-        match (placement, &self.background) {
-            (Placement::Current, _) => tokio::spawn(future),
-            (Placement::Background, Some(background)) => background.spawn(future),
+    fn spawn(&self, class: TaskClass, future: BoxFuture<'static, ()>) {
+        match (class, &self.background) {
+            (TaskClass::Current, _) => tokio::spawn(future),
+            (TaskClass::Background, Some(background)) => background.spawn(future),
             _ => self.control.spawn(future),
         };
     }

@@ -39,15 +39,15 @@ impl<T> Future for Task<T> {
 
 #[cfg(test)]
 mod tests {
-    use crate::{Env, Placement};
+    use crate::{Env, TaskClass};
 
     #[tokio::test]
     async fn task_returns_its_output_and_is_cancelled_on_drop() {
         let env = Env::for_test(1);
-        assert_eq!(env.spawn(Placement::Control, async { 7 }).await, 7);
+        assert_eq!(env.spawn(TaskClass::Control, async { 7 }).await, 7);
 
         let (sender, receiver) = tokio::sync::oneshot::channel::<()>();
-        drop(env.spawn(Placement::Control, async move {
+        drop(env.spawn(TaskClass::Control, async move {
             let _sender = sender;
             std::future::pending::<()>().await;
         }));
