@@ -102,6 +102,10 @@ impl Client {
         Ok(client)
     }
 
+    pub fn into_stream(self) -> TcpStream {
+        self.stream
+    }
+
     pub fn set_timeout(&mut self, timeout: Duration) -> io::Result<()> {
         self.stream.set_read_timeout(Some(timeout))?;
         self.stream.set_write_timeout(Some(timeout))

@@ -14,7 +14,15 @@ use crate::topology::get_tag_slot;
 pub const MIN_VALUE_LENGTH: usize = 16;
 const HEADER_LENGTH: usize = 12;
 /// Small enough for the L2 cache, large enough that values in one storage block rarely overlap.
-const POOL_OFFSET_COUNT: usize = 1 << 18;
+pub const POOL_OFFSET_COUNT: usize = 1 << 18;
+
+/// Returns fixed random bytes that hold a value of `max_value_length` at every pool offset.
+pub fn create_pool(max_value_length: usize) -> Vec<u8> {
+    let word_count = (POOL_OFFSET_COUNT + max_value_length).div_ceil(8) as u64;
+    (0..word_count)
+        .flat_map(|word| xxh3_64_with_seed(&word.to_le_bytes(), 0).to_le_bytes())
+        .collect()
+}
 
 /// Identifies the write that produced a value.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -83,10 +91,7 @@ pub struct Dataset {
 
 impl Dataset {
     pub fn new(options: DataOptions) -> Self {
-        let word_count = (POOL_OFFSET_COUNT + options.value_size.max).div_ceil(8) as u64;
-        let pool = (0..word_count)
-            .flat_map(|word| xxh3_64_with_seed(&word.to_le_bytes(), 0).to_le_bytes())
-            .collect();
+        let pool = create_pool(options.value_size.max);
         let mut field_names = Vec::new();
         for field in 0..options.get_field_count() {
             write_bulk(&mut field_names, format!("{field:04x}").as_bytes());

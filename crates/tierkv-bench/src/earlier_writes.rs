@@ -7,6 +7,7 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 
 use crate::client::{Client, Credentials};
 
@@ -31,8 +32,11 @@ struct NamespaceStatus {
     queue_age_ms: u64,
 }
 
-/// Returns `None` for a server that is unreachable, or that does not report these fields.
-fn fetch_status(address: SocketAddr, credentials: &Credentials) -> Option<NodeStatus> {
+/// Returns `None` for a server that is unreachable, or that does not report the fields of `T`.
+pub fn fetch_status<T: DeserializeOwned>(
+    address: SocketAddr,
+    credentials: &Credentials,
+) -> Option<T> {
     let mut client = Client::connect(address, credentials, REQUEST_TIMEOUT).ok()?;
     serde_json::from_str(client.execute(&["TIERKV", "STATUS"]).ok()?.as_text()?).ok()
 }

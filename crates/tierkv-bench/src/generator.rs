@@ -3,31 +3,17 @@
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
-
-use serde::Serialize;
+use std::time::Duration;
 
 use crate::dataset::{Dataset, KeyBuffer, KeySpace};
 use crate::options::{DataOptions, GeneratorOptions, TrafficOptions};
 use crate::oracle::Oracle;
+use crate::phase::{IntervalObserver, PhaseRecorder, PhaseReport};
 use crate::request::Operation;
-use crate::statistics::{Statistics, Summary};
 use crate::sweep::Sweep;
 use crate::topology::TopologyWatcher;
 use crate::traffic::Traffic;
 use crate::worker::{Source, Worker};
-
-#[derive(Clone, Debug, Serialize)]
-pub struct PhaseReport {
-    pub start_unix_s: f64,
-    #[serde(flatten)]
-    pub total: Summary,
-    pub wrong_answer_examples: Vec<String>,
-    pub intervals: Vec<Summary>,
-}
-
-/// Called with each interval as it ends.
-pub type IntervalObserver<'a> = &'a mut dyn FnMut(&Summary);
 
 /// One generator process's view of a data set. What it learns about rows carries over from phase to phase.
 pub struct Generator {
@@ -145,7 +131,6 @@ impl Generator {
         )
     }
 
-    /// Rates are computed over at most `offered_duration`, which excludes the wait for the last replies.
     fn run_phase<S: Source>(
         &self,
         field_count: usize,
@@ -154,9 +139,8 @@ impl Generator {
         observer: IntervalObserver<'_>,
         create_source: impl Fn(u32) -> S + Sync,
     ) -> anyhow::Result<PhaseReport> {
-        let start_unix_s = SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs_f64();
-        let start = Instant::now();
-        let (mut total, mut intervals) = (Statistics::default(), Vec::new());
+        let mut recorder = PhaseRecorder::start(interval);
+        let start = recorder.start_time;
         let result = std::thread::scope(|scope| {
             let (mut threads, mut receivers) = (Vec::new(), Vec::new());
             for thread_index in 0..self.options.threads {
@@ -181,33 +165,13 @@ impl Generator {
                     })
                 }));
             }
-            while let Some(statistics) = merge_next_interval(&receivers) {
-                let start_s = intervals.len() as f64 * interval.as_secs_f64();
-                let summary = statistics.summarize(start_s, interval.as_secs_f64());
-                observer(&summary);
-                intervals.push(summary);
-                total.merge(&statistics);
-            }
+            recorder.record_intervals(&receivers, observer);
             threads
                 .into_iter()
                 .try_for_each(|thread| thread.join().expect("a generator thread panicked"))
         });
         self.is_stop_requested.store(false, Ordering::Relaxed);
         result?;
-        let summary = total.summarize(0.0, start.elapsed().min(offered_duration).as_secs_f64());
-        Ok(PhaseReport {
-            start_unix_s,
-            total: summary,
-            wrong_answer_examples: total.wrong_answer_examples,
-            intervals,
-        })
+        Ok(recorder.finish(offered_duration))
     }
-}
-
-/// Returns `None` once every thread has ended.
-fn merge_next_interval(receivers: &[mpsc::Receiver<Statistics>]) -> Option<Statistics> {
-    receivers.iter().filter_map(|receiver| receiver.recv().ok()).reduce(|mut sum, statistics| {
-        sum.merge(&statistics);
-        sum
-    })
 }

@@ -2,18 +2,24 @@
 //!
 //! The crate shares no code with the server. `docs/benchmarking.md` describes the workload and the checks.
 
+mod arrivals;
 pub mod client;
+mod compare;
 mod dataset;
 mod earlier_writes;
 mod generator;
+pub mod launch;
+mod mixed;
 pub mod options;
 mod oracle;
+mod phase;
 mod pool;
 pub mod report;
 mod request;
 pub mod resources;
 pub mod resp;
 mod sampler;
+mod socket;
 pub mod statistics;
 mod sweep;
 pub mod topology;
@@ -27,8 +33,9 @@ use anyhow::ensure;
 
 use crate::client::resolve_address;
 pub use crate::dataset::get_row_key;
-pub use crate::generator::{Generator, PhaseReport};
+pub use crate::generator::Generator;
 use crate::options::{DataOptions, GeneratorOptions, TrafficOptions};
+pub use crate::phase::PhaseReport;
 use crate::report::Report;
 use crate::resources::ResourceSample;
 use crate::statistics::Summary;
@@ -45,9 +52,20 @@ pub enum Phase {
     Verify,
 }
 
+#[derive(Clone, Debug, clap::Subcommand)]
+enum Command {
+    /// Start tierkv and its peers in turn, and find the capacity of each on seeded mixed workloads
+    Compare(compare::CompareArgs),
+    /// Start tierkv with a hot set that fits its SSD, and count the fetches that wait for the store
+    Tiers(compare::TierArgs),
+}
+
 /// Runs the fraud-scoring job against a Redis-protocol server or cluster, and checks every answer.
 #[derive(Clone, Debug, clap::Args)]
+#[command(args_conflicts_with_subcommands = true)]
 pub struct Args {
+    #[command(subcommand)]
+    command: Option<Command>,
     /// One or more nodes, separated by commas
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', default_value = "127.0.0.1:7000")]
     pub address: Vec<String>,
@@ -73,7 +91,15 @@ pub struct Args {
 
 /// Runs the benchmark and prints its report. Fails if any answer was wrong.
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let report = run_benchmark(&args)?;
+    match &args.command {
+        Some(Command::Compare(args)) => compare::run_comparison(args),
+        Some(Command::Tiers(args)) => compare::run_tier_scenario(args),
+        None => run_job(&args),
+    }
+}
+
+fn run_job(args: &Args) -> anyhow::Result<()> {
+    let report = run_benchmark(args)?;
     let text = if args.json { serde_json::to_string_pretty(&report)? } else { report.to_string() };
     writeln!(std::io::stdout(), "{text}")?;
     if args.json {

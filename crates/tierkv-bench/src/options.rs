@@ -6,16 +6,22 @@ use std::time::Duration;
 use anyhow::ensure;
 use clap::{Args, FromArgMatches, ValueEnum, value_parser};
 use humantime::parse_duration;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::client::Credentials;
 use crate::dataset::MIN_VALUE_LENGTH;
 
 /// An inclusive range, written `N` or `MIN-MAX`.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize, Serialize)]
 pub struct SizeRange {
     pub min: usize,
     pub max: usize,
+}
+
+impl SizeRange {
+    pub fn get_mean(self) -> f64 {
+        (self.min + self.max) as f64 / 2.0
+    }
 }
 
 impl From<usize> for SizeRange {

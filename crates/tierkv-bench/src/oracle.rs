@@ -36,6 +36,8 @@ pub enum Violation {
     /// The effect of a write that was refused or never sent.
     NeverAccepted,
     WrongCounter,
+    /// HSET, DEL or EXPIRE reported a wrong number of fields or keys.
+    WrongCount,
     MalformedReply,
 }
 

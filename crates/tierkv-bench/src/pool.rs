@@ -1,21 +1,21 @@
 //! One thread's non-blocking connections: a pool per node and lane, and the slot map that selects the node.
 
 use std::collections::VecDeque;
-use std::io::{self, Read, Write};
+use std::io;
 use std::net::SocketAddr;
 
+use mio::Registry;
 use mio::net::TcpStream;
-use mio::{Interest, Registry, Token};
 use slab::Slab;
 
 use crate::options::GeneratorOptions;
 use crate::request::{Operation, Request};
 use crate::resp::{Frame, parse_frame, write_command};
+use crate::socket::Socket;
 use crate::topology::{SLOT_COUNT, Topology};
 
 /// After a connection fails, requests to its node fail at once for this long instead of opening another.
 const RECONNECT_DELAY_NS: u64 = 20_000_000;
-const MAX_READ_LENGTH: usize = 256 << 10;
 
 /// Replies arrive in order, so reads use other connections than writes, which wait for commits.
 #[derive(Clone, Copy)]
@@ -25,61 +25,28 @@ pub enum Lane {
 }
 
 pub struct Connection {
-    stream: TcpStream,
+    pub socket: Socket,
     node_index: usize,
     pub address: SocketAddr,
     pub output: Vec<u8>,
-    sent_length: usize,
-    input: Vec<u8>,
-    received_length: usize,
     pub pending: VecDeque<Request>,
-    /// False while no byte has been sent, so that no pending write can have been applied.
-    pub has_sent: bool,
 }
 
 impl Connection {
     /// Sends as much as the socket accepts.
     pub fn flush_output(&mut self) -> io::Result<()> {
-        while self.sent_length < self.output.len() {
-            match self.stream.write(&self.output[self.sent_length..]) {
-                Ok(length) => (self.sent_length, self.has_sent) = (self.sent_length + length, true),
-                Err(error)
-                    if matches!(
-                        error.kind(),
-                        io::ErrorKind::WouldBlock | io::ErrorKind::NotConnected
-                    ) =>
-                {
-                    break;
-                }
-                Err(error) => return Err(error),
-            }
-        }
-        if self.sent_length * 2 >= self.output.len() {
-            self.output.drain(..std::mem::take(&mut self.sent_length));
-        }
-        Ok(())
+        self.socket.send_output(&mut self.output, usize::MAX).map(drop)
     }
 
     /// Reads what is available and calls `on_reply` for each complete reply.
-    ///
-    /// A short read means that the socket is drained, unless `is_closing`: then the end of the stream follows it.
     pub fn receive_replies(
         &mut self,
         is_closing: bool,
         mut on_reply: impl FnMut(Request, Frame<'_>),
     ) -> io::Result<()> {
         loop {
-            match self.stream.read(&mut self.input[self.received_length..]) {
-                Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
-                Ok(length) => self.received_length += length,
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(()),
-                Err(error) => return Err(error),
-            }
-            let was_full = self.received_length == self.input.len();
-            let mut offset = 0;
-            while let Some((frame, length)) =
-                parse_frame(&self.input[offset..self.received_length])?
-            {
+            let has_more = self.socket.receive_input(is_closing)?;
+            while let Some((frame, length)) = parse_frame(self.socket.get_input())? {
                 let Some(request) = self.pending.pop_front() else {
                     // A server may explain why it closes an idle connection.
                     let is_error = matches!(frame, Frame::Error(_));
@@ -91,14 +58,9 @@ impl Connection {
                     return Err(io::Error::new(kind, "reply without a request"));
                 };
                 on_reply(request, frame);
-                offset += length;
+                self.socket.consume_input(length);
             }
-            self.input.copy_within(offset..self.received_length, 0);
-            self.received_length -= offset;
-            if was_full && (self.input.len() < MAX_READ_LENGTH || offset == 0) {
-                self.input.resize(self.input.len() * 2, 0);
-            }
-            if !was_full && !is_closing {
+            if !has_more {
                 return Ok(());
             }
         }
@@ -210,30 +172,19 @@ impl Pool {
             return None;
         }
         let token = self.connections.vacant_key();
-        let stream = TcpStream::connect(node.address).and_then(|mut stream| {
-            stream.set_nodelay(true)?;
-            self.registry.register(
-                &mut stream,
-                Token(token),
-                Interest::READABLE | Interest::WRITABLE,
-            )?;
-            Ok(stream)
-        });
-        let stream =
-            stream.inspect_err(|_| node.reconnect_at_ns = now_ns + RECONNECT_DELAY_NS).ok()?;
+        let socket = TcpStream::connect(node.address)
+            .and_then(|stream| Socket::register(stream, &self.registry, token))
+            .inspect_err(|_| node.reconnect_at_ns = now_ns + RECONNECT_DELAY_NS)
+            .ok()?;
         node.lanes[lane as usize].tokens.push(token);
         let handshake = (!self.authentication.is_empty())
             .then(|| Request::new(Operation::Authenticate, 0, now_ns));
         Some(self.connections.insert(Connection {
-            stream,
+            socket,
             node_index,
             address: node.address,
             output: self.authentication.clone(),
-            sent_length: 0,
-            input: vec![0; 4 << 10],
-            received_length: 0,
             pending: handshake.into_iter().collect(),
-            has_sent: false,
         }))
     }
 

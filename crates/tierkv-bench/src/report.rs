@@ -5,8 +5,8 @@ use std::fmt;
 
 use serde::Serialize;
 
-use crate::generator::PhaseReport;
 use crate::options::{DataOptions, GeneratorOptions, TrafficOptions};
+use crate::phase::PhaseReport;
 use crate::resources::ResourceUsage;
 use crate::statistics::{Latency, Summary};
 

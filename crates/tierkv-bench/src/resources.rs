@@ -64,6 +64,17 @@ impl StoreTotals {
     }
 }
 
+/// Returns the CPU time that a server reports in INFO.
+pub fn fetch_cpu_seconds(address: SocketAddr, credentials: &Credentials) -> Option<f64> {
+    let mut client = Client::connect(address, credentials, Duration::from_secs(2)).ok()?;
+    let info = client.get_info().ok()?;
+    Some(info.get("used_cpu_user")? + info.get("used_cpu_sys")?)
+}
+
+pub fn get_own_cpu_seconds() -> f64 {
+    Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default().as_secs_f64()
+}
+
 pub struct ResourceSample {
     server_cpu_s: Vec<Option<f64>>,
     generator_cpu_s: f64,
@@ -86,17 +97,12 @@ impl ResourceSample {
         credentials: &Credentials,
         store_endpoint: Option<&str>,
     ) -> anyhow::Result<Self> {
-        let get_cpu_s = |&address| {
-            let info = Client::connect(address, credentials, Duration::from_secs(2))
-                .ok()?
-                .get_info()
-                .ok()?;
-            Some(info.get("used_cpu_user")? + info.get("used_cpu_sys")?)
-        };
         Ok(Self {
-            server_cpu_s: nodes.iter().map(get_cpu_s).collect(),
-            generator_cpu_s: Duration::try_from(clock_gettime(ClockId::ProcessCPUTime))?
-                .as_secs_f64(),
+            server_cpu_s: nodes
+                .iter()
+                .map(|&address| fetch_cpu_seconds(address, credentials))
+                .collect(),
+            generator_cpu_s: get_own_cpu_seconds(),
             store: store_endpoint.map(StoreTotals::fetch).transpose()?,
         })
     }

@@ -7,6 +7,9 @@ use serde::Serialize;
 
 /// The limit for the share of fetches that include cold rows.
 const FETCH_DEADLINE_NS: u64 = 50_000_000;
+/// The limits on the 99th percentiles at a system's capacity.
+pub const FETCH_LIMIT_NS: u64 = 5_000_000;
+pub const WRITE_LIMIT_NS: u64 = 500_000_000;
 const MAX_EXAMPLE_COUNT: usize = 20;
 
 #[derive(Clone)]
@@ -61,6 +64,7 @@ pub struct Counts {
     pub fetches: u64,
     pub failed_fetches: u64,
     pub fetches_within_50ms: u64,
+    pub fetches_within_5ms: u64,
     /// Reads that returned a row or its absence.
     pub reads: u64,
     pub absent_reads: u64,
@@ -76,6 +80,8 @@ pub struct Counts {
     pub slowest_fetch_ms: f64,
     pub slowest_write_ms: f64,
     pub wrong_answers: u64,
+    /// Answers of a mixed workload that depend on a failed write, whose effect is unknown.
+    pub unchecked_answers: u64,
 }
 
 #[derive(Clone, Default)]
@@ -116,6 +122,8 @@ impl Counts {
         self.fetches += other.fetches;
         self.failed_fetches += other.failed_fetches;
         self.fetches_within_50ms += other.fetches_within_50ms;
+        self.fetches_within_5ms += other.fetches_within_5ms;
+        self.unchecked_answers += other.unchecked_answers;
         self.reads += other.reads;
         self.absent_reads += other.absent_reads;
         self.cold_reads += other.cold_reads;
@@ -141,6 +149,7 @@ impl Statistics {
         self.counts.fetches += 1;
         self.counts.failed_fetches += u64::from(is_failed);
         self.counts.fetches_within_50ms += u64::from(!is_failed && latency_ns <= FETCH_DEADLINE_NS);
+        self.counts.fetches_within_5ms += u64::from(!is_failed && latency_ns <= FETCH_LIMIT_NS);
         self.counts.slowest_fetch_ms = self.counts.slowest_fetch_ms.max(latency_ns as f64 / 1e6);
         self.fetch_latency.record_outcome(latency_ns, is_failed, timeout_ns);
     }

@@ -1,26 +1,23 @@
 //! The event loop of one generator thread.
 
 use std::io;
-use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::atomic::Ordering;
 use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 
 use anyhow::bail;
-use mio::unix::SourceFd;
-use mio::{Events, Interest, Poll, Token};
-use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
+use mio::Events;
 
 use crate::dataset::{Dataset, KeyBuffer, Stamp};
 use crate::generator::Generator;
 use crate::oracle::WriteOutcome;
 use crate::pool::Pool;
 use crate::request::{Operation, Request};
+use crate::socket::Poller;
 use crate::statistics::Statistics;
 use crate::tracker::Tracker;
 
-const TIMER_TOKEN: Token = Token(usize::MAX);
-const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(20);
+const MAINTENANCE_INTERVAL: Duration = Poller::MAX_WAIT;
 /// A node that leaves a request unanswered for this long may have been replaced, so the topology is refreshed.
 const SUSPICION_NS: u64 = 400_000_000;
 
@@ -43,10 +40,7 @@ pub struct Worker<'a> {
     generator: &'a Generator,
     pub tracker: Tracker<'a>,
     pub pool: Pool,
-    poll: Poll,
-    /// epoll's own timeout has a resolution of 1 ms, which would be added to every latency.
-    timer: OwnedFd,
-    timer_deadline_ns: u64,
+    poller: Poller,
     key: KeyBuffer,
     topology_version: u64,
     phase_start: Instant,
@@ -60,20 +54,12 @@ impl<'a> Worker<'a> {
         read_field_count: usize,
         phase_start: Instant,
     ) -> io::Result<Self> {
-        let poll = Poll::new()?;
-        let timer = rustix::time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
-        poll.registry().register(
-            &mut SourceFd(&timer.as_raw_fd()),
-            TIMER_TOKEN,
-            Interest::READABLE,
-        )?;
+        let poller = Poller::new()?;
         Ok(Self {
             generator,
             tracker: Tracker::new(generator, read_field_count),
-            pool: Pool::new(poll.registry().try_clone()?, &generator.options),
-            poll,
-            timer,
-            timer_deadline_ns: 0,
+            pool: Pool::new(poller.get_registry().try_clone()?, &generator.options),
+            poller,
             key: KeyBuffer::new(&generator.dataset.options.key_prefix),
             topology_version: 0,
             phase_start,
@@ -104,17 +90,14 @@ impl<'a> Worker<'a> {
             self.follow_redirects();
             let schedule = source.issue_requests(self)?;
             self.flush_connections();
-            let timeout = match schedule {
+            let deadline_ns = match schedule {
                 Schedule::Finished if self.tracker.is_idle() => break,
-                Schedule::At(deadline_ns) => self.arm_timer(deadline_ns)?,
-                _ => MAINTENANCE_INTERVAL,
+                Schedule::At(deadline_ns) => Some(deadline_ns),
+                _ => None,
             };
-            match self.poll.poll(&mut events, Some(timeout)) {
-                Err(error) if error.kind() != io::ErrorKind::Interrupted => {
-                    return Err(error.into());
-                }
-                _ => events.iter().for_each(|event| self.handle_event(event)),
-            }
+            self.read_clock();
+            self.poller.wait_for_events(&mut events, self.now_ns, deadline_ns)?;
+            events.iter().for_each(|event| self.handle_event(event));
         }
         reports.send(std::mem::take(&mut self.tracker.statistics))?;
         self.check_fatal_error()
@@ -122,21 +105,6 @@ impl<'a> Worker<'a> {
 
     fn read_clock(&mut self) {
         self.now_ns = self.phase_start.elapsed().as_nanos() as u64;
-    }
-
-    /// Returns the poll timeout.
-    fn arm_timer(&mut self, deadline_ns: u64) -> io::Result<Duration> {
-        self.read_clock();
-        if deadline_ns <= self.now_ns {
-            return Ok(Duration::ZERO);
-        }
-        if std::mem::replace(&mut self.timer_deadline_ns, deadline_ns) != deadline_ns {
-            let it_value = Timespec::try_from(Duration::from_nanos(deadline_ns - self.now_ns))
-                .map_err(io::Error::other)?;
-            let setting = Itimerspec { it_interval: Timespec::default(), it_value };
-            rustix::time::timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &setting)?;
-        }
-        Ok(MAINTENANCE_INTERVAL)
     }
 
     /// Adds `request` to the current pipeline. The caller has counted it in the tracker.
@@ -219,7 +187,7 @@ impl<'a> Worker<'a> {
     fn fail_connection(&mut self, token: usize, code: &str) {
         let connection = self.pool.close_connection(token, self.now_ns);
         let outcome = match code {
-            _ if !connection.has_sent => WriteOutcome::Refused,
+            _ if !connection.socket.has_sent() => WriteOutcome::Refused,
             "CONNECTION" if self.generator.options.assume_crash_on_close => {
                 WriteOutcome::Indeterminate
             }

@@ -14,13 +14,14 @@ mod target;
 
 use std::io::Write;
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::ensure;
 use bytesize::ByteSize;
 use clap::{ValueEnum, value_parser};
 use humantime::parse_duration;
 use tierkv_bench::client::Credentials;
+use tierkv_bench::launch::wait_until;
 
 pub use crate::report::{Condition, Report};
 
@@ -189,18 +190,6 @@ pub fn run_scenario(args: &Args) -> anyhow::Result<Report> {
         std::fs::remove_dir_all(&report.directory)?;
     }
     Ok(report)
-}
-
-/// Polls `condition` until it holds. Returns false after `timeout`.
-fn wait_until(timeout: Duration, mut condition: impl FnMut() -> bool) -> bool {
-    let deadline = Instant::now() + timeout;
-    while !condition() {
-        if Instant::now() > deadline {
-            return false;
-        }
-        std::thread::sleep(Duration::from_millis(50));
-    }
-    true
 }
 
 /// Runs a closure when it is dropped, so that an early return still stops the threads of a scope.

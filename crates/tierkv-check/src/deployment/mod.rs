@@ -2,11 +2,8 @@
 
 mod crash_point;
 mod datagram_relay;
-mod ports;
-mod process;
 mod stream_relay;
 
-use std::ffi::OsString;
 use std::net::{SocketAddr, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output};
@@ -16,12 +13,13 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
+use tierkv_bench::launch::ports::{self, PortAllocator};
+use tierkv_bench::launch::process::Spawner;
+use tierkv_bench::launch::{create_command, get_setting_variable};
 use walkdir::WalkDir;
 
 pub use self::crash_point::CrashPoint;
 pub use self::datagram_relay::{NetworkConditions, PeerNetwork};
-use self::ports::PortAllocator;
-use self::process::Spawner;
 use self::stream_relay::StreamLink;
 use crate::report::Report;
 use crate::store::{BUCKET, StoreControl};
@@ -110,9 +108,7 @@ impl Deployment {
         let mut command = Command::new(&binary);
         command.args(["s3sim", "--listen", &store_address.to_string(), "--latency", &args.latency]);
         command.args(["--seed", &report.seed.to_string(), "--dir"]).arg(&store_directory);
-        let to_variable = |(flag, value): (&str, _)| {
-            (format!("TIERKV_{}", flag.to_uppercase().replace('-', "_")), value)
-        };
+        let to_variable = |(flag, value)| (get_setting_variable(flag), value);
         let deployment = Self {
             store_process: spawner.spawn(command, &directory.join("store.log"))?,
             nodes,
@@ -142,24 +138,8 @@ impl Deployment {
         Ok(deployment)
     }
 
-    /// The environment is cleared, so that the user's own credentials and settings never reach a test process.
     fn create_command(&self, arguments: &[&str], endpoint: &str) -> Command {
-        let mut command = Command::new(&self.binary);
-        let is_inherited =
-            |(name, _): &(OsString, _)| name.to_str().is_some_and(|name| name.starts_with("RUST_"));
-        command.env_clear().envs(std::env::vars_os().filter(is_inherited));
-        command.envs([
-            ("AWS_ACCESS_KEY_ID", "check"),
-            ("AWS_SECRET_ACCESS_KEY", "check"),
-            ("AWS_REGION", "us-east-1"),
-        ]);
-        command.args(arguments).args([
-            "--store",
-            &format!("s3://{BUCKET}/cluster"),
-            "--endpoint",
-            endpoint,
-        ]);
-        command
+        create_command(&self.binary, arguments, BUCKET, endpoint)
     }
 
     /// Runs a subcommand that takes the store's location.

@@ -1,4 +1,4 @@
-//! Starts child processes that cannot outlive the check.
+//! Starts child processes that cannot outlive this process.
 
 use std::fs::File;
 use std::io;
@@ -9,6 +9,7 @@ use std::sync::mpsc::{Sender, channel};
 
 use anyhow::Context;
 use rustix::process::{Signal, set_parent_process_death_signal};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 /// Linux sends the parent-death signal when the spawning *thread* ends, so one long-lived thread spawns every child.
 pub struct Spawner(Sender<(Command, Sender<io::Result<Child>>)>);
@@ -33,4 +34,27 @@ impl Spawner {
         self.0.send((command, sender)).expect("the thread runs until the spawner is dropped");
         receiver.recv()?.with_context(|| format!("cannot start {}", program.display()))
     }
+}
+
+fn create_cpu_set(cpus: &[usize]) -> CpuSet {
+    let mut set = CpuSet::new();
+    cpus.iter().for_each(|&cpu| set.set(cpu));
+    set
+}
+
+/// Lists the CPUs on which the calling thread may run.
+pub fn list_allowed_cpus() -> io::Result<Vec<usize>> {
+    let set = sched_getaffinity(None)?;
+    Ok((0..CpuSet::MAX_CPU).filter(|&cpu| set.is_set(cpu)).collect())
+}
+
+pub fn pin_current_thread(cpus: &[usize]) -> io::Result<()> {
+    Ok(sched_setaffinity(None, &create_cpu_set(cpus))?)
+}
+
+/// Makes every thread of the child run on `cpus`.
+pub fn pin_command(command: &mut Command, cpus: &[usize]) {
+    let set = create_cpu_set(cpus);
+    // SAFETY: the closure makes one system call and neither allocates nor takes a lock.
+    unsafe { command.pre_exec(move || Ok(sched_setaffinity(None, &set)?)) };
 }

@@ -9,7 +9,7 @@ const HTTP_PORT_OFFSET: u16 = 2000;
 
 pub struct PortAllocator {
     candidates: Box<dyn Iterator<Item = u16> + Send + Sync>,
-    /// Nodes do not use UDP on their client port, so holding it reserves the port against other runs of the check.
+    /// Nodes do not use UDP on their client port, so holding it reserves the port against other allocators.
     reservations: Vec<UdpSocket>,
 }
 

@@ -1,0 +1,280 @@
+//! The processes and directories of one measured system. Dropping it removes them.
+
+use std::net::{SocketAddr, TcpStream};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+
+use super::options::{CacheSizes, CpuLayout, MachineOptions};
+use super::system::{Program, System, list_node_settings};
+use crate::client::{Credentials, resolve_address};
+use crate::earlier_writes::fetch_status;
+use crate::launch::ports::PortAllocator;
+use crate::launch::process::{Spawner, pin_command};
+use crate::launch::{create_command, get_setting_variable, wait_until};
+use crate::resources::{StoreTotals, fetch_cpu_seconds};
+use crate::topology::{SLOT_COUNT, Topology};
+
+const BUCKET: &str = "bench";
+const TIMEOUT: Duration = Duration::from_secs(120);
+
+pub struct Process {
+    child: Child,
+    log_file: PathBuf,
+}
+
+impl Process {
+    /// Includes every thread.
+    fn read_cpu_seconds(&self) -> Option<f64> {
+        let stat = procfs::process::Process::new(self.child.id() as i32).ok()?.stat().ok()?;
+        Some((stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64)
+    }
+
+    fn check_running(&mut self) -> anyhow::Result<()> {
+        let Some(status) = self.child.try_wait()? else { return Ok(()) };
+        let log = std::fs::read_to_string(&self.log_file).unwrap_or_default();
+        let lines: Vec<_> = log.lines().collect();
+        let name = self.log_file.file_stem().unwrap_or_default().display();
+        bail!("{name} exited ({status}): {}", lines[lines.len().saturating_sub(4)..].join(" | "))
+    }
+
+    pub fn interrupt(mut self) -> anyhow::Result<()> {
+        self.check_running()?;
+        kill_process(Pid::from_child(&self.child), Signal::INT)?;
+        wait_until(TIMEOUT, || self.check_running().is_err());
+        Ok(())
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.child.kill().ok();
+        self.child.wait().ok();
+    }
+}
+
+pub struct Deployment {
+    program: Program,
+    pub credentials: Credentials,
+    pub cpus: CpuLayout,
+    addresses: Vec<SocketAddr>,
+    servers: Vec<Process>,
+    /// The stand-in, and its URL.
+    store: Option<(Process, String)>,
+    spawner: Spawner,
+    ports: PortAllocator,
+    /// The path of each log file, without its suffix.
+    log_prefix: String,
+    /// Declared after the processes, which must end first.
+    directories: Vec<TempDir>,
+}
+
+fn create_directory(parent: &Path) -> anyhow::Result<TempDir> {
+    TempDir::with_prefix_in("tierkv-bench-", parent)
+        .with_context(|| format!("cannot create a directory in {}", parent.display()))
+}
+
+impl Deployment {
+    pub fn start(
+        system: &System,
+        sizes: CacheSizes,
+        machine: &MachineOptions,
+    ) -> anyhow::Result<Self> {
+        let is_running = matches!(system.program, Program::Running(_));
+        let directory = create_directory(&machine.disk_dir)?;
+        let data_directory = directory.path().to_owned();
+        let log_directory = machine.log_dir.as_ref().unwrap_or(&data_directory);
+        std::fs::create_dir_all(log_directory)?;
+        let mut deployment = Self {
+            program: system.program.clone(),
+            credentials: if is_running {
+                machine.credentials.clone()
+            } else {
+                Credentials::default()
+            },
+            cpus: machine.assign_cpus(!is_running)?,
+            addresses: Vec::new(),
+            servers: Vec::new(),
+            store: None,
+            spawner: Spawner::start(),
+            ports: PortAllocator::new(machine.port),
+            log_prefix: log_directory.join(&system.label).display().to_string(),
+            directories: vec![directory],
+        };
+        match &system.program {
+            Program::Running(address) => {
+                let address = resolve_address(address)?;
+                deployment.addresses =
+                    Topology::fetch(address, &machine.credentials, TIMEOUT)?.nodes;
+            }
+            Program::Peer(peer) => {
+                deployment.start_servers(system, &data_directory, |_, address, directory| {
+                    peer.create_command(address.port(), directory, sizes, machine)
+                })?
+            }
+            Program::Tierkv(binary) => {
+                let endpoint = deployment.start_store(machine)?;
+                initialize_cluster(binary, &endpoint, system, machine)?;
+                deployment.start_servers(system, &data_directory, |name, address, directory| {
+                    let arguments = ["serve", "--node-id", name, "--listen", &address.to_string()];
+                    let mut command = create_command(binary, &arguments, BUCKET, &endpoint);
+                    command.arg("--cache-dir").arg(directory);
+                    for (flag, value) in list_node_settings(sizes, machine) {
+                        command.env(get_setting_variable(flag), value);
+                    }
+                    command
+                })?;
+                deployment.wait_for("the convergence of the cluster", Self::is_converged)?;
+            }
+        }
+        Ok(deployment)
+    }
+
+    fn spawn_process(
+        &self,
+        mut command: Command,
+        name: &str,
+        cpus: &[usize],
+    ) -> anyhow::Result<Process> {
+        let log_file = PathBuf::from(format!("{}-{name}.log", self.log_prefix));
+        pin_command(&mut command, cpus);
+        Ok(Process { child: self.spawner.spawn(command, &log_file)?, log_file })
+    }
+
+    fn wait_for(
+        &mut self,
+        description: &str,
+        condition: impl Fn(&Self) -> bool,
+    ) -> anyhow::Result<()> {
+        let is_met = wait_until(TIMEOUT, || condition(self) || self.check_running().is_err());
+        ensure!(is_met, "{description} took more than {TIMEOUT:?}");
+        self.check_running()
+    }
+
+    /// Every tierkv binary gets this binary's stand-in. Returns its URL.
+    fn start_store(&mut self, machine: &MachineOptions) -> anyhow::Result<String> {
+        let (address, directory) =
+            (self.ports.allocate_address()?, create_directory(&machine.store_dir)?);
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(["s3sim", "--listen", &address.to_string(), "--latency", &machine.latency]);
+        command.args(["--seed", &rand::random::<u32>().to_string(), "--dir"]).arg(directory.path());
+        self.directories.push(directory);
+        let endpoint = format!("http://{address}");
+        self.store =
+            Some((self.spawn_process(command, "store", &self.cpus.store)?, endpoint.clone()));
+        self.wait_for("the start of the stand-in", |_| TcpStream::connect(address).is_ok())?;
+        Ok(endpoint)
+    }
+
+    fn start_servers(
+        &mut self,
+        system: &System,
+        parent_directory: &Path,
+        create_command: impl Fn(&str, SocketAddr, &Path) -> Command,
+    ) -> anyhow::Result<()> {
+        for index in 0..self.cpus.nodes.len() {
+            let (name, address) = (format!("node-{index}"), self.ports.allocate_address()?);
+            let directory = parent_directory.join(&name);
+            std::fs::create_dir(&directory)?;
+            let mut command = create_command(&name, address, &directory);
+            command.envs(system.variables.iter().cloned()).args(&system.flags);
+            self.servers.push(self.spawn_process(command, &name, &self.cpus.nodes[index])?);
+            self.addresses.push(address);
+        }
+        self.wait_for("the start of the servers", |deployment| {
+            deployment.addresses.iter().all(|address| TcpStream::connect(address).is_ok())
+        })
+    }
+
+    /// Runs `command_line` on the stand-in's CPUs, with the servers' process IDs in place of `{pids}`.
+    pub fn start_profiler(&self, command_line: &str) -> anyhow::Result<Process> {
+        ensure!(!self.servers.is_empty(), "--profile needs a system that this command starts");
+        let ids: Vec<_> = self.servers.iter().map(|server| server.child.id().to_string()).collect();
+        let mut words =
+            command_line.split_whitespace().map(|word| word.replace("{pids}", &ids.join(",")));
+        let mut command = Command::new(words.next().context("--profile is empty")?);
+        command.args(words);
+        self.spawn_process(command, "profiler", &self.cpus.store)
+    }
+
+    pub fn check_running(&mut self) -> anyhow::Result<()> {
+        let store = self.store.iter_mut().map(|(process, _)| process);
+        store.chain(&mut self.servers).try_for_each(Process::check_running)
+    }
+
+    fn is_converged(&self) -> bool {
+        let is_converged = |status: &&Value| {
+            let cluster = &status["cluster"];
+            cluster["is_converged"] == true
+                && cluster["statistics"]["live_nodes"] == self.addresses.len()
+        };
+        self.fetch_statuses().iter().filter(is_converged).count() == self.addresses.len()
+    }
+
+    /// Returns `TIERKV STATUS` of the nodes that answer it.
+    pub fn fetch_statuses(&self) -> Vec<Value> {
+        self.addresses
+            .iter()
+            .filter_map(|&address| fetch_status(address, &self.credentials))
+            .collect()
+    }
+
+    pub fn fetch_topology(&self) -> anyhow::Result<Topology> {
+        if !matches!(self.program, Program::Peer(_)) {
+            return Topology::fetch(self.addresses[0], &self.credentials, TIMEOUT);
+        }
+        let owners = (0..SLOT_COUNT).map(|slot| (slot * self.addresses.len() / SLOT_COUNT) as u16);
+        Ok(Topology { nodes: self.addresses.clone(), owners: owners.collect() })
+    }
+
+    pub fn fetch_store_totals(&self) -> anyhow::Result<StoreTotals> {
+        self.store.as_ref().map_or(Ok(StoreTotals::default()), |(_, url)| StoreTotals::fetch(url))
+    }
+
+    /// Returns each server's CPU time, or NaN where it is unknown.
+    pub fn read_server_cpu_seconds(&self) -> Vec<f64> {
+        let read_seconds = |(index, &address)| match self.servers.get(index) {
+            Some(process) => Process::read_cpu_seconds(process),
+            None => fetch_cpu_seconds(address, &self.credentials),
+        };
+        self.addresses
+            .iter()
+            .enumerate()
+            .map(|node| read_seconds(node).unwrap_or(f64::NAN))
+            .collect()
+    }
+
+    pub fn read_store_cpu_seconds(&self) -> f64 {
+        self.store.as_ref().and_then(|(process, _)| process.read_cpu_seconds()).unwrap_or(0.0)
+    }
+}
+
+fn initialize_cluster(
+    binary: &Path,
+    endpoint: &str,
+    system: &System,
+    machine: &MachineOptions,
+) -> anyhow::Result<()> {
+    const USAGE_EXIT_CODE: i32 = 2;
+    let run_init = |namespace_count: Option<u16>| {
+        let mut command = create_command(binary, &["init"], BUCKET, endpoint);
+        command.envs(system.variables.iter().cloned());
+        command.args(namespace_count.map(|count| format!("--namespaces={count}"))).output()
+    };
+    let mut output = run_init(machine.namespaces)?;
+    if output.status.code() == Some(USAGE_EXIT_CODE) && machine.namespaces.is_none() {
+        // Release 0.1.0 has no default, and recommends this count.
+        output = run_init(Some(3 * machine.nodes))?;
+    }
+    ensure!(
+        output.status.success(),
+        "tierkv init failed: {}",
+        String::from_utf8_lossy(&output.stderr)
+    );
+    Ok(())
+}

@@ -1,0 +1,192 @@
+//! `tierkv bench compare`: runs seeded workloads against several systems in turn, on the same cores.
+
+mod deployment;
+mod options;
+mod search;
+mod summary;
+mod system;
+mod tiers;
+mod trial;
+
+use std::io::Write;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use clap::value_parser;
+use humantime::parse_duration;
+use serde::Serialize;
+
+use self::options::{CacheMode, MachineOptions, NumberList};
+use self::search::{CapacitySearch, Step};
+use self::summary::Comparison;
+use self::system::System;
+pub use self::tiers::{TierArgs, run_tier_scenario};
+use self::trial::{Experiment, Trial};
+use crate::mixed::{OfferedLoad, Workload};
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct CompareArgs {
+    /// A system to measure; repeat the option for several. It is tierkv (this binary), valkey,
+    /// valkey-fsync or kvrocks; or 'LABEL=[VARIABLE=VALUE ...] PROGRAM [FLAG ...]', where PROGRAM is
+    /// one of those or the path of a tierkv binary; or LABEL=@HOST:PORT for a running system
+    #[arg(long = "system", value_name = "SYSTEM", default_values = ["tierkv", "valkey", "valkey-fsync", "kvrocks"])]
+    systems: Vec<System>,
+    /// Workload seeds, such as 1-4,9. Odd ones have small rows, even ones large rows or a backfill,
+    /// and 0 is the fraud-scoring job
+    #[arg(long, default_value = "1-4")]
+    seeds: NumberList,
+    /// Read the workloads from this JSON file instead, in the format of --print-workloads
+    #[arg(long, value_name = "FILE", conflicts_with = "seeds")]
+    workloads: Option<PathBuf>,
+    /// Print the workloads as JSON, and exit
+    #[arg(long)]
+    print_workloads: bool,
+    /// Alternating runs of each seed and system; the median counts
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(1..))]
+    runs: u32,
+    /// Sizes of the caches
+    #[arg(long, value_enum, default_value = "ram")]
+    caches: CacheMode,
+    /// Run one trial at this many reads and writes per second, instead of searching for the capacity
+    #[arg(long, value_parser = value_parser!(u32).range(1..=100_000_000))]
+    rate: Option<u32>,
+    /// Length of the trial that confirms a capacity, or of the trial at --rate
+    #[arg(long, default_value = "10s", value_parser = parse_duration)]
+    duration: Duration,
+    /// Length of each other trial of the search
+    #[arg(long, default_value = "2s", value_parser = parse_duration)]
+    probe_duration: Duration,
+    /// A command that runs during the trial at --rate, and then gets SIGINT. {pids} stands for the
+    /// servers' process IDs, as in 'perf record -g -p {pids}'
+    #[arg(long, value_name = "COMMAND", requires = "rate")]
+    profile: Option<String>,
+    /// Print the results, with every trial, as JSON; the table goes to standard error
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    machine: MachineOptions,
+}
+
+/// One run of one workload against one system.
+#[derive(Default, Serialize)]
+struct Run {
+    seed: u32,
+    system: String,
+    /// The index in `trials` of the trial at the capacity, or at the fixed rate.
+    result_index: Option<usize>,
+    wrong_answers: u64,
+    error: Option<String>,
+    trials: Vec<Trial>,
+}
+
+impl CompareArgs {
+    fn load_workloads(&self) -> anyhow::Result<Vec<Workload>> {
+        let Some(path) = &self.workloads else {
+            return Ok(self.seeds.0.iter().map(|&seed| Workload::draw(seed)).collect());
+        };
+        let parse_file = || {
+            let workloads: Vec<Workload> = serde_json::from_slice(&std::fs::read(path)?)?;
+            workloads.iter().try_for_each(Workload::validate)?;
+            ensure!(
+                are_distinct(workloads.iter().map(|workload| workload.seed)),
+                "two workloads have the same seed"
+            );
+            Ok(workloads)
+        };
+        parse_file().with_context(|| format!("cannot use {}", path.display()))
+    }
+
+    /// Returns whether the last of `trials` is the run's result.
+    fn run_trials(
+        &self,
+        experiment: &mut Experiment,
+        trials: &mut Vec<Trial>,
+    ) -> anyhow::Result<bool> {
+        experiment.load_rows(self.caches == CacheMode::Reference)?;
+        if let Some(rate) = self.rate {
+            let load =
+                OfferedLoad { rate: rate.into(), duration: self.duration, stops_on_failure: false };
+            trials.push(experiment.run_trial(load, self.profile.as_deref())?);
+            return Ok(true);
+        }
+        let mut search = CapacitySearch::default();
+        loop {
+            let (rate, duration) = match search.get_step() {
+                Step::Probe(rate) => (rate, self.probe_duration),
+                Step::Confirm(rate) => (rate, self.duration),
+                Step::Finished(capacity) => return Ok(capacity.is_some()),
+            };
+            // Work that a passing trial has deferred is left for the next trial.
+            if trials.last().is_some_and(|trial| !trial.is_passed()) {
+                experiment.wait_until_idle();
+            }
+            let trial = experiment
+                .run_trial(OfferedLoad { rate, duration, stops_on_failure: true }, None)?;
+            search.record_outcome(trial.is_passed());
+            trials.push(trial);
+        }
+    }
+
+    fn measure_system(&self, system: &System, workload: &Workload) -> anyhow::Result<Run> {
+        let mut experiment = Experiment::start(
+            system,
+            workload.clone(),
+            self.caches.get_sizes(workload),
+            &self.machine,
+        )?;
+        let mut run = Run { seed: workload.seed, system: system.label.clone(), ..Run::default() };
+        let result = self.run_trials(&mut experiment, &mut run.trials).and_then(|has_result| {
+            experiment.verify_rows()?;
+            run.result_index = has_result.then(|| run.trials.len() - 1);
+            Ok(())
+        });
+        run.wrong_answers = experiment.get_wrong_answer_count();
+        run.error =
+            result.err().map(|error| format!("{} on seed {}: {error:#}", run.system, run.seed));
+        run.error.iter().for_each(|error| eprintln!("{error}"));
+        Ok(run)
+    }
+}
+
+fn are_distinct<T: Ord>(mut items: impl Iterator<Item = T>) -> bool {
+    let mut seen = std::collections::BTreeSet::new();
+    items.all(|item| seen.insert(item))
+}
+
+/// Prints `report` as text, or as JSON with the text on standard error.
+fn print_report(
+    report: &(impl Serialize + std::fmt::Display),
+    is_json: bool,
+) -> anyhow::Result<()> {
+    if is_json {
+        eprintln!("{report}");
+    }
+    let text = if is_json { serde_json::to_string_pretty(report)? } else { report.to_string() };
+    Ok(writeln!(std::io::stdout(), "{text}")?)
+}
+
+pub fn run_comparison(args: &CompareArgs) -> anyhow::Result<()> {
+    let mut workloads = args.load_workloads()?;
+    workloads.iter_mut().for_each(|workload| args.caches.restrict_hot_set(workload));
+    if args.print_workloads {
+        return Ok(writeln!(std::io::stdout(), "{}", serde_json::to_string_pretty(&workloads)?)?);
+    }
+    let labels: Vec<_> = args.systems.iter().map(|system| system.label.as_str()).collect();
+    ensure!(are_distinct(labels.iter()), "two --system options have the same label");
+    ensure!(
+        !args.duration.min(args.probe_duration).is_zero(),
+        "--duration and --probe-duration must be positive"
+    );
+    args.systems.iter().try_for_each(System::check_program)?;
+    let mut runs = Vec::new();
+    for workload in &workloads {
+        eprintln!("{workload}");
+        for system in (0..args.runs).flat_map(|_| &args.systems) {
+            runs.push(args.measure_system(system, workload)?);
+        }
+    }
+    let first_error = runs.iter().find_map(|run| run.error.clone());
+    print_report(&Comparison::new(workloads, &labels, runs, args.rate.is_none()), args.json)?;
+    first_error.map_or(Ok(()), |error| Err(anyhow::anyhow!(error)))
+}

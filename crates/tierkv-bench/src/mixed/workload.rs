@@ -1,0 +1,406 @@
+//! The description of a mixed workload, and how a seed selects one.
+
+use std::fmt;
+use std::ops::Range;
+
+use anyhow::ensure;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use serde::{Deserialize, Serialize};
+
+use super::key::ROW_COUNT_MULTIPLE;
+use super::table::{HEADER_LENGTH, MAX_STRING_LENGTH};
+use crate::options::SizeRange;
+
+const MIN_ROW_COUNT: usize = 300_000;
+const MAX_ROW_COUNT: usize = 5_000_000;
+/// Keeps a load within seconds.
+const MAX_TABLE_BYTES: f64 = 300e6;
+/// Approximately a key and a record header.
+const ROW_OVERHEAD_BYTES: f64 = 50.0;
+/// Approximately a field's name and lengths.
+const FIELD_OVERHEAD_BYTES: f64 = 10.0;
+
+#[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct TableSpec {
+    /// Rows that are loaded.
+    pub row_count: u32,
+    /// Fetches and updates choose among this many of them.
+    pub hot_row_count: u32,
+    /// Further rows, which are absent until they replace a hot row or a backfill writes them.
+    pub spare_row_count: u32,
+    /// The table's relative share of reads and writes.
+    pub weight: u8,
+    /// 0 for strings.
+    pub field_count: usize,
+    /// Bytes of a string or of one field. `None` for integers, whose edits are increments.
+    pub value_size: Option<SizeRange>,
+    /// Whether one string in 8,192 has 256 KiB.
+    pub has_outliers: bool,
+    pub has_binary_keys: bool,
+    pub fields_per_read: usize,
+    pub fields_per_edit: usize,
+    /// The share of reads that use HGETALL instead of HMGET.
+    pub whole_read_share: f64,
+    /// The share of updates that change some fields or increment, instead of writing the whole row.
+    pub edit_share: f64,
+    pub expire_share: f64,
+    /// The share of writes that are in a transaction of two rows.
+    pub transaction_share: f64,
+    /// The Zipf exponent.
+    pub skew: f64,
+    pub hot_key_share: f64,
+    /// The time in which every popularity rank moves to another row; 0 for never.
+    pub turnover_period_s: f64,
+    /// The share of writes that create a spare row, which takes the rank of a random hot row.
+    pub replacement_share: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct Backfill {
+    pub table_index: u8,
+    /// Written in order, from a random start.
+    pub rows: Range<u32>,
+    /// Of all writes.
+    pub share: f64,
+    pub pipeline_length: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct Workload {
+    pub seed: u32,
+    pub tables: Vec<TableSpec>,
+    pub fetch_width: SizeRange,
+    pub absent_share: f64,
+    /// The share of absent keys that were never requested before.
+    pub new_absent_share: f64,
+    pub writes_per_read: f64,
+    pub write_pipeline_length: SizeRange,
+    /// The share of writes that are sent after the reply to a read of their row.
+    pub read_then_write_share: f64,
+    /// The share of writes that delete a row that is chosen by popularity.
+    pub delete_share: f64,
+    /// The share of writes in bursts, which delete rows, or create those that are already deleted.
+    pub delete_burst_share: f64,
+    pub delete_burst_length: usize,
+    pub backfill: Option<Backfill>,
+    pub connections_per_node: usize,
+    /// Whether concurrent fetches share a pipeline, instead of each taking an idle connection.
+    pub shares_connections: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WorkloadClass {
+    /// Every table's rows are under 1 KiB, and there is no backfill.
+    Small,
+    Large,
+}
+
+/// Draws an integer whose logarithm is uniform.
+fn draw_magnitude(random: &mut SmallRng, min: usize, max: usize) -> usize {
+    random.random_range((min as f64).ln()..=(max as f64).ln()).exp().round() as usize
+}
+
+fn draw_size_range(random: &mut SmallRng, min: usize, max: usize) -> SizeRange {
+    let [first, second] = [(); 2].map(|()| draw_magnitude(random, min, max));
+    SizeRange { min: first.min(second), max: first.max(second) }
+}
+
+/// Returns a multiple of 0.01 from `range` with `probability`, and otherwise 0.
+fn draw_share(random: &mut SmallRng, probability: f64, range: Range<f64>) -> f64 {
+    let share = (random.random_range(range) * 100.0).round() / 100.0;
+    if random.random_bool(probability) { share } else { 0.0 }
+}
+
+impl TableSpec {
+    /// Returns a table whose rows are all hot, and are always written whole.
+    pub fn new(row_count: usize, field_count: usize, value_size: Option<SizeRange>) -> Self {
+        Self {
+            row_count: Self::round_row_count(row_count as f64),
+            hot_row_count: Self::round_row_count(row_count as f64),
+            spare_row_count: 0,
+            weight: 1,
+            field_count,
+            value_size,
+            has_outliers: false,
+            has_binary_keys: false,
+            fields_per_read: field_count.div_ceil(2),
+            fields_per_edit: 1,
+            whole_read_share: 0.0,
+            edit_share: 0.0,
+            expire_share: 0.0,
+            transaction_share: 0.0,
+            skew: 0.99,
+            hot_key_share: 0.0,
+            turnover_period_s: 0.0,
+            replacement_share: 0.0,
+        }
+    }
+
+    pub fn round_row_count(row_count: f64) -> u32 {
+        (row_count as u32).clamp(1, 1 << 30).next_multiple_of(ROW_COUNT_MULTIPLE)
+    }
+
+    fn draw(random: &mut SmallRng, max_row_count: usize, has_large_rows: bool) -> Self {
+        let (field_count, value_size) = match (has_large_rows, random.random_range(0..8)) {
+            (true, ..4) => (0, Some(draw_size_range(random, 1024, 4096))),
+            (true, _) => (draw_magnitude(random, 60, 300), Some(draw_size_range(random, 8, 24))),
+            (false, 0) => (0, None),
+            (false, 1) => (draw_magnitude(random, 4, 32), None),
+            (false, 2..5) => (0, Some(draw_size_range(random, 16, 960))),
+            (false, _) => {
+                let field_count = draw_magnitude(random, 4, 48);
+                let max_size = (960 / field_count - FIELD_OVERHEAD_BYTES as usize).min(48);
+                (field_count, Some(draw_size_range(random, 8, max_size)))
+            }
+        };
+        let mut table = Self::new(max_row_count, field_count, value_size);
+        table.set_row_count((MAX_TABLE_BYTES / table.get_row_bytes()).min(max_row_count as f64));
+        table.weight = random.random_range(1..=4);
+        table.has_binary_keys = random.random_bool(0.3);
+        if field_count > 0 {
+            table.fields_per_read = draw_magnitude(random, 2, field_count.min(32));
+            table.whole_read_share = draw_share(random, 0.6, 0.05..0.6);
+            table.edit_share = draw_share(random, 0.85, 0.3..0.95);
+        }
+        match value_size {
+            None => table.edit_share = draw_share(random, 1.0, 0.9..1.0),
+            Some(_) => {
+                table.fields_per_edit = draw_magnitude(random, 1, (field_count / 2).clamp(1, 10))
+            }
+        }
+        table.expire_share = draw_share(random, 0.5, 0.1..1.0);
+        table.transaction_share = draw_share(random, 0.4, 0.02..0.2);
+        table.skew = draw_share(random, 1.0, 0.6..1.2);
+        table.hot_key_share = draw_share(random, 0.15, 0.05..0.3);
+        table.turnover_period_s = draw_share(random, 0.2, 30.0..120.0).round();
+        // In a moving hot set, an outlier would at times be the most popular row.
+        let allows_outliers = has_large_rows && field_count == 0 && table.turnover_period_s == 0.0;
+        table.has_outliers = allows_outliers && random.random_bool(0.5);
+        table
+    }
+
+    fn set_row_count(&mut self, row_count: f64) {
+        self.row_count = Self::round_row_count(row_count);
+        self.hot_row_count = self.row_count;
+    }
+
+    /// Estimates the stored size of a row.
+    pub fn get_row_bytes(&self) -> f64 {
+        let value_bytes = self.value_size.map_or(5.0, SizeRange::get_mean);
+        match self.field_count {
+            0 => ROW_OVERHEAD_BYTES + value_bytes,
+            count => ROW_OVERHEAD_BYTES + count as f64 * (value_bytes + FIELD_OVERHEAD_BYTES),
+        }
+    }
+
+    /// Strings of bytes are always written whole.
+    pub fn supports_edits(&self) -> bool {
+        self.field_count > 0 || self.value_size.is_none()
+    }
+
+    fn validate(&self) -> anyhow::Result<()> {
+        let counts = [self.row_count, self.hot_row_count, self.spare_row_count];
+        ensure!(
+            counts.iter().all(|count| count % ROW_COUNT_MULTIPLE == 0 && *count <= 1 << 28),
+            "the row counts {counts:?} must be multiples of {ROW_COUNT_MULTIPLE}, and at most 2^28"
+        );
+        check_range("hot_row_count", self.hot_row_count, 1, self.row_count)?;
+        check_range("weight", self.weight, 1, u8::MAX)?;
+        check_range("field_count", self.field_count, 0, 10_000)?;
+        check_range(
+            "fields_per_read",
+            self.fields_per_read,
+            self.field_count.min(1),
+            self.field_count,
+        )?;
+        let max_edit_length = self.value_size.map_or(1, |_| self.field_count.max(1));
+        check_range("fields_per_edit", self.fields_per_edit, 1, max_edit_length)?;
+        if let Some(size) = self.value_size {
+            let max_size = MAX_STRING_LENGTH.min((16 << 20) / self.field_count.max(1));
+            check_size_range("value_size", size, HEADER_LENGTH, max_size)?;
+        }
+        check_range("skew", self.skew, 0.0, 10.0)?;
+        check_range("turnover_period_s", self.turnover_period_s, 0.0, 1e9)?;
+        check_shares(&[
+            ("whole_read_share", self.whole_read_share),
+            ("edit_share", self.edit_share),
+            ("expire_share", self.expire_share),
+            ("transaction_share", self.transaction_share),
+            ("hot_key_share", self.hot_key_share),
+            ("replacement_share", self.replacement_share),
+        ])
+    }
+}
+
+fn check_range<T: PartialOrd + fmt::Display>(
+    name: &str,
+    value: T,
+    min: T,
+    max: T,
+) -> anyhow::Result<()> {
+    ensure!(min <= value && value <= max, "{name} is {value}, but must be from {min} to {max}");
+    Ok(())
+}
+
+fn check_size_range(name: &str, range: SizeRange, min: usize, max: usize) -> anyhow::Result<()> {
+    check_range(name, range.min, min, max).and(check_range(name, range.max, range.min, max))
+}
+
+fn check_shares(shares: &[(&str, f64)]) -> anyhow::Result<()> {
+    shares.iter().try_for_each(|&(name, share)| check_range(name, share, 0.0, 1.0))
+}
+
+impl Workload {
+    /// Returns the shape of the fraud-scoring job, on one table.
+    pub fn new(table: TableSpec) -> Self {
+        Self {
+            seed: 0,
+            tables: vec![table],
+            fetch_width: 20.into(),
+            absent_share: 0.2,
+            new_absent_share: 1.0,
+            writes_per_read: 0.15,
+            write_pipeline_length: 1.into(),
+            read_then_write_share: 0.0,
+            delete_share: 0.0,
+            delete_burst_share: 0.0,
+            delete_burst_length: 1,
+            backfill: None,
+            connections_per_node: 64,
+            shares_connections: false,
+        }
+    }
+
+    /// Odd seeds are of the class `Small` and even ones `Large`, so that consecutive seeds cover both.
+    /// Seed 0 is the fraud-scoring job.
+    pub fn draw(seed: u32) -> Self {
+        if seed == 0 {
+            let table = TableSpec::new(2_000_000, 16, Some(16.into()));
+            let table = TableSpec { edit_share: 0.5, fields_per_edit: 4, ..table };
+            return Self { delete_share: 0.05, ..Self::new(table) };
+        }
+        let random = &mut SmallRng::seed_from_u64(seed.into());
+        let (has_large_rows, has_backfill) = match (seed % 2, random.random_range(0..4)) {
+            (1, _) => (false, false),
+            (_, choice) => (choice != 0, choice <= 1),
+        };
+        let table_count = random.random_range(2..=4);
+        let row_count = draw_magnitude(random, MIN_ROW_COUNT, MAX_ROW_COUNT) / table_count;
+        let mut tables: Vec<_> = (0..table_count)
+            .map(|index| TableSpec::draw(random, row_count, has_large_rows && index == 0))
+            .collect();
+        tables.sort_by_key(|table| table.get_row_bytes() as u64);
+        let other_count: f64 = tables[1..].iter().map(|table| f64::from(table.row_count)).sum();
+        let first_count = f64::from(tables[0].row_count).max(MIN_ROW_COUNT as f64 - other_count);
+        tables[0].set_row_count(first_count);
+        let backfill = has_backfill.then(|| {
+            let table_index = random.random_range(0..table_count);
+            Backfill {
+                table_index: table_index as u8,
+                rows: 0..tables[table_index].row_count,
+                share: draw_share(random, 1.0, 0.2..0.7),
+                pipeline_length: draw_magnitude(random, 50, 500),
+            }
+        });
+        Self {
+            seed,
+            tables,
+            fetch_width: draw_size_range(random, 20, 200),
+            absent_share: draw_share(random, 0.9, 0.0..0.6),
+            new_absent_share: draw_share(random, 1.0, 0.2..1.0),
+            writes_per_read: draw_share(random, 1.0, 0.1..0.6),
+            write_pipeline_length: SizeRange { min: 1, max: draw_magnitude(random, 1, 200) },
+            read_then_write_share: draw_share(random, 0.5, 0.02..0.2),
+            delete_share: draw_share(random, 1.0, 0.01..0.03),
+            delete_burst_share: draw_share(random, 0.5, 0.01..0.08),
+            delete_burst_length: draw_magnitude(random, 100, 1000),
+            backfill,
+            connections_per_node: draw_magnitude(random, 2, 64),
+            shares_connections: random.random_bool(0.5),
+        }
+    }
+
+    pub fn get_class(&self) -> WorkloadClass {
+        let has_large_rows = self.tables.iter().any(|table| table.get_row_bytes() >= 1024.0);
+        if has_large_rows || self.backfill.is_some() {
+            WorkloadClass::Large
+        } else {
+            WorkloadClass::Small
+        }
+    }
+
+    /// Estimates the stored size of the loaded rows.
+    pub fn get_data_bytes(&self) -> f64 {
+        self.tables.iter().map(|table| f64::from(table.row_count) * table.get_row_bytes()).sum()
+    }
+
+    pub fn validate(&self) -> anyhow::Result<()> {
+        check_range("the number of tables", self.tables.len(), 1, 10)?;
+        self.tables.iter().try_for_each(TableSpec::validate)?;
+        check_size_range("fetch_width", self.fetch_width, 1, 10_000)?;
+        check_size_range("write_pipeline_length", self.write_pipeline_length, 1, 10_000)?;
+        check_range("delete_burst_length", self.delete_burst_length, 1, 10_000)?;
+        check_range("connections_per_node", self.connections_per_node, 1, 1000)?;
+        check_range("writes_per_read", self.writes_per_read, 0.0, 1e9)?;
+        if let Some(backfill) = &self.backfill {
+            check_range(
+                "backfill.table_index",
+                backfill.table_index.into(),
+                0,
+                self.tables.len() - 1,
+            )?;
+            let table = &self.tables[usize::from(backfill.table_index)];
+            check_range(
+                "backfill.rows.end",
+                backfill.rows.end,
+                1,
+                table.row_count + table.spare_row_count,
+            )?;
+            check_range("backfill.rows.start", backfill.rows.start, 0, backfill.rows.end - 1)?;
+            check_range("backfill.share", backfill.share, 0.0, 1.0 - self.delete_burst_share)?;
+            check_range("backfill.pipeline_length", backfill.pipeline_length, 1, 10_000)?;
+        }
+        check_shares(&[
+            ("absent_share", self.absent_share),
+            ("new_absent_share", self.new_absent_share),
+            ("read_then_write_share", self.read_then_write_share),
+            ("delete_share", self.delete_share),
+            ("delete_burst_share", self.delete_burst_share),
+        ])
+    }
+}
+
+impl fmt::Display for Workload {
+    fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            output,
+            "seed {} ({:?}): {:.0} MB, fetches of {}-{}, {:.0}% absent, {} writes per read \
+             ({:.0}% backfill), {} {} connections",
+            self.seed,
+            self.get_class(),
+            self.get_data_bytes() / 1e6,
+            self.fetch_width.min,
+            self.fetch_width.max,
+            self.absent_share * 100.0,
+            self.writes_per_read,
+            self.backfill.as_ref().map_or(0.0, |backfill| backfill.share * 100.0),
+            self.connections_per_node,
+            if self.shares_connections { "shared" } else { "exclusive" },
+        )?;
+        self.tables.iter().try_for_each(|table| {
+            write!(output, "\n  {} rows, Zipf {}: ", table.row_count, table.skew)?;
+            if table.field_count > 0 {
+                write!(output, "hashes of {} ", table.field_count)?;
+            }
+            match table.value_size {
+                Some(size) => write!(output, "strings of {}-{} B", size.min, size.max),
+                None => write!(output, "counters"),
+            }
+        })
+    }
+}
