@@ -5,6 +5,8 @@ mod options;
 mod search;
 mod summary;
 mod system;
+#[cfg(test)]
+mod tests;
 mod tiers;
 mod trial;
 

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use anyhow::ensure;
 use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 
@@ -14,7 +15,8 @@ use crate::options::SizeRange;
 
 const MIN_ROW_COUNT: usize = 300_000;
 const MAX_ROW_COUNT: usize = 5_000_000;
-/// Keeps a load within seconds.
+/// These keep a load short.
+const MAX_TABLE_FIELD_COUNT: usize = 6_000_000;
 const MAX_TABLE_BYTES: f64 = 300e6;
 /// Approximately a key and a record header.
 const ROW_OVERHEAD_BYTES: f64 = 50.0;
@@ -100,6 +102,16 @@ pub enum WorkloadClass {
     Large,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum TableKind {
+    Counters,
+    CounterHashes,
+    Strings,
+    Hashes,
+    LargeStrings,
+    WideHashes,
+}
+
 /// Draws an integer whose logarithm is uniform.
 fn draw_magnitude(random: &mut SmallRng, min: usize, max: usize) -> usize {
     random.random_range((min as f64).ln()..=(max as f64).ln()).exp().round() as usize
@@ -145,19 +157,22 @@ impl TableSpec {
         (row_count as u32).clamp(1, 1 << 30).next_multiple_of(ROW_COUNT_MULTIPLE)
     }
 
-    fn draw(random: &mut SmallRng, max_row_count: usize, has_large_rows: bool) -> Self {
-        let (field_count, value_size) = match (has_large_rows, random.random_range(0..8)) {
-            (true, ..4) => (0, Some(draw_size_range(random, 1024, 4096))),
-            (true, _) => (draw_magnitude(random, 60, 300), Some(draw_size_range(random, 8, 24))),
-            (false, 0) => (0, None),
-            (false, 1) => (draw_magnitude(random, 4, 32), None),
-            (false, 2..5) => (0, Some(draw_size_range(random, 16, 960))),
-            (false, _) => {
+    fn draw(random: &mut SmallRng, max_row_count: usize, kind: TableKind) -> Self {
+        let (field_count, value_size) = match kind {
+            TableKind::LargeStrings => (0, Some(draw_size_range(random, 1024, 4096))),
+            TableKind::WideHashes => {
+                (draw_magnitude(random, 60, 300), Some(draw_size_range(random, 8, 24)))
+            }
+            TableKind::Counters => (0, None),
+            TableKind::CounterHashes => (draw_magnitude(random, 4, 32), None),
+            TableKind::Strings => (0, Some(draw_size_range(random, 16, 960))),
+            TableKind::Hashes => {
                 let field_count = draw_magnitude(random, 4, 48);
                 let max_size = (960 / field_count - FIELD_OVERHEAD_BYTES as usize).min(48);
                 (field_count, Some(draw_size_range(random, 8, max_size)))
             }
         };
+        let max_row_count = max_row_count.min(MAX_TABLE_FIELD_COUNT / field_count.max(1));
         let mut table = Self::new(max_row_count, field_count, value_size);
         table.set_row_count((MAX_TABLE_BYTES / table.get_row_bytes()).min(max_row_count as f64));
         table.weight = random.random_range(1..=4);
@@ -179,7 +194,7 @@ impl TableSpec {
         table.hot_key_share = draw_share(random, 0.15, 0.05..0.3);
         table.turnover_period_s = draw_share(random, 0.2, 30.0..120.0).round();
         // In a moving hot set, an outlier would at times be the most popular row.
-        let allows_outliers = has_large_rows && field_count == 0 && table.turnover_period_s == 0.0;
+        let allows_outliers = kind == TableKind::LargeStrings && table.turnover_period_s == 0.0;
         table.has_outliers = allows_outliers && random.random_bool(0.5);
         table
     }
@@ -276,7 +291,8 @@ impl Workload {
         }
     }
 
-    /// Odd seeds are of the class `Small` and even ones `Large`, so that consecutive seeds cover both.
+    /// The class and the sharing of connections cycle with the seed, so that any four consecutive
+    /// seeds cover their combinations.
     /// Seed 0 is the fraud-scoring job.
     pub fn draw(seed: u32) -> Self {
         if seed == 0 {
@@ -285,14 +301,25 @@ impl Workload {
             return Self { delete_share: 0.05, ..Self::new(table) };
         }
         let random = &mut SmallRng::seed_from_u64(seed.into());
-        let (has_large_rows, has_backfill) = match (seed % 2, random.random_range(0..4)) {
-            (1, _) => (false, false),
-            (_, choice) => (choice != 0, choice <= 1),
-        };
+        let (has_large_rows, has_backfill) = (matches!(seed % 6, 0 | 2), matches!(seed % 6, 0 | 4));
+        let mut kinds = [
+            TableKind::Counters,
+            TableKind::CounterHashes,
+            TableKind::Strings,
+            TableKind::Strings,
+            TableKind::Hashes,
+            TableKind::Hashes,
+        ];
+        kinds.shuffle(random);
+        if has_large_rows {
+            kinds[0] =
+                if random.random() { TableKind::LargeStrings } else { TableKind::WideHashes };
+        }
         let table_count = random.random_range(2..=4);
         let row_count = draw_magnitude(random, MIN_ROW_COUNT, MAX_ROW_COUNT) / table_count;
-        let mut tables: Vec<_> = (0..table_count)
-            .map(|index| TableSpec::draw(random, row_count, has_large_rows && index == 0))
+        let mut tables: Vec<_> = kinds[..table_count]
+            .iter()
+            .map(|&kind| TableSpec::draw(random, row_count, kind))
             .collect();
         tables.sort_by_key(|table| table.get_row_bytes() as u64);
         let other_count: f64 = tables[1..].iter().map(|table| f64::from(table.row_count)).sum();
@@ -321,7 +348,7 @@ impl Workload {
             delete_burst_length: draw_magnitude(random, 100, 1000),
             backfill,
             connections_per_node: draw_magnitude(random, 2, 64),
-            shares_connections: random.random_bool(0.5),
+            shares_connections: matches!(seed % 4, 1 | 2),
         }
     }
 
