@@ -17,7 +17,7 @@ use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::message::{ClearToken, RequestKind};
-use super::{ClientSupport, has_client_requests};
+use super::{ClientSupport, can_send_client_requests};
 use crate::member::NodeKey;
 use crate::message::Body;
 use crate::node::Node;
@@ -140,9 +140,9 @@ impl ClientSupport<'_> {
         self.0.clients.clears.is_allowed.store(true, Ordering::Relaxed);
     }
 
-    /// Returns whether [`Self::clear_namespaces`] reaches other owners, which needs `tierkv upgrade`.
+    /// Returns whether [`Self::clear_namespaces`] reaches other owners, which release 0.1.0 does not support.
     pub fn can_clear_remote_namespaces(self) -> bool {
-        has_client_requests(self.0) && !is_bug_planted("flush_local_namespaces_only")
+        can_send_client_requests(self.0) && !is_bug_planted("flush_local_namespaces_only")
     }
 
     /// Deletes every key of `namespaces`. It first waits up to `hold_timeout` for all their owners,

@@ -58,6 +58,17 @@ fn has_client_requests(node: &Node) -> bool {
     node.engine.get_features() != FeatureSet::EMPTY
 }
 
+/// Like [`has_client_requests`], but also true before `tierkv upgrade` once no node of release 0.1.0
+/// may be running. In that case it reads the whole view.
+fn can_send_client_requests(node: &Node) -> bool {
+    has_client_requests(node)
+        || node
+            .list_peers(|peer| {
+                peer.supported_features == FeatureSet::EMPTY && !peer.is_terminated()
+            })
+            .is_empty()
+}
+
 pub(crate) enum PeerReply {
     Immediate(Body),
     /// The result is sent as a [`Body::Outcome`].

@@ -13,7 +13,7 @@ use tierkv_runtime::instrument::is_bug_planted;
 use tokio::time::Instant;
 
 use super::message::RequestKind;
-use super::{ClientSupport, SlotMapVersion, has_client_requests};
+use super::{ClientSupport, SlotMapVersion, can_send_client_requests};
 use crate::detector::get_probe_attempts;
 use crate::member::Member;
 use crate::message::Body;
@@ -69,7 +69,7 @@ impl ClientSupport<'_> {
         let last_time = *node.clients.announcer.last_time.lock();
         let is_due =
             is_first_page || last_time.is_none_or(|time| now > time + ANNOUNCEMENT_INTERVAL);
-        if !is_due || !has_client_requests(node) || is_bug_planted("no_scan_announcement") {
+        if !is_due || !can_send_client_requests(node) || is_bug_planted("no_scan_announcement") {
             return Ok(start_version);
         }
         let requests = node.list_peers(Member::is_live).into_iter().map(|peer| async move {

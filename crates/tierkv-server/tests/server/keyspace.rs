@@ -205,3 +205,19 @@ async fn info_keyspace_has_the_fields_of_valkey() {
     let info = client.call("INFO keyspace").await;
     assert!(info.contains("db0:keys=2,expires=1,avg_ttl=0,"), "{info}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn flush_clears_every_owner_before_the_format_upgrade() {
+    let (deployment, env) = (create_deployment(), tierkv_runtime::Env::for_test(9));
+    let (store, features) =
+        (deployment.backend.create_store(&env), tierkv_format::FeatureSet::EMPTY);
+    tierkv_engine::initialize_cluster(&env, &store, crate::harness::NAMESPACE_COUNT, features)
+        .await
+        .unwrap();
+    let nodes = deployment.start_nodes::<2>().await;
+    assert_eq!(tierkv_engine::read_cluster_record(&store).await.unwrap().features, features);
+    let (mut client, key) = (nodes[1].connect(), nodes[1].find_owned_key());
+    assert_eq!(client.call(&format!("SET {key} 1")).await, "+OK");
+    assert_eq!(nodes[0].connect().call("FLUSHALL").await, "+OK");
+    assert_eq!(client.call(&format!("EXISTS {key}")).await, ":0");
+}
