@@ -4,7 +4,7 @@ use tierkv_cluster::NodeState;
 use tierkv_runtime::instrument::plant_bug;
 use tokio::time::sleep;
 
-use crate::client::Request;
+use crate::client::{Reply, Request};
 use crate::harness::{SECOND, TestCluster, wait_until};
 
 const HOUR_MS: i64 = 3_600_000;
@@ -93,4 +93,17 @@ async fn nodes_that_the_store_contradicts_are_skewed_only_while_another_node_can
         let is_skewed = [0, 1, 2].map(|index| get_state(&cluster, index) == NodeState::ClockSkewed);
         assert_eq!(is_skewed, [wrong_count == 2, wrong_count == 2, false], "{wrong_count} wrong");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn sole_owner_whose_clock_jumps_expires_nothing() {
+    let cluster = TestCluster::start(1, 1).await;
+    let namespace = cluster.list_owned_namespaces(0)[0];
+    cluster.execute(0, namespace, Request::SetExpiring { time_to_live_ms: 600_000 }).await;
+    cluster.get_node(0).process.clock_offset_ms.store(HOUR_MS, Ordering::Relaxed);
+    sleep(10 * SECOND).await;
+    let reply = cluster.send_request(0, namespace, Request::Get).await;
+    assert!(matches!(&reply, Reply::Unavailable(reason) if reason.contains("clock")), "{reply:?}");
+    cluster.get_node(0).process.clock_offset_ms.store(0, Ordering::Relaxed);
+    assert_eq!(cluster.execute(0, namespace, Request::Get).await, Some(1));
 }
