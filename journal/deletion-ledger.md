@@ -32,7 +32,11 @@ summary entry for its key, and an import loads field entries only if that summar
 The log is encoded before its commit, so it can hold only the evaluation time. That is too early: in an outage, a source reads the row long
 after its DEL was evaluated (`StampAtEvaluation` in the model, `ledger_stamps_before_commit` in the simulation). Rewriting each batch as it
 becomes visible would copy every batch, and still stamp slightly early. Instead the owner remembers when each recent batch became
-visible, and the flush writes that time. A successor knows only its activation time, so it drops more than it must for unflushed deletes.
+visible, and the flush writes that time.
+
+At first a successor gave its activation time to all unflushed deletes, which seemed merely cautious. It lost data: 300 keys were
+deleted, written again and exported, and after a restart the import of that export dropped all 300. Each swap now carries the times of
+the unflushed commits, one for each second, at about 13 bytes each.
 
 The first version forgot that takeovers and `repair` also turn logs into runs. Their entries had no time, so each later takeover
 would have made them new again. Compaction now sets it.

@@ -133,7 +133,7 @@ impl LedgerEntry {
 }
 
 /// What a manifest holds of its namespace's ledger.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, prost::Message)]
+#[derive(Clone, PartialEq, Eq, Serialize, prost::Message)]
 pub struct LedgerInfo {
     /// Every deletion that became visible at or after this time has an entry. `None` if entries may
     /// be missing; the next owner then sets it to its own time.
@@ -151,6 +151,18 @@ pub struct LedgerInfo {
     /// Identifies the [`LedgerKey`] of all entries above the floor.
     #[prost(fixed64, tag = "5")]
     pub key_fingerprint: u64,
+    /// The times of the entries in log segments, oldest first. A successor gives its own time to later batches.
+    #[prost(message, repeated, tag = "6")]
+    pub commit_times: Vec<CommitTime>,
+}
+
+/// Every batch through `last_batch` was visible at `visible_ms`.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, prost::Message)]
+pub struct CommitTime {
+    #[prost(uint64, tag = "1")]
+    pub last_batch: u64,
+    #[prost(uint64, tag = "2")]
+    pub visible_ms: u64,
 }
 
 #[cfg(test)]

@@ -37,6 +37,7 @@ impl Admin {
         manifest.erasure_progress = None;
         if let Some(ledger) = &mut manifest.ledger {
             ledger.floor_ms = ledger.floor_ms.filter(|floor_ms| *floor_ms <= now_ms);
+            ledger.commit_times.clear();
             ledger.start_ms = ledger.start_ms.min(now_ms);
             ledger.cleared_ms =
                 ledger.cleared_ms.map(|time_ms| time_ms.min(now_ms + MAX_CLOCK_LEAD_MS));

@@ -57,7 +57,7 @@ impl Engine {
     ) -> Option<LedgerInfo> {
         // Only a manifest from `init` has no clock, and its namespace has lost no deletion.
         if claim.clock_ms > 0 || !claim.get_features().contains(Feature::DeletionLedger) {
-            return claim.ledger;
+            return claim.ledger.clone();
         }
         let key_fingerprint = self.get_ledger_key().get_fingerprint();
         Some(LedgerInfo {
@@ -129,8 +129,11 @@ impl Ledger {
             self.record_visible_batches(proposal.last_batch, proposal.clock_ms);
         }
         let retention_ms = self.engine.get_settings().ledger_retention.as_millis() as u64;
-        proposal.ledger =
-            self.timeline.lock().prepare_info(proposal.clock_ms.saturating_sub(retention_ms));
+        let mut timeline = self.timeline.lock();
+        let first_batch = proposal.logs.first().map_or(proposal.last_batch + 1, |log| log.batch);
+        let commit_times = timeline.list_commit_times(first_batch);
+        let info = timeline.prepare_info(proposal.clock_ms.saturating_sub(retention_ms));
+        proposal.ledger = info.map(|info| LedgerInfo { commit_times, ..info });
     }
 
     /// Writes the times at which they became visible into the entries among a flush's `records`.

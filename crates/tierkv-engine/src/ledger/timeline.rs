@@ -7,11 +7,13 @@
 use std::collections::VecDeque;
 
 use tierkv_format::Manifest;
-use tierkv_format::ledger::{LedgerEntry, LedgerInfo};
+use tierkv_format::ledger::{CommitTime, LedgerEntry, LedgerInfo};
 use tierkv_runtime::instrument::is_bug_planted;
 
 /// Far above the number of unflushed commits. An older batch gets a later time, which is safe.
 const MAX_COMMIT_COUNT: usize = 1024;
+/// The manifest holds only the last commit time of each such interval.
+const COMMIT_TIME_RESOLUTION_MS: u64 = 1000;
 
 /// An older copy of the data, such as an export.
 #[derive(Clone, Copy, Debug, Default)]
@@ -48,12 +50,14 @@ pub(super) struct Timeline {
     cleared_batch: u64,
     /// The last batch of each recent commit and its time, oldest first.
     commits: VecDeque<(u64, u64)>,
+    /// The times that former owners published. They precede `commits`.
+    inherited_commits: Vec<CommitTime>,
 }
 
 impl Timeline {
     /// Without `now_ms`, the replayed batches count as queued until the next recorded commit.
     pub fn new(manifest: &Manifest, key_fingerprint: u64, now_ms: Option<u64>) -> Self {
-        let info = manifest.ledger.map(|info| LedgerInfo {
+        let info = manifest.ledger.clone().map(|info| LedgerInfo {
             // Entries under another key cannot be found.
             floor_ms: info.floor_ms.filter(|_| info.key_fingerprint == key_fingerprint),
             key_fingerprint,
@@ -61,8 +65,12 @@ impl Timeline {
         });
         let cleared_batch = manifest.tree.cleared_through_batch.map_or(0, |batch| batch + 1);
         let replay_ms = if is_bug_planted("ledger_replay_has_no_time") { Some(1) } else { now_ms };
+        let inherited_commits = (info.iter().flat_map(|info| info.commit_times.iter().copied()))
+            .filter(|commit| commit.last_batch <= manifest.last_batch)
+            .collect();
         Self {
             info,
+            inherited_commits,
             key_fingerprint,
             cleared_batch,
             commits: replay_ms.map(|time_ms| (manifest.last_batch, time_ms)).into_iter().collect(),
@@ -70,7 +78,7 @@ impl Timeline {
     }
 
     pub fn has_floor(&self) -> bool {
-        self.info.is_some_and(|info| info.floor_ms.is_some())
+        self.info.as_ref().is_some_and(|info| info.floor_ms.is_some())
     }
 
     /// Declares that every deletion that becomes visible from `floor_ms` on has an entry.
@@ -92,7 +100,7 @@ impl Timeline {
     }
 
     pub fn record_visible_batches(&mut self, last_batch: u64, now_ms: u64) {
-        if self.get_visible_ms(last_batch).is_none() {
+        if self.commits.back().is_none_or(|(batch, _)| *batch < last_batch) {
             if self.commits.len() == MAX_COMMIT_COUNT {
                 self.commits.pop_front();
             }
@@ -106,8 +114,27 @@ impl Timeline {
 
     /// Returns `None` if `batch` is still queued.
     pub fn get_visible_ms(&self, batch: u64) -> Option<u64> {
+        let index = self.inherited_commits.partition_point(|commit| commit.last_batch < batch);
+        if let Some(commit) = self.inherited_commits.get(index) {
+            return Some(commit.visible_ms);
+        }
         let index = self.commits.partition_point(|(last_batch, _)| *last_batch < batch);
         self.commits.get(index).map(|(_, time_ms)| *time_ms)
+    }
+
+    /// Returns the times to publish for the batches from `first_batch` on.
+    pub fn list_commit_times(&self, first_batch: u64) -> Vec<CommitTime> {
+        let own_commits = self
+            .commits
+            .iter()
+            .map(|&(last_batch, visible_ms)| CommitTime { last_batch, visible_ms });
+        let commits = self.inherited_commits.iter().copied().chain(own_commits);
+        let mut times: Vec<_> =
+            commits.rev().take_while(|commit| commit.last_batch >= first_batch).collect();
+        times.dedup_by_key(|commit| commit.visible_ms / COMMIT_TIME_RESOLUTION_MS);
+        times.reverse();
+        times.dedup_by_key(|commit| commit.last_batch);
+        times
     }
 
     /// Returns the state to publish. Entries before `retention_start_ms` need not be kept.
@@ -120,7 +147,7 @@ impl Timeline {
         if retention_start_ms > info.start_ms {
             info.floor_ms = info.floor_ms.map(|floor_ms| floor_ms.max(retention_start_ms));
         }
-        self.info
+        self.info.clone()
     }
 
     pub fn get_cutoff_ms(
@@ -130,7 +157,7 @@ impl Timeline {
         max_skew_ms: u64,
     ) -> Result<u64, SourceError> {
         let cutoff_ms = source.time_ms.saturating_sub(max_skew_ms);
-        match self.info.and_then(|info| info.floor_ms) {
+        match self.info.as_ref().and_then(|info| info.floor_ms) {
             _ if cutoff_ms > now_ms => Err(SourceError::FutureTime),
             _ if source.accepts_lost_deletes || is_bug_planted("ledger_ignores_floor") => {
                 Ok(cutoff_ms)
@@ -158,7 +185,7 @@ impl Timeline {
     }
 
     pub fn is_cleared_since(&self, cutoff_ms: u64) -> bool {
-        self.info.is_some_and(|info| match self.cleared_batch == info.cleared_batch {
+        self.info.as_ref().is_some_and(|info| match self.cleared_batch == info.cleared_batch {
             true => info.cleared_ms >= Some(cutoff_ms),
             false => self.is_visible_since(self.cleared_batch, cutoff_ms),
         })

@@ -52,7 +52,11 @@ impl Namespace {
             now_ms,
             request_floor_ms: manifest.request_floor_ms,
             ledger_commit: self.ledger.get_oldest_commit(),
-            ledger_floor_ms: manifest.ledger.and_then(|ledger| ledger.floor_ms).unwrap_or(0),
+            ledger_floor_ms: manifest
+                .ledger
+                .as_ref()
+                .and_then(|ledger| ledger.floor_ms)
+                .unwrap_or(0),
             reply_cutoff_ms: manifest
                 .clock_ms
                 .saturating_sub(settings.get_reply_retention_ms())

@@ -5,12 +5,13 @@ use tierkv_simulation::failure::Check;
 use tierkv_simulation::import::{CopiedRow, ImportClient};
 use tierkv_simulation::recovery::check_erasure;
 use tierkv_simulation::resp::Reply;
+use tierkv_simulation::run_scenario;
 use tierkv_store::{Fault, Method};
 use tokio::time::{Instant, sleep};
 
 use crate::stage::{
     SECOND, Stage, check_rule, create_churn_parameters, create_parameters, create_rule,
-    list_string_keys,
+    expect_success, list_string_keys,
 };
 
 #[test]
@@ -135,4 +136,24 @@ fn replaced_process_uploads_nothing_when_it_resumes() {
             }
         }
     });
+}
+
+#[test]
+fn takeovers_do_not_apply_an_unflushed_delete_to_a_later_source() {
+    let report = run_scenario(1, create_parameters(1), None, async |world| {
+        let (stage, mut importer) = (Stage::start(world.clone()).await, ImportClient::new(&world));
+        let row = CopiedRow::new(&world, 0);
+        assert!(importer.delete_row(&row).await);
+        sleep(5 * SECOND).await;
+        let later_import = row.copy_again(&world).format_import();
+        for _ in 0..2 {
+            world.kill_node(stage.owner);
+            world.start_node(stage.owner);
+            sleep(8 * SECOND).await;
+        }
+        assert!(!world.monitor.list_heads()[0].logs.is_empty());
+        importer.import_deleted_row(&row).await;
+        assert_eq!(importer.client.send_command(0, &later_import).await, Some(Reply::Integer(0)));
+    });
+    expect_success("takeovers", &report);
 }
