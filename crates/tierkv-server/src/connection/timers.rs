@@ -102,6 +102,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         let session = &self.session;
         let has_deadline = session.worker.server.is_draining()
             || session.write_gate.is_closed()
+            || session.write_gate.needs_close_check()
             || session.authentication_deadline.is_some()
             || self.has_refusals()
             || self.is_waiting_for_client();
@@ -124,6 +125,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         if self.check_pipeline_end(&mut schedule)
             || self.check_drain(&mut schedule)
             || self.check_write_gate(&mut schedule)
+            || self.is_close_check_due(&mut schedule)
         {
             return Ok(true);
         }
@@ -200,6 +202,12 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         self.session.is_closing =
             is_idle || (self.stall == Stall::Input && schedule.check_deadline(deadline));
         self.session.is_closing
+    }
+
+    /// A write waits for a postponed check for a close, and no input need arrive to wake it.
+    fn is_close_check_due(&self, schedule: &mut Schedule) -> bool {
+        self.session.write_gate.needs_close_check()
+            && self.arrivals.get_close_check_time().is_none_or(|time| schedule.check_deadline(time))
     }
 
     fn check_drain(&mut self, schedule: &mut Schedule) -> bool {

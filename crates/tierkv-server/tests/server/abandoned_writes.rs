@@ -154,3 +154,15 @@ async fn planned_move_leaves_earlier_connections_usable() {
     leaving.cluster.drain().await.unwrap();
     assert_eq!(client.call(&format!("SET {key} 1")).await, "+OK");
 }
+
+/// The burst may have filled the TCP window, so the check for a close must wait for a round trip.
+#[tokio::test(start_paused = true)]
+async fn large_write_beside_a_delete_is_answered_without_further_input() {
+    let node = start_single_node(ServerConfig::default()).await;
+    let (mut writer, mut deleter) = (node.connect(), node.connect());
+    sleep(Duration::from_secs(1)).await;
+    let write = format!("SET key {}", "v".repeat(40_000));
+    let replies = async { tokio::join!(biased; deleter.call("DEL key"), writer.call(&write)) };
+    let replies = tokio::time::timeout(Duration::from_secs(1), replies).await;
+    assert_eq!(replies, Ok((":0".into(), "+OK".into())));
+}
