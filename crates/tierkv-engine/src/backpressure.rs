@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use tierkv_runtime::BacklogReport;
+
 use crate::engine::Engine;
 
 /// Work that has fallen behind the writers.
@@ -15,10 +17,11 @@ pub enum Backlog {
 
 const BACKLOGS: [Backlog; 3] = [Backlog::WriteQueue, Backlog::Flush, Backlog::Compaction];
 
-/// Slows the node's writers until it is dropped.
+/// Slows the node's writers, and gives background tasks more time, until it is dropped.
 #[must_use = "writers are slowed only while the token exists"]
 pub struct BackpressureToken {
     _reference: Arc<()>,
+    _report: BacklogReport,
 }
 
 /// One reference count for each [`Backlog`].
@@ -28,7 +31,10 @@ pub(crate) struct Backpressure([Arc<()>; BACKLOGS.len()]);
 impl Engine {
     /// Hold the token while `backlog` exceeds its soft limit.
     pub fn slow_writers(&self, backlog: Backlog) -> BackpressureToken {
-        BackpressureToken { _reference: self.backpressure.0[backlog as usize].clone() }
+        BackpressureToken {
+            _reference: self.backpressure.0[backlog as usize].clone(),
+            _report: self.env.report_backlog(),
+        }
     }
 
     pub fn find_backlog(&self) -> Option<Backlog> {

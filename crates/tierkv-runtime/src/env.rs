@@ -10,6 +10,7 @@ use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
 use tokio::time::Instant;
 
+use crate::event_loop::{BacklogReport, EventLoopStatistics};
 use crate::system::{SystemClock, SystemRandom};
 use crate::task::Task;
 
@@ -24,20 +25,29 @@ pub trait Random: Send + Sync {
     fn next_u64(&self) -> u64;
 }
 
-/// The group of threads that runs a task.
+/// The scheduling class of a task. No task may block, or run long without [`crate::yield_if_due`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TaskClass {
-    /// The caller's runtime: no thread hand-off.
+    /// The class of the caller. A task that a connection starts stays on its thread.
     Current,
-    /// Commits, store requests and membership.
+    /// Commits, store requests and membership. They run in every iteration of an event loop.
     Control,
-    /// Low-priority threads for CPU-heavy work such as compaction.
+    /// CPU-heavy work such as compaction. It gets idle time, and a limited share of a busy loop.
     Background,
 }
 
 /// Runs tasks. A simulation wraps each task so that it can pause or kill a node at any await point.
 pub trait Executor: Send + Sync {
+    #[track_caller]
     fn spawn(&self, class: TaskClass, future: BoxFuture<'static, ()>);
+
+    fn report_backlog(&self) -> BacklogReport {
+        BacklogReport::default()
+    }
+
+    fn get_statistics(&self) -> EventLoopStatistics {
+        EventLoopStatistics::default()
+    }
 }
 
 /// A reproducible [`Random`] for tests and simulation.
@@ -128,7 +138,17 @@ impl Env {
         duration.mul_f64(0.5 + fraction / 2.0)
     }
 
+    /// Reports that background work is behind, until the result is dropped.
+    pub fn report_backlog(&self) -> BacklogReport {
+        self.executor.report_backlog()
+    }
+
+    pub fn get_event_loop_statistics(&self) -> EventLoopStatistics {
+        self.executor.get_statistics()
+    }
+
     /// Starts a task, which is cancelled when the returned handle is dropped.
+    #[track_caller]
     pub fn spawn<T: Send + 'static>(
         &self,
         class: TaskClass,
@@ -140,6 +160,7 @@ impl Env {
     }
 
     /// Starts a task that runs to completion.
+    #[track_caller]
     pub fn spawn_detached(
         &self,
         class: TaskClass,

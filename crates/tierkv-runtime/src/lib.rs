@@ -4,6 +4,7 @@
 //! random numbers and task creation from an [`Env`].
 
 mod env;
+mod event_loop;
 pub mod instrument;
 mod memory;
 mod scheduling;
@@ -12,10 +13,12 @@ mod system;
 mod task;
 
 pub use env::{Clock, Env, Executor, Random, SeededRandom, TaskClass};
+pub use event_loop::{
+    BacklogReport, ByClass, EventLoopStatistics, EventLoops, spawn_beside_caller,
+};
 pub use memory::{MemoryPool, Reservation};
 pub use scheduling::{ThreadClass, set_thread_class};
 pub use slice::{SliceBudget, consume_slice, run_slice, yield_if_due, yield_slice};
-pub use system::SystemExecutor;
 pub use task::Task;
 
 /// The former name of [`TaskClass`].

@@ -8,9 +8,7 @@ pub enum ThreadClass {
     /// Answers peers within microseconds. It preempts all the others.
     Peer,
     /// Serves client connections.
-    Client,
-    /// Runs CPU-heavy work that no client waits for.
-    Background,
+    EventLoop,
 }
 
 /// Sets the scheduling attributes of the calling thread. It needs no privilege, and a refusal only
@@ -19,7 +17,6 @@ pub enum ThreadClass {
 /// Since Linux 6.12, a thread that wakes up preempts one that has a longer time slice. Its share of
 /// the CPU stays the same.
 pub fn set_thread_class(class: ThreadClass) {
-    const BACKGROUND_NICE_VALUE: i32 = 10;
     const SIZE: usize = size_of::<libc::sched_attr>();
     // SAFETY: the structure holds only integers.
     let mut attributes: libc::sched_attr = unsafe { std::mem::zeroed() };
@@ -30,38 +27,11 @@ pub fn set_thread_class(class: ThreadClass) {
     }
     let time_slice = match class {
         ThreadClass::Peer => Duration::from_micros(100),
-        ThreadClass::Client => Duration::from_micros(500),
-        ThreadClass::Background => {
-            attributes.sched_policy = libc::SCHED_BATCH as u32;
-            attributes.sched_nice = attributes.sched_nice.max(BACKGROUND_NICE_VALUE);
-            Duration::ZERO
-        }
+        ThreadClass::EventLoop => Duration::from_micros(500),
     };
-    // Zero selects the default.
     attributes.sched_runtime = time_slice.as_nanos() as u64;
     // The pool threads that this thread starts must not inherit a short slice.
     attributes.sched_flags = libc::SCHED_FLAG_RESET_ON_FORK as u64;
     // SAFETY: the kernel reads `attributes.size` bytes, which `sched_getattr` set to at most `SIZE`.
     unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn background_class_lowers_the_priority_of_only_its_thread() {
-        let read_nice_value = || {
-            let status = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
-            let fields = status.rsplit_once(") ").unwrap().1;
-            fields.split(' ').nth(16).unwrap().parse::<i32>().unwrap()
-        };
-        let initial_value = read_nice_value();
-        let thread = std::thread::spawn(move || {
-            set_thread_class(ThreadClass::Background);
-            read_nice_value()
-        });
-        assert_eq!(thread.join().unwrap(), initial_value.max(10));
-        assert_eq!(read_nice_value(), initial_value);
-    }
 }

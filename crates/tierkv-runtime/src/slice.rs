@@ -69,6 +69,11 @@ pub async fn yield_slice() {
     if BUDGET.get().is_none() {
         return tokio::task::yield_now().await;
     }
+    requeue_task().await;
+}
+
+/// Moves the task to the end of its executor's queue.
+pub(crate) async fn requeue_task() {
     let mut has_yielded = false;
     std::future::poll_fn(|context| {
         if std::mem::replace(&mut has_yielded, true) {

@@ -8,13 +8,12 @@ use aws_sigv4::http_request::{
 };
 use aws_sigv4::sign::v4::SigningParams;
 use bytes::Bytes;
-use http_body_util::Full;
 use hyper::header::{DATE, HeaderMap};
 use hyper::{Method, Request};
 use hyper_rustls::{ConfigBuilderExt, HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
-use hyper_util::rt::{TokioExecutor, TokioTimer};
+use hyper_util::rt::TokioTimer;
 use parking_lot::Mutex;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use tierkv_store::{BackendError, ClockSample};
@@ -23,6 +22,7 @@ use crate::config::S3Config;
 use crate::credentials::{CredentialCache, find_region};
 use crate::error::{SetupError, describe_error};
 use crate::reply::Reply;
+use crate::transfer::{CHUNK_BYTES, ConnectionExecutor, SlicedBody};
 
 const QUERY_ESCAPES: &AsciiSet =
     &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
@@ -44,7 +44,7 @@ impl<'a> S3Request<'a> {
 }
 
 pub(crate) struct S3Client {
-    http: Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
+    http: Client<HttpsConnector<HttpConnector>, SlicedBody>,
     bucket_url: String,
     region: String,
     credentials: CredentialCache,
@@ -56,7 +56,8 @@ impl S3Client {
     pub async fn new(config: &S3Config) -> Result<Self, SetupError> {
         let region = find_region(config).await?;
         let bucket_url = config.format_bucket_url(&region);
-        let http = Client::builder(TokioExecutor::new())
+        let http = Client::builder(ConnectionExecutor)
+            .http1_max_buf_size(CHUNK_BYTES)
             .pool_timer(TokioTimer::new())
             // Below the time after which servers close idle connections, which fails a racing request.
             .pool_idle_timeout(Duration::from_secs(15))
@@ -82,7 +83,7 @@ impl S3Client {
     fn build_request(
         &self,
         request: S3Request,
-    ) -> Result<Request<Full<Bytes>>, Box<dyn std::error::Error>> {
+    ) -> Result<Request<SlicedBody>, Box<dyn std::error::Error>> {
         let url = self.format_url(&request);
         let mut builder = Request::builder().method(&request.method).uri(&url);
         for (name, value) in request.headers {
@@ -92,7 +93,7 @@ impl S3Client {
             // S3 requires the header for an empty body too.
             builder = builder.header("content-length", request.body.len());
         }
-        let mut http_request = builder.body(Full::new(request.body))?;
+        let mut http_request = builder.body(SlicedBody::new(request.body))?;
         if let Some(credentials) = self.credentials.get_credentials() {
             let mut settings = SigningSettings::default();
             settings.percent_encoding_mode = PercentEncodingMode::Single;

@@ -7,6 +7,7 @@ mod config;
 mod credentials;
 mod error;
 mod reply;
+mod transfer;
 mod xml;
 
 pub use backend::S3Backend;

@@ -7,6 +7,7 @@ use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
 use hyper::{HeaderMap, Response, StatusCode};
 use serde::de::DeserializeOwned;
+use tierkv_runtime::yield_if_due;
 use tierkv_store::{BackendError, ETag, ObjectMetadata};
 
 use crate::error::{describe_error, sanitize_text};
@@ -39,6 +40,7 @@ impl Reply {
             if let Some(data) = frame.data_ref() {
                 check_length((body.len() + data.len()) as u64)?;
                 body.extend_from_slice(data);
+                yield_if_due(data.len()).await;
             }
         }
         Ok(Self { status: head.status, headers: head.headers, body: body.into() })

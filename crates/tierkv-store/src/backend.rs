@@ -6,7 +6,7 @@ use std::ops::Range;
 use async_trait::async_trait;
 use bytes::Bytes;
 
-use crate::digest::{compute_crc64, is_md5_etag};
+use crate::digest::{compute_crc64, compute_crc64_in_slices, is_md5_etag, is_md5_etag_in_slices};
 
 /// The most keys that one [`Backend::delete`] request may name.
 pub const MAX_DELETE_KEY_COUNT: usize = 1000;
@@ -64,12 +64,17 @@ impl Upload {
         Self { crc64: compute_crc64(&bytes), bytes }
     }
 
+    /// Is [`Self::new`] with yield points.
+    pub(crate) async fn create_in_slices(bytes: Bytes) -> Self {
+        Self { crc64: compute_crc64_in_slices(&bytes).await, bytes }
+    }
+
     /// Returns whether `metadata` proves that these bytes were stored. MD5 is computed only if the
     /// store reports no CRC.
-    pub fn is_proven_by(&self, metadata: &ObjectMetadata) -> bool {
+    pub async fn is_proven_by(&self, metadata: &ObjectMetadata) -> bool {
         match metadata.crc64 {
             Some(crc64) => crc64 == self.crc64,
-            None => is_md5_etag(&metadata.etag, &self.bytes),
+            None => is_md5_etag_in_slices(&metadata.etag, &self.bytes).await,
         }
     }
 }

@@ -56,7 +56,7 @@ impl Store {
 
     async fn create_object(&self, call: Call<'_>, bytes: Bytes) -> Result<(), StoreError> {
         let Call { key, priority, deadline, .. } = call;
-        let upload = Upload::new(bytes);
+        let upload = Upload::create_in_slices(bytes).await;
         let condition = match is_bug_planted("no_segment_create_only") {
             true => Condition::None,
             false => Condition::IfAbsent,
@@ -104,7 +104,7 @@ impl Store {
         let call = self.executor.describe_call(Method::Put, key, Priority::Commit);
         match self.put(Call { is_repeatable: false, ..call }, &upload, &condition, None).await {
             Ok(Some(metadata)) => {
-                let is_proven = upload.is_proven_by(&metadata);
+                let is_proven = upload.is_proven_by(&metadata).await;
                 PutOutcome::Stored { etag: metadata.etag, is_proven }
             }
             Ok(None) | Err(StoreError::NotFound { .. }) => PutOutcome::Rejected,
@@ -167,7 +167,7 @@ impl Store {
         let call = self.executor.describe_call(Method::Head, key, priority);
         let metadata = self.head_object(call).await?;
         let is_uploaded = metadata.etag == object.etag
-            && Upload::new(object.bytes.clone()).is_proven_by(&metadata);
+            && Upload::new(object.bytes.clone()).is_proven_by(&metadata).await;
         Ok(if is_uploaded { Download::Intact(object) } else { Download::Invalid(object) })
     }
 
@@ -178,7 +178,7 @@ impl Store {
         metadata: ObjectMetadata,
         read_back: Call<'_>,
     ) -> Result<bool, StoreError> {
-        let is_proven = upload.is_proven_by(&metadata);
+        let is_proven = upload.is_proven_by(&metadata).await;
         if is_proven || metadata.crc64.is_some() {
             return Ok(is_proven);
         }

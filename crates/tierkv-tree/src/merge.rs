@@ -9,6 +9,7 @@ use futures::TryStreamExt;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tierkv_format::{Position, RecordKind, RecordRef, SegmentId};
+use tierkv_runtime::yield_if_due;
 
 use crate::damage::DamagedRange;
 use crate::error::ReadError;
@@ -148,8 +149,6 @@ impl Cursor {
                 self.add_damage(range);
             }
             (self.segment, self.blocks) = (chunk.segment, chunk.blocks.into_iter());
-            // Lets the read-ahead tasks and other compactions use this thread.
-            tokio::task::yield_now().await;
             if self.try_advance() {
                 break;
             }
@@ -200,6 +199,7 @@ impl Merger {
     pub async fn advance(&mut self) -> Result<bool, ReadError> {
         while let Some(index) = self.current_indexes.pop() {
             let cursor = &mut self.cursors[index];
+            yield_if_due(cursor.record_length).await;
             if !cursor.try_advance() {
                 cursor.read_next_chunk().await?;
                 self.has_damage |= !cursor.damage.is_empty();

@@ -4,6 +4,7 @@
 use bytes::Bytes;
 use tierkv_format::segment::{BlockRecords, Partition, decode_block};
 use tierkv_format::{FormatError, RecordRef, SegmentInfo};
+use tierkv_runtime::yield_if_due;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The number of records, and the sum of their hashes.
@@ -23,7 +24,7 @@ impl RecordDigest {
 
 /// Checks that `bytes` hold exactly the records of `expected`, and that the filter and the index
 /// lead a lookup to each of them. Returns the decoded blocks.
-pub(crate) fn verify_segment(
+pub(crate) async fn verify_segment(
     segment: &SegmentInfo,
     bytes: &Bytes,
     expected: RecordDigest,
@@ -44,6 +45,7 @@ pub(crate) fn verify_segment(
                 }
                 digest.add_record(record);
             }
+            yield_if_due(block.len()).await;
             blocks.push(block);
         }
     }
@@ -75,20 +77,20 @@ mod tests {
         (segment, bytes, digest)
     }
 
-    #[test]
-    fn missing_record_changed_value_and_wrong_filter_are_rejected() {
+    #[tokio::test]
+    async fn missing_record_changed_value_and_wrong_filter_are_rejected() {
         let (segment, bytes, expected) = build_segment(&[2, 4, 8], b"value");
-        assert!(verify_segment(&segment, &bytes, expected).is_ok());
+        assert!(verify_segment(&segment, &bytes, expected).await.is_ok());
         for (segment, bytes, _) in
             [build_segment(&[2, 8], b"value"), build_segment(&[2, 4, 8], b"other")]
         {
-            let result = verify_segment(&segment, &bytes, expected);
+            let result = verify_segment(&segment, &bytes, expected).await;
             assert_eq!(result, Err(FormatError::ChecksumMismatch("the record set")));
         }
         let (_, other_bytes, _) = build_segment(&[2, 6, 8], b"value");
         let data_length = segment.data_length as usize;
         let spliced = [&bytes[..data_length], &other_bytes[data_length..]].concat();
-        let result = verify_segment(&segment, &spliced.into(), expected);
+        let result = verify_segment(&segment, &spliced.into(), expected).await;
         assert_eq!(result, Err(FormatError::Malformed("the filter or index")));
     }
 }

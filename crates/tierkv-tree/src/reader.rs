@@ -7,10 +7,10 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, try_join};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use tierkv_format::segment::{Extent, Partition, are_frames_intact, decode_blocks};
+use tierkv_format::segment::{BlockDecoder, Extent, Partition, are_frames_intact};
 use tierkv_format::{Key, Position, RecordRef, SegmentId, SegmentInfo};
-use tierkv_runtime::Placement;
 use tierkv_runtime::instrument::record_probe;
+use tierkv_runtime::{TaskClass, yield_if_due};
 
 use crate::damage::DamagedRange;
 use crate::error::{ReadError, catch_damage};
@@ -96,11 +96,11 @@ pub(crate) fn read_segments(
     // Tasks make progress while the consumer is busy with another run.
     let (plan_env, read_env) = (source.context.env.clone(), source.context.env.clone());
     stream::iter(reads)
-        .map(move |read| plan_env.spawn(Placement::Current, read.plan_chunks(chunk_bytes)))
+        .map(move |read| plan_env.spawn(TaskClass::Current, read.plan_chunks(chunk_bytes)))
         .buffered(READ_AHEAD_COUNT)
         .map_ok(|chunk_reads| stream::iter(chunk_reads).map(Ok))
         .try_flatten()
-        .map_ok(move |chunk_read| read_env.spawn(Placement::Current, chunk_read))
+        .map_ok(move |chunk_read| read_env.spawn(TaskClass::Current, chunk_read))
         .try_buffered(READ_AHEAD_COUNT)
         .boxed()
 }
@@ -164,8 +164,12 @@ impl PartitionRead {
             let verify = |bytes: &[u8]| are_frames_intact(id, extent.bytes.start, bytes);
             match self.source.fetch(id, extent.bytes.clone(), self.access, verify).await {
                 Ok(bytes) => {
-                    let decoded = decode_blocks(id, &extent, &bytes)
-                        .map_err(|error| self.source.convert_error(id, error))?;
+                    let mut decoder = BlockDecoder::new(id, &extent, &bytes);
+                    let convert_error = |error| self.source.convert_error(id, error);
+                    while let Some(length) = decoder.decode_next().map_err(convert_error)? {
+                        yield_if_due(length).await;
+                    }
+                    let decoded = decoder.finish();
                     Ok((decoded.blocks, decoded.damaged))
                 }
                 Err(ReadError::Corrupt { .. }) if block_indexes.len() > 1 => {

@@ -10,7 +10,7 @@ use tierkv_format::{
     SegmentBuilder, SegmentId, SegmentInfo, SegmentKind, SegmentOptions,
 };
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
-use tierkv_runtime::{Placement, Task};
+use tierkv_runtime::{Placement, Task, yield_if_due};
 use tierkv_store::{Priority, StoreError};
 
 use crate::compaction::choose_filter_bits;
@@ -31,8 +31,6 @@ const MAX_INLINE_PARTITION_COUNT: usize = 4;
 const INDEX_COPY_COUNT: usize = 2;
 /// Smaller runs are soon rewritten and hold little of the data, so compressing them does not pay.
 const MIN_COMPRESSED_SEGMENT_COUNT: u64 = 4;
-/// A flush lets other tasks use its thread after this many records.
-const RECORDS_PER_YIELD: usize = 4096;
 /// Commits wait for a slow flush, so it uploads up to this many smaller segments in parallel.
 const FLUSH_SEGMENT_COUNT: usize = 4;
 const MIN_FLUSH_SEGMENT_BYTES: usize = 8 << 20;
@@ -98,11 +96,12 @@ impl Uploader {
         digest: RecordDigest,
         heats: Vec<u8>,
     ) -> Result<Arc<SegmentInfo>, ReadError> {
-        let (mut bytes, mut segment) = builder.finish();
+        let (mut bytes, mut segment) = finish_builder(builder).await;
         for _ in 0..MAX_UPLOAD_COUNT {
             let is_stored = self.try_create(segment.id, bytes.clone()).await?;
             // Verifying first would keep the decompressed blocks in memory during the upload.
             let blocks = verify_segment(&segment, &bytes, digest)
+                .await
                 .map_err(|error| self.reject_output(error))?;
             if is_stored {
                 self.source.cache_segment(&segment, &bytes, &blocks, heats).await?;
@@ -110,8 +109,11 @@ impl Uploader {
             }
             // The checksums cover the ID.
             let mut builder = SegmentBuilder::new(self.allocator.allocate(), options);
-            BlockRecords::new(&blocks).for_each(|record| builder.add(record));
-            (bytes, segment) = builder.finish();
+            for record in BlockRecords::new(&blocks) {
+                builder.add(record);
+                yield_if_due(record.as_bytes().len()).await;
+            }
+            (bytes, segment) = finish_builder(builder).await;
         }
         Err(Self::create_upload_error())
     }
@@ -175,6 +177,13 @@ impl Uploader {
         run.parts.extend(parts);
         Ok(added)
     }
+}
+
+async fn finish_builder(mut builder: SegmentBuilder) -> (Bytes, SegmentInfo) {
+    while let Some(key_count) = builder.append_partition() {
+        yield_if_due(key_count * size_of::<u64>()).await;
+    }
+    builder.finish()
 }
 
 /// The size of a run and of all older ones, before compression.
@@ -336,7 +345,7 @@ pub(crate) async fn write_run(
     uploader: &Uploader,
     input: FlushInput,
 ) -> Result<(Run, Vec<SegmentId>), ReadError> {
-    let mut heats = tree.inherit_heat(&input.records).await.into_iter();
+    let heats = tree.inherit_heat(&input.records).await;
     let older_bytes = tree.get_record_bytes();
     let context = &uploader.source.context;
     let byte_count = input.records.iter().map(|record| record.as_bytes().len() as u64).sum();
@@ -345,11 +354,9 @@ pub(crate) async fn write_run(
     // A flush frees more memory than it takes, so it never waits for a compaction.
     let _memory =
         context.compaction_memory.force_reserve(writer.get_memory_bytes().min(byte_count as usize));
-    for records in input.records.chunks(RECORDS_PER_YIELD) {
-        for (record, heat) in records.iter().zip(&mut heats) {
-            writer.add(record.view(), heat).await?;
-        }
-        tokio::task::yield_now().await;
+    for (record, heat) in input.records.into_iter().zip(heats) {
+        writer.add(record.view(), heat).await?;
+        yield_if_due(record.as_bytes().len()).await;
     }
     let mut run = Run::new(context.env.next_u64(), input.first_batch..=input.last_batch);
     let added = uploader.append_segments(&mut run, writer.finish().await?).await?;

@@ -13,6 +13,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use tierkv_runtime::{SliceBudget, run_slice};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, Sleep, sleep};
 use tracing::Span;
@@ -21,6 +22,8 @@ use crate::random::Random;
 
 /// More polls than this without a step of the clock are a livelock.
 const MAX_POLLS_PER_INSTANT: u64 = 2_000_000;
+/// The smallest budget suspends a task at its first yield point.
+const SLICE_BYTES_LOG2: std::ops::Range<usize> = 7..18;
 
 /// The tasks of one process, which are paused and killed together.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -263,7 +266,9 @@ impl Scheduler {
     fn poll_task(&self, index: usize, mut task: Task) {
         let mut context = Context::from_waker(&task.waker);
         task.stall.take_if(|stall| stall.poll_unpin(&mut context).is_ready());
-        let is_finished = task.stall.is_none() && task.future.poll_unpin(&mut context).is_ready();
+        let budget = SliceBudget::Bytes(1 << self.state.lock().random.draw(SLICE_BYTES_LOG2));
+        let is_finished = task.stall.is_none()
+            && run_slice(budget, || task.future.poll_unpin(&mut context)).is_ready();
 
         let mut state = self.state.lock();
         let State { slots, groups, free_indexes, .. } = &mut *state;

@@ -148,41 +148,71 @@ pub fn decode_blocks(
     extent: &Extent,
     bytes: &Bytes,
 ) -> Result<DecodedBlocks, FormatError> {
-    let expected_length = extent.get_length();
-    let end = expected_length.min(bytes.len() as u64) as usize;
-    let mut decoded = DecodedBlocks::default();
-    // The lowest position that a later block can hold; `None` after `Position::MAX`.
-    let mut next_position = Some(*extent.positions.start());
-    let (mut start, mut intact_end) = (0, 0);
-    while start < end {
-        let offset = extent.bytes.start + start as u64;
-        let Ok(frame) = parse_frame(id, offset, &bytes[start..end]) else {
-            start += 1;
-            continue;
+    let mut decoder = BlockDecoder::new(id, extent, bytes);
+    while decoder.decode_next()?.is_some() {}
+    Ok(decoder.finish())
+}
+
+/// Does the work of [`decode_blocks`] one block at a time.
+pub struct BlockDecoder<'a> {
+    id: SegmentId,
+    extent: &'a Extent,
+    bytes: &'a Bytes,
+    decoded: DecodedBlocks,
+    /// The lowest position that a later block can hold; `None` after `Position::MAX`.
+    next_position: Option<Position>,
+    next_offset: usize,
+    intact_end: usize,
+}
+
+impl<'a> BlockDecoder<'a> {
+    pub fn new(id: SegmentId, extent: &'a Extent, bytes: &'a Bytes) -> Self {
+        let (decoded, next_position) = (DecodedBlocks::default(), Some(*extent.positions.start()));
+        Self { id, extent, bytes, decoded, next_position, next_offset: 0, intact_end: 0 }
+    }
+
+    /// Decodes a block or skips damage. Returns the decoded length, or `None` at the end.
+    pub fn decode_next(&mut self) -> Result<Option<usize>, FormatError> {
+        let start = self.next_offset;
+        let end = self.extent.get_length().min(self.bytes.len() as u64) as usize;
+        if start >= end {
+            return Ok(None);
+        }
+        let offset = self.extent.bytes.start + start as u64;
+        let Ok(frame) = parse_frame(self.id, offset, &self.bytes[start..end]) else {
+            self.next_offset += 1;
+            return Ok(Some(0));
         };
-        let follows_damage = start != intact_end;
-        start += frame.get_length();
-        let block = decompress_block(bytes, &frame);
+        self.next_offset += frame.get_length();
+        let block = decompress_block(self.bytes, &frame);
         let ((first, last), block) =
             match block.and_then(|block| Ok((validate_records(&block)?, block))) {
                 Ok(validated) => validated,
                 Err(error) if error.is_unsupported() => return Err(error),
-                Err(_) => continue,
+                Err(_) => return Ok(Some(0)),
             };
-        let Some(lowest) = next_position else { continue };
-        if first < lowest || last > *extent.positions.end() {
-            continue;
+        let length = block.len();
+        if let Some(lowest) = self.next_position
+            && lowest <= first
+            && last <= *self.extent.positions.end()
+        {
+            if start != self.intact_end && lowest < first {
+                self.decoded.damaged.push(lowest..=first - 1);
+            }
+            self.decoded.blocks.push(block);
+            (self.next_position, self.intact_end) = (last.checked_add(1), self.next_offset);
         }
-        if follows_damage && lowest < first {
-            decoded.damaged.push(lowest..=first - 1);
+        Ok(Some(length))
+    }
+
+    /// Whatever was not decoded counts as damaged.
+    pub fn finish(mut self) -> DecodedBlocks {
+        let last_position = *self.extent.positions.end();
+        if self.intact_end as u64 != self.extent.get_length()
+            && let Some(lowest) = self.next_position.filter(|lowest| *lowest <= last_position)
+        {
+            self.decoded.damaged.push(lowest..=last_position);
         }
-        decoded.blocks.push(block);
-        (next_position, intact_end) = (last.checked_add(1), start);
+        self.decoded
     }
-    if intact_end as u64 != expected_length
-        && let Some(lowest) = next_position.filter(|lowest| lowest <= extent.positions.end())
-    {
-        decoded.damaged.push(lowest..=*extent.positions.end());
-    }
-    Ok(decoded)
 }

@@ -54,6 +54,7 @@ pub struct SegmentBuilder {
     /// Distinct and increasing.
     positions: Vec<Position>,
     blocks: Vec<BlockEntry>,
+    partitions: Vec<PartitionInfo>,
     /// The offset of the last record. Its block is still open.
     last_record_offset: usize,
     summary: RecordSummary,
@@ -69,6 +70,7 @@ impl SegmentBuilder {
             bytes: Vec::with_capacity(options.capacity_bytes),
             positions: Vec::new(),
             blocks: Vec::new(),
+            partitions: Vec::new(),
             last_record_offset: 0,
             summary: RecordSummary::default(),
             compressor: BlockCompressor::default(),
@@ -126,6 +128,7 @@ impl SegmentBuilder {
         if position_index == self.positions.len() {
             return;
         }
+        assert!(self.partitions.is_empty(), "a record follows a partition");
         let codec = self.options.compression;
         let kind = self.compressor.compress_tail(codec, &mut self.bytes, offset + HEADER_BYTES);
         finish_frame(self.id, &mut self.bytes, offset, kind);
@@ -135,23 +138,26 @@ impl SegmentBuilder {
         });
     }
 
-    /// Divides the blocks into partitions of equal size: a small last filter would waste memory.
-    fn append_partitions(&mut self) -> Vec<PartitionInfo> {
+    /// Appends the filter and index of the next partition, and returns its number of keys, or `None`
+    /// if none is left. Calling it divides the work of [`Self::finish`]. No record may follow.
+    ///
+    /// Partitions have equal sizes: a small last filter would waste memory.
+    pub fn append_partition(&mut self) -> Option<usize> {
+        self.finish_block();
         let target_count = self.options.partition_key_count.max(1);
         let partition_count = ((self.positions.len() + target_count / 2) / target_count).max(1);
-        let mut partitions = Vec::with_capacity(partition_count);
-        for blocks in self.blocks.chunks(self.blocks.len().div_ceil(partition_count).max(1)) {
-            let offset = start_frame(&mut self.bytes);
-            Partition::encode(&mut self.bytes, blocks, &self.positions, self.options.filter_bits);
-            finish_frame(self.id, &mut self.bytes, offset, KIND_PARTITION);
-            let last = &blocks[blocks.len() - 1];
-            partitions.push(PartitionInfo {
-                last_position: self.positions[last.position_indexes.end - 1],
-                data_end: last.bytes.end,
-                metadata_end: self.bytes.len() as u64,
-            });
-        }
-        partitions
+        let mut groups = self.blocks.chunks(self.blocks.len().div_ceil(partition_count).max(1));
+        let blocks = groups.nth(self.partitions.len()).filter(|_| self.options.filter_bits > 0)?;
+        let offset = start_frame(&mut self.bytes);
+        Partition::encode(&mut self.bytes, blocks, &self.positions, self.options.filter_bits);
+        finish_frame(self.id, &mut self.bytes, offset, KIND_PARTITION);
+        let last = &blocks[blocks.len() - 1];
+        self.partitions.push(PartitionInfo {
+            last_position: self.positions[last.position_indexes.end - 1],
+            data_end: last.bytes.end,
+            metadata_end: self.bytes.len() as u64,
+        });
+        Some(last.position_indexes.end - blocks[0].position_indexes.start)
     }
 
     pub fn finish(self) -> (Bytes, SegmentInfo) {
@@ -164,19 +170,19 @@ impl SegmentBuilder {
     }
 
     fn finish_with_metadata(mut self, log_metadata: Option<&LogMetadata>) -> (Bytes, SegmentInfo) {
-        self.finish_block();
+        while self.append_partition().is_some() {}
         let mut info = SegmentInfo {
             id: self.id,
             version: SEGMENT_VERSION,
             first_position: self.positions.first().copied().unwrap_or(0),
             last_position: self.get_last_position().unwrap_or(0),
-            data_length: self.bytes.len() as u64,
+            data_length: self.get_block_start().0 as u64,
             ..SegmentInfo::default()
         };
         info.summary.record_count = self.summary.record_count;
         if self.options.filter_bits > 0 {
             info.summary = self.summary;
-            info.partitions = self.append_partitions();
+            info.partitions = self.partitions;
         }
         if let Some(metadata) = log_metadata {
             metadata.append_frame(self.id, &mut self.bytes);

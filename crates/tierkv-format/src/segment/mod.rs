@@ -15,7 +15,9 @@ mod partition;
 #[cfg(test)]
 mod tests;
 
-pub use block::{BlockRecords, Compression, DecodedBlocks, decode_block, decode_blocks};
+pub use block::{
+    BlockDecoder, BlockRecords, Compression, DecodedBlocks, decode_block, decode_blocks,
+};
 pub use builder::{SegmentBuilder, SegmentOptions};
 use bytes::Bytes;
 pub use digest::{DamageFilter, PositionDigest};

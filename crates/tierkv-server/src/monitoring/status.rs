@@ -98,6 +98,7 @@ impl Server {
         json!({
             "server": self.get_statistics(),
             "process": ProcessStatistics::read(),
+            "event_loop": self.env.get_event_loop_statistics(),
             "cluster": self.cluster.get_statistics(),
             "engine": self.engine.get_statistics(),
             "tree": tree_context.get_statistics(),

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use socket2::{Domain, Socket, Type};
+use tierkv_runtime::EventLoops;
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::task::AbortOnDropHandle;
@@ -101,9 +102,10 @@ pub struct Listeners {
     http_socket: Socket,
 }
 
-/// Accepts and serves connections until it is dropped.
+/// Accepts connections until it is dropped. They are served until the event loops stop.
 pub struct RunningNetwork {
     _tasks: [AbortOnDropHandle<()>; 2],
+    _loops: Arc<EventLoops>,
 }
 
 impl Listeners {
@@ -123,13 +125,18 @@ impl Listeners {
         self.config.http_listen
     }
 
-    /// Starts the worker threads. Accepting and HTTP run on the caller's runtime.
-    pub async fn start(self, server: Arc<Server>) -> Result<RunningNetwork, NetworkError> {
+    /// Serves connections on `loops`. Accepting and HTTP run on the caller's runtime.
+    pub async fn start(
+        self,
+        server: Arc<Server>,
+        loops: Arc<EventLoops>,
+    ) -> Result<RunningNetwork, NetworkError> {
         let mut threads = Vec::new();
-        for index in 0..self.config.thread_count.max(1) {
+        for index in 0..loops.get_loop_count() {
             let (server, tls_acceptor) = (server.clone(), self.tls_acceptor.clone());
             threads.push(
-                WorkerThread::start(index, server, tls_acceptor, self.config.io_backend).await?,
+                WorkerThread::start(&loops, index, server, tls_acceptor, self.config.io_backend)
+                    .await?,
             );
         }
         let client_listener = start_listening(self.client_socket, self.config.listen)?;
@@ -138,7 +145,7 @@ impl Listeners {
             tokio::spawn(distribute_connections(client_listener, server.clone(), threads)),
             tokio::spawn(serve_http(http_listener, server)),
         ];
-        Ok(RunningNetwork { _tasks: tasks.map(AbortOnDropHandle::new) })
+        Ok(RunningNetwork { _tasks: tasks.map(AbortOnDropHandle::new), _loops: loops })
     }
 }
 

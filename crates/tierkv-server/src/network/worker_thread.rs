@@ -1,4 +1,4 @@
-//! A thread with its own runtime that serves the connections assigned to it.
+//! Serves the connections that are assigned to one event loop.
 
 use std::io;
 use std::net::{SocketAddr, TcpStream};
@@ -6,8 +6,8 @@ use std::os::fd::AsRawFd;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use tierkv_runtime::EventLoops;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::runtime::{Builder, LocalOptions};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_local;
 use tokio_rustls::TlsAcceptor;
@@ -27,7 +27,6 @@ struct Assignment {
     _load_token: Arc<()>,
 }
 
-/// Dropping it stops the thread and closes its connections.
 pub(super) struct WorkerThread {
     /// The connection limit bounds this channel.
     assignments: mpsc::UnboundedSender<Assignment>,
@@ -37,6 +36,7 @@ pub(super) struct WorkerThread {
 
 impl WorkerThread {
     pub async fn start(
+        loops: &EventLoops,
         index: usize,
         server: Arc<Server>,
         tls_acceptor: Option<TlsAcceptor>,
@@ -44,23 +44,13 @@ impl WorkerThread {
     ) -> io::Result<Self> {
         let (assignments, receiver) = mpsc::unbounded_channel();
         let (result_sender, result_receiver) = oneshot::channel();
-        std::thread::Builder::new().name(format!("tierkv-net-{index}")).spawn(move || {
-            tierkv_runtime::set_thread_class(tierkv_runtime::ThreadClass::Client);
-            let start = || {
-                let runtime = Builder::new_current_thread()
-                    .enable_all()
-                    .build_local(LocalOptions::default())?;
-                let worker = runtime.block_on(server.create_worker())?;
-                Ok((runtime, worker))
-            };
-            match start() {
-                Err(error) => drop(result_sender.send(Err(error))),
-                Ok((runtime, worker)) => {
-                    drop(result_sender.send(Ok(())));
-                    runtime.block_on(serve_assignments(receiver, worker, tls_acceptor, io_backend));
-                }
+        loops.spawn_pinned(index, async move || match server.create_worker().await {
+            Err(error) => drop(result_sender.send(Err(error))),
+            Ok(worker) => {
+                drop(result_sender.send(Ok(())));
+                serve_assignments(receiver, worker, tls_acceptor, io_backend).await;
             }
-        })?;
+        });
         let result: io::Result<()> = result_receiver.await.map_err(io::Error::other)?;
         result.map(|()| Self { assignments, load_token: Arc::new(()) })
     }

@@ -30,10 +30,11 @@ pub async fn start_listening_node(network_config: NetworkConfig) -> ListeningNod
     // These tests run in real time, possibly on a loaded machine.
     let write_timeout = std::time::Duration::from_secs(60);
     let node = start_single_node(ServerConfig { write_timeout, ..ServerConfig::default() }).await;
+    let loops = tierkv_runtime::EventLoops::start(network_config.thread_count).unwrap();
     let listeners = Listeners::bind(network_config, &Users::default()).unwrap();
     let (client_address, http_address) =
         (listeners.get_client_address(), listeners.get_http_address());
-    let network = listeners.start(node.server.clone()).await.unwrap();
+    let network = listeners.start(node.server.clone(), loops).await.unwrap();
     ListeningNode { node, client_address, http_address, _network: network }
 }
 

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail};
 use tierkv_cache::LocalDisk;
 use tierkv_cluster::UdpNetwork;
 use tierkv_node::node::Node;
-use tierkv_runtime::{Env, Placement, SystemExecutor};
+use tierkv_runtime::{Env, EventLoops, TaskClass};
 use tierkv_s3::S3Backend;
 use tierkv_server::Listeners;
 
@@ -44,24 +44,22 @@ pub fn run_serve(args: ServeArgs, settings: Vec<(String, String)>) -> Result<()>
     }
     disable_core_dumps()?;
     resident_memory::configure_allocator(&config.budget);
-    let thread_count = config.network.thread_count;
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(thread_count.div_ceil(4).min(8))
-        .thread_name("tierkv-control")
-        .enable_all()
-        .build()?;
-    // With one thread, flush and compaction of 1 KiB rows cannot keep up with two client threads.
-    let background_thread_count = thread_count.div_ceil(2).clamp(thread_count.min(2), 8);
-    let executor = SystemExecutor::new(runtime.handle().clone(), background_thread_count)?;
-    let result =
-        runtime.block_on(run_node(Env::with_executor(Arc::new(executor)), &options, config));
-    // Tasks of other threads still use this runtime's timers, and a hung disk must not delay the exit.
-    std::mem::forget(runtime);
+    let loops = EventLoops::start(config.network.thread_count)?;
+    // The main thread waits for signals, accepts connections and answers HTTP requests.
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(run_node(loops.clone(), &options, config));
+    // Tasks still use the timers of other threads, and a hung disk must not delay the exit.
+    std::mem::forget((runtime, loops));
     result
 }
 
-async fn run_node(env: Env, options: &ServeOptions, config: ServeConfig) -> Result<()> {
+async fn run_node(
+    loops: Arc<EventLoops>,
+    options: &ServeOptions,
+    config: ServeConfig,
+) -> Result<()> {
     let ServeConfig { node: node_config, network, peer_listen, budget, read_method } = config;
+    let env = Env::with_executor(loops.clone());
     let mut signals = StopSignals::install()?;
     let listeners = Listeners::bind(network, &node_config.server.users)?;
     let peers = UdpNetwork::bind(peer_listen)
@@ -70,11 +68,12 @@ async fn run_node(env: Env, options: &ServeOptions, config: ServeConfig) -> Resu
         let backend = Arc::new(S3Backend::connect(options.location.create_s3_config()?).await?);
         let checked_backend = backend.clone();
         env.spawn_detached(
-            Placement::Control,
+            TaskClass::Control,
             async move { checked_backend.detect_versioning().await },
         );
         let disk = LocalDisk::new(&options.cache_dir, read_method);
-        anyhow::Ok(Node::start(env.clone(), node_config, backend, disk, Arc::new(peers)).await?)
+        let start = Node::start(env.clone(), node_config, backend, disk, Arc::new(peers));
+        anyhow::Ok(env.spawn(TaskClass::Control, start).await?)
     };
     let node = tokio::select! {
         node = start_node => node?,
@@ -82,7 +81,7 @@ async fn run_node(env: Env, options: &ServeOptions, config: ServeConfig) -> Resu
     };
     resident_memory::start_enforcement(budget, &node.engine)?;
     let http = listeners.get_http_address();
-    let _network = listeners.start(node.server.clone()).await?;
+    let _network = listeners.start(node.server.clone(), loops).await?;
     tracing::info!(
         version = env!("CARGO_PKG_VERSION"),
         node_id = options.node_id,

@@ -1,0 +1,190 @@
+//! Runs control and background tasks in slices, between the turns of a loop's connections.
+
+use std::cell::{Cell, RefCell};
+use std::panic::Location;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::task::coop::has_budget_remaining;
+
+use super::backlog::{Backlog, BacklogReport};
+use super::run_queue::{QueueClass, RunQueue};
+use super::statistics::{EventLoopStatistics, LONG_SLICE, Recorder};
+use crate::env::TaskClass;
+use crate::slice::{SliceBudget, requeue_task, run_slice};
+
+const SLICE_DURATION: Duration = Duration::from_micros(75);
+/// Clients wait for control tasks, so those get as much time as connections do.
+const CONTROL_SHARE: f64 = 0.5;
+/// The most time that one class gets in one iteration, however long connections took before it.
+const MAX_TURN_DURATION: Duration = Duration::from_millis(2);
+/// Input passes through this many tasks, each woken by the previous one, until its reply is sent.
+const CONNECTION_TASK_DEPTH: usize = 3;
+
+/// A task, with the source line that started it.
+type Runnable = async_task::Runnable<&'static Location<'static>>;
+
+thread_local! {
+    static CURRENT_LOOP: RefCell<Option<(Arc<Scheduler>, usize)>> = const { RefCell::new(None) };
+    static RUNNING_CLASS: Cell<Option<QueueClass>> = const { Cell::new(None) };
+}
+
+/// Starts a control task if the caller is on an event loop, and otherwise a task on the caller's
+/// runtime. It is for the tasks of libraries, which have no [`crate::Env`].
+#[track_caller]
+pub fn spawn_beside_caller(future: impl Future<Output = ()> + Send + 'static) {
+    match CURRENT_LOOP.with_borrow(Clone::clone) {
+        Some((scheduler, _)) => scheduler.spawn(TaskClass::Control, future.boxed()),
+        None => drop(tokio::spawn(future)),
+    }
+}
+
+#[repr(align(128))]
+struct LoopState {
+    activated: Notify,
+    activation_time: Mutex<Instant>,
+    recorder: Mutex<Recorder>,
+}
+
+pub(super) struct Scheduler {
+    queue: Mutex<RunQueue<Runnable>>,
+    backlog: Arc<Mutex<Backlog>>,
+    loops: Vec<LoopState>,
+}
+
+impl Scheduler {
+    pub fn new(loop_count: usize) -> Self {
+        let now = Instant::now();
+        let create_state = |_| LoopState {
+            activated: Notify::new(),
+            activation_time: now.into(),
+            recorder: Recorder::new(now).into(),
+        };
+        Self {
+            queue: RunQueue::new(loop_count).into(),
+            backlog: Arc::default(),
+            loops: (0..loop_count).map(create_state).collect(),
+        }
+    }
+
+    #[track_caller]
+    pub fn spawn(self: &Arc<Self>, class: TaskClass, future: BoxFuture<'static, ()>) {
+        let class = match (class, RUNNING_CLASS.get()) {
+            (TaskClass::Current, None) => return drop(tokio::spawn(future)),
+            (TaskClass::Current, Some(class)) => class,
+            (TaskClass::Control, _) => QueueClass::Control,
+            (TaskClass::Background, _) => QueueClass::Background,
+        };
+        let scheduler = self.clone();
+        // As in Tokio, a panic that unwinds ends only its task.
+        let (runnable, task) = async_task::Builder::new()
+            .metadata(Location::caller())
+            .propagate_panic(true)
+            .spawn(|_| future, move |runnable| scheduler.enqueue_task(class, runnable));
+        task.detach();
+        runnable.schedule();
+    }
+
+    fn enqueue_task(self: &Arc<Self>, class: QueueClass, runnable: Runnable) {
+        let current_loop = CURRENT_LOOP.try_with(|current| match &*current.borrow() {
+            Some((scheduler, index)) if Arc::ptr_eq(scheduler, self) => Some(*index),
+            _ => None,
+        });
+        let loop_index = self.queue.lock().push(class, runnable, current_loop.ok().flatten());
+        self.wake_loop(loop_index);
+    }
+
+    fn wake_loop(&self, loop_index: Option<usize>) {
+        if let Some(state) = loop_index.map(|index| &self.loops[index]) {
+            *state.activation_time.lock() = Instant::now();
+            state.activated.notify_one();
+        }
+    }
+
+    /// Makes the calling thread loop `loop_index`, and returns the task that it must run.
+    pub fn attach_loop(self: Arc<Self>, loop_index: usize) -> impl Future<Output = ()> {
+        CURRENT_LOOP.set(Some((self.clone(), loop_index)));
+        async move {
+            loop {
+                self.loops[loop_index].activated.notified().await;
+                self.run_until_idle(loop_index).await;
+            }
+        }
+    }
+
+    async fn run_until_idle(&self, loop_index: usize) {
+        let state = &self.loops[loop_index];
+        let mut wait_start = *state.activation_time.lock();
+        loop {
+            let mut now = Instant::now();
+            let connection_time = now - wait_start;
+            state.recorder.lock().record_delay(connection_time, now);
+            let background_share = self.backlog.lock().compute_background_share(now);
+            for (class, share) in
+                [(QueueClass::Control, CONTROL_SHARE), (QueueClass::Background, background_share)]
+            {
+                let duration = connection_time.mul_f64(share / (1.0 - share));
+                now = self.run_turn(
+                    state,
+                    class,
+                    now,
+                    duration.clamp(SLICE_DURATION, MAX_TURN_DURATION),
+                );
+            }
+            let helper_index = {
+                let mut queue = self.queue.lock();
+                if queue.try_deactivate_loop(loop_index) {
+                    return;
+                }
+                queue.share_tasks(connection_time > SLICE_DURATION)
+            };
+            self.wake_loop(helper_index);
+            wait_start = now;
+            // The runtime polls its sockets and timers before this returns.
+            tokio::task::yield_now().await;
+            for _ in 1..CONNECTION_TASK_DEPTH {
+                requeue_task().await;
+            }
+        }
+    }
+
+    /// Runs tasks of `class` for `duration` from `now`, or until none is left. Returns the time.
+    fn run_turn(
+        &self,
+        state: &LoopState,
+        class: QueueClass,
+        mut now: Instant,
+        duration: Duration,
+    ) -> Instant {
+        let deadline = now + duration;
+        RUNNING_CLASS.set(Some(class));
+        // Without a budget, every Tokio resource would suspend its task.
+        while now < deadline && has_budget_remaining() {
+            let Some(runnable) = self.queue.lock().pop(class) else { break };
+            let (location, start_time) = (*runnable.metadata(), now);
+            run_slice(SliceBudget::Deadline(deadline), || runnable.run());
+            now = Instant::now();
+            let duration = now - start_time;
+            state.recorder.lock().record_slice(class, duration, now);
+            if duration > LONG_SLICE {
+                tracing::debug!(?class, ?duration, %location, "a task delayed its event loop");
+            }
+        }
+        RUNNING_CLASS.set(None);
+        now
+    }
+
+    pub fn report_backlog(&self) -> BacklogReport {
+        BacklogReport::new(&self.backlog)
+    }
+
+    pub fn get_statistics(&self) -> EventLoopStatistics {
+        let (mut total, now) = (EventLoopStatistics::default(), Instant::now());
+        self.loops.iter().for_each(|state| state.recorder.lock().add_to(&mut total, now));
+        total
+    }
+}
