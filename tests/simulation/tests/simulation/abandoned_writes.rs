@@ -60,8 +60,9 @@ fn deletes_outlast_abandoned_writes_under_random_faults() {
 
 #[test]
 fn random_faults_expose_a_missing_check_for_later_writes() {
-    let mut failures = (0..SEED_COUNT)
-        .filter_map(|seed| run_random_seed(seed, Some("no_overtaking_check")).failure);
+    // About one seed in 200 reaches the race, and any change to the order of tasks changes which.
+    let mut failures =
+        (0..3000).filter_map(|seed| run_random_seed(seed, Some("no_overtaking_check")).failure);
     assert!(failures.any(|failure| failure.message.starts_with("an abandoned write undid")));
 }
 
