@@ -41,7 +41,11 @@ impl DamageOracle {
                 })
         };
         let description = "the end of the damage of intact objects";
-        world.wait_until(description, || world.monitor.list_heads().iter().all(is_recovered)).await;
+        let are_all_recovered = || world.monitor.list_heads().iter().all(is_recovered);
+        world.wait_until(description, are_all_recovered).await;
+        // A swap that hangs since before the end of the faults can still record damage.
+        tokio::time::sleep(world.parameters.node.store.commit_timeout).await;
+        world.wait_until(description, are_all_recovered).await;
         // A request can share a load that began earlier.
         tokio::time::sleep(world.parameters.node.engine.read_timeout).await;
         *self.wrong_replies_end_us.lock() = world.take_timestamp_us();

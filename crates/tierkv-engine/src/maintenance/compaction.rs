@@ -199,6 +199,11 @@ impl Namespace {
         drop(permit);
         let Some(edit) = edit else { return Ok(false) };
         self.publish_edit(edit, uploads).await?;
+        // The object may have passed a check between the merge and its publication.
+        let tree = self.get_tree()?;
+        if !tree.get_damage().is_empty() {
+            tree.schedule_rechecks();
+        }
         self.engine.counters.compaction_steps.add(1);
         Ok(true)
     }
