@@ -24,7 +24,9 @@ A node lists a namespace if any of these holds. A planted bug for each of the la
 1. It owns it, or is its placement target. This needs no history, so it survives a restart.
 2. It had it while a scan was running. Nodes tell each other of scans, because a client that visits them in turn has not reached this one yet.
 3. Its node entered the map after the connection opened. The first design asked only whether the node was absent at that moment. That is
-   wrong: a client can reload its map through another node while one is down, and keep this connection.
+   wrong: a client can reload its map through another node while one is down, and keep this connection. In 2 of 20,000 simulation seeds
+   a client loaded its map from a node with an outdated view and then opened new connections. So a connection that opens within 5 s of a node's return,
+   or of this node's restart, counts as older than that.
 
 Another node's namespace is read from the store, from a new head for each page. Forwarding to the owner needs an encrypted link for the keys,
 which does not exist yet. redis-py restarts the whole call after `CLUSTERDOWN`, so it gets that instead, and no duplicates.

@@ -82,6 +82,7 @@ impl Cluster {
         let node = Arc::new(Node::new(&context, config, &registration));
         if registration.is_restart {
             node.health.lock().record_restart();
+            node.clients.record_restart();
         }
         if node.has_unreachable_cache() {
             tracing::error!(

@@ -15,6 +15,9 @@ use crate::node::Node;
 
 /// Calls of `SCAN` on any nodes that are at most this far apart may belong to one scan.
 pub(super) const MAX_SCAN_GAP: Duration = Duration::from_secs(70);
+/// A new connection's client may use a slot map that is this much older, because it loaded the map
+/// earlier, or from a node that had not heard of a change yet.
+const MAX_SLOT_MAP_AGE: Duration = Duration::from_secs(5);
 /// A node that has had no reply for this many ticks has lost contact with its peers.
 const CUT_OFF_TICK_COUNT: u32 = 2;
 
@@ -60,6 +63,8 @@ pub(super) struct SlotMapHistory {
     namespaces: Vec<NamespaceHistory>,
     /// For each node, the version in which it last entered the map.
     entry_versions: BTreeMap<NodeKey, SlotMapVersion>,
+    /// The version before the latest consecutive returns of nodes, and the time of the last return.
+    recent_return: Option<(SlotMapVersion, Instant)>,
     /// The version at the first of the latest consecutive calls of `SCAN`, and the time of the last.
     scan: Option<(SlotMapVersion, Instant)>,
 }
@@ -73,12 +78,25 @@ impl SlotMapHistory {
             version: first_version,
             namespaces: vec![NamespaceHistory::default(); namespace_count.into()],
             entry_versions: BTreeMap::new(),
+            recent_return: None,
             scan: None,
         }
     }
 
     pub fn get_version(&self) -> SlotMapVersion {
         self.version
+    }
+
+    /// Records that a node is about to enter the map again. If it is this node, clients may still
+    /// have maps that only its previous process saw.
+    pub fn record_return(&mut self, now: Instant) {
+        self.recent_return = Some((self.get_oldest_client_version(now), now));
+    }
+
+    /// Returns the oldest version whose nodes a client that connects at `now` is sure to know.
+    pub fn get_oldest_client_version(&self, now: Instant) -> SlotMapVersion {
+        let recent_return = self.recent_return.filter(|(_, time)| now < *time + MAX_SLOT_MAP_AGE);
+        recent_return.map_or(self.version, |(version, _)| version)
     }
 
     pub fn get_namespace(&self, namespace: NamespaceId) -> &NamespaceHistory {
@@ -95,6 +113,12 @@ impl SlotMapHistory {
         let next_version = SlotMapVersion(self.version.0 + 1);
         let listed_nodes: BTreeSet<_> =
             self.namespaces.iter().filter_map(|history| Some(history.current?.node)).collect();
+        let has_returned = |new: &Assignment| {
+            !listed_nodes.contains(&new.node) && self.entry_versions.contains_key(&new.node)
+        };
+        if assignments.iter().any(has_returned) {
+            self.record_return(now);
+        }
         for (history, new) in self.namespaces.iter_mut().zip(assignments) {
             let old = history.current.replace(*new);
             let has_restarted =
@@ -190,6 +214,23 @@ mod tests {
         ] {
             let scope = ScanScope { client_version, start_version };
             assert_eq!([0, 1, 2].map(|namespace| history.is_in_scope(scope, namespace)), expected);
+        }
+    }
+
+    #[test]
+    fn new_connection_may_lack_a_node_shortly_after_a_return_or_restart() {
+        let mut returned = SlotMapHistory::new(1, 0, 3);
+        let mut restarted = SlotMapHistory::new(1, 0, 3);
+        restarted.record_return(Instant::now());
+        record_nodes(&mut restarted, [1, 2, 3]);
+        for nodes in [[1, 2, 3], [1, 2, 2], [1, 2, 3]] {
+            record_nodes(&mut returned, nodes);
+        }
+        for history in [returned, restarted] {
+            let may_lack_an_owner = [Duration::ZERO, MAX_SLOT_MAP_AGE].map(|delay| {
+                history.may_lack_an_owner(history.get_oldest_client_version(Instant::now() + delay))
+            });
+            assert_eq!(may_lack_an_owner, [true, false]);
         }
     }
 

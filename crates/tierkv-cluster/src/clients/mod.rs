@@ -38,6 +38,10 @@ pub(crate) struct ClientState {
 }
 
 impl ClientState {
+    pub fn record_restart(&self) {
+        self.history.lock().record_return(tokio::time::Instant::now());
+    }
+
     pub fn new(local: &Member, namespace_count: u16) -> Self {
         Self {
             history: Mutex::new(SlotMapHistory::new(local.key, local.process_id, namespace_count)),

@@ -43,6 +43,11 @@ impl ClientSupport<'_> {
         self.0.clients.history.lock().get_version()
     }
 
+    /// Returns the version to assume for a new connection, until it loads the slot map.
+    pub fn get_oldest_client_version(self) -> SlotMapVersion {
+        self.0.clients.history.lock().get_oldest_client_version(Instant::now())
+    }
+
     /// Returns the version with this [tag](SlotMapVersion::get_tag), if this process has had one.
     pub fn find_slot_map_version(self, tag: u64) -> Option<SlotMapVersion> {
         self.0.clients.history.lock().find_version(tag)

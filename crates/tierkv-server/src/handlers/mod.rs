@@ -97,7 +97,11 @@ impl Session {
             client_id,
             write_gate: WriteGate::new(client_id, connect_time, incarnation),
             router: Router::new(worker.clone()),
-            slot_map_version: worker.server.cluster.get_client_support().get_slot_map_version(),
+            slot_map_version: worker
+                .server
+                .cluster
+                .get_client_support()
+                .get_oldest_client_version(),
             write_turn: WriteTurn::new(worker.write_scheduler.clone()),
             worker,
             peer_address,

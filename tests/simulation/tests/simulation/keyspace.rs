@@ -14,7 +14,7 @@ use tierkv_simulation::request::KeyKind;
 use tierkv_simulation::world::World;
 use tokio::time::sleep;
 
-use crate::stage::{SECOND, Stage, check_rule, create_parameters};
+use crate::stage::{SECOND, Stage, check_rule, check_scenario, create_parameters};
 
 const RETURNING_NODE: usize = 2;
 
@@ -43,14 +43,15 @@ async fn load_map_without_a_node(world: &Arc<World>) -> (Client, Vec<Arc<Process
     (client, processes)
 }
 
-/// The node returns after `scanned_count` nodes have been scanned.
-async fn scan_around_a_failback(world: Arc<World>, scanned_count: usize) {
+/// The node returns after `scanned_count` nodes have been scanned, and the scan continues `delay` later.
+async fn scan_around_a_failback(world: Arc<World>, scanned_count: usize, delay: Duration) {
     let (mut client, processes) = load_map_without_a_node(&world).await;
     let mut scan = ClusterScan::new(&client);
     for (index, process) in processes.iter().enumerate() {
         if index == scanned_count {
             world.start_node(RETURNING_NODE);
             world.wait_until_converged().await;
+            sleep(delay).await;
         }
         scan.scan_node(&mut client, process).await.unwrap();
     }
@@ -59,14 +60,20 @@ async fn scan_around_a_failback(world: Arc<World>, scanned_count: usize) {
 
 #[test]
 fn scan_with_a_stale_slot_map_is_complete() {
-    let run = |world| scan_around_a_failback(world, 0);
+    let run = |world| scan_around_a_failback(world, 0, Duration::ZERO);
     check_rule("trust_client_slot_map", create_keyspace_parameters(6), run);
 }
 
 #[test]
 fn scan_across_a_failback_is_complete() {
+    check_scenario(create_keyspace_parameters(6), |world| {
+        scan_around_a_failback(world, 1, Duration::ZERO)
+    });
+    // For 5 s after a return a new connection counts as stale, which hides these bugs.
     for bug in ["no_scan_announcement", "scan_current_owner_only"] {
-        check_rule(bug, create_keyspace_parameters(6), |world| scan_around_a_failback(world, 1));
+        check_rule(bug, create_keyspace_parameters(6), |world| {
+            scan_around_a_failback(world, 1, 6 * SECOND)
+        });
     }
 }
 

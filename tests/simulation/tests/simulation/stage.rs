@@ -51,15 +51,25 @@ pub fn expect_success(description: impl std::fmt::Debug, report: &Report) {
     }
 }
 
+/// Checks that `scenario` passes with every seed.
+pub fn check_scenario<F: Future<Output = ()> + Send + 'static>(
+    parameters: Parameters,
+    scenario: fn(Arc<World>) -> F,
+) {
+    for seed in 0..SEED_COUNT {
+        expect_success(seed, &run_scenario(seed, parameters.clone(), None, scenario));
+    }
+}
+
 /// Checks that `scenario` passes with every seed, and fails with some seed once `bug` is planted.
 pub fn check_rule<F: Future<Output = ()> + Send + 'static>(
     bug: &'static str,
     parameters: Parameters,
     scenario: fn(Arc<World>) -> F,
 ) {
-    let run = |seed, bug| run_scenario(seed, parameters.clone(), bug, scenario);
-    (0..SEED_COUNT).for_each(|seed| expect_success(seed, &run(seed, None)));
-    let failure = (0..SEED_COUNT).find_map(|seed| run(seed, Some(bug)).failure);
+    check_scenario(parameters.clone(), scenario);
+    let failure = (0..SEED_COUNT)
+        .find_map(|seed| run_scenario(seed, parameters.clone(), Some(bug), scenario).failure);
     println!("{bug}: {}", failure.unwrap_or_else(|| panic!("the scenario does not detect {bug}")));
 }
 
