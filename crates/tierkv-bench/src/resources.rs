@@ -71,8 +71,8 @@ pub fn fetch_cpu_seconds(address: SocketAddr, credentials: &Credentials) -> Opti
     Some(info.get("used_cpu_user")? + info.get("used_cpu_sys")?)
 }
 
-pub fn get_own_cpu_seconds() -> f64 {
-    Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default().as_secs_f64()
+pub fn read_cpu_time(clock: ClockId) -> Duration {
+    Duration::try_from(clock_gettime(clock)).expect("a CPU time is not negative")
 }
 
 pub struct ResourceSample {
@@ -102,7 +102,7 @@ impl ResourceSample {
                 .iter()
                 .map(|&address| fetch_cpu_seconds(address, credentials))
                 .collect(),
-            generator_cpu_s: get_own_cpu_seconds(),
+            generator_cpu_s: read_cpu_time(ClockId::ProcessCPUTime).as_secs_f64(),
             store: store_endpoint.map(StoreTotals::fetch).transpose()?,
         })
     }

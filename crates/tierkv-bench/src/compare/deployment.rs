@@ -7,9 +7,11 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
+use rustix::time::ClockId;
 use serde_json::Value;
 use tempfile::TempDir;
 
+use super::idle_polling::IdlePolling;
 use super::options::{CacheSizes, CpuLayout, MachineOptions};
 use super::system::{Program, System, list_node_settings};
 use crate::client::{Credentials, resolve_address};
@@ -17,7 +19,7 @@ use crate::earlier_writes::fetch_status;
 use crate::launch::ports::PortAllocator;
 use crate::launch::process::{Spawner, pin_command};
 use crate::launch::{create_command, get_setting_variable, wait_until};
-use crate::resources::{StoreTotals, fetch_cpu_seconds};
+use crate::resources::{StoreTotals, fetch_cpu_seconds, read_cpu_time};
 use crate::topology::{SLOT_COUNT, Topology};
 
 const BUCKET: &str = "bench";
@@ -67,6 +69,7 @@ pub struct Deployment {
     /// The stand-in, and its URL.
     store: Option<(Process, String)>,
     spawner: Spawner,
+    idle_polling: IdlePolling,
     ports: PortAllocator,
     /// The path of each log file, without its suffix.
     log_prefix: String,
@@ -90,6 +93,9 @@ impl Deployment {
         let data_directory = directory.path().to_owned();
         let log_directory = machine.log_dir.as_ref().unwrap_or(&data_directory);
         std::fs::create_dir_all(log_directory)?;
+        let cpus = machine.assign_cpus(!is_running)?;
+        let used_cpus = cpus.nodes.iter().chain([&cpus.store, &cpus.generator]).flatten().copied();
+        let is_polling = !machine.halt_idle_cpus && !machine.share_cpus;
         let mut deployment = Self {
             program: system.program.clone(),
             credentials: if is_running {
@@ -97,7 +103,8 @@ impl Deployment {
             } else {
                 Credentials::default()
             },
-            cpus: machine.assign_cpus(!is_running)?,
+            idle_polling: IdlePolling::start(used_cpus.filter(|_| is_polling)),
+            cpus,
             addresses: Vec::new(),
             servers: Vec::new(),
             store: None,
@@ -247,6 +254,10 @@ impl Deployment {
             .enumerate()
             .map(|node| read_seconds(node).unwrap_or(f64::NAN))
             .collect()
+    }
+
+    pub fn read_generator_cpu_seconds(&self) -> f64 {
+        read_cpu_time(ClockId::ProcessCPUTime).as_secs_f64() - self.idle_polling.get_cpu_seconds()
     }
 
     pub fn read_store_cpu_seconds(&self) -> f64 {

@@ -1,6 +1,7 @@
 //! `tierkv bench compare`: runs seeded workloads against several systems in turn, on the same cores.
 
 mod deployment;
+mod idle_polling;
 mod options;
 mod search;
 mod summary;

@@ -103,6 +103,10 @@ pub struct MachineOptions {
     /// Run on fewer CPUs than these add up to. Counts are then valid, but not latencies or capacities
     #[arg(long)]
     pub share_cpus: bool,
+    /// Let idle CPUs halt, instead of polling. It saves power, but on a virtual machine it adds
+    /// milliseconds to the p99 (journal/mixed-benchmark.md)
+    #[arg(long)]
+    pub halt_idle_cpus: bool,
     /// Memory limit of all tierkv nodes together
     #[arg(long, value_name = "SIZE", default_value = "16GiB")]
     pub total_memory: ByteSize,

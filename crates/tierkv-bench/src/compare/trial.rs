@@ -16,7 +16,7 @@ use crate::launch::wait_until;
 use crate::mixed::{OfferedLoad, Session, Workload};
 use crate::phase::PhaseReport;
 use crate::report::format_counts;
-use crate::resources::{StoreTotals, get_own_cpu_seconds};
+use crate::resources::StoreTotals;
 use crate::statistics::{FETCH_LIMIT_NS, Summary, WRITE_LIMIT_NS};
 
 const FETCH_LIMIT_MS: f64 = FETCH_LIMIT_NS as f64 / 1e6;
@@ -198,7 +198,7 @@ impl Sample {
             time: Instant::now(),
             server_cpu_s: deployment.read_server_cpu_seconds(),
             store_cpu_s: deployment.read_store_cpu_seconds(),
-            generator_cpu_s: get_own_cpu_seconds(),
+            generator_cpu_s: deployment.read_generator_cpu_seconds(),
             steal_s: kernel.total.steal_ms().unwrap_or(0) as f64
                 / 1e3
                 / kernel.cpu_time.len() as f64,

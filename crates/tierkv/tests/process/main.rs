@@ -1,5 +1,6 @@
 //! Tests of the `tierkv` binary as separate processes. `TIERKV_TEST_STORE=minio` selects MinIO.
 
+mod bench;
 mod bulk;
 mod configuration;
 mod damage;

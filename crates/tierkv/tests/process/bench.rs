@@ -1,0 +1,71 @@
+//! `tierkv bench compare` and `tierkv bench tiers`, which start their own clusters.
+
+use std::path::Path;
+use std::process::Command;
+
+use serde_json::Value;
+
+use crate::harness::{create_command, run_to_error, run_to_success};
+
+fn create_bench_command(arguments: &str, directory: &Path) -> Command {
+    let mut command = create_command();
+    let machine =
+        "--share-cpus --latency none --total-memory 2GiB --generator-cores 2 --namespaces 2";
+    command.arg("bench").args(arguments.split(' ')).args(machine.split(' '));
+    command.arg("--disk-dir").arg(directory).arg("--store-dir").arg(directory);
+    command
+}
+
+fn run_to_json(command: &mut Command) -> Value {
+    serde_json::from_str(&run_to_success(command)).unwrap()
+}
+
+#[test]
+fn compare_runs_an_edited_workload_and_removes_its_files() {
+    let (directory, workload_file) =
+        (tempfile::tempdir().unwrap(), tempfile::NamedTempFile::new().unwrap());
+    let mut command =
+        create_bench_command("compare --seeds 10 --print-workloads", directory.path());
+    let mut workloads = run_to_json(&mut command);
+    workloads[0]["backfill"]["rows"]["end"] = 256.into();
+    for table in workloads[0]["tables"].as_array_mut().unwrap() {
+        (table["row_count"], table["hot_row_count"]) = (256.into(), 256.into());
+    }
+    std::fs::write(&workload_file, workloads.to_string()).unwrap();
+    let arguments = "compare --system tierkv --nodes 2 --rate 5000 --duration 1s --json";
+    let mut command = create_bench_command(arguments, directory.path());
+    let report = run_to_json(command.arg("--workloads").arg(workload_file.path()));
+    let trial = &report["runs"][0]["trials"][0];
+    assert_eq!(report["runs"][0]["wrong_answers"], 0);
+    for path in ["/run/reads", "/run/writes", "/store/requests/PUT", "/server_cpu_us_per_operation"]
+    {
+        assert!(trial.pointer(path).and_then(Value::as_f64) > Some(0.0), "{path} in {trial}");
+    }
+    assert_eq!(std::fs::read_dir(&directory).unwrap().count(), 0);
+}
+
+#[test]
+fn tiers_counts_store_reads_of_rows_that_do_not_fit_the_caches() {
+    let directory = tempfile::tempdir().unwrap();
+    let arguments = "tiers --nodes 1 --ssd-size 12MiB --value-size 8192 --all-rows --skew 0 --fetch-width 5 \
+                     --read-rate 200 --write-rate 20 --steady-phases 1 --backfill-size 0.1 --duration 1s --json";
+    let report = run_to_json(&mut create_bench_command(arguments, directory.path()));
+    let phases = report["phases"].as_array().unwrap();
+    assert!(phases.iter().map(|phase| &phase["phase"]).eq(["steady-1", "backfill", "after"]));
+    assert!(phases[0]["store_reads_per_present_row"].as_f64() > Some(0.0), "{}", phases[0]);
+    assert!((0.55..0.65).contains(&report["ideal_miss_share"].as_f64().unwrap()));
+}
+
+#[test]
+fn invalid_options_give_one_line() {
+    let directory = tempfile::tempdir().unwrap();
+    for (arguments, expected) in [
+        ("compare --system old=no-such-binary", "cannot run"),
+        ("compare --system tierkv --system tierkv", "same label"),
+        ("compare --seeds 4-1", "FIRST-LAST"),
+        ("tiers --absent-share 2", "absent_share is 2"),
+    ] {
+        let error = run_to_error(&mut create_bench_command(arguments, directory.path()));
+        assert!(error.contains(expected), "{error}");
+    }
+}
