@@ -115,7 +115,7 @@ prefetches. Prefetching across connections might hide those, for a gain of at mo
 ## Scaling: the generator, not the server
 
 On an idle machine with 32 Zen 3 cores, eight cores gave 4.9x one. The profile at eight cores showed no contended line in user space, but 21% of the time
-in waking clients. `benchmarks/compare/scaling_control.py` compares the server with eight processes that share nothing. GET at pipeline 16, in
+in waking clients. `benchmarks/compare/scaling_control.py` (commit 242c769) compares the server with eight processes that share nothing. GET at pipeline 16, in
 thousands of reads/s, three alternating runs:
 
 | Server | Generator threads for each server | Run 1 | Run 2 | Run 3 |

@@ -22,9 +22,8 @@ CREDENTIALS = {
     "AWS_REGION": "us-east-1",
 }
 CPUS = sorted(os.sched_getaffinity(0))
-# On 32 CPUs: 8 for servers, 3 for witnesses, 5 for the stand-in and 16 for the generator.
+# On 32 CPUs: 8 for servers, 5 for the stand-in and 16 for the generator.
 SERVER_CPUS = CPUS[:8]
-WITNESS_CPUS = CPUS[8:11] or CPUS
 STORE_CPUS = CPUS[11:16] or CPUS
 GENERATOR_CPUS = CPUS[16:] or CPUS
 
@@ -41,9 +40,7 @@ class Settings:
     ports: Iterator[int]
     time_scale: float
     size_scale: float
-    job_row_size: int
     profile_path: Path | None
-    case_names: list[str]
 
 
 @dataclass
@@ -121,17 +118,6 @@ class Deployment(ExitStack):
         if process.returncode:
             raise RuntimeError(f"{command[0]} exited with status {process.returncode}")
         return process
-
-    def start_peer(self, name: str, cpus: Sequence[int]) -> None:
-        commands: dict[str, list[object]] = {
-            "valkey": ["valkey-server", "--save", ""],
-            "kvrocks": ["kvrocks", "--dir", self.directory, "--workers", len(cpus)],
-        }
-        program, *arguments = commands[name]
-        port = self.allocate_port()
-        binary = self.settings.tools_directory / f"servers/bin/{program}"
-        command = [binary, *arguments, "--bind", "127.0.0.1", "--port", port]
-        self.servers[port] = self.start_process(command, cpus, port)
 
     def start_store(self, latency: str) -> None:
         port = self.allocate_port()

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Compares tierkv with Valkey, Kvrocks, RocksDB, SlateDB and fio, in alternating runs.
+"""Compares tierkv with RocksDB, SlateDB and fio, in alternating runs.
 
 Needs Linux, cargo and micromamba, and 32 CPUs for undisturbed figures. See docs/performance.md.
 """
@@ -20,11 +20,7 @@ from suites import SUITES
 SOURCE_DIRECTORY = Path(__file__).resolve().parent
 REPOSITORY = SOURCE_DIRECTORY.parents[1]
 BINARY = REPOSITORY / "target/release/tierkv"
-# Kvrocks pins its own RocksDB version, so the two need separate environments.
-PACKAGES = {
-    "servers": ["valkey-server=9.1", "kvrocks=2.14"],
-    "storage": ["rocksdb=11.8", "fio=3.41"],
-}
+PACKAGES = ["rocksdb=11.8", "fio=3.41"]
 
 
 def parse_build(text: str) -> Build:
@@ -51,9 +47,7 @@ def parse_options() -> argparse.Namespace:
     add("--repeats", type=int, default=3)
     add("--time-scale", type=float, default=1, help="multiplies every duration")
     add("--size-scale", type=float, default=1, help="multiplies every row count")
-    add("--job-row-size", type=int, default=1024, help="bytes per row of the reference load")
     add("--cases", type=int, help="stop each suite after this many results")
-    add("--job-cases", nargs="+", default=[], help="run only these cases of the reference load")
     add("--profile", type=Path, help="write a perf profile of the servers in the last run")
     add("--port", type=int, default=11000, help="the first of 100 ports")
     add("--generator", type=Path, default=BINARY, help="runs `bench` and `s3sim`")
@@ -64,11 +58,10 @@ def parse_options() -> argparse.Namespace:
 
 
 def install_programs(tools_directory: Path) -> None:
-    for name, packages in PACKAGES.items():
-        prefix = tools_directory / name
-        if not prefix.exists():
-            command = ["micromamba", "create", "-qy", "-p", str(prefix), "-c", "conda-forge"]
-            subprocess.run(command + packages, check=True)
+    prefix = tools_directory / "storage"
+    if not prefix.exists():
+        command = ["micromamba", "create", "-qy", "-p", str(prefix), "-c", "conda-forge"]
+        subprocess.run(command + PACKAGES, check=True)
     build = ["cargo", "build", "--quiet", "--release", "--locked"]
     libraries = tools_directory / "storage/lib"
     environment = os.environ | {
@@ -93,9 +86,7 @@ def main() -> None:
         ports=itertools.cycle(range(options.port, options.port + 100)),
         time_scale=options.time_scale,
         size_scale=options.size_scale,
-        job_row_size=options.job_row_size,
         profile_path=options.profile,
-        case_names=options.job_cases,
     )
     if not options.no_install:
         install_programs(settings.tools_directory)

@@ -2,26 +2,19 @@
 
 import math
 import os
-import statistics
-import subprocess
 import time
 from collections.abc import Callable, Generator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
-from threading import Event
-from typing import Any
 
 from processes import (
     CPUS,
-    GENERATOR_CPUS,
     SERVER_CPUS,
-    WITNESS_CPUS,
     Build,
     Deployment,
     Json,
     Settings,
     format_flags,
-    pin_command,
     run_json_command,
     wait_until,
 )
@@ -52,14 +45,14 @@ def run_embedded_peer(
     return run_json_command([binary, workload, *flags, *format_flags(**options)], cpus)
 
 
-def describe_rows(settings: Settings, row_type: str, key_count: int = 500_000) -> Json:
+def describe_rows(settings: Settings, row_type: str, key_count: int) -> Json:
     keys = scale_count(settings, key_count)
     return {"row_type": row_type, "key_prefix": f"{row_type}:", "keys": keys}
 
 
-def load_rows(deployment: Deployment, rows: Json, phases: str = "load,warm") -> None:
+def load_rows(deployment: Deployment, rows: Json) -> None:
     limits = {"sweep_concurrency": 65_536, "load_concurrency": 65_536, "timeout": "60s"}
-    deployment.run_generator(phases, threads=8, **limits, **rows)
+    deployment.run_generator("load", threads=8, **limits, **rows)
 
 
 def wait_until_idle(deployment: Deployment) -> None:
@@ -84,62 +77,6 @@ def measure_peak_reads(deployment: Deployment, seconds: int, **options: object) 
     }
 
 
-def measure_ram(settings: Settings, builds: Sequence[Build], has_peers: bool) -> Results:
-    """Cached reads on one core. `+3w` adds three witnesses, whose CPU time counts."""
-    with ExitStack() as stack:
-        subjects: dict[str, Deployment] = {}
-        for name in ("valkey", "kvrocks") if has_peers else ():
-            subjects[name] = stack.enter_context(Deployment(settings))
-            subjects[name].start_peer(name, SERVER_CPUS[:1])
-        for build in builds:
-            for suffix, witness_count in (("", 0), ("+3w", 3)):
-                deployment = stack.enter_context(Deployment(settings))
-                node_cpus = [SERVER_CPUS[:1]] + [WITNESS_CPUS] * witness_count
-                deployment.start_cluster(build, node_cpus, 1, "none", threads=1)
-                subjects[build.label + suffix] = deployment
-        row_sets = {
-            "get": describe_rows(settings, "string", 200_000),
-            "hmget": describe_rows(settings, "hash", 200_000),
-        }
-        for deployment in subjects.values():
-            for rows in row_sets.values():
-                load_rows(deployment, rows)
-            wait_until_idle(deployment)
-        for depth in (16, 1):
-            for command, rows in row_sets.items():
-                for label, deployment in subjects.items():
-                    figures = measure_peak_reads(deployment, 2, pipeline=depth, **rows)
-                    yield f"{command}{depth}", label, figures
-
-
-def measure_scaling(settings: Settings, builds: Sequence[Build], has_peers: bool) -> Results:
-    """GET at pipeline 16 on 1 and 8 cores, without and with one key that takes 10% of reads."""
-    rows = describe_rows(settings, "string", 200_000)
-    for build in builds:
-        rates: dict[str, Figures] = {"zipf": {}, "hot": {}}
-        for core_count in (1, 8):
-            with Deployment(settings) as deployment:
-                cpus = SERVER_CPUS[:core_count]
-                deployment.start_cluster(build, [cpus], 3, "none", threads=core_count)
-                load_rows(deployment, rows)
-                wait_until_idle(deployment)
-                for case, hot_key_share in (("zipf", 0), ("hot", 0.1)):
-                    figures = measure_peak_reads(
-                        deployment,
-                        2,
-                        pipeline=16,
-                        # More threads are idle more often, and the server pays to wake them.
-                        threads=min(3 * core_count, 8),
-                        read_concurrency=64 * core_count,
-                        hot_key_share=hot_key_share,
-                        **rows,
-                    )
-                    rates[case] |= {f"{name}_{core_count}": figures[name] for name in figures}
-        for case, figures in rates.items():
-            speedup = figures["k_per_s_8"] / figures["k_per_s_1"]
-            yield f"scale-{case}", build.label, figures | {"speedup": speedup}
-
-
 def measure_fio(settings: Settings, file_size: int, seconds: int) -> Figures:
     with Deployment(settings) as deployment:
         flags = format_flags(directory=deployment.directory, size=file_size, runtime=seconds)
@@ -158,7 +95,7 @@ def measure_ssd(settings: Settings, builds: Sequence[Build], has_peers: bool) ->
         with Deployment(settings) as deployment:
             sizes = {"memory_cache": "8MiB", "memtable_size": "16MiB"}
             deployment.start_cluster(build, [SERVER_CPUS], 1, "none", threads=1, **sizes)
-            load_rows(deployment, rows, "load")
+            load_rows(deployment, rows)
             wait_until_idle(deployment)
             os.sync()
             deployment.pin_servers(SERVER_CPUS[:1])
@@ -278,121 +215,8 @@ def measure_throughput(settings: Settings, builds: Sequence[Build], has_peers: b
             yield "writes", "slatedb-tuned", summarize_writes(deployment, run, key_count, seconds)
 
 
-def scan_until(settings: Settings, port: int, is_finished: Event) -> int:
-    """Repeats a full SCAN of one node, and returns the number of keys that it listed."""
-    client = settings.tools_directory / "servers/bin/valkey-cli"
-    command = pin_command([client, "-p", port, "--scan", "--count", 1000], GENERATOR_CPUS)
-    key_count = 0
-    while not is_finished.is_set():
-        with subprocess.Popen(command, stdout=subprocess.PIPE) as scanner:
-            assert scanner.stdout
-            while not is_finished.is_set() and (chunk := scanner.stdout.read(1 << 14)):
-                key_count += chunk.count(b"\n")
-            if is_finished.is_set():
-                scanner.kill()
-            elif scanner.wait():
-                raise RuntimeError(f"SCAN on port {port} exited with status {scanner.returncode}")
-    return key_count
-
-
-def measure_job(deployment: Deployment, seconds: int, **options: object) -> Figures:
-    before = deployment.read_counters()
-    run = deployment.measure_run(seconds, threads=4, write_batch_interval="5ms", **options)
-    change = deployment.read_counters() - before
-    return {
-        "p50_ms": run["fetch_latency"]["p50_ms"],
-        "p99_ms": run["fetch_latency"]["p99_ms"],
-        "median_second_p99_ms": statistics.median(
-            interval["fetch_latency"]["p99_ms"] for interval in run["intervals"][:seconds]
-        ),
-        "send_p99_ms": run["send_delay"]["p99_ms"],
-        "write_p99_ms": run["write_latency"]["p99_ms"],
-        "cores": run["cpu_seconds"] / seconds,
-        "ssd_pct": 100 * change["disk_cache.hits_total"] / max(1, run["reads"]),
-        "k_iops": change["disk_cache.reads_total"] / seconds / 1e3,
-        "cold_gets": change["tree.block_fetches_total"],
-        "read_errors": sum(run["read_errors"].values()),
-        "write_errors": sum(run["write_errors"].values()),
-    }
-
-
-def measure_job_with_scan(deployment: Deployment, seconds: int, **options: object) -> Figures:
-    is_finished, settings = Event(), deployment.settings
-    with ThreadPoolExecutor(len(deployment.servers)) as executor:
-        ports = deployment.servers
-        scans = [executor.submit(scan_until, settings, port, is_finished) for port in ports]
-        try:
-            figures = measure_job(deployment, seconds, **options)
-        finally:
-            is_finished.set()
-    return figures | {"scan_k_per_s": sum(scan.result() for scan in scans) / seconds / 1e3}
-
-
-def measure_job_with_backfill(deployment: Deployment, seconds: int, **options: Any) -> Figures:
-    """A second generator offers new rows at five times the job's write rate."""
-    write_rate = 5 * options["write_rate"]
-    backfill = {
-        "key_prefix": f"backfill{write_rate}:",
-        "keys": 1,
-        "backfill_keys": 2 * write_rate * seconds,
-        "value_size": options["value_size"],
-        "write_mix": "backfill=1",
-        "read_rate": 0,
-        "write_rate": write_rate,
-        "write_batch_interval": "5ms",
-        "connections": 4,
-        "threads": 4,
-        "timeout": "60s",
-        "duration": f"{seconds}s",
-    }
-    with ThreadPoolExecutor() as executor:
-        start_time = time.monotonic()
-        report = executor.submit(deployment.run_generator, "run", **backfill)
-        figures = measure_job(deployment, seconds, **options)
-    run, elapsed_s = report.result()["run"], time.monotonic() - start_time
-    error_count = sum(run["write_errors"].values())
-    rate = (run["writes"] - error_count) / elapsed_s
-    return figures | {"backfill_k_per_s": rate / 1e3, "backfill_errors": error_count}
-
-
-def measure_reference(settings: Settings, builds: Sequence[Build], has_peers: bool) -> Results:
-    """The reference load, and half of it, on three nodes that share 8 cores.
-
-    The data is ten times the RAM cache. The backfill adds new rows at five times the write rate.
-    """
-    rows: Json = {"keys": scale_count(settings, 2_000_000), "value_size": settings.job_row_size}
-    cache_size = rows["keys"] * rows["value_size"] // 10 // 3
-    seconds = scale_seconds(settings, 20)
-    full = rows | {"read_rate": 400_000, "write_rate": 60_000}
-    half = rows | {"read_rate": 200_000, "write_rate": 30_000}
-
-    cases = [
-        ("full", measure_job, full),
-        ("half", measure_job, half),
-        ("full-200", measure_job, full | {"fetch_width": 200}),
-        ("half+scan", measure_job_with_scan, half),
-        ("full+scan", measure_job_with_scan, full),
-        ("half+backfill", measure_job_with_backfill, half),
-        ("full+backfill", measure_job_with_backfill, full),
-    ]
-    for build in builds:
-        with Deployment(settings) as deployment:
-            deployment.start_cluster(build, [CPUS] * 3, 9, "s3", threads=3, memory_cache=cache_size)
-            load_rows(deployment, rows, "load")
-            wait_until_idle(deployment)
-            deployment.pin_servers(SERVER_CPUS)
-            # Fills the RAM cache.
-            measure_job(deployment, scale_seconds(settings, 6), **half)
-            for case, measure_case, job in cases:
-                if not settings.case_names or case in settings.case_names:
-                    yield case, build.label, measure_case(deployment, seconds, **job)
-
-
 SUITES: dict[str, Suite] = {
-    "ram": measure_ram,
-    "scaling": measure_scaling,
     "ssd": measure_ssd,
     "latency": measure_latency,
     "throughput": measure_throughput,
-    "reference": measure_reference,
 }

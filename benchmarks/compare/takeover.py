@@ -100,9 +100,7 @@ def main() -> None:
         ports=ports,
         time_scale=1,
         size_scale=1,
-        job_row_size=1024,
         profile_path=None,
-        case_names=[],
     )
     print("| Rows | Backlog, MB | Log segments | Start, s | Takeover, s |\n" + "|---" * 5 + "|")
     for row_count, cases in itertools.groupby(CASES, lambda case: case[0]):

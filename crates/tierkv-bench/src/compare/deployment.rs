@@ -9,10 +9,10 @@ use anyhow::{Context, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use rustix::time::ClockId;
 use serde_json::Value;
-use tempfile::TempDir;
 
 use super::idle_polling::IdlePolling;
 use super::options::{CacheSizes, CpuLayout, MachineOptions};
+use super::scratch_directory::ScratchDirectory;
 use super::system::{Program, System, list_node_settings};
 use crate::client::{Credentials, resolve_address};
 use crate::earlier_writes::fetch_status;
@@ -74,12 +74,7 @@ pub struct Deployment {
     /// The path of each log file, without its suffix.
     log_prefix: String,
     /// Declared after the processes, which must end first.
-    directories: Vec<TempDir>,
-}
-
-fn create_directory(parent: &Path) -> anyhow::Result<TempDir> {
-    TempDir::with_prefix_in("tierkv-bench-", parent)
-        .with_context(|| format!("cannot create a directory in {}", parent.display()))
+    directories: Vec<ScratchDirectory>,
 }
 
 impl Deployment {
@@ -89,7 +84,7 @@ impl Deployment {
         machine: &MachineOptions,
     ) -> anyhow::Result<Self> {
         let is_running = matches!(system.program, Program::Running(_));
-        let directory = create_directory(&machine.disk_dir)?;
+        let directory = ScratchDirectory::create(&machine.disk_dir)?;
         let data_directory = directory.path().to_owned();
         let log_directory = machine.log_dir.as_ref().unwrap_or(&data_directory);
         std::fs::create_dir_all(log_directory)?;
@@ -166,7 +161,7 @@ impl Deployment {
     /// Every tierkv binary gets this binary's stand-in. Returns its URL.
     fn start_store(&mut self, machine: &MachineOptions) -> anyhow::Result<String> {
         let (address, directory) =
-            (self.ports.allocate_address()?, create_directory(&machine.store_dir)?);
+            (self.ports.allocate_address()?, ScratchDirectory::create(&machine.store_dir)?);
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["s3sim", "--listen", &address.to_string(), "--latency", &machine.latency]);
         command.args(["--seed", &rand::random::<u32>().to_string(), "--dir"]).arg(directory.path());

@@ -3,6 +3,7 @@
 mod deployment;
 mod idle_polling;
 mod options;
+mod scratch_directory;
 mod search;
 mod summary;
 mod system;
