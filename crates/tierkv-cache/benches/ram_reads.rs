@@ -10,8 +10,8 @@ use common::{KeyBytes, check_value, create_key_bytes, create_row, get_cpu_time, 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::Zipf;
-use tierkv_cache::{MetadataCache, MetadataKey, RowCache};
-use tierkv_format::{Record, SegmentId};
+use tierkv_cache::{MetadataCache, MetadataKey, RowCache, RowIndex};
+use tierkv_format::{Record, SegmentId, SlotMap};
 use tierkv_runtime::Env;
 
 const BATCH_LENGTH: usize = 16;
@@ -63,24 +63,28 @@ fn write_reply(row_number: u64, value: &[u8], output: &mut Vec<u8>) {
     output.extend_from_slice(value);
 }
 
-fn measure_row_cache(cache: &RowCache, generation: u32, traces: &[Vec<u64>]) {
+fn measure_row_cache(cache: &RowCache, index: &RowIndex, traces: &[Vec<u64>]) {
     for (name, stage_count) in [("no prefetch", 0), ("bucket prefetch", 1), ("both prefetches", 2)]
     {
         measure(&format!("RowCache, {name}"), traces, |batch, output| {
-            let key_bytes = create_keys(batch);
+            let (key_bytes, guard) = (create_keys(batch), cache.pin());
             let keys = key_bytes.each_ref().map(|bytes| {
                 let key = hash_key(bytes);
                 if stage_count >= 1 {
-                    cache.prefetch(key.position);
+                    cache.prefetch(&guard, key.position);
                 }
                 key
             });
-            let guard = cache.pin();
             if stage_count >= 2 {
                 keys.iter().for_each(|key| cache.prefetch_row(&guard, key.position));
             }
             for (row_number, key) in batch.iter().zip(keys) {
-                let record = cache.get(&guard, generation, key).expect("every row is cached");
+                let record = index
+                    .read(&guard)
+                    .get(key)
+                    .into_row()
+                    .expect("every row is cached")
+                    .get_record();
                 write_reply(*row_number, record.get_value(), output);
             }
         });
@@ -94,12 +98,12 @@ async fn main() {
     let data_bytes = rows as usize * (value_bytes + 64);
     let (cache, small_cache) =
         (RowCache::new(&env, 2 * data_bytes), RowCache::new(&env, data_bytes / 10));
-    let (generation, small_generation) =
-        (cache.create_generation(), small_cache.create_generation());
+    let [index, small_index] =
+        [&cache, &small_cache].map(|cache| cache.create_index(SlotMap::new(1), 0, 0, false));
     let library_cache = quick_cache::sync::Cache::<KeyBytes, Arc<Record>>::new(2 * rows as usize);
     for row_number in 0..rows {
         let row = create_row(row_number, value_bytes);
-        cache.insert(generation, row.view());
+        cache.fill(&index, Default::default(), row.view());
         library_cache.insert(create_key_bytes(row_number), row.into());
     }
     let record_bytes = create_row(0, value_bytes).as_bytes().len();
@@ -131,7 +135,7 @@ async fn main() {
                 (0..reads_per_thread).map(|_| draw_row(distribution, &mut random)).collect()
             };
             let traces: Vec<Vec<u64>> = (0..*thread_count).map(create_trace).collect();
-            measure_row_cache(&cache, generation, &traces);
+            measure_row_cache(&cache, &index, &traces);
             measure("quick_cache", &traces, |batch, output| {
                 for (row_number, key) in batch.iter().zip(create_keys(batch)) {
                     let record = library_cache.get(&key).expect("every row is cached");
@@ -140,10 +144,15 @@ async fn main() {
             });
             measure("RowCache at 10%, filling on a miss", &traces, |batch, output| {
                 for (row_number, bytes) in batch.iter().zip(create_keys(batch)) {
-                    match small_cache.get(&small_cache.pin(), small_generation, hash_key(&bytes)) {
-                        Some(record) => write_reply(*row_number, record.get_value(), output),
-                        None => small_cache
-                            .insert(small_generation, create_row(*row_number, value_bytes).view()),
+                    match small_index.read(&small_cache.pin()).get(hash_key(&bytes)).into_row() {
+                        Some(row) => write_reply(*row_number, row.get_record().get_value(), output),
+                        None => {
+                            _ = small_cache.fill(
+                                &small_index,
+                                Default::default(),
+                                create_row(*row_number, value_bytes).view(),
+                            )
+                        }
                     }
                 }
             });

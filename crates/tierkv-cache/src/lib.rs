@@ -7,7 +7,10 @@ mod ssd;
 
 pub use directory::{CacheDirectory, DirectoryInUse};
 pub use disk::{Disk, DiskFaults, LocalDisk, MemoryDisk, ReadMethod, identify_location};
-pub use ram::{Guard, MetadataCache, MetadataKey, RamStatistics, RowCache, prefetch_line};
+pub use ram::{
+    FillVersion, Guard, LockedIndex, Lookup, MetadataCache, MetadataKey, OwnedRow, RamStatistics,
+    Row, RowCache, RowIndex, RowSnapshot, SharedRow, Usage, prefetch_line,
+};
 pub use ssd::{
     DiskCache, DiskCacheConfig, DiskStatistics, MAX_HEAT, RowLookup, SegmentHeat, SegmentState,
 };

@@ -16,7 +16,7 @@ use tierkv_commands::{
     Arguments, CommandKind, Keyspace, MemoryKeyspace, OwnedArguments, Protocol, ReplyWriter,
     RequestLimits, RequestParser, execute, execute_read, resolve_command,
 };
-use tierkv_format::hash::HashPatch;
+use tierkv_format::record::RecordPatch;
 use tierkv_format::{Expiry, Key, Record, RecordKind};
 
 const KEY: &[u8] = b"entity:000012345678";
@@ -38,7 +38,7 @@ impl Keyspace for FixedKeyspace<'_> {
         black_box(Record::new(Key { position: 0, bytes: key }, kind, expiry, value));
     }
 
-    fn patch_hash(&mut self, _key: &[u8], patch: HashPatch) {
+    fn patch_record(&mut self, _key: &[u8], patch: RecordPatch) {
         black_box(self.0.cloned().map(|record| record.apply_patch(&patch)));
     }
 

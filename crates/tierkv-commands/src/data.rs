@@ -12,7 +12,7 @@ pub(crate) mod strings;
 pub(crate) mod time;
 
 use tierkv_format::hash::{HashEditor, HashView};
-use tierkv_format::record::MAX_VALUE_BYTES;
+use tierkv_format::record::{MAX_VALUE_BYTES, RecordPatch};
 use tierkv_format::{Expiry, Record, RecordKind, RecordRef};
 
 use crate::arguments::Arguments;
@@ -151,7 +151,7 @@ impl WriteContext<'_> {
     fn update_hash(&mut self, old: &OldValue, editor: HashEditor<'_>) -> CommandResult {
         let patch = editor.create_patch()?;
         if let Some(patch) = patch.filter(|patch| patch.get_new_length() <= MAX_VALUE_BYTES) {
-            self.keyspace.patch_hash(self.arguments.get(1), patch);
+            self.keyspace.patch_record(self.arguments.get(1), RecordPatch::Field(patch.into()));
             return Ok(());
         }
         match editor.finish()? {

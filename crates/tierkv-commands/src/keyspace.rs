@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tierkv_format::hash::HashPatch;
+use tierkv_format::record::RecordPatch;
 use tierkv_format::{Expiry, Key, Record, RecordKind};
 
 /// The keys of one slot at one instant.
@@ -26,8 +26,8 @@ pub trait Keyspace {
     /// Replaces the key. `key` and `value` are within the record limits.
     fn put(&mut self, key: &[u8], kind: RecordKind, expiry: Expiry, value: &[u8]);
 
-    /// Changes the hash that [`Self::get`] returned. It is the command's last use of the key.
-    fn patch_hash(&mut self, key: &[u8], patch: HashPatch);
+    /// Changes the record that [`Self::get`] returned. It is the command's last use of the key.
+    fn patch_record(&mut self, key: &[u8], patch: RecordPatch);
 
     /// Deletes the key, which may be absent. This implies [`Self::record_key_deletion`].
     fn delete(&mut self, key: &[u8]);
@@ -72,8 +72,8 @@ impl Keyspace for MemoryKeyspace {
         );
     }
 
-    fn patch_hash(&mut self, key: &[u8], patch: HashPatch) {
-        let record = self.get(key).expect("the command has read the hash");
+    fn patch_record(&mut self, key: &[u8], patch: RecordPatch) {
+        let record = self.get(key).expect("the command has read the record");
         self.records.insert(key.to_vec(), record.apply_patch(&patch));
     }
 

@@ -192,7 +192,7 @@ impl Committer {
         if clearing_batch.is_some() {
             replaced_trees.extend(namespace.apply_clear(tree.clone()));
         }
-        batches.iter().for_each(|batch| make_batch_visible(&namespace, batch));
+        batches.iter().for_each(|batch| namespace.publish_batch(batch.number));
         update.removed_logs.extend(abandoned_log);
         namespace.record_publication(
             &self.head.manifest,
@@ -283,14 +283,4 @@ fn apply_change(
         Change::Release => proposal.is_released = true,
     }
     Ok(())
-}
-
-/// Moves a published batch from the queue to the memtable, and releases its replies (W4).
-fn make_batch_visible(namespace: &Namespace, batch: &SentBatch) {
-    if let Some(records) = batch.get_records() {
-        namespace.apply_batch(records);
-    }
-    let queued_batch = namespace.writer.lock().queue.remove_visible_batch();
-    namespace.progress.set_visible(batch.number);
-    drop(queued_batch);
 }

@@ -31,7 +31,9 @@ pub struct EngineConfig {
     pub write_queue_bytes: usize,
     /// The memory of published writes that are not in a sorted run, over all namespaces.
     pub memtable_memory_bytes: usize,
-    /// The size at which one namespace flushes its memtable.
+    /// The memory of the large rows that reads have loaded and not yet rendered.
+    pub read_memory_bytes: usize,
+    /// The log bytes after which one namespace flushes its dirty rows.
     pub memtable_bytes: usize,
     /// The number of log segments at which one namespace flushes its memtable. A takeover reads them.
     pub flush_log_count: usize,
@@ -63,6 +65,7 @@ impl Default for EngineConfig {
             commit_copies: 1,
             write_queue_bytes: 1_000_000_000,
             memtable_memory_bytes: 768 << 20,
+            read_memory_bytes: 256 << 20,
             memtable_bytes: 64 << 20,
             flush_log_count: 128,
             batch_bytes: 4 << 20,

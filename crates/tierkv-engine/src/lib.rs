@@ -4,7 +4,7 @@
 //! A [`Namespace`] does not know whether it still owns its data. Its caller confirms ownership (R1)
 //! before it replies with anything that the namespace read.
 //!
-//! Lock order: the write state, then the visible state, then the collector.
+//! Lock order: the write state, then the row state, then the collector.
 
 mod backoff;
 mod backpressure;
@@ -23,17 +23,16 @@ mod log_replay;
 mod log_uploader;
 mod maintenance;
 mod manifest;
-mod memtable;
 mod namespace;
+mod publication;
 mod read;
 mod recovery;
+mod rows;
 mod scan;
 mod settings;
 mod snapshot;
-mod sorted_batch;
 mod statistics;
 mod takeover;
-mod visible;
 mod write;
 
 pub use backpressure::{Backlog, BackpressureToken};
@@ -59,5 +58,6 @@ pub use snapshot::{LoadedRead, Snapshot};
 pub use statistics::{EngineStatistics, NamespaceStatistics};
 pub use takeover::{Activation, Claim};
 pub use write::{
-    Admission, ImportedFields, Outcome, RowFilter, Ticket, Transaction, Watch, WriteRequest,
+    Admission, Evaluated, ImportedFields, Outcome, Progress, RowFilter, Ticket, Transaction, Watch,
+    WriteRequest,
 };

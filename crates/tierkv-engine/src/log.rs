@@ -13,15 +13,12 @@ use tierkv_store::{HedgePolicy, Priority, StoreError};
 
 use crate::backoff::Backoff;
 use crate::engine::Engine;
-use crate::sorted_batch::{RecordLocation, SortedBatch};
 
 /// An encoded log segment that may not be in the store yet.
 #[derive(Clone)]
 pub(crate) struct LogSegment {
     pub info: SegmentInfo,
     pub bytes: Bytes,
-    /// Shares `bytes`.
-    pub records: SortedBatch,
     pub metadata: Arc<LogMetadata>,
 }
 
@@ -35,16 +32,9 @@ impl LogSegment {
         let capacity_bytes = byte_count + byte_count / 256 + metadata.get_byte_count() + 256;
         let mut builder =
             SegmentBuilder::new(id, SegmentOptions { capacity_bytes, ..SegmentOptions::LOG });
-        let add_record = |record: RecordRef<'_>| {
-            builder.add(record);
-            // A log segment is not compressed, so the record stays at this offset.
-            let length = record.as_bytes().len();
-            let offset = builder.get_length() - length;
-            RecordLocation { position: record.get_position(), offset, length }
-        };
-        let locations = records.map(add_record).collect();
+        records.for_each(|record| builder.add(record));
         let (bytes, info) = builder.finish_log(&metadata);
-        Self { info, records: SortedBatch::new(bytes.clone(), locations), bytes, metadata }
+        Self { info, bytes, metadata }
     }
 
     /// Uploads the segment until its stored bytes are proven (W1), under a new ID from
@@ -69,7 +59,13 @@ impl LogSegment {
                 Ok(()) => return self.info,
                 Err(StoreError::Damaged { .. }) => {
                     record_probe("engine.log_uploaded_again");
-                    self = Self::encode(allocate_id(), self.records.iter(), self.metadata.clone());
+                    let decoded = tierkv_format::decode_segment(&self.info, self.bytes)
+                        .expect("this process encoded the segment");
+                    self = Self::encode(
+                        allocate_id(),
+                        decoded.records.iter().map(|record| record.view()),
+                        self.metadata.clone(),
+                    );
                 }
                 Err(error) => tracing::debug!(namespace, %error, "the log upload failed"),
             }

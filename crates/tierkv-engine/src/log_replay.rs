@@ -11,8 +11,6 @@ use tierkv_store::{Download, Object, Priority, Store, StoreError};
 use tierkv_tree::{LogContent, ProvisionalRun};
 
 use crate::error::{EngineError, ReadError};
-use crate::memtable::is_request;
-use crate::sorted_batch::SortedBatch;
 
 const REPLAY_CONCURRENCY: usize = 128;
 const MAX_LOG_READ_COUNT: usize = 3;
@@ -109,27 +107,12 @@ pub async fn reread_source_logs(
     Ok(LogReread::Unimproved(logs))
 }
 
-/// Returns the batches of the intact `logs`, without the records that a later FLUSHALL deleted.
-pub(crate) fn convert_to_batches(
-    logs: Vec<LogContent>,
-    cleared_through_batch: Option<u64>,
-) -> Vec<SortedBatch> {
-    let convert = |log: LogContent| {
-        assert!(log.damaged.is_empty(), "the log of batch {} is unreadable", log.entry.batch);
-        let is_cleared = Some(log.entry.batch) <= cleared_through_batch;
-        let records =
-            log.records.iter().filter(|record| !is_cleared || is_request(record.get_position()));
-        SortedBatch::from_records(records.map(Record::view))
-    };
-    logs.into_iter().map(convert).collect()
-}
-
-/// Returns the batches of the logs of `manifest` that follow the last FLUSHALL. An unreadable one is
-/// an error.
-pub(crate) async fn read_data_batches(
+/// Returns the newest record of each key in the logs of `manifest` that follow the last FLUSHALL, in
+/// record order. An unreadable log is an error.
+pub(crate) async fn read_logged_records(
     store: &Store,
     manifest: &Manifest,
-) -> Result<Vec<SortedBatch>, EngineError> {
+) -> Result<Vec<Record>, EngineError> {
     let namespace = manifest.namespace as NamespaceId;
     let cleared_count =
         manifest.logs.partition_point(|log| Some(log.batch) <= manifest.tree.cleared_through_batch);
@@ -139,5 +122,5 @@ pub(crate) async fn read_data_batches(
         let object = log.entry.segment.id.get_object_key(namespace, SegmentKind::Log);
         return Err(ReadError::for_corrupt_object(object).into());
     }
-    Ok(convert_to_batches(logs, None))
+    Ok(tierkv_tree::merge_intact_logs(&logs))
 }

@@ -17,7 +17,6 @@ use crate::log::LogSegment;
 use crate::log_chain::{LogChain, PendingDigests};
 use crate::maintenance::UploadScope;
 use crate::namespace::Namespace;
-use crate::sorted_batch::SortedBatch;
 use crate::write::{Batch, UnsentState};
 
 /// Above this size, sending a batch twice takes longer than a second round trip saves.
@@ -87,10 +86,6 @@ impl SentBatch {
         let allocate_id = || self.uploads.allocate_log(self.number);
         let segment = self.segment.clone()?;
         Some(segment.upload(&namespace.engine, namespace.id, allocate_id).await)
-    }
-
-    pub fn get_records(&self) -> Option<&SortedBatch> {
-        self.segment.as_ref().map(|segment| &segment.records)
     }
 
     /// Removes from `logs` the digests that this batch's segment holds.

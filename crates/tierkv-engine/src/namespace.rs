@@ -1,11 +1,12 @@
 //! The state of one ownership epoch, and the operations that ownership needs.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
-use parking_lot::{Mutex, Once, RwLock};
+use parking_lot::{Mutex, Once};
+use tierkv_cache::RowIndex;
 use tierkv_format::id::get_manifest_key;
 use tierkv_format::{Feature, FeatureSet, Manifest, NamedProcess, NamespaceId};
 use tierkv_runtime::Placement;
@@ -24,7 +25,7 @@ use crate::expiry::ExpiryIndex;
 use crate::ledger::Ledger;
 use crate::maintenance::Collector;
 use crate::manifest::Head;
-use crate::visible::Visible;
+use crate::rows::RowState;
 use crate::write::{Progress, Writer};
 
 /// The last swap whose changes are visible.
@@ -49,8 +50,9 @@ pub struct Namespace {
     pub(crate) engine: Arc<Engine>,
     pub(crate) id: NamespaceId,
     pub(crate) epoch: u64,
-    /// The row cache generation.
-    pub(crate) generation: AtomicU32,
+    pub(crate) rows: Arc<RowState>,
+    /// The index of `rows`, which reads reach without another pointer.
+    pub(crate) index: Arc<RowIndex>,
     is_serving: AtomicBool,
     pub(crate) clock: NamespaceClock,
     published_clock_ms: AtomicU64,
@@ -60,8 +62,6 @@ pub struct Namespace {
     published_sequence: AtomicU64,
     /// The features that both manifest objects require.
     feature_bits: AtomicU64,
-    /// `None` once the namespace is fenced.
-    pub(crate) visible: CachePadded<RwLock<Option<Visible>>>,
     pub(crate) writer: CachePadded<Mutex<Writer>>,
     pub(crate) ledger: Arc<Ledger>,
     pub(crate) progress: Arc<Progress>,
@@ -81,24 +81,29 @@ pub struct Namespace {
 }
 
 impl Namespace {
-    pub(crate) fn new(engine: Arc<Engine>, head: Head, visible: Visible) -> Self {
+    pub(crate) fn new(
+        engine: Arc<Engine>,
+        head: Head,
+        rows: Arc<RowState>,
+        tree: Arc<Tree>,
+    ) -> Self {
         let manifest = head.manifest.clone();
         let clock = NamespaceClock::new(engine.time_source.clone(), manifest.clock_ms);
         let ledger = Ledger::new(engine.clone(), &manifest, clock.get_deletion_time_ms());
         Self {
             id: manifest.namespace as NamespaceId,
             epoch: manifest.epoch,
-            generation: engine.row_cache.create_generation().into(),
+            index: rows.get_index().clone(),
+            rows: rows.clone(),
             is_serving: true.into(),
             clock,
             clock_request_ms: 0.into(),
-            expiry_index: ExpiryIndex::new(),
+            expiry_index: ExpiryIndex::new(engine.get_cluster_record().namespace_count),
             published_clock_ms: manifest.clock_ms.into(),
             published_sequence: manifest.sequence.into(),
             feature_bits: head.get_common_features().to_bits().into(),
-            collector: Mutex::new(Collector::new(&manifest, visible.tree.clone())),
-            visible: RwLock::new(Some(visible)).into(),
-            writer: Mutex::new(Writer::new(&engine, manifest.last_batch + 1, ledger.clone()))
+            collector: Mutex::new(Collector::new(&manifest, tree)),
+            writer: Mutex::new(Writer::new(&engine, rows, manifest.last_batch + 1, ledger.clone()))
                 .into(),
             ledger,
             progress: Arc::new(Progress::new(manifest.last_batch)),
@@ -142,6 +147,12 @@ impl Namespace {
         self.clock.get_time()
     }
 
+    /// Like [`Self::get_time_ms`], given a reading of [`Engine::get_time_source`].
+    #[inline]
+    pub fn advance_time(&self, time: TimeBounds) -> u64 {
+        self.clock.advance_time(time)
+    }
+
     /// Returns the highest result of [`Self::get_time_ms`] so far, with one atomic load.
     #[inline]
     pub fn get_observed_time_ms(&self) -> u64 {
@@ -181,8 +192,8 @@ impl Namespace {
     }
 
     #[inline]
-    pub(crate) fn get_generation(&self) -> u32 {
-        self.generation.load(Ordering::SeqCst)
+    pub fn get_progress(&self) -> &Arc<Progress> {
+        &self.progress
     }
 
     pub(crate) fn get_published(&self) -> Arc<Manifest> {
@@ -217,7 +228,7 @@ impl Namespace {
     }
 
     pub(crate) fn get_tree(&self) -> Result<Arc<Tree>, ReadError> {
-        Ok(self.visible.read().as_ref().ok_or(ReadError::NotOwner)?.tree.clone())
+        self.rows.get_tree()
     }
 
     /// Starts a task that ends when the namespace is fenced.
@@ -241,13 +252,12 @@ impl Namespace {
 
     fn discard_epoch(&self) {
         let mut writer = self.writer.lock();
-        let Some(visible) = self.visible.write().take() else { return };
+        self.rows.close();
         self.progress.set_fenced(writer.queue.get_first_unsent_batch());
         let batches = writer.discard_requests();
         drop(writer);
         self.fenced.cancel();
         self.changes.lock().clear();
-        self.engine.row_cache.purge_generation(self.get_generation());
         let mut namespaces = self.engine.namespaces.lock();
         if namespaces
             .get(&self.id)
@@ -256,8 +266,8 @@ impl Namespace {
             namespaces.remove(&self.id);
             self.engine.tree_context.disk_cache.set_owned_epoch(self.id, None);
         }
-        // Freeing the queue and the memtables takes milliseconds, and the caller may be answering a peer.
-        self.engine.env.spawn_detached(Placement::Control, async move { drop((batches, visible)) });
+        // Freeing the queue takes milliseconds, and the caller may be answering a peer.
+        self.engine.env.spawn_detached(Placement::Control, async move { drop(batches) });
     }
 
     /// Starts no swap for `duration`. An owner that swaps continuously wins every race with a claim (T1).

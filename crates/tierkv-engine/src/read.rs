@@ -2,20 +2,21 @@
 
 use std::sync::Arc;
 
-use futures::FutureExt;
-use futures::future::{BoxFuture, try_join_all};
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use smallvec::SmallVec;
-use tierkv_cache::Guard;
-use tierkv_format::{Key, OwnedKey, Record, RecordKind, RecordRef};
-use tierkv_runtime::instrument::{is_bug_planted, record_probe};
-use tierkv_tree::Tree;
+use tierkv_cache::{Guard, Lookup, RowSnapshot};
+use tierkv_format::{Key, Record, RecordKind, RecordRef};
+use tierkv_runtime::instrument::record_probe;
 use tokio::time::Instant;
 
-use crate::clock::TimeBounds;
 use crate::error::ReadError;
 use crate::namespace::Namespace;
+use crate::rows::{Runs, Source};
 use crate::snapshot::{LoadedRead, QueuedWrites, Snapshot};
-use crate::visible::Lookup;
+
+/// The number of rows that one command loads at a time.
+const MAX_CONCURRENT_LOAD_COUNT: usize = 1024;
 
 pub enum Read {
     /// It depends on no expiry, so its `required_clock_ms` is zero.
@@ -45,39 +46,9 @@ impl Read {
     }
 }
 
-/// Reads a key from the sorted runs. An absent key has a tombstone.
-pub(crate) async fn read_from_tree(
-    tree: &Tree,
-    key: Key<'_>,
-    deadline: Instant,
-) -> Result<Record, ReadError> {
-    Ok(tree.get(key, deadline).await?.unwrap_or_else(|| Record::new_tombstone(key)))
-}
-
-enum Source {
-    Ram(Record),
-    Tree(OwnedKey),
-}
-
-/// The visible state of some keys at one instant.
-struct View {
-    sources: SmallVec<[Source; 1]>,
-    /// Pins the tree (G1), if a key needs it.
-    tree: Option<Arc<Tree>>,
-    removal_count: u64,
-}
-
-impl View {
-    fn get_ram_records(&self) -> impl Iterator<Item = &Record> {
-        self.sources
-            .iter()
-            .filter_map(|source| if let Source::Ram(record) = source { Some(record) } else { None })
-    }
-}
-
 impl Namespace {
-    /// Looks `key` up in the row cache, without locks. `Some(None)` means that the key is absent, and
-    /// `None` that the caller must use [`Self::read`]. `now_ms` is a recent [`Self::get_time_ms`].
+    /// Looks `key` up in RAM, without locks. `Some(None)` means that the key is absent, and `None`
+    /// that the caller must use [`Self::read`]. `now_ms` is a recent [`Self::get_time_ms`].
     #[inline]
     pub fn read_cached<'a>(
         &'a self,
@@ -85,20 +56,54 @@ impl Namespace {
         key: Key<'_>,
         now_ms: u64,
     ) -> Option<Option<RecordRef<'a>>> {
-        let record = self.engine.row_cache.get(guard, self.get_generation(), key)?;
+        self.find_live_record(self.index.read(guard), key, now_ms).filter(|_| self.is_serving())
+    }
+
+    /// Like [`Self::read_cached`] for several keys, from one snapshot.
+    #[inline]
+    pub fn read_batch<'a, 'k>(
+        &'a self,
+        guard: &'a Guard<'_>,
+        keys: impl Iterator<Item = Key<'k>>,
+        now_ms: u64,
+    ) -> Option<SmallVec<[Option<RecordRef<'a>>; 4]>> {
+        let snapshot = self.index.read(guard);
+        let records: Option<_> =
+            keys.map(|key| self.find_live_record(snapshot, key, now_ms)).collect();
+        records.filter(|_| self.is_serving())
+    }
+
+    #[inline]
+    fn find_live_record<'a>(
+        &self,
+        snapshot: RowSnapshot<'a>,
+        key: Key<'_>,
+        now_ms: u64,
+    ) -> Option<Option<RecordRef<'a>>> {
+        let record = match snapshot.get(key) {
+            Lookup::Found(row) => row.get_record(),
+            Lookup::Absent => return Some(None),
+            Lookup::Missing => return None,
+        };
         let is_alive = (record.get_expiry().get_earliest_ms())
             .is_none_or(|expiry_ms| now_ms <= expiry_ms && !self.clock.is_disputed());
-        (self.is_serving() && is_alive)
-            .then(|| (record.get_kind() != RecordKind::Tombstone).then_some(record))
+        is_alive.then(|| (record.get_kind() != RecordKind::Tombstone).then_some(record))
     }
 
     /// Reads `keys`, which share a slot, as of this call.
     pub fn read(self: &Arc<Self>, keys: &[Key<'_>]) -> Read {
-        self.start_read(keys)
-            .unwrap_or_else(|error| Read::Pending(std::future::ready(Err(error)).boxed()))
+        let result = match remove_duplicates(keys) {
+            Some((keys, record_indexes)) => self.start_read(&keys, Some(record_indexes)),
+            None => self.start_read(keys, None),
+        };
+        result.unwrap_or_else(|error| Read::Pending(std::future::ready(Err(error)).boxed()))
     }
 
-    fn start_read(self: &Arc<Self>, keys: &[Key<'_>]) -> Result<Read, ReadError> {
+    fn start_read(
+        self: &Arc<Self>,
+        keys: &[Key<'_>],
+        record_indexes: Option<Box<[usize]>>,
+    ) -> Result<Read, ReadError> {
         let published_clock_ms = self.get_published_clock_ms();
         let time = self.get_time();
         let visible_batch = self.progress.get_visible_batch();
@@ -107,107 +112,91 @@ impl Namespace {
         };
         let (view, queued) = if keys.iter().any(may_have_extension) {
             let writer = self.writer.lock();
+            let list_versions = |key: &Key<'_>| writer.queue.list_versions(&self.index, *key);
             let queued = QueuedWrites {
-                versions: keys.iter().map(|key| writer.queue.list_versions(*key)).collect(),
+                versions: keys.iter().map(list_versions).collect(),
                 progress: self.progress.clone(),
                 deadline: Instant::now() + self.engine.config.read_timeout,
             };
-            (self.create_view(keys, 0)?, Some(Box::new(queued)))
+            (self.rows.create_view(keys, |_| Ok(None))?, Some(Box::new(queued)))
         } else {
-            (self.create_view(keys, published_clock_ms)?, None)
+            let prune = |record: RecordRef<'_>| self.prune_record(record, published_clock_ms);
+            (self.rows.create_view(keys, prune)?, None)
         };
         let has_expired_data = |record: &&Record| record.view().has_expired_data(time.now_ms);
-        let expired_kind = view.get_ram_records().find(has_expired_data).map(Record::get_kind);
+        let expired_kind = view.list_ram_records().find(has_expired_data).map(Record::get_kind);
         if expired_kind == Some(RecordKind::Hash) {
             self.request_clock_publication(time.now_ms);
-        } else if expired_kind.is_none() && view.tree.is_none() && !time.is_disputed() {
-            return Snapshot::new(view.get_ram_records(), time.now_ms).map(Read::Ready);
+        } else if expired_kind.is_none() && view.runs.is_none() && !time.is_disputed() {
+            let snapshot = Snapshot::new(view.list_ram_records(), time.now_ms)?;
+            return Ok(Read::Ready(match record_indexes {
+                Some(record_indexes) => snapshot.select_records(&record_indexes),
+                None => snapshot,
+            }));
         }
-        if view.tree.is_none() {
-            let records = view.get_ram_records().cloned().collect();
-            return Ok(Read::Loaded(LoadedRead { records, time, published_clock_ms, queued }));
-        }
-        Ok(Read::Pending(self.clone().load_view(view, queued, time).boxed()))
+        let records = SmallVec::new();
+        let mut read = LoadedRead { records, record_indexes, time, published_clock_ms, queued };
+        let Some(runs) = view.runs else {
+            read.records = view.list_ram_records().cloned().collect();
+            return Ok(Read::Loaded(read));
+        };
+        Ok(Read::Pending(self.clone().load_sources(view.sources, runs, read).boxed()))
     }
 
     /// Returns `record` without what is expired at the published time `clock_ms`, if that changes it.
-    fn prune_record(&self, record: &Record, clock_ms: u64) -> Result<Option<Record>, ReadError> {
-        if !record.view().has_expired_data(clock_ms)
+    /// [`Self::read_cached`] can then serve it again.
+    fn prune_record(
+        &self,
+        record: RecordRef<'_>,
+        clock_ms: u64,
+    ) -> Result<Option<Record>, ReadError> {
+        if !record.has_expired_data(clock_ms)
             || self.expiry_index.may_be_watched(record.get_position())
         {
             return Ok(None);
         }
         record_probe("engine.cached_row_pruned");
-        Ok(record.view().apply_expiry(clock_ms)?.map(|(record, _)| record))
+        Ok(record.apply_expiry(clock_ms)?.map(|(record, _)| record))
     }
 
-    /// Removes what is expired at `prune_ms` from the cached rows, so that [`Self::read_cached`] serves them again.
-    fn create_view(&self, keys: &[Key<'_>], prune_ms: u64) -> Result<View, ReadError> {
-        let guard = self.visible.read();
-        let visible = guard.as_ref().ok_or(ReadError::NotOwner)?;
-        let mut view =
-            View { sources: SmallVec::new(), tree: None, removal_count: visible.removal_count };
-        for key in keys {
-            let (record, is_cached) = match self.look_up_in_ram(visible, *key)? {
-                Lookup::Cached(record) => (record, true),
-                Lookup::Uncached(record) => (record, false),
-                Lookup::NeedsIo => {
-                    view.tree.get_or_insert_with(|| visible.tree.clone());
-                    view.sources.push(Source::Tree(key.to_owned_key()));
-                    continue;
-                }
-            };
-            let pruned = self.prune_record(&record, prune_ms)?;
-            let needs_insert = !is_cached || pruned.is_some();
-            let record = pruned.unwrap_or(record);
-            if needs_insert {
-                self.engine.row_cache.insert(self.get_generation(), record.view());
-            }
-            view.sources.push(Source::Ram(record));
-        }
-        Ok(view)
-    }
-
-    async fn load_view(
+    async fn load_sources(
         self: Arc<Self>,
-        view: View,
-        queued: Option<Box<QueuedWrites>>,
-        time: TimeBounds,
+        sources: SmallVec<[Source; 1]>,
+        runs: Runs,
+        mut read: LoadedRead,
     ) -> Result<LoadedRead, ReadError> {
         let deadline = Instant::now() + self.engine.config.read_timeout;
-        let records: SmallVec<[Record; 1]> = match &view.sources[..] {
-            [source] => SmallVec::from_buf([self.load_source(&view, source, deadline).await?]),
-            sources => {
-                try_join_all(sources.iter().map(|source| self.load_source(&view, source, deadline)))
-                    .await?
-                    .into()
+        let load = |source| self.load_source(&runs, source, deadline);
+        read.records = match sources.into_inner() {
+            Ok([source]) => SmallVec::from_buf([load(source).await?]),
+            Err(sources) => {
+                let loads = stream::iter(sources).map(load).buffered(MAX_CONCURRENT_LOAD_COUNT);
+                loads.try_collect().await?
             }
         };
-        Ok(LoadedRead { records, time, published_clock_ms: self.get_published_clock_ms(), queued })
+        Ok(LoadedRead { published_clock_ms: self.get_published_clock_ms(), ..read })
     }
 
     async fn load_source(
         &self,
-        view: &View,
-        source: &Source,
+        runs: &Runs,
+        source: Source,
         deadline: Instant,
     ) -> Result<Record, ReadError> {
-        let key = match source {
-            Source::Ram(record) => return Ok(record.clone()),
-            Source::Tree(key) => key.view(),
-        };
-        let tree = view.tree.as_ref().expect("create_view pins the tree for a key that needs it");
-        let record = read_from_tree(tree, key, deadline).await?;
-        // A write since the view was created is still in a memtable, unless records have left them.
-        if let Some(visible) = self.visible.read().as_ref() {
-            let is_newest = visible.removal_count == view.removal_count
-                && visible.get_from_memtables(key).is_none();
-            if is_newest || is_bug_planted("stale_cache_fill") {
-                self.engine.row_cache.insert(self.get_generation(), record.view());
-            } else {
-                record_probe("engine.cache_fill_skipped");
-            }
+        match source {
+            Source::Ram(record) => Ok(record),
+            Source::Tree(key) => self.rows.load_row(runs, key, deadline).await,
         }
-        Ok(record)
     }
+}
+
+/// Returns the distinct keys and the index among them of each of `keys`, unless all are distinct.
+fn remove_duplicates<'a>(keys: &[Key<'a>]) -> Option<(Vec<Key<'a>>, Box<[usize]>)> {
+    let mut distinct_keys = (keys.len() > 1).then(|| keys.to_vec())?;
+    distinct_keys.sort_unstable();
+    distinct_keys.dedup();
+    let find_index = |key: &Key<'_>| distinct_keys.partition_point(|other| other < key);
+    let indexes =
+        (distinct_keys.len() < keys.len()).then(|| keys.iter().map(find_index).collect())?;
+    Some((distinct_keys, indexes))
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tierkv_format::key::is_request;
 use tierkv_format::{Manifest, NamespaceId, Position, Record};
 use tierkv_tree::{Tree, TreeContext};
 use tokio::time::Instant;
@@ -9,11 +10,10 @@ use tokio::time::Instant;
 use crate::clock::TimeBounds;
 use crate::error::{EngineError, ReadError};
 use crate::following_logs::read_head_with_following_logs;
-use crate::log_replay::read_data_batches;
-use crate::memtable::is_request;
+use crate::log_replay::read_logged_records;
 use crate::namespace::Namespace;
+use crate::rows::DirtyPage;
 use crate::snapshot::{Snapshot, get_live_record};
-use crate::sorted_batch::{SortedBatch, merge_batches};
 
 /// The live records of a range of positions.
 pub struct ScanResult {
@@ -33,18 +33,9 @@ impl Namespace {
     ) -> Result<ScanResult, ReadError> {
         let TimeBounds { now_ms, latest_ms } = self.get_time();
         let oldest_queued_ms = self.writer.lock().queue.get_oldest_evaluation_ms();
-        let (batches, tree) = {
-            let guard = self.visible.read();
-            let visible = guard.as_ref().ok_or(ReadError::NotOwner)?;
-            let batches: Vec<_> = visible
-                .get_memtables()
-                .flat_map(|memtable| memtable.get_batches())
-                .cloned()
-                .collect();
-            (batches, visible.tree.clone())
-        };
+        let page = self.rows.read_dirty_page(cursor, byte_limit)?;
         let deadline = Instant::now() + self.engine.config.read_timeout;
-        let (records, next) = read_page(&tree, batches, cursor, byte_limit, deadline).await?;
+        let (records, next) = read_page(page, cursor, byte_limit, deadline).await?;
         let mut result = ScanResult { records: Vec::new(), next, required_clock_ms: 0 };
         for record in records {
             let (mut live_record, mut required_clock_ms) = get_live_record(&record, now_ms)?;
@@ -75,7 +66,8 @@ impl Namespace {
 /// objects, so it stays readable only until `gc_grace` after a compaction replaces them.
 pub struct StoredSnapshot {
     tree: Arc<Tree>,
-    batches: Vec<SortedBatch>,
+    /// The newest record of each key in the logs, in record order.
+    logged_records: Vec<Record>,
     now_ms: u64,
 }
 
@@ -97,9 +89,13 @@ impl StoredSnapshot {
         validated_ms: u64,
     ) -> Result<Self, EngineError> {
         let namespace = manifest.namespace as NamespaceId;
-        let batches = read_data_batches(&context.store, manifest).await?;
+        let logged_records = read_logged_records(&context.store, manifest).await?;
         let now_ms = manifest.clock_ms.max(validated_ms);
-        Ok(Self { tree: Tree::open(context, namespace, manifest.tree.clone()), batches, now_ms })
+        Ok(Self {
+            tree: Tree::open(context, namespace, manifest.tree.clone()),
+            logged_records,
+            now_ms,
+        })
     }
 
     /// Keeps a node from reporting an object that the owner has collected as damage.
@@ -114,49 +110,41 @@ impl StoredSnapshot {
         byte_limit: usize,
         deadline: Instant,
     ) -> Result<(Vec<Record>, Option<Position>), ReadError> {
-        let (records, next) =
-            read_page(&self.tree, self.batches.clone(), cursor, byte_limit, deadline).await?;
+        let start = self.logged_records.partition_point(|record| record.get_position() < cursor);
+        let mut groups = self.logged_records[start..]
+            .chunk_by(|left, right| left.get_position() == right.get_position());
+        let (mut records, mut byte_count) = (Vec::new(), 0);
+        while byte_count < byte_limit.max(1)
+            && let Some(group) = groups.next()
+        {
+            byte_count += group.iter().map(|record| record.as_bytes().len()).sum::<usize>();
+            records.extend_from_slice(group);
+        }
+        let next = groups.next().map(|group| group[0].get_position());
+        let page = DirtyPage { records, next, tree: self.tree.clone() };
+        let (records, next) = read_page(page, cursor, byte_limit, deadline).await?;
         let get_live =
             |record| get_live_record(record, self.now_ms).map(|(record, _)| record).transpose();
         Ok((records.iter().filter_map(get_live).collect::<Result<_, _>>()?, next))
     }
 }
 
-/// Returns the newest data records of `batches` over `tree` from `cursor` on, and the next cursor.
+/// Returns the newest data records of `dirty` over its tree, and the next cursor.
 async fn read_page(
-    tree: &Tree,
-    mut batches: Vec<SortedBatch>,
+    dirty: DirtyPage,
     cursor: Position,
     byte_limit: usize,
     deadline: Instant,
 ) -> Result<(Vec<Record>, Option<Position>), ReadError> {
-    let page = tree.scan(cursor, byte_limit, deadline).await?;
-    let next = page.next.into_iter().chain(find_page_end(&batches, cursor, byte_limit)).min();
-    batches.insert(0, SortedBatch::from_records(page.records.iter().map(Record::view)));
-    let mut records = merge_batches(&batches, cursor..=next.map_or(Position::MAX, |next| next - 1));
-    records.retain(|record| !is_request(record.get_position()));
+    let page = dirty.tree.scan(cursor, byte_limit, deadline).await?;
+    let next = page.next.into_iter().chain(dirty.next).min();
+    let mut records = dirty.records;
+    records.extend(page.records);
+    records.retain(|record| {
+        !is_request(record.get_position()) && next.is_none_or(|next| record.get_position() < next)
+    });
+    // The sort is stable, so the unflushed version of a key stays first.
+    records.sort_by(|left, right| left.get_key().cmp(&right.get_key()));
+    records.dedup_by(|older, newer| older.get_key() == newer.get_key());
     Ok((records, next))
-}
-
-/// Returns a position after `cursor` before which `batches` hold about `byte_limit` bytes or fewer.
-fn find_page_end(batches: &[SortedBatch], cursor: Position, byte_limit: usize) -> Option<Position> {
-    let mut heads: std::collections::BinaryHeap<_> = (batches.iter().enumerate())
-        .filter_map(|(batch_index, batch)| {
-            let batch = batch.get_locations();
-            let entry_index = batch.partition_point(|entry| entry.position < cursor);
-            Some(std::cmp::Reverse((batch.get(entry_index)?.position, batch_index, entry_index)))
-        })
-        .collect();
-    let mut byte_count = 0;
-    while let Some(std::cmp::Reverse((position, batch_index, entry_index))) = heads.pop() {
-        if byte_count >= byte_limit && position > cursor {
-            return Some(position);
-        }
-        let batch = batches[batch_index].get_locations();
-        byte_count += batch[entry_index].length;
-        if let Some(entry) = batch.get(entry_index + 1) {
-            heads.push(std::cmp::Reverse((entry.position, batch_index, entry_index + 1)));
-        }
-    }
-    None
 }

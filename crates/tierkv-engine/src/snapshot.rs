@@ -35,6 +35,14 @@ impl Snapshot {
         Ok(snapshot)
     }
 
+    /// Returns a snapshot with the record at each of `indexes`.
+    pub(crate) fn select_records(&self, indexes: &[usize]) -> Self {
+        Self {
+            records: indexes.iter().map(|index| self.records[*index].clone()).collect(),
+            ..*self
+        }
+    }
+
     fn new_without_expiry<'a>(
         records: impl IntoIterator<Item = &'a Record>,
         now_ms: u64,
@@ -101,7 +109,10 @@ impl QueuedWrites {
 
 /// The published records of a read, before expiry is applied.
 pub struct LoadedRead {
+    /// One for each distinct key.
     pub(crate) records: SmallVec<[Record; 1]>,
+    /// The index in `records` of each key, if the read names a key twice.
+    pub(crate) record_indexes: Option<Box<[usize]>>,
     pub(crate) time: TimeBounds,
     pub(crate) published_clock_ms: u64,
     /// `None` if no queued write can extend the life of expired data.
@@ -116,6 +127,12 @@ impl LoadedRead {
         is_same_reply: impl Fn(&Snapshot, &Snapshot) -> bool,
     ) -> Result<Snapshot, ReadError> {
         let TimeBounds { now_ms, latest_ms } = self.time;
+        let is_same_reply = |left: &Snapshot, right: &Snapshot| match &self.record_indexes {
+            Some(indexes) => {
+                is_same_reply(&left.select_records(indexes), &right.select_records(indexes))
+            }
+            None => is_same_reply(left, right),
+        };
         let mut snapshot = Snapshot::new(&self.records, now_ms)?;
         if let Some(queued) = self.queued.filter(|_| snapshot.required_clock_ms > 0)
             && (queued.create_extended_snapshot(&self.records, now_ms)?)
@@ -136,6 +153,9 @@ impl LoadedRead {
             && is_same_reply(&snapshot, &Snapshot::new_without_expiry(&self.records, now_ms)?)
         {
             snapshot.required_clock_ms = 0;
+        }
+        if let Some(indexes) = &self.record_indexes {
+            snapshot = snapshot.select_records(indexes);
         }
         Ok(snapshot)
     }

@@ -124,15 +124,10 @@ impl Namespace {
     pub fn get_statistics(&self) -> NamespaceStatistics {
         let manifest = self.get_published();
         let parts = || manifest.tree.runs.iter().flat_map(|run| &run.parts);
-        let (estimated_key_count, compaction_debt) =
-            self.visible.read().as_ref().map_or((0, 0.0), |visible| {
-                let memtable_key_count: usize =
-                    visible.get_memtables().map(|memtable| memtable.get_data_key_count()).sum();
-                (
-                    memtable_key_count as u64 + visible.tree.estimate_key_count(),
-                    visible.tree.get_debt(),
-                )
-            });
+        let (estimated_key_count, compaction_debt) = self.get_tree().map_or((0, 0.0), |tree| {
+            let unflushed_key_count = self.rows.measure_unflushed().data_key_count as u64;
+            (unflushed_key_count + tree.estimate_key_count(), tree.get_debt())
+        });
         let run_damage = manifest
             .tree
             .runs

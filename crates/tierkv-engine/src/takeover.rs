@@ -18,13 +18,12 @@ use crate::engine::Engine;
 use crate::error::EngineError;
 use crate::following_logs::FollowingLogs;
 use crate::log::LogSegment;
-use crate::log_replay::{convert_to_batches, read_logs};
+use crate::log_replay::read_logs;
 use crate::maintenance::PeerPurger;
 use crate::manifest::{Head, swap_manifest};
-use crate::memtable::Memtable;
 use crate::namespace::Namespace;
 use crate::recovery::{find_adopted_logs, flush_unreadable_logs, retry_inherited_logs};
-use crate::visible::Visible;
+use crate::rows::RowState;
 
 const STEP_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -135,16 +134,10 @@ impl Claim {
         let head = run_step("rereading logs", retry_inherited_logs(&engine, head)).await?;
         let flush = flush_unreadable_logs(&engine, head, &mut logs);
         let head = run_step("the flush of unreadable logs", flush).await?;
-        let batches = convert_to_batches(logs, head.manifest.tree.cleared_through_batch);
 
         let tree = Tree::open(engine.tree_context.clone(), id, head.manifest.tree.clone());
-        let visible = Visible {
-            active: Memtable::from_batches(&engine.memtable_memory, batches),
-            frozen: None,
-            tree: tree.clone(),
-            removal_count: 0,
-        };
-        let namespace = Arc::new(Namespace::new(engine.clone(), head.clone(), visible));
+        let rows = RowState::replay(&engine, &head.manifest, tree.clone(), logs).await?;
+        let namespace = Arc::new(Namespace::new(engine.clone(), head.clone(), rows, tree.clone()));
         namespace.record_publication(&head.manifest, tree, Vec::new(), Vec::new(), &replaced_logs);
         let mut namespaces = engine.namespaces.lock();
         engine.tree_context.disk_cache.set_owned_epoch(id, Some(head.manifest.epoch));

@@ -45,6 +45,12 @@ pub fn get_position_slot(position: Position) -> u16 {
     (position >> SLOT_SHIFT) as u16
 }
 
+/// Returns whether `position` belongs to a request or ledger record, which FLUSHALL keeps.
+#[inline]
+pub fn is_request(position: Position) -> bool {
+    position & 1 == 1
+}
+
 /// Returns all positions of the slots in `slots`.
 pub fn get_slot_positions(slots: RangeInclusive<u16>) -> RangeInclusive<Position> {
     make_position(*slots.start(), 0, false)..=make_position(*slots.end(), u64::MAX, true)

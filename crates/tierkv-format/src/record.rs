@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use bytes::{BufMut, Bytes};
+use bytes::Bytes;
 
 use crate::error::FormatError;
 use crate::hash::{HashPatch, remove_expired_fields};
@@ -253,6 +253,73 @@ impl fmt::Debug for RecordRef<'_> {
     }
 }
 
+/// The bytes of an encoded record that precede its key and value.
+pub struct RecordHeader {
+    bytes: [u8; RECORD_HEADER_BYTES + 16],
+    length: usize,
+}
+
+impl RecordHeader {
+    /// # Panics
+    /// If `key` is longer than [`MAX_KEY_BYTES`]. Callers enforce the limits.
+    #[inline]
+    pub fn new(key: Key<'_>, kind: RecordKind, expiry: Expiry, value_length: usize) -> Self {
+        let key_length = u16::try_from(key.bytes.len()).expect("the key is within MAX_KEY_BYTES");
+        let value_length = u32::try_from(value_length).expect("the value is shorter than 4 GiB");
+        let (mut bytes, mut length) = ([0; RECORD_HEADER_BYTES + 16], RECORD_HEADER_BYTES);
+        bytes[..8].copy_from_slice(&key.position.to_le_bytes());
+        bytes[8] = kind as u8
+            | expiry.key_ms.map_or(0, |_| HAS_KEY_EXPIRY)
+            | expiry.earliest_field_ms.map_or(0, |_| HAS_FIELD_EXPIRY);
+        bytes[9..VALUE_LENGTH_OFFSET].copy_from_slice(&key_length.to_le_bytes());
+        bytes[VALUE_LENGTH_OFFSET..length].copy_from_slice(&value_length.to_le_bytes());
+        for time_ms in [expiry.key_ms, expiry.earliest_field_ms].into_iter().flatten() {
+            bytes[length..length + 8].copy_from_slice(&time_ms.to_le_bytes());
+            length += 8;
+        }
+        Self { bytes, length }
+    }
+
+    #[inline]
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.bytes[..self.length]
+    }
+}
+
+/// A change to a large record that can be made within its buffer.
+pub enum RecordPatch {
+    Field(Box<HashPatch>),
+    /// The new expiry time of a key that already has one.
+    KeyExpiry(u64),
+}
+
+impl RecordPatch {
+    /// Returns the length of `record` after the patch.
+    pub fn get_record_length(&self, record: RecordRef<'_>) -> usize {
+        match self {
+            Self::Field(patch) => record.get_value_offset() + patch.get_new_length(),
+            Self::KeyExpiry(_) => record.0.len(),
+        }
+    }
+
+    /// Changes the record in the first `old_length` bytes of `buffer`, which has room for the result.
+    pub fn apply(&self, buffer: &mut [u8], old_length: usize) {
+        let record = RecordRef(&buffer[..old_length]);
+        match self {
+            Self::Field(patch) => {
+                let value_offset = record.get_value_offset();
+                patch.apply(&mut buffer[value_offset..], old_length - value_offset);
+                buffer[VALUE_LENGTH_OFFSET..RECORD_HEADER_BYTES]
+                    .copy_from_slice(&(patch.get_new_length() as u32).to_le_bytes());
+            }
+            Self::KeyExpiry(expiry_ms) => {
+                assert!(record.get_expiry_ms().is_some(), "{record:?} has no expiry time");
+                buffer[RECORD_HEADER_BYTES..][..8].copy_from_slice(&expiry_ms.to_le_bytes());
+            }
+        }
+    }
+}
+
 /// An owned record. It may share its allocation with the segment that it came from.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Record(Bytes);
@@ -261,38 +328,17 @@ impl Record {
     /// # Panics
     /// If `key` is longer than [`MAX_KEY_BYTES`]. Callers enforce the limits.
     pub fn new(key: Key<'_>, kind: RecordKind, expiry: Expiry, value: &[u8]) -> Self {
-        let times = [expiry.key_ms, expiry.earliest_field_ms].into_iter().flatten();
-        let length =
-            RECORD_HEADER_BYTES + 8 * times.clone().count() + key.bytes.len() + value.len();
-        let mut bytes = Vec::with_capacity(length);
-        bytes.put_u64_le(key.position);
-        bytes.put_u8(
-            kind as u8
-                | expiry.key_ms.map_or(0, |_| HAS_KEY_EXPIRY)
-                | expiry.earliest_field_ms.map_or(0, |_| HAS_FIELD_EXPIRY),
-        );
-        bytes.put_u16_le(key.bytes.len().try_into().expect("the key is within MAX_KEY_BYTES"));
-        bytes.put_u32_le(value.len().try_into().expect("the value is shorter than 4 GiB"));
-        times.for_each(|time_ms| bytes.put_u64_le(time_ms));
-        bytes.put_slice(key.bytes);
-        bytes.put_slice(value);
-        Self(bytes.into())
+        let header = RecordHeader::new(key, kind, expiry, value.len());
+        Self([header.as_bytes(), key.bytes, value].concat().into())
     }
 
     pub fn new_tombstone(key: Key<'_>) -> Self {
         Self::new(key, RecordKind::Tombstone, Expiry::NEVER, &[])
     }
 
-    /// Returns the length of the record after [`Self::apply_patch`].
-    pub fn get_patched_length(&self, patch: &HashPatch) -> usize {
-        self.view().get_value_offset() + patch.get_new_length()
-    }
-
-    /// Applies a patch of this record's hash. It copies the record only if the buffer is shared or
-    /// has the wrong size.
-    pub fn apply_patch(self, patch: &HashPatch) -> Self {
-        let (value_offset, length) =
-            (self.view().get_value_offset(), self.get_patched_length(patch));
+    /// Applies `patch`. It copies the record only if the buffer is shared or has the wrong size.
+    pub fn apply_patch(self, patch: &RecordPatch) -> Self {
+        let (old_length, length) = (self.0.len(), patch.get_record_length(self.view()));
         let required_capacity = length.max(self.0.len());
         let copy_bytes = |bytes: &[u8]| {
             let mut copy = Vec::with_capacity(required_capacity + length / 32);
@@ -303,9 +349,9 @@ impl Record {
         if !(required_capacity..=required_capacity + length / 16).contains(&bytes.capacity()) {
             bytes = copy_bytes(&bytes);
         }
-        patch.apply(&mut bytes, value_offset);
-        bytes[VALUE_LENGTH_OFFSET..RECORD_HEADER_BYTES]
-            .copy_from_slice(&(patch.get_new_length() as u32).to_le_bytes());
+        bytes.resize(required_capacity, 0);
+        patch.apply(&mut bytes, old_length);
+        bytes.truncate(length);
         Self(bytes.into())
     }
 

@@ -43,6 +43,8 @@ pub struct MemoryBudget {
     pub memtable_bytes: usize,
     pub compaction_bytes: usize,
     pub fetch_bytes: usize,
+    /// The large rows that reads have loaded and not yet rendered.
+    pub read_bytes: usize,
     pub client_buffer_bytes: usize,
     pub metadata_cache_bytes: usize,
     /// The size to which the metadata cache may grow, at the expense of the row cache.
@@ -74,6 +76,7 @@ impl MemoryBudget {
             memtable_bytes: get_share(12, 2048 * MIB),
             compaction_bytes: get_share(10, 2048 * MIB),
             fetch_bytes: get_share(4, 512 * MIB),
+            read_bytes: get_share(4, 512 * MIB),
             client_buffer_bytes: overrides.client_buffer_bytes.unwrap_or(get_share(8, 1024 * MIB)),
             metadata_cache_bytes: (overrides.metadata_cache_bytes)
                 .unwrap_or(get_share(10, usize::MAX)),
@@ -110,6 +113,7 @@ impl MemoryBudget {
             self.memtable_bytes,
             self.compaction_bytes,
             self.fetch_bytes,
+            self.read_bytes,
             self.client_buffer_bytes,
             self.metadata_cache_bytes,
             self.disk_index_bytes,

@@ -54,6 +54,7 @@ impl NodeConfig {
             },
             engine: EngineConfig {
                 write_queue_bytes: budget.write_queue_bytes,
+                read_memory_bytes: budget.read_bytes,
                 memtable_memory_bytes: budget.memtable_bytes,
                 memtable_bytes: engine.memtable_bytes.min(budget.memtable_bytes / 4),
                 ..engine

@@ -39,7 +39,7 @@ pub use context::{SegmentAllocator, TreeConfig, TreeContext};
 
 pub use edit::TreeEdit;
 pub use error::{EditConflict, ReadError};
-pub use provisional::{LogContent, ProvisionalRun};
+pub use provisional::{LogContent, ProvisionalRun, merge_intact_logs};
 pub use scan::ScanPage;
 pub use scrub::{DamagedObject, ScrubCursor, ScrubStep};
 pub use statistics::{TreeShape, TreeStatistics};

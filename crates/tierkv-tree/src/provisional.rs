@@ -170,6 +170,11 @@ impl Tree {
     }
 }
 
+/// Returns the newest record of each key in `logs`, which are oldest first, in record order.
+pub fn merge_intact_logs(logs: &[LogContent]) -> Vec<Record> {
+    if logs.is_empty() { Vec::new() } else { merge_logs(logs, &BTreeMap::new(), None).records }
+}
+
 /// Returns the newest record of each key, marked if an unreadable block of a later log may
 /// supersede it.
 fn merge_logs(

@@ -4,8 +4,9 @@
 //! - An entry stays in its slot until it is removed, so a reader cannot miss it.
 //! - A bucket's overflow count is at least the number of entries that probed past the bucket.
 
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+
+use super::sync::AtomicU64;
 
 pub(super) const SLOTS_PER_BUCKET: usize = 7;
 pub(super) const CACHE_LINE_BYTES: usize = 64;
@@ -132,6 +133,12 @@ impl Buckets<'_> {
         prefetch_line(address + (hash as usize & (length - 1)) * CACHE_LINE_BYTES);
     }
 
+    /// Prefetches the first bucket of `hash`.
+    #[inline]
+    pub fn prefetch(self, hash: u64) {
+        prefetch_line(self.0.as_ptr().wrapping_add(hash as usize & (self.0.len() - 1)).addr());
+    }
+
     #[inline]
     fn probe(self, hash: u64) -> impl Iterator<Item = usize> {
         let mask = self.0.len() - 1;
@@ -145,7 +152,11 @@ impl Buckets<'_> {
 
     /// Returns the first slot with the tag of `hash` for which `is_match` is true.
     #[inline]
-    pub fn find(self, hash: u64, is_match: impl Fn(Slot) -> bool) -> Option<(SlotIndex, Slot)> {
+    pub fn find(
+        self,
+        hash: u64,
+        mut is_match: impl FnMut(Slot) -> bool,
+    ) -> Option<(SlotIndex, Slot)> {
         for bucket_index in self.probe(hash) {
             let control = self.0[bucket_index].control.load(Acquire);
             let mut candidates = match_tags(control, get_tag(hash));
@@ -196,7 +207,7 @@ impl Buckets<'_> {
     }
 
     /// Adds an entry to an array that is not full. Only the writer may call this.
-    pub fn insert(self, hash: u64, slot: Slot) {
+    pub fn insert(self, hash: u64, slot: Slot) -> SlotIndex {
         for bucket_index in self.probe(hash) {
             let bucket = &self.0[bucket_index];
             let control = bucket.control.load(Relaxed);
@@ -205,7 +216,7 @@ impl Buckets<'_> {
                 let index = free_tags.trailing_zeros() as usize / 8;
                 bucket.slots[index].store(slot.0, Release);
                 bucket.control.store(control | get_tag(hash) << (8 * index), Release);
-                return;
+                return bucket_index * 8 + index;
             }
             if control >> OVERFLOW_SHIFT < MAX_OVERFLOW_COUNT {
                 bucket.control.store(control + (1 << OVERFLOW_SHIFT), Release);

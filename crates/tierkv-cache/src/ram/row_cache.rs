@@ -1,277 +1,325 @@
-//! The node-wide RAM cache of records, keyed by generation and user key.
+//! What the row indexes of a node share: one capacity, one eviction order and one reclaimer.
 
-use std::alloc::{self, Layout};
-use std::collections::BTreeSet;
-use std::ptr::{self, NonNull};
-use std::sync::Arc;
+use std::sync::atomic::AtomicPtr;
+use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
-use parking_lot::RwLock;
-use tierkv_format::key::get_table_hash;
-use tierkv_format::{Key, Position, RecordRef};
-use tierkv_runtime::{Env, Placement, Task};
+use parking_lot::Mutex;
+use tierkv_format::key::get_position_slot;
+use tierkv_format::{NamespaceId, Position, RecordRef, SlotMap};
+use tierkv_runtime::instrument::record_probe;
+use tierkv_runtime::{Env, Task, TaskClass, yield_if_due};
+use tokio::sync::Notify;
 
-use super::reclaim::Guard;
-use super::shard::Entry;
-use super::table::{RamStatistics, Table};
+use super::reclaim::{Guard, Reclaimer};
+use super::row_index::{FillVersion, RowIndex};
+use super::table::RamStatistics;
+use super::usage::CacheUsage;
+use super::version::OwnedRow;
 
-#[repr(C, align(8))]
-struct RowHeader {
-    generation: u32,
-    record_length: u32,
-}
+const RECLAIM_DELAY: Duration = Duration::from_secs(1);
+const RETRY_DELAY: Duration = Duration::from_millis(10);
+/// The eviction steps that one fill runs at most. A background task runs the rest.
+const MAX_INLINE_STEP_COUNT: usize = 16;
+/// Fills stop while this much, or an eighth of the capacity, is removed but not freed.
+const MIN_RECLAIM_BACKLOG_BYTES: usize = 32 << 20;
 
-/// One allocation that holds a [`RowHeader`] and then the encoded record.
-#[derive(Clone, Copy)]
-struct Row(NonNull<RowHeader>);
-
-// SAFETY: The allocation is immutable, and any thread may free it.
-unsafe impl Send for Row {}
-
-/// Rounds the size up to the allocator's size class: four classes per power of two.
-fn get_row_layout(record_length: usize) -> Layout {
-    let length = size_of::<RowHeader>() + record_length;
-    let class_step = (length.next_power_of_two() / 8).clamp(16, 64 << 10);
-    Layout::from_size_align(length.next_multiple_of(class_step), align_of::<RowHeader>())
-        .expect("a record is far shorter than isize::MAX")
-}
-
-impl Row {
-    fn allocate(generation: u32, record: RecordRef<'_>) -> Self {
-        let bytes = record.as_bytes();
-        let layout = get_row_layout(bytes.len());
-        let record_length = bytes.len().try_into().expect("a record is shorter than 4 GiB");
-        // SAFETY: `layout` is not empty, and has room for the header and the record.
-        unsafe {
-            let header = NonNull::new(alloc::alloc(layout).cast::<RowHeader>())
-                .unwrap_or_else(|| alloc::handle_alloc_error(layout));
-            header.write(RowHeader { generation, record_length });
-            ptr::copy_nonoverlapping(bytes.as_ptr(), header.add(1).cast().as_ptr(), bytes.len());
-            Self(header)
-        }
-    }
-
-    #[inline]
-    fn get_header(&self) -> &RowHeader {
-        // SAFETY: A `Row` is not used after it is freed.
-        unsafe { self.0.as_ref() }
-    }
-
-    /// # Safety
-    /// The row is not freed during `'a`.
-    #[inline]
-    unsafe fn get_record<'a>(self) -> RecordRef<'a> {
-        let length = self.get_header().record_length as usize;
-        // SAFETY: `allocate` wrote `length` bytes after the header.
-        RecordRef::from_encoded(unsafe {
-            std::slice::from_raw_parts(self.0.add(1).cast().as_ptr(), length)
-        })
-    }
-
-    #[inline]
-    fn has_key(self, generation: u32, key: Key<'_>) -> bool {
-        // SAFETY: The record is used only within this call.
-        self.get_header().generation == generation && unsafe { self.get_record() }.get_key() == key
-    }
-}
-
-impl Entry for Row {
-    #[inline]
-    unsafe fn from_address(address: usize) -> Self {
-        // SAFETY: The address came from a `Row`, so it is not null.
-        Self(unsafe { NonNull::new_unchecked(ptr::with_exposed_provenance_mut(address)) })
-    }
-
-    fn get_address(self) -> usize {
-        self.0.as_ptr().expose_provenance()
-    }
-
-    fn get_hash(self) -> u64 {
-        // SAFETY: The record is used only within this call.
-        get_table_hash(unsafe { self.get_record() }.get_position())
-    }
-
-    fn get_group(self) -> u8 {
-        self.get_header().generation as u8
-    }
-
-    fn get_prefetch_bytes(self) -> usize {
-        size_of::<RowHeader>() + self.get_header().record_length as usize
-    }
-
-    fn get_charged_bytes(self) -> usize {
-        get_row_layout(self.get_header().record_length as usize).size()
-    }
-
-    unsafe fn free(self) {
-        let layout = get_row_layout(self.get_header().record_length as usize);
-        // SAFETY: `allocate` used the same layout, and the caller holds the last pointer.
-        unsafe { alloc::dealloc(self.0.as_ptr().cast(), layout) }
-    }
+/// Finds the open index of a position without a lock.
+struct IndexDirectory {
+    slot_map: SlotMap,
+    /// One for each namespace. [`Indexes::all`], and then the reclaimer, keep the index alive.
+    pointers: Box<[AtomicPtr<RowIndex>]>,
 }
 
 #[derive(Default)]
-struct Generations {
-    last: u32,
-    live: BTreeSet<u32>,
+struct Indexes {
+    /// Includes the closed ones that still have rows.
+    all: Vec<Arc<RowIndex>>,
+    /// The elements of `all` with the CLOCK hands of the promoted rows and of those on probation.
+    hands: [usize; 2],
+    /// The counts of the indexes that are gone.
+    former_totals: RamStatistics,
 }
 
-/// A scan-resistant cache of encoded records. A tombstone means that the key is absent.
-///
-/// A generation is one ownership epoch of one namespace. The caller keeps the cache coherent: it
-/// orders the inserts and removals of each key. Removed rows are freed within about a second.
+#[derive(Default)]
+struct CacheState {
+    reclaimer: Arc<Reclaimer>,
+    usage: Arc<CacheUsage>,
+    directory: OnceLock<IndexDirectory>,
+    indexes: Mutex<Indexes>,
+    eviction_needed: Notify,
+}
+
+impl CacheState {
+    fn list_indexes(&self) -> Vec<Arc<RowIndex>> {
+        self.indexes.lock().all.clone()
+    }
+
+    /// Runs a few eviction steps unless another thread does. Returns whether the rows now fit.
+    fn evict_rows(&self) -> bool {
+        if self.usage.get_excess_bytes() == 0 {
+            return true;
+        }
+        let Some(mut indexes) = self.indexes.try_lock() else { return false };
+        // With this margin, a step is rarely cut short, and most fills need none.
+        let margin_bytes = (self.usage.capacity_bytes.load(Relaxed) / 256).min(64 << 10);
+        for _ in 0..MAX_INLINE_STEP_COUNT {
+            let excess_bytes = self.usage.get_excess_bytes();
+            if excess_bytes == 0 || indexes.all.is_empty() {
+                return true;
+            }
+            let (Indexes { all, hands, .. }, is_on_probation) =
+                (&mut *indexes, self.usage.is_probation_full());
+            let hand = &mut hands[usize::from(is_on_probation)];
+            *hand %= all.len();
+            let has_more_rows = all[*hand]
+                .update(|index| index.evict_rows(is_on_probation, excess_bytes + margin_bytes));
+            *hand += usize::from(!has_more_rows);
+        }
+        false
+    }
+
+    async fn evict_excess_rows(&self) {
+        while !self.evict_rows() {
+            yield_if_due(RowIndex::STEP_COST_BYTES).await;
+        }
+    }
+
+    async fn run_evictions(self: Arc<Self>) {
+        loop {
+            self.eviction_needed.notified().await;
+            self.evict_excess_rows().await;
+        }
+    }
+
+    /// Frees the rows of indexes that are no longer written.
+    async fn run_reclamation(self: Arc<Self>) {
+        loop {
+            self.usage.rows_retired.notified().await;
+            tokio::time::sleep(RECLAIM_DELAY).await;
+            self.free_removed_rows().await;
+        }
+    }
+
+    /// Hands the removed rows of `index` to the reclaimer, and all its rows if it is closed.
+    async fn retire_rows(&self, index: &Arc<RowIndex>) {
+        let is_closed = index.update(|index| index.is_closed());
+        if is_closed {
+            for () in index.remove_rows(|_| true) {
+                yield_if_due(RowIndex::STEP_COST_BYTES).await;
+            }
+            index.update(|index| index.discard_replaced_rows());
+        }
+        while index.retire_rows() {
+            yield_if_due(RowIndex::STEP_COST_BYTES).await;
+        }
+        if is_closed {
+            let statistics = index.update(|index| index.get_statistics());
+            let mut indexes = self.indexes.lock();
+            if let Some(position) = indexes.all.iter().position(|other| Arc::ptr_eq(other, index)) {
+                indexes.former_totals.inserts_total += statistics.insert_count;
+                indexes.former_totals.evictions_total += statistics.eviction_count;
+                let index = indexes.all.remove(position);
+                drop(indexes);
+                self.reclaimer.defer_drop(index, self.reclaimer.create_ticket(0));
+                self.usage.rows_retired.notify_one();
+            }
+        }
+    }
+
+    async fn free_removed_rows(&self) {
+        for index in self.list_indexes() {
+            self.retire_rows(&index).await;
+        }
+        let end_id = self.reclaimer.get_next_batch_id();
+        while !self.reclaimer.collect_batches(end_id) {
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+    }
+}
+
+impl Drop for CacheState {
+    /// A deferred index refers to the reclaimer, which would otherwise never be dropped.
+    fn drop(&mut self) {
+        self.reclaimer.collect_batches(self.reclaimer.get_next_batch_id());
+    }
+}
+
+/// The rows in RAM, in one [`RowIndex`] for each owned namespace. Removed rows are freed within about
+/// a second.
 pub struct RowCache {
-    table: Arc<Table<Row>>,
-    generations: RwLock<Generations>,
+    state: Arc<CacheState>,
     env: Env,
-    _reclaim_task: Task<()>,
+    _tasks: [Task<()>; 2],
 }
 
 impl RowCache {
+    /// `capacity_bytes` limits the clean rows and the hash tables.
     pub fn new(env: &Env, capacity_bytes: usize) -> Arc<Self> {
-        let (table, _reclaim_task) = Table::start(env, capacity_bytes);
-        Arc::new(Self { table, generations: RwLock::default(), env: env.clone(), _reclaim_task })
+        let state = Arc::new(CacheState::default());
+        state.usage.capacity_bytes.store(capacity_bytes, Relaxed);
+        let _tasks = [
+            env.spawn(TaskClass::Background, state.clone().run_reclamation()),
+            env.spawn(TaskClass::Background, state.clone().run_evictions()),
+        ];
+        Arc::new(Self { state, env: env.clone(), _tasks })
     }
 
-    /// Returns an empty generation, which accepts inserts until it is purged.
-    pub fn create_generation(&self) -> u32 {
-        let mut generations = self.generations.write();
-        let generation = generations.last.checked_add(1).expect("fewer than 2^32 generations");
-        generations.last = generation;
-        generations.live.insert(generation);
-        generation
+    /// Returns an empty index over the sorted runs through `flushed_batch`, which hold no data if
+    /// `is_complete`. Every call passes the same `slot_map`.
+    pub fn create_index(
+        &self,
+        slot_map: SlotMap,
+        namespace: NamespaceId,
+        flushed_batch: u64,
+        is_complete: bool,
+    ) -> Arc<RowIndex> {
+        let CacheState { reclaimer, usage, directory, indexes, .. } = &*self.state;
+        let directory = directory.get_or_init(|| {
+            let pointers = (0..slot_map.get_namespace_count()).map(|_| AtomicPtr::default());
+            IndexDirectory { slot_map, pointers: pointers.collect() }
+        });
+        assert_eq!(slot_map, directory.slot_map, "the slot map of a cache cannot change");
+        let index =
+            Arc::new(RowIndex::new(reclaimer.clone(), usage.clone(), flushed_batch, is_complete));
+        indexes.lock().all.push(index.clone());
+        directory.pointers[usize::from(namespace)].swap(Arc::as_ptr(&index).cast_mut(), AcqRel);
+        index
     }
 
-    /// Starts loading the bucket of `position`. Call it for each key of a pipeline as it is parsed.
-    #[inline]
-    pub fn prefetch(&self, position: Position) {
-        self.table.prefetch_bucket(get_table_hash(position));
-    }
-
-    /// Starts loading the row at `position`. Call it for all keys of a pipeline, after
-    /// [`Self::prefetch`] and before the first [`Self::get`].
-    #[inline]
-    pub fn prefetch_row(&self, guard: &Guard<'_>, position: Position) {
-        self.table.prefetch_entry(guard, get_table_hash(position));
+    /// Frees all rows of `index` in the background. The caller must not write to it again, nor use a
+    /// later read.
+    pub fn close_index(&self, index: &Arc<RowIndex>) {
+        assert!(index.belongs_to(&self.state.usage), "the index belongs to another cache");
+        let address = Arc::as_ptr(index).cast_mut();
+        for pointer in self.state.directory.get().iter().flat_map(|directory| &directory.pointers) {
+            if pointer.load(Relaxed) == address {
+                let _ = pointer.compare_exchange(address, std::ptr::null_mut(), AcqRel, Relaxed);
+            }
+        }
+        index.update(|index| index.close());
+        self.state.usage.rows_retired.notify_one();
     }
 
     #[inline]
     pub fn pin(&self) -> Guard<'_> {
-        self.table.pin()
+        self.state.reclaimer.pin()
     }
 
-    /// Looks up `key` without a lock. A hit on a frequently read row writes no shared memory.
     #[inline]
-    pub fn get<'g>(
-        &self,
-        guard: &'g Guard<'_>,
-        generation: u32,
-        key: Key<'_>,
-    ) -> Option<RecordRef<'g>> {
-        let hash = get_table_hash(key.position);
-        let row = self.table.get(guard, hash, |row| row.has_key(generation, key))?;
-        // SAFETY: `guard` keeps the row alive.
-        Some(unsafe { row.get_record() })
+    fn find_index<'a>(&'a self, guard: &'a Guard<'_>, position: Position) -> Option<&'a RowIndex> {
+        guard.assert_owner(&self.state.reclaimer);
+        let IndexDirectory { slot_map, pointers } = self.state.directory.get()?;
+        let namespace = slot_map.get_namespace(get_position_slot(position));
+        // SAFETY: An index is closed only after it has left the directory, and its reference in
+        // `Indexes::all` is then dropped only after `guard`.
+        unsafe { pointers[usize::from(namespace)].load(Acquire).as_ref() }
     }
 
-    /// Returns whether a row at `position`, of any generation, is being read from this cache.
-    pub fn is_hot(&self, guard: &Guard<'_>, position: Position) -> bool {
-        let hash = get_table_hash(position);
-        self.table.is_reused(guard, hash, |row| row.get_hash() == hash)
-    }
-
-    /// Like [`Self::is_hot`], but false if the cache holds another version of `record`.
-    pub fn is_hot_version(&self, guard: &Guard<'_>, record: RecordRef<'_>) -> bool {
-        // SAFETY: `guard` keeps the row alive.
-        let is_match = |row: Row| unsafe { row.get_record() }.as_bytes() == record.as_bytes();
-        self.table.is_reused(guard, get_table_hash(record.get_position()), is_match)
-    }
-
-    fn allocate_row(&self, generation: u32, record: RecordRef<'_>) -> Option<Row> {
-        let charged_bytes = get_row_layout(record.as_bytes().len()).size();
-        self.table.can_admit(charged_bytes).then(|| Row::allocate(generation, record))
-    }
-
-    /// Caches a copy of `record`. If the cache declines it, no older version remains.
-    pub fn insert(&self, generation: u32, record: RecordRef<'_>) {
-        let key = record.get_key();
-        // Holding the lock keeps a purge from passing this insert.
-        let generations = self.generations.read();
-        let is_live = generations.live.contains(&generation);
-        match is_live.then(|| self.allocate_row(generation, record)).flatten() {
-            Some(row) => self.table.insert(row, |old_row| old_row.has_key(generation, key)),
-            None => drop(self.remove(generation, key)),
+    /// Starts loading the bucket of `position`. Call it for each key of a pipeline as it is parsed.
+    #[inline]
+    pub fn prefetch(&self, guard: &Guard<'_>, position: Position) {
+        if let Some(index) = self.find_index(guard, position) {
+            index.prefetch_bucket(guard, position);
         }
     }
 
-    /// Like [`Self::insert`], but only if the key is cached. Returns whether it was.
-    pub fn replace(&self, generation: u32, record: RecordRef<'_>) -> bool {
-        let key = record.get_key();
-        self.table.replace(
-            get_table_hash(key.position),
-            |row| row.has_key(generation, key),
-            || self.allocate_row(generation, record),
-        )
+    /// Starts loading the row at `position`. Call it for all keys of a pipeline, after
+    /// [`Self::prefetch`] and before the first lookup.
+    #[inline]
+    pub fn prefetch_row(&self, guard: &Guard<'_>, position: Position) {
+        if let Some(index) = self.find_index(guard, position) {
+            index.prefetch_row(guard, position);
+        }
     }
 
-    /// Removes `key`, and returns whether it was cached.
-    pub fn remove(&self, generation: u32, key: Key<'_>) -> bool {
-        let hash = get_table_hash(key.position);
-        self.table.replace(hash, |row| row.has_key(generation, key), || None)
-    }
-
-    /// Removes the rows of `generation` for which `is_kept` is false. It scans the whole cache, so
-    /// call it on a background thread. `is_kept` runs under a shard's lock.
-    pub fn retain(&self, generation: u32, is_kept: impl Fn(RecordRef<'_>) -> bool) {
-        self.table.purge(
-            |group| group == generation as u8,
-            |row| {
-                // SAFETY: The shard's lock keeps the row alive during the call.
-                row.get_header().generation == generation && !is_kept(unsafe { row.get_record() })
-            },
-        );
-    }
-
-    /// Refuses later inserts into `generation`, and removes its rows in the background.
-    /// The caller must not read the generation again.
-    pub fn purge_generation(&self, generation: u32) {
-        self.generations.write().live.remove(&generation);
-        let table = self.table.clone();
-        self.env.spawn_detached(Placement::Background, async move {
-            table.purge(
-                |group| group == generation as u8,
-                |row| row.get_header().generation == generation,
-            );
-        });
-    }
-
-    /// Returns once all rows that were removed, replaced or purged before the call are freed.
-    /// It scans the whole cache on a background thread.
-    pub async fn free_removed_rows(&self) {
-        let (last, live) = {
-            let generations = self.generations.read();
-            (generations.last, generations.live.clone())
-        };
-        let table = self.table.clone();
-        let task = self.env.spawn(Placement::Background, async move {
-            let is_purged = |generation| generation <= last && !live.contains(&generation);
-            let is_purged_group: [bool; 256] = std::array::from_fn(|group| {
-                (group as u32..=last).step_by(256).any(|id| id > 0 && is_purged(id))
+    fn has_reused_row(
+        &self,
+        guard: &Guard<'_>,
+        position: Position,
+        is_match: impl Fn(RecordRef<'_>) -> bool,
+    ) -> bool {
+        let mut is_found = false;
+        if let Some(index) = self.find_index(guard, position) {
+            index.read(guard).visit_rows(position, |row, frequency| {
+                is_found |= frequency > 0 && is_match(row.get_record());
             });
-            table.purge(
-                |group| is_purged_group[usize::from(group)],
-                |row| is_purged(row.get_header().generation),
-            );
-            table.free_garbage().await;
-        });
-        task.await;
+        }
+        is_found
     }
 
-    /// Changes the capacity, and evicts rows at once if it shrinks.
+    /// Returns whether a row at `position` is being read from RAM.
+    pub fn is_hot(&self, guard: &Guard<'_>, position: Position) -> bool {
+        self.has_reused_row(guard, position, |_| true)
+    }
+
+    /// Like [`Self::is_hot`], but false if the published version is not `record`.
+    pub fn is_hot_version(&self, guard: &Guard<'_>, record: RecordRef<'_>) -> bool {
+        self.has_reused_row(guard, record.get_position(), |cached| cached == record)
+    }
+
+    /// Caches a copy of `record`, which was loaded from the sorted runs of `version`, if there is room.
+    /// Returns false if a later write may have replaced it.
+    pub fn fill(&self, index: &RowIndex, version: FillVersion, record: RecordRef<'_>) -> bool {
+        let capacity_bytes = self.state.usage.capacity_bytes.load(Relaxed);
+        // A stalled reader delays all frees, which must not exhaust memory.
+        if self.state.reclaimer.get_pending_bytes()
+            > MIN_RECLAIM_BACKLOG_BYTES.max(capacity_bytes / 8)
+        {
+            record_probe("cache.reclaim_backlog");
+            return true;
+        }
+        let has_room = record.as_bytes().len() <= capacity_bytes / 4
+            && self.state.usage.get_excess_bytes() <= capacity_bytes / 8;
+        let row = has_room.then(|| OwnedRow::from_record(record));
+        let is_current = row.is_none_or(|row| index.update(|index| index.fill(row, version)));
+        self.start_eviction();
+        is_current
+    }
+
+    /// Evicts a few rows if the capacity is exceeded, and the rest in the background.
+    pub fn start_eviction(&self) {
+        if !self.state.evict_rows() {
+            self.state.eviction_needed.notify_one();
+        }
+    }
+
+    /// Returns once the clean rows fit the capacity.
+    pub async fn evict_excess_rows(&self) {
+        self.state.evict_excess_rows().await;
+    }
+
+    /// Returns once the rows that were removed before the call are freed, and those of closed indexes
+    /// too. It visits no other row.
+    pub async fn free_removed_rows(&self) {
+        let state = self.state.clone();
+        self.env.spawn(TaskClass::Background, async move { state.free_removed_rows().await }).await;
+    }
+
     pub fn set_capacity(&self, capacity_bytes: usize) {
-        self.table.set_capacity(capacity_bytes);
+        self.state.usage.capacity_bytes.store(capacity_bytes, Relaxed);
+        self.start_eviction();
     }
 
     pub fn get_statistics(&self) -> RamStatistics {
-        self.table.get_statistics()
+        let [misses_total, hits_total] = self.state.reclaimer.get_lookup_counts();
+        let indexes = self.state.indexes.lock();
+        let mut totals = RamStatistics {
+            capacity_bytes: self.state.usage.capacity_bytes.load(Relaxed),
+            retired_bytes: self.state.reclaimer.get_pending_bytes(),
+            hits_total,
+            misses_total,
+            ..indexes.former_totals.clone()
+        };
+        for index in &indexes.all {
+            let statistics = index.update(|index| index.get_statistics());
+            totals.used_bytes += statistics.used_bytes;
+            totals.retired_bytes += statistics.retired_bytes;
+            totals.entries += statistics.entry_count;
+            totals.inserts_total += statistics.insert_count;
+            totals.evictions_total += statistics.eviction_count;
+        }
+        totals
     }
 }

@@ -164,14 +164,6 @@ impl<E: Entry> Shard<E> {
         self.evict_until_free(0);
     }
 
-    /// Removes an entry. A promoted entry skips probation if it is inserted again soon.
-    pub fn remove(&mut self, index: SlotIndex, slot: Slot) {
-        if !slot.is_on_probation() || slot.get_frequency() > 0 {
-            self.record_ghost(Self::get_entry(slot).get_hash());
-        }
-        self.unlink(index, slot);
-    }
-
     /// Removes the entries that satisfy both predicates.
     pub fn purge(&mut self, is_purged_group: impl Fn(u8) -> bool, is_purged: impl Fn(E) -> bool) {
         let purged_slots: Vec<_> = (self.get_buckets().iter_slots())

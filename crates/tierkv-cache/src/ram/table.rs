@@ -11,7 +11,7 @@ use tierkv_runtime::instrument::record_probe;
 use tierkv_runtime::{Env, Placement, Task};
 use tokio::sync::Notify;
 
-use super::buckets::{Buckets, CACHE_LINE_BYTES, prefetch_line};
+use super::buckets::Buckets;
 use super::reclaim::{Guard, Reclaimer};
 use super::shard::{Entry, Shard};
 
@@ -91,21 +91,6 @@ impl<E: Entry> Table<E> {
         unsafe { Buckets::unpack(packed) }
     }
 
-    #[inline]
-    pub fn prefetch_bucket(&self, hash: u64) {
-        let packed = self.published_buckets[self.get_shard_index(hash)].load(Relaxed);
-        Buckets::prefetch_packed(packed, hash);
-    }
-
-    #[inline]
-    pub fn prefetch_entry(&self, guard: &Guard<'_>, hash: u64) {
-        if let Some((_, slot)) = self.load_buckets(guard, hash).find(hash, |_| true) {
-            for line_index in 0..slot.get_prefetch_line_count() {
-                prefetch_line(slot.get_address() + line_index * CACHE_LINE_BYTES);
-            }
-        }
-    }
-
     /// Returns the matching entry, which is valid while `guard` lives, and counts the access.
     #[inline]
     pub fn get(&self, guard: &Guard<'_>, hash: u64, is_match: impl Fn(E) -> bool) -> Option<E> {
@@ -117,15 +102,6 @@ impl<E: Entry> Table<E> {
         let (index, slot) = found?;
         buckets.record_access(index, slot);
         Some(get_entry(slot.get_address()))
-    }
-
-    /// Returns whether a matching entry was read again after its insertion. Counts no access.
-    pub fn is_reused(&self, guard: &Guard<'_>, hash: u64, is_match: impl Fn(E) -> bool) -> bool {
-        let found = self.load_buckets(guard, hash).find(hash, |slot| {
-            // SAFETY: As in `get`.
-            slot.get_frequency() > 0 && is_match(unsafe { E::from_address(slot.get_address()) })
-        });
-        found.is_some()
     }
 
     /// Returns whether an entry of `charged_bytes` may be inserted now.
@@ -147,24 +123,6 @@ impl<E: Entry> Table<E> {
             Some((index, slot)) => shard.replace(index, slot, entry),
             None => shard.insert(entry),
         });
-    }
-
-    /// Replaces the matching entry with the result of `create_entry`, or removes it if that is
-    /// `None`. Returns whether there was a matching entry.
-    pub fn replace(
-        &self,
-        hash: u64,
-        is_match: impl Fn(E) -> bool,
-        create_entry: impl FnOnce() -> Option<E>,
-    ) -> bool {
-        self.update_shard(self.get_shard_index(hash), |shard| {
-            let Some((index, slot)) = shard.find(hash, is_match) else { return false };
-            match create_entry() {
-                Some(entry) => shard.replace(index, slot, entry),
-                None => shard.remove(index, slot),
-            }
-            true
-        })
     }
 
     /// Removes the entries that satisfy both predicates, in time linear in the table's size.

@@ -246,7 +246,7 @@ impl Shared {
                 if let Some((cache, (later, _))) =
                     row_cache.zip(rows.get(index + PREFETCH_DISTANCE))
                 {
-                    cache.prefetch(later.get_position());
+                    cache.prefetch(&cache.pin(), later.get_position());
                 }
                 let item = Item::Row(*record);
                 (item, if is_hot_in_ram(row_cache, item) { MAX_HEAT } else { MAX_HEAT.min(*heat) })

@@ -59,9 +59,7 @@ pub async fn run_request(guard: &NamespaceGuard, key: OwnedKey, request: Request
         imported_fields: Vec::new(),
         evaluate: Box::new(move |transaction| {
             let value =
-                (transaction.get(key.view()).map_or(0, |record| decode_counter(record.view()))
-                    + 1u64)
-                    .to_le_bytes();
+                (transaction.get(key.view()).map_or(0, decode_counter) + 1u64).to_le_bytes();
             let key_ms = match request {
                 Request::SetExpiring { time_to_live_ms } => {
                     Some(transaction.get_time_ms() + time_to_live_ms)

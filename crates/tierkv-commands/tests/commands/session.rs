@@ -7,7 +7,7 @@ use tierkv_commands::{
     Arguments, CommandId, CommandKind, Keyspace, MemoryKeyspace, OwnedArguments, Protocol,
     ReplyWriter, execute, execute_command_introspection, resolve_command,
 };
-use tierkv_format::hash::HashPatch;
+use tierkv_format::record::RecordPatch;
 use tierkv_format::{Expiry, Record, RecordKind};
 
 pub const START_MS: u64 = 1_000_000;
@@ -42,9 +42,9 @@ impl Keyspace for CheckedKeyspace<'_> {
         self.inner.put(key, kind, expiry, value);
     }
 
-    fn patch_hash(&mut self, key: &[u8], patch: HashPatch) {
+    fn patch_record(&mut self, key: &[u8], patch: RecordPatch) {
         self.record_write(key);
-        self.inner.patch_hash(key, patch);
+        self.inner.patch_record(key, patch);
     }
 
     fn delete(&mut self, key: &[u8]) {

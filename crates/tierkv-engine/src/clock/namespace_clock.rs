@@ -59,8 +59,31 @@ impl NamespaceClock {
     /// Advances the clock, and returns it as `now_ms`, which never decreases.
     #[inline]
     pub fn get_time(&self) -> TimeBounds {
+        self.advance_from(self.get_observed_time_ms(), self.source.get_time())
+    }
+
+    /// Advances the clock to at least an earlier reading of its source.
+    #[inline]
+    pub fn advance_time(&self, time: TimeBounds) -> u64 {
         let highest_ms = self.get_observed_time_ms();
-        let time = self.source.get_time();
+        // An old reading must not count as evidence that this clock is in the future.
+        match self.compute_lead_ms(highest_ms, time) {
+            0 => self.advance_from(highest_ms, time).now_ms,
+            _ => self.get_time().now_ms,
+        }
+    }
+
+    /// Like [`Self::get_time`], but reads no clock unless the time is disputed.
+    #[inline]
+    pub fn get_observed_time(&self) -> TimeBounds {
+        match self.is_disputed() {
+            true => self.get_time(),
+            false => TimeBounds::from_time(self.get_observed_time_ms()),
+        }
+    }
+
+    #[inline]
+    fn advance_from(&self, highest_ms: u64, time: TimeBounds) -> TimeBounds {
         let lead_ms = self.compute_lead_ms(highest_ms, time);
         let is_in_future = lead_ms > 0;
         if is_in_future != self.is_in_future.load(Ordering::Relaxed) {

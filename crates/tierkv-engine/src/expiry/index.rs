@@ -11,7 +11,9 @@ use parking_lot::Mutex;
 use tierkv_format::Position;
 use tierkv_format::key::get_table_hash;
 
-const BUCKET_COUNT: usize = 1024;
+/// The buckets of all namespaces together, and the limits for one.
+const TOTAL_BUCKET_COUNT: usize = 16 << 10;
+const BUCKET_COUNT_LIMITS: (usize, usize) = (32, 1024);
 
 #[derive(Default)]
 struct Bucket {
@@ -28,14 +30,17 @@ pub(crate) struct ExpiryIndex {
 }
 
 impl ExpiryIndex {
-    pub fn new() -> Arc<Self> {
-        let buckets = (0..BUCKET_COUNT).map(|_| Bucket::default()).collect();
+    pub fn new(namespace_count: u16) -> Arc<Self> {
+        let bucket_count = (TOTAL_BUCKET_COUNT / usize::from(namespace_count))
+            .next_power_of_two()
+            .clamp(BUCKET_COUNT_LIMITS.0, BUCKET_COUNT_LIMITS.1);
+        let buckets = (0..bucket_count).map(|_| Bucket::default()).collect();
         Arc::new(Self { buckets, watch_counts: Mutex::default() })
     }
 
     #[inline]
     fn get_bucket(&self, position: Position) -> &Bucket {
-        &self.buckets[(get_table_hash(position) >> 32) as usize % BUCKET_COUNT]
+        &self.buckets[(get_table_hash(position) >> 32) as usize & (self.buckets.len() - 1)]
     }
 
     /// Records that a write of `batch` reads data that expires at `expiry_ms`.

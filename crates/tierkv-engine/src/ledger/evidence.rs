@@ -98,14 +98,9 @@ impl Namespace {
         key: Key<'_>,
         deadline: Instant,
     ) -> Result<Option<Record>, ReadError> {
-        let tree = {
-            let guard = self.visible.read();
-            let visible = guard.as_ref().ok_or(ReadError::NotOwner)?;
-            if let Some(record) = visible.get_from_memtables(key) {
-                return Ok(Some(record));
-            }
-            visible.tree.clone()
-        };
-        Ok(tree.get(key, deadline).await?)
+        match self.rows.get_logged_record(key)? {
+            (None, tree) => Ok(tree.get(key, deadline).await?),
+            (record, _) => Ok(record),
+        }
     }
 }

@@ -107,8 +107,8 @@ impl Ledger {
 
     /// Returns whether `record` is an entry that became visible at or after `cutoff_ms`. A malformed
     /// entry counts as one.
-    pub fn is_deleted_since(&self, record: &Record, cutoff_ms: u64) -> bool {
-        LedgerEntry::from_record(record.view()).map_or(true, |entry| {
+    pub fn is_deleted_since(&self, record: tierkv_format::RecordRef<'_>, cutoff_ms: u64) -> bool {
+        LedgerEntry::from_record(record).map_or(true, |entry| {
             entry.is_some_and(|entry| self.timeline.lock().is_deleted_since(entry, cutoff_ms))
         })
     }

@@ -13,7 +13,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use tierkv_format::key::get_table_hash;
 use tierkv_format::manifest::ErasureProgress;
-use tierkv_format::{Manifest, NamespaceId, RecordKind};
+use tierkv_format::{Manifest, NamespaceId};
 use tierkv_runtime::Placement;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::sync::{mpsc, oneshot};
@@ -166,14 +166,8 @@ impl Namespace {
 
     /// Removes replaced segments from the caches, and expired rows and deleted keys from the row cache.
     async fn purge_local_caches(&self) -> Result<(), EngineError> {
-        let (row_cache, generation) = (self.engine.row_cache.clone(), self.get_generation());
-        let now_ms = self.get_retention().now_ms;
-        let purge = async move {
-            row_cache.retain(generation, |record| {
-                record.get_kind() != RecordKind::Tombstone && !record.has_expired_data(now_ms)
-            });
-            row_cache.free_removed_rows().await;
-        };
+        let (rows, now_ms) = (self.rows.clone(), self.get_retention().now_ms);
+        let purge = async move { rows.remove_dead_rows(now_ms).await };
         self.engine.env.spawn(Placement::Background, purge).await;
         self.engine.retain_cached_segments(self.id, &*self.get_tree()?).await
     }

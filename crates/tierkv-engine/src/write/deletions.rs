@@ -6,7 +6,8 @@ use tierkv_format::ledger::{Deletion, LedgerEntry};
 use tierkv_format::{Expiry, Key, OwnedKey, RecordKind};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 
-use super::submit::{Input, WriteRequest};
+use super::inputs::Input;
+use super::submit::WriteRequest;
 use super::transaction::Transaction;
 use crate::ledger::{Ledger, Source, SourceError};
 use crate::namespace::Namespace;
@@ -112,7 +113,7 @@ impl Namespace {
             let cutoff_ms = self.ledger.get_cutoff_ms(source, u64::MAX).unwrap_or(0);
             if self
                 .ledger
-                .is_deleted_since(&inputs[first_index + row.summary_index].record, cutoff_ms)
+                .is_deleted_since(inputs[first_index + row.summary_index].record.view(), cutoff_ms)
             {
                 record_probe("engine.import_loads_field_entries");
                 request.read_keys.extend(row.list_names().map(|name| {

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use tierkv_format::key::is_request;
 use tierkv_format::{Key, OwnedKey, Record};
 use tierkv_runtime::instrument::record_probe;
 use tierkv_runtime::{Placement, Reservation, Task};
@@ -15,12 +16,12 @@ use tokio::time::Instant;
 
 use super::admission::Admission;
 use super::batch::get_memory_bytes;
-use super::submit::{Input, WriteRequest, Writer, collect_inputs};
+use super::inputs::{Input, InputReader, collect_inputs};
+use super::submit::{WriteRequest, Writer};
 use super::ticket::{Evaluation, Stage};
-use crate::error::{ReadError, WriteError};
-use crate::memtable::is_request;
+use crate::error::{ReadError, TreeError, WriteError};
 use crate::namespace::Namespace;
-use crate::read::read_from_tree;
+use crate::rows::read_from_tree;
 
 /// The memory of a waiting request and of its read, beyond `size_bytes`.
 const REQUEST_OVERHEAD_BYTES: usize = 2048;
@@ -51,9 +52,11 @@ pub(super) struct SlotQueue {
 }
 
 impl SlotQueue {
-    pub fn update_record(&mut self, record: &Record) {
-        if let Some(loaded) = self.keys.get_mut(&record.get_key().to_owned_key()) {
-            loaded.state = LoadState::Finished(Ok(record.clone()));
+    /// Call it after a write to `key`.
+    pub fn update_record(&mut self, key: &OwnedKey, inputs: &mut InputReader) {
+        if let Some(loaded) = self.keys.get_mut(key) {
+            let input = inputs.find_input(key.view()).expect("a queued write is in the row index");
+            loaded.state = LoadState::Finished(Ok(input.record));
         }
     }
 
@@ -104,7 +107,7 @@ impl Namespace {
         // A repeat of a queued request is never refused: the first attempt may still apply.
         let is_queued_repeat =
             request.request_id.as_ref().map(|request_id| request_id.get_key()).is_some_and(|key| {
-                writer.queue.get_record(key).is_some()
+                writer.inputs.is_queued(key)
                     || writer
                         .slot_queues
                         .get(&slot)
@@ -158,7 +161,7 @@ impl Namespace {
     fn start_load(self: &Arc<Self>, writer: &mut Writer, key: Key<'_>) -> LoadState {
         // The key has no queued write, so every tree from now on holds its newest record, or a newer
         // one that `update_record` has already delivered.
-        let tree = match self.get_input_from_ram(writer, key).transpose() {
+        let tree = match writer.inputs.get_input(key).transpose() {
             Some(result) => return LoadState::Finished(result.map(|input| input.record)),
             None => self.get_tree(),
         };
@@ -185,8 +188,15 @@ impl Namespace {
             && matches!(loaded.state, LoadState::Loading { load_id, .. } if load_id == finished_load_id)
         {
             let length = result.as_ref().map_or(0, |record| record.as_bytes().len());
-            loaded.reservation.force_grow(get_memory_bytes(length));
-            loaded.state = LoadState::Finished(result);
+            let (pool, byte_count) = (&self.engine.queue_memory, get_memory_bytes(length));
+            loaded.state = LoadState::Finished(
+                match length <= REQUEST_OVERHEAD_BYTES / 2
+                    || Admission::Continued.try_grow(pool, &mut loaded.reservation, byte_count)
+                {
+                    true => result,
+                    false => Err(TreeError::Unavailable("the write queue is full".into()).into()),
+                },
+            );
             self.evaluate_loaded_requests(&mut writer, slot);
         }
     }
@@ -206,6 +216,7 @@ impl Namespace {
             };
             let get_input = |key: Key<'_>| {
                 writer
+                    .inputs
                     .get_queued_input(key)
                     .map_or_else(|| slot_queue.get_input(key), |input| Ok(Some(input)))
             };

@@ -3,6 +3,7 @@
 mod admission;
 mod batch;
 mod deletions;
+mod inputs;
 mod loading;
 mod overload;
 mod queue;
@@ -17,7 +18,6 @@ pub use deletions::{ImportedFields, RowFilter};
 pub(crate) use queue::{QueuedVersion, UnsentState};
 pub use submit::WriteRequest;
 pub(crate) use submit::Writer;
-pub(crate) use ticket::Progress;
-pub use ticket::{Outcome, Ticket};
+pub use ticket::{Evaluated, Outcome, Progress, Ticket};
 pub use transaction::Transaction;
 pub use watch::Watch;

@@ -3,12 +3,13 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use tierkv_cache::RowIndex;
+use tierkv_format::key::is_request;
 use tierkv_format::{Key, Record};
 use tierkv_runtime::MemoryPool;
 
 use super::admission::Admission;
-use super::batch::{Batch, get_memory_bytes};
-use crate::memtable::is_request;
+use super::batch::Batch;
 
 /// A key's last version in one batch.
 pub(crate) struct QueuedVersion {
@@ -16,20 +17,6 @@ pub(crate) struct QueuedVersion {
     pub batch: u64,
     /// When the key's first write in the batch read the previous version. `None` for a blind write.
     pub read_at_ms: Option<u64>,
-}
-
-#[inline]
-fn find_version(batch: &Batch, key: Key<'_>) -> Option<QueuedVersion> {
-    let (record, read_at_ms) = match batch.get_entry(key) {
-        Some(entry) => {
-            (entry.record.clone(), (!entry.is_blind).then_some(entry.first_evaluated_ms))
-        }
-        None if batch.is_clearing && !is_request(key.position) => {
-            (Record::new_tombstone(key), None)
-        }
-        None => return None,
-    };
-    Some(QueuedVersion { record, batch: batch.number, read_at_ms })
 }
 
 pub(crate) struct Queue {
@@ -40,11 +27,20 @@ pub(crate) struct Queue {
     /// The later batches, oldest first. The last one takes new writes until it is full.
     unsent: VecDeque<Batch>,
     next_batch: u64,
+    /// The size of the last batch that was sent, which the next one is likely to have too.
+    sent_lengths: (usize, usize),
 }
 
 impl Queue {
     pub fn new(pool: MemoryPool, batch_bytes: usize, next_batch: u64) -> Self {
-        Self { pool, batch_bytes, sent: VecDeque::new(), unsent: VecDeque::new(), next_batch }
+        Self {
+            pool,
+            batch_bytes,
+            sent: VecDeque::new(),
+            unsent: VecDeque::new(),
+            next_batch,
+            sent_lengths: (0, 0),
+        }
     }
 
     /// Returns all batches, oldest first.
@@ -52,15 +48,23 @@ impl Queue {
         self.sent.iter().map(Arc::as_ref).chain(&self.unsent)
     }
 
-    /// Returns the newest queued record of `key`, and its batch.
-    pub fn get_record(&self, key: Key<'_>) -> Option<(Record, u64)> {
-        let version = self.list_batches().rev().find_map(|batch| find_version(batch, key))?;
-        Some((version.record, version.batch))
-    }
-
-    /// Returns the version of `key` in each batch, oldest first.
-    pub fn list_versions(&self, key: Key<'_>) -> Vec<QueuedVersion> {
-        self.list_batches().filter_map(|batch| find_version(batch, key)).collect()
+    /// Returns the version of `key` in each unpublished batch, oldest first.
+    pub fn list_versions(&self, index: &RowIndex, key: Key<'_>) -> Vec<QueuedVersion> {
+        let (mut rows, published_batch) =
+            index.update(|index| (index.list_unpublished(key), index.get_published_batch()));
+        let find_version = |batch: &Batch| {
+            let (record, read_at_ms) =
+                match rows.pop_if(|row| row.view().get_batch() == batch.number) {
+                    Some(row) => (row.view().to_record(), batch.get_read_time_ms(row.view())),
+                    None if batch.is_clearing && !is_request(key.position) => {
+                        (Record::new_tombstone(key), None)
+                    }
+                    None => return None,
+                };
+            Some(QueuedVersion { record, batch: batch.number, read_at_ms })
+        };
+        let batches = self.list_batches().filter(|batch| batch.number > published_batch);
+        batches.filter_map(find_version).collect()
     }
 
     /// Returns the number of the batch that takes the next write.
@@ -75,26 +79,24 @@ impl Queue {
 
     fn push_batch(&mut self, batch: Batch) {
         self.next_batch += 1;
+        self.unsent.back_mut().map(Batch::close);
         self.unsent.push_back(batch);
     }
 
     /// Returns the batch in which the caller must insert the records, or `None` if the pool is full.
     pub fn try_reserve(
         &mut self,
-        record_lengths: impl Iterator<Item = usize>,
+        byte_count: usize,
         now_ms: u64,
         admission: Admission,
     ) -> Option<&mut Batch> {
-        let byte_count = record_lengths.map(get_memory_bytes).sum();
         if self.unsent.back().is_some_and(|batch| !self.is_full(batch)) {
-            let reservation = &mut self.unsent.back_mut()?.reservation;
-            admission.try_grow(&self.pool, reservation, byte_count).then_some(())?;
+            self.unsent.back_mut()?.try_reserve(&self.pool, admission, byte_count).then_some(())?;
         } else {
             let reservation = admission.try_reserve(&self.pool, byte_count)?;
-            // After a full batch the next one is likely to fill too, so it need not grow in steps.
-            let full_batch = self.list_batches().next_back().filter(|batch| self.is_full(batch));
-            let key_count = full_batch.map_or(0, |batch| batch.get_key_count() * 17 / 16);
-            self.push_batch(Batch::new(self.next_batch, now_ms, reservation, key_count));
+            let mut batch = Batch::new(self.next_batch, now_ms, reservation);
+            batch.reserve_lengths(self.unsent.back().map_or(self.sent_lengths, Batch::get_lengths));
+            self.push_batch(batch);
         }
         self.unsent.back_mut()
     }
@@ -103,7 +105,7 @@ impl Queue {
     pub fn append_clear(&mut self, now_ms: u64) -> u64 {
         // A second FLUSHALL with no write after the first needs no batch of its own.
         if self.unsent.back().is_none_or(|batch| !batch.is_clearing || batch.get_key_count() > 0) {
-            let mut batch = Batch::new(self.next_batch, now_ms, self.pool.force_reserve(0), 0);
+            let mut batch = Batch::new(self.next_batch, now_ms, self.pool.force_reserve(0));
             batch.is_clearing = true;
             self.push_batch(batch);
         }
@@ -121,9 +123,16 @@ impl Queue {
 
     /// Marks the oldest unsent batch as sent (W5), and returns it.
     pub fn take_batch(&mut self) -> Option<Arc<Batch>> {
-        let batch = Arc::new(self.unsent.pop_front()?);
+        let mut batch = self.unsent.pop_front()?;
+        batch.close();
+        self.sent_lengths = batch.get_lengths();
+        let batch = Arc::new(batch);
         self.sent.push_back(batch.clone());
         Some(batch)
+    }
+
+    pub fn get_oldest_sent_batch(&self) -> Option<Arc<Batch>> {
+        self.sent.front().cloned()
     }
 
     /// Removes the oldest batch, which is now visible. The caller frees it after it has unlocked.

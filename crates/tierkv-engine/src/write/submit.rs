@@ -4,25 +4,25 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use smallvec::SmallVec;
 use tierkv_format::request::RequestRecord;
 use tierkv_format::{Key, OwnedKey, Record, RecordKind, RequestId};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 
 use super::admission::Admission;
 use super::deletions::ImportedFields;
+use super::inputs::{Input, InputReader, Inputs, collect_inputs, is_repeat};
 use super::loading::SlotQueue;
 use super::overload::OverloadDetector;
 use super::queue::Queue;
-use super::ticket::{Evaluation, Outcome, Stage, Ticket};
-use super::transaction::{Transaction, Version};
+use super::ticket::{Evaluated, Evaluation, Outcome, Stage, Ticket};
+use super::transaction::Transaction;
 use super::watch::{Watch, WatchRegistry};
 use crate::clock::TimeBounds;
 use crate::error::{ReadError, WriteError};
 use crate::ledger::Ledger;
 use crate::namespace::Namespace;
+use crate::rows::RowState;
 use crate::snapshot::get_live_record;
-use crate::visible::Lookup;
 
 /// Applies commands to a transaction, and returns their reply.
 type Evaluate = Box<dyn FnOnce(&mut Transaction) -> Vec<u8> + Send>;
@@ -63,26 +63,13 @@ struct Conditions<'a> {
     admission: Admission,
 }
 
-/// A key's newest record, and the queued batch that holds it (0 if it is visible).
-pub(super) struct Input {
-    pub record: Record,
-    pub batch: u64,
-}
-
-/// One input for each of [`WriteRequest::get_keys`]. For a repeated request ID the first is enough.
-pub(super) type Inputs = SmallVec<[Input; 2]>;
-
-/// Returns whether `input` shows that the request ID has already run.
-pub(super) fn is_repeat(input: &Input) -> bool {
-    input.record.get_kind() == RecordKind::Request && !is_bug_planted("no_request_ids")
-}
-
 /// The write state of a namespace.
 pub(crate) struct Writer {
     pub queue: Queue,
     pub is_accepting: bool,
     /// The requests that wait for a read, or for an earlier request of their slot.
     pub(super) slot_queues: BTreeMap<u16, SlotQueue>,
+    pub(super) inputs: InputReader,
     pub(super) next_load_id: u64,
     pub(super) overload: OverloadDetector,
     watches: WatchRegistry,
@@ -90,19 +77,26 @@ pub(crate) struct Writer {
 }
 
 impl Writer {
-    pub fn new(engine: &crate::Engine, next_batch: u64, ledger: Arc<Ledger>) -> Self {
+    pub fn new(
+        engine: &crate::Engine,
+        rows: Arc<RowState>,
+        next_batch: u64,
+        ledger: Arc<Ledger>,
+    ) -> Self {
         Self {
             queue: Queue::new(engine.queue_memory.clone(), engine.config.batch_bytes, next_batch),
             is_accepting: true,
             slot_queues: BTreeMap::new(),
+            inputs: InputReader::new(rows),
             next_load_id: 0,
             overload: OverloadDetector::new(engine.config.write_timeout),
             watches: WatchRegistry::default(),
-            transaction: Transaction::new(ledger),
+            transaction: Transaction::new(ledger, engine.queue_memory.clone()),
         }
     }
 
     pub fn record_commit(&mut self, now_ms: u64) {
+        self.inputs.release_buffer();
         self.overload.record_commit(self.queue.get_oldest_evaluation_ms(), now_ms);
     }
 
@@ -117,12 +111,6 @@ impl Writer {
         self.slot_queues.values_mut().for_each(SlotQueue::refuse_requests);
         self.slot_queues.clear();
         self.queue.discard_batches()
-    }
-
-    pub(super) fn get_queued_input(&self, key: Key<'_>) -> Option<Input> {
-        let (record, batch) =
-            self.queue.get_record(key).filter(|_| !is_bug_planted("evaluate_committed_only"))?;
-        Some(Input { record, batch })
     }
 }
 
@@ -144,7 +132,7 @@ impl Namespace {
         } else if writer.slot_queues.contains_key(&request.slot) {
             self.enqueue_request(&mut writer, request, admission)
         } else {
-            match self.collect_inputs_from_ram(&writer, &request) {
+            match collect_inputs(request.get_keys(), |key| writer.inputs.get_input(key)) {
                 Ok(Some(inputs)) if self.add_field_entry_keys(&mut request, &inputs) == 0 => {
                     Stage::Evaluated(self.evaluate_request(&mut writer, request, inputs, admission))
                 }
@@ -165,44 +153,44 @@ impl Namespace {
         read_keys: impl Iterator<Item = Key<'a>>,
         evaluate: impl FnOnce(&mut Transaction) -> Vec<u8>,
     ) -> Option<Ticket> {
+        self.get_time();
+        let evaluation = self.try_evaluate(slot, admission, read_keys, evaluate)?;
+        Some(Ticket { progress: self.progress.clone(), stage: Stage::Evaluated(evaluation) })
+    }
+
+    /// Like [`Self::try_submit`] for a caller that keeps the reply, and discards it after an error.
+    /// It reads no clock: call [`Self::advance_time`] after the request has arrived.
+    #[inline]
+    pub fn try_write<'a>(
+        &self,
+        slot: u16,
+        admission: Admission,
+        read_keys: impl Iterator<Item = Key<'a>>,
+        evaluate: impl FnOnce(&mut Transaction),
+    ) -> Option<Result<Evaluated, WriteError>> {
+        let Evaluation { result, batch, .. } =
+            self.try_evaluate(slot, admission, read_keys, |transaction| {
+                evaluate(transaction);
+                Vec::new()
+            })?;
+        Some(result.map(|outcome| Evaluated { batch, confirmation: outcome.confirmation }))
+    }
+
+    #[inline]
+    fn try_evaluate<'a>(
+        &self,
+        slot: u16,
+        admission: Admission,
+        read_keys: impl Iterator<Item = Key<'a>>,
+        evaluate: impl FnOnce(&mut Transaction) -> Vec<u8>,
+    ) -> Option<Evaluation> {
         let mut writer = self.writer.lock();
         if !writer.is_accepting || writer.slot_queues.contains_key(&slot) {
             return None;
         }
-        let inputs = collect_inputs(read_keys, |key| self.get_input_from_ram(&writer, key));
+        let inputs = collect_inputs(read_keys, |key| writer.inputs.get_input(key));
         let conditions = Conditions { slot, request_id: None, watches: &[], admission };
-        let evaluation = self.evaluate_commands(&mut writer, conditions, inputs.ok()??, evaluate);
-        drop(writer);
-        Some(Ticket { progress: self.progress.clone(), stage: Stage::Evaluated(evaluation) })
-    }
-
-    /// Returns the newest queued or visible record of `key`, or `None` if that needs I/O.
-    pub(super) fn get_input_from_ram(
-        &self,
-        writer: &Writer,
-        key: Key<'_>,
-    ) -> Result<Option<Input>, ReadError> {
-        if let Some(input) = writer.get_queued_input(key) {
-            return Ok(Some(input));
-        }
-        Ok(
-            match self
-                .look_up_in_ram(self.visible.read().as_ref().ok_or(ReadError::NotOwner)?, key)?
-            {
-                Lookup::Cached(record) | Lookup::Uncached(record) => {
-                    Some(Input { record, batch: 0 })
-                }
-                Lookup::NeedsIo => None,
-            },
-        )
-    }
-
-    fn collect_inputs_from_ram(
-        &self,
-        writer: &Writer,
-        request: &WriteRequest,
-    ) -> Result<Option<Inputs>, ReadError> {
-        collect_inputs(request.get_keys(), |key| self.get_input_from_ram(writer, key))
+        Some(self.evaluate_commands(&mut writer, conditions, inputs.ok()??, evaluate))
     }
 
     pub(super) fn evaluate_request(
@@ -215,6 +203,7 @@ impl Namespace {
         let WriteRequest { slot, request_id, watches, evaluate, .. } = request;
         let conditions =
             Conditions { slot, request_id: request_id.as_ref(), watches: &watches, admission };
+        self.get_time();
         self.evaluate_commands(writer, conditions, inputs, evaluate)
     }
 
@@ -237,7 +226,7 @@ impl Namespace {
                 );
             }
         }
-        let time = self.get_time();
+        let time = self.clock.get_observed_time();
         let now_ms = time.now_ms;
         if let Some(request_id) = request.request_id {
             if is_repeat(&inputs[0]) {
@@ -284,6 +273,8 @@ impl Namespace {
             {
                 transaction.add_read(record);
                 continue;
+            } else if transaction.has_version(record.get_key()) {
+                continue;
             }
             let (live_record, clock_ms) =
                 get_live_record(&record, now_ms).map_err(WriteError::Read)?;
@@ -298,7 +289,9 @@ impl Namespace {
         }
 
         let reply = evaluate(transaction);
-        if let Some(misuse) = transaction.misuse.get() {
+        if transaction.is_too_large {
+            return Err(WriteError::QueueFull);
+        } else if let Some(misuse) = transaction.misuse.get() {
             return Err(WriteError::Internal(misuse));
         } else if let Some(error) = transaction.deletions.get_source_error() {
             return Err(WriteError::Source(error));
@@ -341,16 +334,19 @@ impl Namespace {
         }
 
         let former_state = writer.queue.get_unsent_state();
-        let record_lengths = transaction.list_writes().map(Version::get_length);
-        let batch = writer.queue.try_reserve(record_lengths, now_ms, request.admission);
+        let batch =
+            writer.queue.try_reserve(transaction.get_memory_bytes(), now_ms, request.admission);
         let batch = batch.ok_or(WriteError::QueueFull)?;
         let mut slot_queue = writer.slot_queues.get_mut(&request.slot);
         for version in transaction.take_writes() {
-            let record = batch.insert_record(version, now_ms);
             if has_changes {
-                writer.watches.mark_changed(record.get_position());
+                writer.watches.mark_changed(version.get_key().position);
             }
-            slot_queue.iter_mut().for_each(|slot_queue| slot_queue.update_record(record));
+            let key = slot_queue.is_some().then(|| version.get_key().to_owned_key());
+            batch.add_version(writer.inputs.get_index(), version, now_ms);
+            if let Some((slot_queue, key)) = slot_queue.as_mut().zip(key) {
+                slot_queue.update_record(&key, &mut writer.inputs);
+            }
         }
         let batch = batch.number;
         if writer.queue.get_unsent_state() != former_state {
@@ -363,9 +359,9 @@ impl Namespace {
     /// Starts watching `key`. A queued write counts as a change, because reads do not see it yet.
     pub fn watch(&self, key: Key<'_>) -> Watch {
         let mut writer = self.writer.lock();
-        let is_changed = match writer.queue.get_record(key) {
-            Some(_) => Arc::new(AtomicBool::new(true)),
-            None => writer.watches.register(key.position),
+        let is_changed = match writer.inputs.is_queued(key) {
+            true => Arc::new(AtomicBool::new(true)),
+            false => writer.watches.register(key.position),
         };
         Watch {
             key: key.to_owned_key(),
@@ -381,6 +377,7 @@ impl Namespace {
         let mut writer = self.writer.lock();
         let evaluation = if writer.is_accepting {
             let batch = writer.queue.append_clear(self.get_time_ms());
+            writer.inputs.get_index().update(|index| index.queue_clear(batch));
             writer.watches.mark_cleared();
             self.ledger.record_queued_clear(batch);
             writer.slot_queues.values_mut().for_each(SlotQueue::clear_records);
@@ -396,22 +393,6 @@ impl Namespace {
         };
         Ticket { progress: self.progress.clone(), stage: Stage::Evaluated(evaluation) }
     }
-}
-
-/// Returns the inputs of a request with `keys`, or `None` if `get_input` lacks one.
-pub(super) fn collect_inputs<'a>(
-    keys: impl Iterator<Item = Key<'a>>,
-    mut get_input: impl FnMut(Key<'_>) -> Result<Option<Input>, ReadError>,
-) -> Result<Option<Inputs>, ReadError> {
-    let mut inputs = Inputs::new();
-    for key in keys {
-        let Some(input) = get_input(key)? else { return Ok(None) };
-        inputs.push(input);
-        if is_repeat(&inputs[0]) {
-            break;
-        }
-    }
-    Ok(Some(inputs))
 }
 
 /// Returns the recorded outcome of a request ID. It never changes, so it needs no confirmation.

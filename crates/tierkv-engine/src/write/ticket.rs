@@ -9,7 +9,7 @@ use tokio::sync::{Notify, oneshot};
 use crate::error::WriteError;
 
 /// The batches that are published and visible.
-pub(crate) struct Progress {
+pub struct Progress {
     visible_batch: AtomicU64,
     /// Zero until the namespace is fenced. Batches from this one on will never apply.
     first_unsent_batch: AtomicU64,
@@ -17,7 +17,7 @@ pub(crate) struct Progress {
 }
 
 impl Progress {
-    pub fn new(visible_batch: u64) -> Self {
+    pub(crate) fn new(visible_batch: u64) -> Self {
         Self {
             visible_batch: visible_batch.into(),
             first_unsent_batch: 0.into(),
@@ -25,7 +25,7 @@ impl Progress {
         }
     }
 
-    pub fn set_visible(&self, batch: u64) {
+    pub(crate) fn set_visible(&self, batch: u64) {
         self.visible_batch.store(batch, Ordering::SeqCst);
         self.changed.notify_waiters();
     }
@@ -35,12 +35,14 @@ impl Progress {
         self.visible_batch.load(Ordering::SeqCst)
     }
 
-    pub fn set_fenced(&self, first_unsent_batch: u64) {
+    pub(crate) fn set_fenced(&self, first_unsent_batch: u64) {
         self.first_unsent_batch.store(first_unsent_batch, Ordering::SeqCst);
         self.changed.notify_waiters();
     }
 
-    fn get_batch_result(&self, batch: u64) -> Option<Result<(), WriteError>> {
+    /// Returns `None` while `batch` may still commit.
+    #[inline]
+    pub fn get_batch_result(&self, batch: u64) -> Option<Result<(), WriteError>> {
         if batch <= self.visible_batch.load(Ordering::SeqCst) {
             return Some(Ok(()));
         }
@@ -74,6 +76,15 @@ pub struct Outcome {
     pub reply: Vec<u8>,
     /// Present if the request wrote nothing, so that no swap proves ownership. The caller must then
     /// confirm ownership (R1) with this required clock value before it replies.
+    pub confirmation: Option<u64>,
+}
+
+/// When the reply to a request of [`crate::Namespace::try_write`] may be sent.
+#[derive(Clone, Copy, Debug)]
+pub struct Evaluated {
+    /// The batch that must be visible first, or 0.
+    pub batch: u64,
+    /// See [`Outcome::confirmation`]. If it is present, a failure of `batch` is never indeterminate.
     pub confirmation: Option<u64>,
 }
 
@@ -146,13 +157,18 @@ impl Ticket {
         })
     }
 
-    /// Waits for the result. The caller applies `write_timeout`. The future is safe to cancel.
-    pub async fn wait(&mut self) -> Result<Outcome, WriteError> {
+    /// Waits until the request needs no further read. The future is safe to cancel.
+    pub async fn wait_until_evaluated(&mut self) {
         if let Stage::Loading(receiver) = &mut self.stage {
             // The sender is dropped only when the namespace is fenced before the evaluation.
             self.stage =
                 Stage::Evaluated(receiver.await.unwrap_or_else(|_| WriteError::NotOwner.into()));
         }
+    }
+
+    /// Waits for the result. The caller applies `write_timeout`. The future is safe to cancel.
+    pub async fn wait(&mut self) -> Result<Outcome, WriteError> {
+        self.wait_until_evaluated().await;
         if let Stage::Evaluated(evaluation) = &self.stage {
             let _ = self.progress.wait_for_batch(evaluation.batch).await;
         }

@@ -2,40 +2,80 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use hashbrown::HashTable;
-use hashbrown::hash_table::Entry as TableEntry;
-use tierkv_format::hash::HashPatch;
+use tierkv_cache::OwnedRow;
 use tierkv_format::key::get_table_hash;
-use tierkv_format::record::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
-use tierkv_format::{Expiry, Key, Record, RecordKind};
+use tierkv_format::record::{MAX_KEY_BYTES, MAX_VALUE_BYTES, RecordPatch};
+use tierkv_format::{Expiry, Key, Record, RecordKind, RecordRef};
+use tierkv_runtime::MemoryPool;
 
+use super::batch::get_memory_bytes;
 use super::deletions::Deletions;
 use crate::clock::TimeBounds;
 use crate::expiry::TransactionTime;
 use crate::ledger::Ledger;
 
+/// The first versions are searched linearly, so most transactions need no index.
+const UNINDEXED_VERSION_COUNT: usize = 8;
+/// A larger transaction is compared with the free memory of the write queue as it grows.
+const MAX_UNCHECKED_BYTES: usize = 1 << 20;
+
+pub(super) enum Content {
+    Record(Record),
+    /// A written record, in the allocation that the row index will hold.
+    Row(OwnedRow),
+    /// The patch waits until the batch can give up its reference to the record's buffer.
+    Patched(Record, RecordPatch),
+}
+
 pub(super) struct Version {
-    pub record: Record,
-    /// A change to `record` that waits until the queue can give up its reference to the buffer.
-    pub patch: Option<Box<HashPatch>>,
+    pub content: Content,
     is_written: bool,
     /// The transaction wrote the key without reading it.
     pub is_blind: bool,
+    /// The only write is a patch, so the record may still share its buffer with the row index.
+    pub is_patch_of_input: bool,
+}
+
+impl Content {
+    /// Returns the record without its patch.
+    #[inline]
+    fn view(&self) -> RecordRef<'_> {
+        match self {
+            Self::Record(record) | Self::Patched(record, _) => record.view(),
+            Self::Row(row) => row.get_record(),
+        }
+    }
+
+    #[inline]
+    fn get_length(&self) -> usize {
+        match self {
+            Self::Patched(record, patch) => patch.get_record_length(record.view()),
+            _ => self.view().as_bytes().len(),
+        }
+    }
+
+    /// Leaves an invalid record behind.
+    fn take_record(&mut self) -> Record {
+        match std::mem::replace(self, Self::Record(Record::from_encoded(Bytes::new()))) {
+            Self::Record(record) => record,
+            Self::Row(row) => row.into_record(),
+            Self::Patched(record, patch) => record.apply_patch(&patch),
+        }
+    }
 }
 
 impl Version {
-    pub fn get_length(&self) -> usize {
-        let record = &self.record;
-        self.patch
-            .as_ref()
-            .map_or(record.as_bytes().len(), |patch| record.get_patched_length(patch))
+    #[inline]
+    pub fn get_key(&self) -> Key<'_> {
+        self.content.view().get_key()
     }
 
-    pub fn into_record(self) -> Record {
-        match self.patch {
-            Some(patch) => self.record.apply_patch(&patch),
-            None => self.record,
-        }
+    /// Returns the memory that this version needs in the write queue.
+    #[inline]
+    fn get_memory_bytes(&self) -> usize {
+        if self.is_written { get_memory_bytes(self.content.get_length()) } else { 0 }
     }
 }
 
@@ -46,8 +86,11 @@ pub struct Transaction {
     /// One for each key, in the order of first use.
     versions: Vec<Version>,
     index: HashTable<usize>,
-    /// The only version that can have a patch.
-    patched_index: Option<usize>,
+    /// The memory that the written versions need in the write queue.
+    memory_bytes: usize,
+    queue_memory: MemoryPool,
+    /// A write was dropped for lack of memory, so the request must fail.
+    pub(super) is_too_large: bool,
     pub(super) deletions: Deletions,
     pub(super) has_watch_failed: bool,
     /// Set if the caller broke a rule. The request then fails as a whole.
@@ -55,13 +98,15 @@ pub struct Transaction {
 }
 
 impl Transaction {
-    pub(super) fn new(ledger: Arc<Ledger>) -> Self {
+    pub(super) fn new(ledger: Arc<Ledger>, queue_memory: MemoryPool) -> Self {
         Self {
             slot: 0,
             time: TransactionTime::default(),
             versions: Vec::new(),
             index: HashTable::new(),
-            patched_index: None,
+            memory_bytes: 0,
+            queue_memory,
+            is_too_large: false,
             deletions: Deletions::new(ledger),
             has_watch_failed: false,
             misuse: None.into(),
@@ -79,46 +124,63 @@ impl Transaction {
         }
         self.versions.clear();
         self.index.clear();
-        self.patched_index = None;
+        (self.memory_bytes, self.is_too_large) = (0, false);
         self.deletions.reset();
         self.has_watch_failed = false;
         self.misuse.set(None);
     }
 
     /// Records the current version of a key that the request reads.
+    #[inline]
     pub(super) fn add_read(&mut self, record: Record) {
-        self.set_version(record, false);
+        self.set_version(Content::Record(record), false);
     }
 
     pub(super) fn add_write(&mut self, record: Record) {
-        self.set_version(record, true);
+        self.set_version(Content::Record(record), true);
     }
 
-    fn set_version(&mut self, record: Record, is_written: bool) {
-        let (versions, key) = (&mut self.versions, record.get_key());
-        let is_match = |index: &usize| versions[*index].record.get_key() == key;
-        let get_hash = |index: &usize| get_table_hash(versions[*index].record.get_position());
-        match self.index.entry(get_table_hash(key.position), is_match, get_hash) {
-            TableEntry::Occupied(occupied) => {
-                let version = &mut versions[*occupied.get()];
-                *version = Version { record, patch: None, is_written, is_blind: version.is_blind };
-            }
-            TableEntry::Vacant(vacant) => {
-                vacant.insert(versions.len());
-                versions.push(Version { record, patch: None, is_written, is_blind: is_written });
-            }
+    #[inline]
+    fn set_version(&mut self, content: Content, is_written: bool) {
+        let mut version =
+            Version { content, is_written, is_blind: is_written, is_patch_of_input: false };
+        self.memory_bytes += version.get_memory_bytes();
+        if let Some(index) = self.try_find_version(version.get_key()) {
+            self.memory_bytes -= self.versions[index].get_memory_bytes();
+            version.is_blind = self.versions[index].is_blind;
+            self.versions[index] = version;
+            return;
+        }
+        self.versions.push(version);
+        if self.versions.len() > UNINDEXED_VERSION_COUNT {
+            let get_hash = |index: &usize| get_table_hash(self.versions[*index].get_key().position);
+            let index = self.versions.len() - 1;
+            self.index.insert_unique(get_hash(&index), index, get_hash);
         }
     }
 
-    pub(super) fn list_writes(&self) -> impl Iterator<Item = &Version> {
-        self.versions.iter().filter(|version| version.is_written)
+    /// Returns the memory that the writes need in the write queue.
+    #[inline]
+    pub(super) fn get_memory_bytes(&self) -> usize {
+        self.memory_bytes
     }
 
+    #[inline]
     pub(super) fn has_writes(&self) -> bool {
-        self.list_writes().next().is_some()
+        self.memory_bytes > 0
     }
 
-    /// Ends the transaction. The records were never cloned, which would cost an allocation each.
+    /// Short commands can create large rows, so the limit is checked before each write.
+    #[inline]
+    fn has_memory_for_write(&mut self) -> bool {
+        let pool = &self.queue_memory;
+        self.is_too_large |= self.memory_bytes > MAX_UNCHECKED_BYTES
+            && self.memory_bytes + pool.get_used_bytes() / 2 > pool.get_limit_bytes();
+        !self.is_too_large
+    }
+
+    /// Ends the transaction.
+    #[inline]
     pub(super) fn take_writes(&mut self) -> impl Iterator<Item = Version> {
         self.index.clear();
         self.versions.drain(..).filter(|version| version.is_written)
@@ -134,9 +196,16 @@ impl Transaction {
         self.has_watch_failed
     }
 
+    #[inline]
     fn try_find_version(&self, key: Key<'_>) -> Option<usize> {
-        let is_match = |index: &usize| self.versions[*index].record.get_key() == key;
-        self.index.find(get_table_hash(key.position), is_match).copied()
+        let is_match = |index: &usize| self.versions[*index].get_key() == key;
+        let mut first_indexes = 0..self.versions.len().min(UNINDEXED_VERSION_COUNT);
+        match first_indexes.find(is_match) {
+            None if !self.index.is_empty() => {
+                self.index.find(get_table_hash(key.position), is_match).copied()
+            }
+            index => index,
+        }
     }
 
     pub(super) fn has_version(&self, key: Key<'_>) -> bool {
@@ -146,6 +215,7 @@ impl Transaction {
     /// Keeps the written record of `key`, if there is one, out of the batch.
     pub(super) fn cancel_write(&mut self, key: Key<'_>) {
         if let Some(index) = self.try_find_version(key) {
+            self.memory_bytes -= self.versions[index].get_memory_bytes();
             self.versions[index].is_written = false;
         }
     }
@@ -159,36 +229,46 @@ impl Transaction {
     }
 
     /// Returns the live record of a key that is in the request's `read_keys`, or that it has written.
-    pub fn get(&self, key: Key<'_>) -> Option<&Record> {
-        let version = &self.versions[self.find_version(key)?];
-        if version.patch.is_some() {
-            self.misuse.set(Some("a command read a key before `apply_patch`"));
+    pub fn get(&self, key: Key<'_>) -> Option<RecordRef<'_>> {
+        let content = &self.versions[self.find_version(key)?].content;
+        if let Content::Patched(..) = content {
+            self.misuse.set(Some("a command read a patched key without `share_record`"));
         }
-        Some(&version.record).filter(|record| record.get_kind() != RecordKind::Tombstone)
+        Some(content.view()).filter(|record| record.get_kind() != RecordKind::Tombstone)
     }
 
-    /// Changes the hash that [`Self::get`] returned. The last patch of a transaction needs no copy
-    /// of a record that is in the open batch.
-    pub fn patch_hash(&mut self, key: Key<'_>, patch: HashPatch) {
-        self.apply_patch();
-        self.patched_index = self.find_version(key);
-        if let Some(index) = self.patched_index {
-            let version = &mut self.versions[index];
-            (version.patch, version.is_written) = (Some(Box::new(patch)), true);
+    /// Like [`Self::get`], with a result that stays valid while the transaction changes.
+    #[inline]
+    pub fn share_record(&mut self, key: Key<'_>) -> Option<Record> {
+        let index = self.find_version(key)?;
+        let content = &mut self.versions[index].content;
+        if content.view().get_kind() == RecordKind::Tombstone {
+            return None;
+        } else if let Content::Record(record) = content {
+            return Some(record.clone());
         }
+        let record = content.take_record();
+        *content = Content::Record(record.clone());
+        Some(record)
     }
 
-    /// Makes the result of [`Self::patch_hash`] readable.
-    pub fn apply_patch(&mut self) {
-        if let Some(index) = self.patched_index.take() {
-            let is_blind = self.versions[index].is_blind;
-            let record = self.versions.swap_remove(index).into_record();
-            self.versions.push(Version { record, patch: None, is_written: true, is_blind });
-            let last_index = self.versions.len() - 1;
-            self.versions.swap(index, last_index);
+    /// Changes the record that [`Self::share_record`] returned. If this is the transaction's only
+    /// write to a key of the open batch, the record is not copied.
+    pub fn patch_record(&mut self, key: Key<'_>, patch: RecordPatch) {
+        let Some(index) = self.find_version(key).filter(|_| self.has_memory_for_write()) else {
+            return;
+        };
+        if matches!(&patch, RecordPatch::Field(patch) if patch.get_new_length() > MAX_VALUE_BYTES) {
+            return self.misuse.set(Some("a command wrote beyond a size limit"));
         }
+        let version = &mut self.versions[index];
+        self.memory_bytes -= version.get_memory_bytes();
+        version.content = Content::Patched(version.content.take_record(), patch);
+        version.is_patch_of_input = !std::mem::replace(&mut version.is_written, true);
+        self.memory_bytes += version.get_memory_bytes();
     }
 
+    #[inline]
     pub fn put(&mut self, key: Key<'_>, kind: RecordKind, expiry: Expiry, value: &[u8]) {
         if key.get_slot() != self.slot
             || key.bytes.len() > MAX_KEY_BYTES
@@ -198,12 +278,15 @@ impl Transaction {
                 .misuse
                 .set(Some("a command wrote outside its slot or beyond a size limit"));
         }
-        if kind != RecordKind::Tombstone {
+        if !self.has_memory_for_write() {
+            return;
+        } else if kind != RecordKind::Tombstone {
             self.cancel_key_entry(key);
         }
-        let record = Record::new(key, kind, expiry, value);
-        match record.view().apply_expiry(self.get_time_ms()) {
-            Ok(pruned) => self.add_write(pruned.map_or(record, |(pruned, _)| pruned)),
+        let row = OwnedRow::new(key, kind, expiry, value);
+        match row.get_record().apply_expiry(self.get_time_ms()) {
+            Ok(None) => self.set_version(Content::Row(row), true),
+            Ok(Some((pruned, _))) => self.add_write(pruned),
             Err(_) => self.misuse.set(Some("a command wrote a malformed hash")),
         }
     }

@@ -95,7 +95,9 @@ impl WatchRegistry {
 
     #[inline]
     pub fn mark_changed(&mut self, position: Position) {
-        if let Some(flag) = self.flags.remove(&position).and_then(|flag| flag.upgrade()) {
+        if !self.flags.is_empty()
+            && let Some(flag) = self.flags.remove(&position).and_then(|flag| flag.upgrade())
+        {
             flag.store(true, Ordering::Relaxed);
         }
     }

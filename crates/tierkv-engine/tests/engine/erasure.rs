@@ -53,6 +53,7 @@ async fn erasure_is_pending_while_a_reader_or_a_peer_may_hold_a_copy() {
     let node = cluster.take_over().await;
     node.set("key", "MARKER").await;
     node.namespace.flush_memtable().await.unwrap();
+    node.evict_rows();
     let paused_read = node.start_get("key");
     node.delete("key").await;
     let receipt_ms = node.namespace.get_time_ms();

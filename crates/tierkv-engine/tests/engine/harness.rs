@@ -155,6 +155,14 @@ pub async fn get_reply(mut ticket: Ticket) -> Result<String, WriteError> {
 }
 
 impl Node {
+    /// Removes the flushed rows from RAM.
+    pub fn evict_rows(&self) {
+        let cache = self.engine.get_row_cache();
+        let capacity_bytes = cache.get_statistics().capacity_bytes;
+        cache.set_capacity(0);
+        cache.set_capacity(capacity_bytes);
+    }
+
     pub fn hash_key<'a>(&self, key: &'a str) -> Key<'a> {
         self.engine.get_cluster_record().get_hasher().hash_key(key.as_bytes())
     }

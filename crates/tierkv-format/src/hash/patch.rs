@@ -82,14 +82,12 @@ impl HashPatch {
         self.new_length
     }
 
-    /// Changes the encoded hash at `bytes[start..]`.
+    /// Changes the encoded hash in the first `old_length` bytes of `hash`, which has room for the result.
     ///
     /// # Panics
-    /// If its length is not that of the hash from which the patch was created.
-    pub(crate) fn apply(&self, bytes: &mut Vec<u8>, start: usize) {
-        assert_eq!(bytes.len() - start, self.old_length, "the patch is for another hash");
-        bytes.resize(start + self.old_length.max(self.new_length), 0);
-        let hash = &mut bytes[start..];
+    /// If `old_length` is not that of the hash from which the patch was created.
+    pub(crate) fn apply(&self, hash: &mut [u8], old_length: usize) {
+        assert_eq!(old_length, self.old_length, "the patch is for another hash");
         if self.entry_growth != 0 {
             for offset in hash[self.later_offsets.clone()].as_chunks_mut().0 {
                 *offset = u32::from_le_bytes(*offset).wrapping_add(self.entry_growth).to_le_bytes();
@@ -115,7 +113,6 @@ impl HashPatch {
             }
             hash[new_start..new_end].copy_from_slice(new_bytes);
         }
-        bytes.truncate(start + self.new_length);
     }
 }
 
@@ -124,6 +121,7 @@ mod tests {
     use proptest::prelude::*;
 
     use crate::hash::{HashEditor, HashEntry, HashView};
+    use crate::record::RecordPatch;
     use crate::{Expiry, Key, Record, RecordKind};
 
     fn create_record(hash: &[u8]) -> Record {
@@ -162,7 +160,7 @@ mod tests {
                 prop_assert_eq!(patch.is_some(), is_changed && stays_indexed);
                 let expected = create_record(&encoded.bytes);
                 let (former, former_bytes) = (is_shared.then(|| record.clone()), record.as_bytes().to_vec());
-                record = patch.map_or(expected.clone(), |patch| record.apply_patch(&patch));
+                record = patch.map_or(expected.clone(), |patch| record.apply_patch(&RecordPatch::Field(patch.into())));
                 prop_assert!(record == expected);
                 prop_assert!(former.is_none_or(|former| former.as_bytes() == former_bytes));
             }

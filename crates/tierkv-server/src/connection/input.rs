@@ -163,7 +163,7 @@ impl Input {
         if self.next_index < self.window.len() {
             return Ok(true);
         }
-        self.parse_window(is_authenticated, server);
+        self.parse_window(is_authenticated, server, cache_guard);
         // The buckets were prefetched during parsing, and give the addresses of the rows.
         for position in self.window.iter().filter_map(|request| request.first_position) {
             server.engine.get_row_cache().prefetch_row(cache_guard, position);
@@ -175,7 +175,7 @@ impl Input {
     }
 
     #[inline]
-    fn parse_window(&mut self, is_authenticated: bool, server: &Server) {
+    fn parse_window(&mut self, is_authenticated: bool, server: &Server, cache_guard: &Guard<'_>) {
         self.window.clear();
         self.next_index = 0;
         self.parser.release_frames();
@@ -207,7 +207,7 @@ impl Input {
                 if let Some(key) = command.get_keys(arguments).next() {
                     let key = server.key_hasher.hash_key(key);
                     parsed.first_position = Some(key.position);
-                    server.engine.get_row_cache().prefetch(key.position);
+                    server.engine.get_row_cache().prefetch(cache_guard, key.position);
                 }
             }
             self.window.push(parsed);

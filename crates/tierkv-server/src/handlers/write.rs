@@ -10,7 +10,7 @@ use tierkv_commands::{
     Protocol, ReplyWriter, Role, execute,
 };
 use tierkv_engine::{Admission, Outcome, Ticket, Transaction, Watch, WriteError, WriteRequest};
-use tierkv_format::hash::HashPatch;
+use tierkv_format::record::RecordPatch;
 use tierkv_format::{Expiry, Key, KeyHasher, OwnedKey, Position, Record, RecordKind, RequestId};
 use tierkv_runtime::{MemoryPool, Reservation};
 use tokio::time::{Instant, timeout_at};
@@ -188,16 +188,15 @@ impl Keyspace for TransactionKeyspace<'_> {
     }
 
     fn get(&mut self, key: &[u8]) -> Option<Record> {
-        self.transaction.apply_patch();
-        self.transaction.get(self.hash_key(key)).cloned()
+        self.transaction.share_record(self.hash_key(key))
     }
 
     fn put(&mut self, key: &[u8], kind: RecordKind, expiry: Expiry, value: &[u8]) {
         self.transaction.put(self.hash_key(key), kind, expiry, value);
     }
 
-    fn patch_hash(&mut self, key: &[u8], patch: HashPatch) {
-        self.transaction.patch_hash(self.hash_key(key), patch);
+    fn patch_record(&mut self, key: &[u8], patch: RecordPatch) {
+        self.transaction.patch_record(self.hash_key(key), patch);
     }
 
     fn delete(&mut self, key: &[u8]) {

@@ -92,7 +92,8 @@ pub async fn measure_hit_ratio(arguments: Arguments) {
     while fixture.tree.warm_up_step().await.unwrap() {}
 
     let (row_cache, context) = (fixture.row_cache.clone(), fixture.context.clone());
-    let (generation, mut random) = (row_cache.create_generation(), SmallRng::seed_from_u64(1));
+    let row_index = row_cache.create_index(tierkv_format::SlotMap::new(1), 0, 0, false);
+    let (mut batch, mut flushed_batch, mut random) = (0, 0, SmallRng::seed_from_u64(1));
     let zipf = Zipf::new(row_count as f64, arguments.zipf_exponent).unwrap();
     let swap_probability = arguments.turnover_count * row_count as f64 / 2.0 / read_count as f64;
     let mut rows_by_rank: Vec<_> = (0..row_count).collect();
@@ -114,13 +115,19 @@ pub async fn measure_hit_ratio(arguments: Arguments) {
                 let index = rows_by_rank[zipf.sample(&mut random) as usize - 1];
                 versions[index] += 1;
                 let row = create_row(index, versions[index]);
-                row_cache.replace(generation, row.view());
+                batch += 1;
+                row_index.update(|index| {
+                    index.write(tierkv_cache::OwnedRow::from_record(row.view()), batch);
+                    index.publish(batch);
+                });
                 memtable.insert(row.get_position(), row);
                 memtable_bytes += row_bytes;
             }
             if memtable_bytes >= segment_bytes {
                 memtable_bytes = 0;
                 fixture.flush(std::mem::take(&mut memtable).into_values().collect()).await;
+                row_index.update(|index| index.set_flushed_batch(batch));
+                flushed_batch = batch;
                 while let Some(compaction) = fixture.tree.plan_compaction(&[]) {
                     while fixture.run_step(&compaction).await {}
                 }
@@ -131,12 +138,12 @@ pub async fn measure_hit_ratio(arguments: Arguments) {
                 u64::from(std::mem::take(&mut is_moved[rank]) || rank >= ideal_count);
             let expected = create_row(rows_by_rank[rank], versions[rows_by_rank[rank]]);
             let key = expected.get_key();
-            if row_cache.get(&row_cache.pin(), generation, key).is_none() {
-                if !memtable.contains_key(&key.position) {
-                    let row = fixture.tree.get(key, create_deadline()).await.unwrap();
-                    assert_eq!(row.as_ref(), Some(&expected));
-                }
-                row_cache.insert(generation, expected.view());
+            if row_index.read(&row_cache.pin()).get(key).into_row().is_none() {
+                let row = fixture.tree.get(key, create_deadline()).await.unwrap();
+                assert_eq!(row.as_ref(), Some(&expected));
+                let version =
+                    row_index.read(&row_cache.pin()).validate_runs(flushed_batch).unwrap();
+                row_cache.fill(&row_index, version, expected.view());
             }
             if read_index % READS_PER_CACHE_FLUSH == 0 {
                 // At the 10,000 reads/s of a node in the reference deployment.

@@ -42,6 +42,7 @@ define_tests! {
     absent_delete_has_no_entry: History, [];
     accept_unregistered_sender: Reply, [CopiedBucket];
     ack_before_publish: History, [Crash];
+    complete_after_eviction: History, [];
     discard_following_logs: History, [OverwrittenHead];
     drop_any_tombstone: History, [];
     early_confirmation: History, [PauseAndIsolate];

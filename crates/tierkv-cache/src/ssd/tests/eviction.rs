@@ -54,15 +54,15 @@ async fn backfill_keeps_rows_that_are_read_from_either_tier() {
     write_segment(&cache, ssd_id, &ssd_rows, 1).await;
     write_segment(&cache, ram_id, &ram_rows, 1).await;
     count_hits(&cache, ssd_id, &ssd_rows).await;
-    let generation = row_cache.create_generation();
+    let index = row_cache.create_index(tierkv_format::SlotMap::new(1), 0, 0, false);
     for row in &ram_rows[..500] {
-        row_cache.insert(generation, row.view());
-        row_cache.get(&row_cache.pin(), generation, row.get_key()).unwrap();
+        row_cache.fill(&index, Default::default(), row.view());
+        index.read(&row_cache.pin()).get(row.get_key()).into_row().unwrap();
     }
     // These rows are hot in RAM too, but in a newer version.
     for row in create_rows(ssd_id, 20_500..21_000, 100) {
-        row_cache.insert(generation, row.view());
-        row_cache.get(&row_cache.pin(), generation, row.get_key()).unwrap();
+        row_cache.fill(&index, Default::default(), row.view());
+        index.read(&row_cache.pin()).get(row.get_key()).into_row().unwrap();
     }
     run_backfill(&cache, &disk).await;
     assert_eq!(count_hits(&cache, ssd_id, &ssd_rows).await, 1000);

@@ -1,0 +1,335 @@
+//! One version of a row: a single reference-counted allocation with a header and an encoded record.
+//!
+//! [`OwnedRow`] is the only pointer to its version, [`SharedRow`] holds one reference, and [`Row`] is
+//! borrowed.
+
+use std::alloc::{self, Layout};
+use std::marker::PhantomData;
+use std::mem::ManuallyDrop;
+use std::ptr::{self, NonNull};
+use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed};
+
+use bytes::Bytes;
+use tierkv_format::record::{RecordHeader, RecordPatch};
+use tierkv_format::{Expiry, Key, Record, RecordKind, RecordRef};
+
+use super::buckets::prefetch_line;
+use super::sync::AtomicU32;
+
+/// Copying a longer record costs more than sharing it.
+const MAX_COPIED_BYTES: usize = 256;
+/// Debug builds write this batch into a version before they free it.
+const FREED_BATCH: u64 = u64::MAX;
+
+#[repr(C, align(8))]
+struct Header {
+    /// The version that this one replaced. It dangles once the table has released that version.
+    previous: Option<Link>,
+    batch: u64,
+    reference_count: AtomicU32,
+    record_length: u32,
+    allocated_bytes: u32,
+    /// The writer's label, shifted left by one bit. Bit 0 is set if `previous` holds a reference.
+    label: u32,
+}
+
+/// A pointer that keeps nothing alive.
+#[derive(Clone, Copy)]
+pub(super) struct Link(NonNull<Header>);
+
+impl Link {
+    #[inline]
+    pub fn from_address(address: usize) -> Option<Self> {
+        NonNull::new(ptr::with_exposed_provenance_mut(address)).map(Self)
+    }
+
+    fn get_address(self) -> usize {
+        self.0.as_ptr().expose_provenance()
+    }
+
+    fn get_record_pointer(self) -> *mut u8 {
+        self.0.as_ptr().wrapping_add(1).cast()
+    }
+
+    /// Returns the newest version of this chain whose batch is at most `batch`. It reads only
+    /// `batch` and `previous` of the later versions, which a patch does not write.
+    ///
+    /// # Safety
+    /// Those versions are allocated during `'a`, and the result is not patched during `'a`.
+    #[inline]
+    pub unsafe fn find_version<'a>(mut self, batch: u64) -> Option<Row<'a>> {
+        loop {
+            let header = self.0.as_ptr();
+            // SAFETY: The caller guarantees it.
+            unsafe {
+                debug_assert!((*header).batch != FREED_BATCH, "a freed version was read");
+                if (*header).batch <= batch {
+                    return Some(self.borrow());
+                }
+                self = (*header).previous?;
+            }
+        }
+    }
+
+    /// # Safety
+    /// The version is neither freed nor patched during `'a`.
+    #[inline]
+    pub unsafe fn borrow<'a>(self) -> Row<'a> {
+        Row(self, PhantomData)
+    }
+
+    /// # Safety
+    /// The caller gives up the reference that [`OwnedRow::into_address`] returned.
+    pub unsafe fn take_reference(self) -> SharedRow {
+        SharedRow(self)
+    }
+
+    /// Applies `patch` in place. Returns false if the version is shared or has the wrong size.
+    ///
+    /// # Safety
+    /// The caller holds a reference, and no [`Row`] of this version exists.
+    pub unsafe fn try_patch(self, patch: &RecordPatch) -> bool {
+        // SAFETY: The caller's reference keeps the version allocated.
+        let is_unique = unsafe { self.borrow() }.get_header().reference_count.load(Acquire) == 1;
+        is_unique && ManuallyDrop::new(OwnedRow(SharedRow(self))).try_patch(patch)
+    }
+}
+
+/// A version that is allocated and immutable during `'a`.
+#[derive(Clone, Copy)]
+pub struct Row<'a>(Link, PhantomData<&'a [u8]>);
+
+impl<'a> Row<'a> {
+    #[inline]
+    fn get_header(self) -> &'a Header {
+        // SAFETY: This is the invariant of the type.
+        let header = unsafe { self.0.0.as_ref() };
+        debug_assert!(header.batch != FREED_BATCH, "a freed version was read");
+        header
+    }
+
+    #[inline]
+    pub fn get_record(self) -> RecordRef<'a> {
+        let length = self.get_header().record_length as usize;
+        // SAFETY: `record_length` initialized bytes follow the header.
+        RecordRef::from_encoded(unsafe {
+            std::slice::from_raw_parts(self.0.get_record_pointer(), length)
+        })
+    }
+
+    /// Returns the batch that wrote this version, or the flushed batch at which it was loaded.
+    #[inline]
+    pub fn get_batch(self) -> u64 {
+        self.get_header().batch
+    }
+
+    /// Returns the value of [`OwnedRow::set_label`].
+    #[inline]
+    pub fn get_label(self) -> usize {
+        self.get_header().label as usize >> 1
+    }
+
+    /// Returns the version as it was written, if this one is a copy without its expired data.
+    #[inline]
+    pub fn get_original(self) -> Option<Self> {
+        let header = self.get_header();
+        // SAFETY: This version holds a reference to the original, which is published.
+        header.previous.filter(|_| header.label & 1 == 1).map(|link| unsafe { link.borrow() })
+    }
+
+    /// Returns the heap memory that this version retains.
+    #[inline]
+    pub fn get_charged_bytes(self) -> usize {
+        let get_bytes = |row: Self| row.get_header().allocated_bytes as usize;
+        get_bytes(self) + self.get_original().map_or(0, get_bytes)
+    }
+
+    #[inline]
+    pub fn share(self) -> SharedRow {
+        if self.get_header().reference_count.fetch_add(1, Relaxed) > u32::MAX / 2 {
+            std::process::abort();
+        }
+        SharedRow(self.0)
+    }
+
+    /// Copies a short record, and shares a long one.
+    pub fn to_record(self) -> Record {
+        match self.get_record() {
+            record if record.as_bytes().len() <= MAX_COPIED_BYTES => record.to_record(),
+            _ => Record::from_encoded(Bytes::from_owner(self.share())),
+        }
+    }
+}
+
+/// A reference to an immutable version.
+pub struct SharedRow(Link);
+
+// SAFETY: The version is immutable while it is shared, and its reference count is atomic.
+unsafe impl Send for SharedRow {}
+// SAFETY: As for `Send`.
+unsafe impl Sync for SharedRow {}
+
+impl SharedRow {
+    #[inline]
+    pub fn view(&self) -> Row<'_> {
+        // SAFETY: This reference keeps the version allocated, and prevents a patch by another holder.
+        unsafe { self.0.borrow() }
+    }
+
+    #[inline]
+    pub fn prefetch(&self) {
+        prefetch_line(self.0.get_address());
+    }
+}
+
+impl AsRef<[u8]> for SharedRow {
+    fn as_ref(&self) -> &[u8] {
+        self.view().get_record().as_bytes()
+    }
+}
+
+impl Drop for SharedRow {
+    #[inline]
+    fn drop(&mut self) {
+        let pointer = self.0.0.as_ptr();
+        // SAFETY: This reference keeps the version allocated until the decrement. After the last
+        // one, no other pointer is used again, and `allocated_bytes` gives the layout.
+        unsafe {
+            let count = &(*pointer).reference_count;
+            if count.load(Acquire) != 1 && count.fetch_sub(1, AcqRel) != 1 {
+                return;
+            }
+            let Header { previous, allocated_bytes, label, .. } = pointer.read();
+            let _original = previous.filter(|_| label & 1 == 1).map(Self);
+            if cfg!(debug_assertions) {
+                (&raw mut (*pointer).batch).write_volatile(FREED_BATCH);
+            }
+            alloc::dealloc(pointer.cast(), create_layout(allocated_bytes as usize));
+        }
+    }
+}
+
+#[inline]
+fn create_layout(byte_count: usize) -> Layout {
+    Layout::from_size_align(byte_count, align_of::<Header>()).expect("a version is below 4 GiB")
+}
+
+/// Returns the allocator's size class for a record: four classes for each power of two.
+#[inline]
+fn get_class_bytes(record_length: usize) -> usize {
+    let length = size_of::<Header>() + record_length;
+    let mask = (length.next_power_of_two() / 8).clamp(16, 64 << 10) - 1;
+    (length + mask) & !mask
+}
+
+/// A version that is in no index yet.
+pub struct OwnedRow(SharedRow);
+
+impl OwnedRow {
+    /// `parts` form an encoded record.
+    #[inline]
+    fn allocate<const COUNT: usize>(parts: [&[u8]; COUNT], min_capacity_bytes: usize) -> Self {
+        let record_length: usize = parts.iter().map(|part| part.len()).sum();
+        let layout = create_layout(get_class_bytes(record_length.max(min_capacity_bytes)));
+        let header = Header {
+            previous: None,
+            batch: 0,
+            reference_count: AtomicU32::new(1),
+            record_length: record_length as u32,
+            allocated_bytes: layout.size().try_into().expect("a version is below 4 GiB"),
+            label: 0,
+        };
+        // SAFETY: `layout` is not empty, and has room for the header and all parts.
+        unsafe {
+            let pointer = NonNull::new(alloc::alloc(layout).cast::<Header>());
+            let link = Link(pointer.unwrap_or_else(|| alloc::handle_alloc_error(layout)));
+            link.0.write(header);
+            let mut target = link.get_record_pointer();
+            for part in parts {
+                ptr::copy_nonoverlapping(part.as_ptr(), target, part.len());
+                target = target.add(part.len());
+            }
+            Self(SharedRow(link))
+        }
+    }
+
+    /// Takes the arguments of [`Record::new`].
+    #[inline]
+    pub fn new(key: Key<'_>, kind: RecordKind, expiry: Expiry, value: &[u8]) -> Self {
+        let header = RecordHeader::new(key, kind, expiry, value.len());
+        Self::allocate([header.as_bytes(), key.bytes, value], 0)
+    }
+
+    #[inline]
+    pub fn from_record(record: RecordRef<'_>) -> Self {
+        Self::allocate([record.as_bytes()], 0)
+    }
+
+    pub fn from_patched_record(record: RecordRef<'_>, patch: &RecordPatch) -> Self {
+        let mut row = Self::allocate([record.as_bytes()], patch.get_record_length(record));
+        assert!(row.try_patch(patch), "the allocation has the size class of the patch");
+        row
+    }
+
+    /// Returns false if the patch needs another size class.
+    fn try_patch(&mut self, patch: &RecordPatch) -> bool {
+        let record = self.get_record();
+        let (old_length, new_length) = (record.as_bytes().len(), patch.get_record_length(record));
+        let buffer_length = old_length.max(new_length);
+        let class_bytes = get_class_bytes(buffer_length);
+        let allocated_bytes = self.0.view().get_header().allocated_bytes as usize;
+        if !(class_bytes..=class_bytes * 3 / 2).contains(&allocated_bytes) {
+            return false;
+        }
+        let link = self.0.0;
+        // SAFETY: No other pointer reads the record or its length. The allocation has room for
+        // `buffer_length` bytes, and those after `old_length` are initialized first.
+        unsafe {
+            let start = link.get_record_pointer();
+            start.add(old_length).write_bytes(0, buffer_length - old_length);
+            patch.apply(std::slice::from_raw_parts_mut(start, buffer_length), old_length);
+            (*link.0.as_ptr()).record_length = new_length as u32;
+        }
+        true
+    }
+
+    #[inline]
+    pub fn get_record(&self) -> RecordRef<'_> {
+        self.0.view().get_record()
+    }
+
+    pub fn into_record(self) -> Record {
+        Record::from_encoded(Bytes::from_owner(self.0))
+    }
+
+    #[inline]
+    fn get_header_mut(&mut self) -> &mut Header {
+        // SAFETY: This is the only pointer to the version.
+        unsafe { self.0.0.0.as_mut() }
+    }
+
+    /// Stores a number below 2^31 for the writer.
+    #[inline]
+    pub fn set_label(&mut self, label: usize) {
+        self.get_header_mut().label = (label * 2).try_into().expect("a label is below 2^31");
+    }
+
+    /// Links `previous` without keeping it alive.
+    #[inline]
+    pub(super) fn set_previous(&mut self, previous: Option<Row<'_>>) {
+        let header = self.get_header_mut();
+        (header.previous, header.label) = (previous.map(|row| row.0), header.label & !1);
+    }
+
+    pub(super) fn set_original(&mut self, original: SharedRow) {
+        let header = self.get_header_mut();
+        (header.previous, header.label) = (Some(ManuallyDrop::new(original).0), 1);
+    }
+
+    /// Returns an 8-byte aligned address that holds one reference.
+    #[inline]
+    pub(super) fn into_address(mut self, batch: u64) -> usize {
+        self.get_header_mut().batch = batch;
+        ManuallyDrop::new(self).0.0.get_address()
+    }
+}

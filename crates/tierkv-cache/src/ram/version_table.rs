@@ -1,0 +1,602 @@
+//! A hash table of version chains, with lock-free readers and one locked writer at a time.
+//!
+//! A slot points to the newest version of a key, and each version to the one that it replaced. A
+//! reader follows the chain to the first version that is published. The table grows by extendible
+//! hashing: one segment of at most 16 KiB is rebuilt at a time.
+//!
+//! Invariants, on which memory safety depends:
+//! - Each version has one owner: a slot, a [`ReplacedRows`] list, or [`Garbage`].
+//! - The batches of a chain never increase.
+//! - A version that batch B replaced becomes garbage only once B is published and not held. A reader
+//!   loads the published batch under its guard, so it either stops before that version or has a guard
+//!   from before the version became garbage.
+//! - Only an unpublished version is patched, and under the lock.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
+
+use crossbeam_utils::CachePadded;
+use tierkv_format::key::get_table_hash;
+use tierkv_format::record::RecordPatch;
+use tierkv_format::{Key, Position};
+
+use super::buckets::{Bucket, Buckets, CACHE_LINE_BYTES, Slot, SlotIndex, prefetch_line};
+use super::reclaim::{Guard, Reclaimer};
+use super::sync::{AtomicU64, AtomicUsize, Mutex};
+use super::version::{Link, OwnedRow, Row, SharedRow};
+
+const MAX_SEGMENT_BUCKET_COUNT: usize = 256;
+const MAX_ENTRIES_PER_BUCKET: usize = 5;
+/// The directory does not double below this average, so that colliding hashes cannot enlarge it.
+const MIN_ENTRIES_PER_DIRECTORY_ENTRY: usize = 64;
+const MAX_PREFETCH_LINE_COUNT: usize = 10;
+/// Rows are freed in groups of this size, which take a few microseconds each.
+const GROUP_ROW_COUNT: usize = 128;
+const GROUP_BYTES: usize = 128 << 10;
+/// A commit releases replaced versions beyond this size itself. Later writes release the rest.
+const MAX_UNRELEASED_BYTES: usize = 512 << 10;
+const MAX_ROWS_RELEASED_BY_COMMIT: usize = 2048;
+/// The position of the directory's depth in its packed address.
+const DEPTH_SHIFT: u32 = 56;
+
+/// Memory that new readers cannot reach. Dropping it frees it.
+#[derive(Default)]
+struct Garbage {
+    rows: Vec<SharedRow>,
+    bucket_arrays: Vec<Vec<Bucket>>,
+    directories: Vec<Vec<AtomicUsize>>,
+    byte_count: usize,
+}
+
+impl Garbage {
+    fn is_full(&self) -> bool {
+        self.rows.len() >= GROUP_ROW_COUNT || self.byte_count >= GROUP_BYTES
+    }
+
+    fn add_row(&mut self, row: SharedRow) {
+        self.byte_count += row.view().get_charged_bytes();
+        self.rows.push(row);
+    }
+}
+
+impl Drop for Garbage {
+    fn drop(&mut self) {
+        self.rows.iter().for_each(SharedRow::prefetch);
+    }
+}
+
+/// Versions that were replaced by batches up to `batch`.
+struct ReplacedRows {
+    batch: u64,
+    rows: Garbage,
+}
+
+/// The entries whose hashes start with the `depth` high bits of `prefix`.
+struct Segment {
+    buckets: Vec<Bucket>,
+    prefix: u64,
+    depth: u32,
+    entry_count: usize,
+}
+
+#[derive(Default)]
+struct Content {
+    /// The packed bucket array for each hash prefix.
+    directory: Vec<AtomicUsize>,
+    /// The index in `segments` for each hash prefix.
+    segment_indexes: Vec<u32>,
+    segments: Vec<Segment>,
+    entry_count: usize,
+    bucket_count: usize,
+    replaced: VecDeque<ReplacedRows>,
+    replaced_bytes: usize,
+    held_batch: Option<u64>,
+    /// The table is empty for good, so no replaced version is reachable.
+    is_discarded: bool,
+    garbage: Garbage,
+}
+
+impl Drop for Content {
+    fn drop(&mut self) {
+        for segment in &self.segments {
+            for (_, slot) in Buckets(&segment.buckets).iter_slots() {
+                // SAFETY: Readers borrow the table, so none remains, and the slot is not used again.
+                drop(unsafe { get_link(slot).take_reference() });
+            }
+        }
+    }
+}
+
+/// What readers load. Writes to it are rare.
+struct Root {
+    packed_directory: AtomicUsize,
+    published_batch: AtomicU64,
+}
+
+/// `State` is the caller's data under the same lock.
+pub(super) struct VersionTable<State> {
+    root: Root,
+    reclaimer: Arc<Reclaimer>,
+    locked: CachePadded<Mutex<(Content, State)>>,
+}
+
+#[inline]
+fn get_link(slot: Slot) -> Link {
+    Link::from_address(slot.get_address()).expect("an occupied slot has an address")
+}
+
+#[inline]
+fn get_directory_index(hash: u64, directory_length: usize) -> usize {
+    (((hash >> 32) * directory_length as u64) >> 32) as usize
+}
+
+fn create_slot(row: OwnedRow, batch: u64, frequency: u8, is_on_probation: bool) -> Slot {
+    let end_address = row.get_record().as_bytes().as_ptr_range().end.addr();
+    let address = row.into_address(batch);
+    let line_count = end_address.div_ceil(CACHE_LINE_BYTES) - address / CACHE_LINE_BYTES;
+    Slot::new(address, 0, line_count.min(MAX_PREFETCH_LINE_COUNT) as u8)
+        .with_state(frequency, is_on_probation)
+}
+
+impl<State> VersionTable<State> {
+    pub fn new(reclaimer: Arc<Reclaimer>, published_batch: u64, state: State) -> Self {
+        let root = Root { packed_directory: 0.into(), published_batch: published_batch.into() };
+        let mut content = Content::default();
+        content.segments =
+            vec![Segment { buckets: Vec::new(), prefix: 0, depth: 0, entry_count: 0 }];
+        let mut table = LockedTable { root: &root, content: &mut content };
+        table.replace_directory(vec![0.into()], vec![0]);
+        table.rebuild_segment(0, &[], 1);
+        content.garbage = Garbage::default();
+        Self { root, reclaimer, locked: CachePadded::new(Mutex::new((content, state))) }
+    }
+
+    /// Returns the published state as of this call.
+    #[inline]
+    pub fn read<'a>(&'a self, guard: &'a Guard<'_>) -> TableSnapshot<'a> {
+        guard.assert_owner(&self.reclaimer);
+        TableSnapshot { root: &self.root, batch: self.root.published_batch.load(SeqCst) }
+    }
+
+    /// Runs `update` under the lock.
+    #[inline]
+    pub fn update<T>(&self, update: impl FnOnce(&mut LockedTable<'_>, &mut State) -> T) -> T {
+        let mut locked = self.locked.lock();
+        let (content, state) = &mut *locked;
+        let result = update(&mut LockedTable { root: &self.root, content }, state);
+        if content.garbage.is_full() {
+            drop(locked);
+            self.retire_garbage();
+        }
+        result
+    }
+
+    /// Hands the removed rows to the reclaimer.
+    #[inline(never)]
+    pub fn retire_garbage(&self) {
+        let mut locked = self.locked.lock();
+        if locked.0.garbage.byte_count > 0 {
+            let garbage = std::mem::take(&mut locked.0.garbage);
+            let ticket = self.reclaimer.create_ticket(garbage.byte_count);
+            drop(locked);
+            self.reclaimer.defer_drop(garbage, ticket);
+        }
+    }
+}
+
+/// The versions through one published batch. A guard lives during `'a`.
+#[derive(Clone, Copy)]
+pub(super) struct TableSnapshot<'a> {
+    root: &'a Root,
+    batch: u64,
+}
+
+impl<'a> TableSnapshot<'a> {
+    #[inline]
+    pub fn get_batch(self) -> u64 {
+        self.batch
+    }
+
+    #[inline]
+    fn load_buckets(self, hash: u64) -> Buckets<'a> {
+        let packed = self.root.packed_directory.load(Acquire);
+        let directory: *const AtomicUsize =
+            std::ptr::with_exposed_provenance(packed & ((1 << DEPTH_SHIFT) - 1));
+        let index = get_directory_index(hash, 1 << (packed >> DEPTH_SHIFT));
+        // SAFETY: `index` is within the directory. A replaced directory or bucket array is freed
+        // only after the guard is dropped.
+        unsafe { Buckets::unpack((*directory.add(index)).load(Acquire)) }
+    }
+
+    #[inline]
+    pub fn prefetch_bucket(self, position: Position) {
+        let hash = get_table_hash(position);
+        self.load_buckets(hash).prefetch(hash);
+    }
+
+    #[inline]
+    pub fn prefetch_row(self, position: Position) {
+        let hash = get_table_hash(position);
+        if let Some((_, slot)) = self.load_buckets(hash).find(hash, |_| true) {
+            for line_index in 0..slot.get_prefetch_line_count() {
+                prefetch_line(slot.get_address() + line_index * CACHE_LINE_BYTES);
+            }
+        }
+    }
+
+    /// Returns the first row at `position` for which `is_match`, given its access frequency, is true.
+    #[inline]
+    pub fn find(
+        self,
+        position: Position,
+        counts_access: bool,
+        mut is_match: impl FnMut(Row<'a>, u8) -> bool,
+    ) -> Option<Row<'a>> {
+        let hash = get_table_hash(position);
+        let (buckets, mut row) = (self.load_buckets(hash), None);
+        let (index, slot) = buckets.find(hash, |slot| {
+            // SAFETY: By the module's invariants, with a batch that was loaded under the guard.
+            row = unsafe { get_link(slot).find_version(self.batch) };
+            row.is_some_and(|row| {
+                row.get_record().get_position() == position && is_match(row, slot.get_frequency())
+            })
+        })?;
+        if counts_access {
+            buckets.record_access(index, slot);
+        }
+        row
+    }
+}
+
+/// The location of a key. An insertion invalidates it.
+#[derive(Clone, Copy)]
+pub(super) struct Entry {
+    directory_index: usize,
+    slot_index: SlotIndex,
+}
+
+/// A position in an iteration over all entries. It misses none that a split of a segment moves.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Cursor {
+    segment_index: usize,
+    bucket_index: usize,
+}
+
+pub(super) struct LockedTable<'a> {
+    root: &'a Root,
+    content: &'a mut Content,
+}
+
+impl LockedTable<'_> {
+    #[inline]
+    pub fn get_published_batch(&self) -> u64 {
+        self.root.published_batch.load(Relaxed)
+    }
+
+    /// Returns the oldest batch whose versions are all still allocated.
+    fn get_retained_batch(&self) -> u64 {
+        self.get_published_batch().min(self.content.held_batch.unwrap_or(u64::MAX))
+    }
+
+    pub fn get_entry_count(&self) -> usize {
+        self.content.entry_count
+    }
+
+    /// Returns the memory of the buckets.
+    #[inline]
+    pub fn get_table_bytes(&self) -> usize {
+        self.content.bucket_count * size_of::<Bucket>()
+    }
+
+    pub fn get_replaced_bytes(&self) -> usize {
+        self.content.replaced_bytes
+    }
+
+    /// Returns the memory that is replaced or removed, and not yet handed to the reclaimer.
+    #[inline]
+    pub fn get_retired_bytes(&self) -> usize {
+        self.content.replaced_bytes + self.content.garbage.byte_count
+    }
+
+    #[inline]
+    fn get_buckets(&self, directory_index: usize) -> Buckets<'_> {
+        // SAFETY: The directory names only the arrays of `segments`, which this borrow keeps.
+        unsafe { Buckets::unpack(self.content.directory[directory_index].load(Relaxed)) }
+    }
+
+    #[inline]
+    pub fn get_slot(&self, entry: Entry) -> Slot {
+        self.get_buckets(entry.directory_index).get(entry.slot_index).expect("the entry is valid")
+    }
+
+    /// `slot` must be in this table.
+    #[inline]
+    fn borrow_row(&self, slot: Slot) -> Row<'_> {
+        // SAFETY: The slot owns the version. Removing or patching it needs a mutable borrow.
+        unsafe { get_link(slot).borrow() }
+    }
+
+    #[inline]
+    pub fn get_newest(&self, entry: Entry) -> Row<'_> {
+        self.borrow_row(self.get_slot(entry))
+    }
+
+    /// Returns the newest version through `batch`, which must not precede the published or held one.
+    #[inline]
+    pub fn get_version(&self, entry: Entry, batch: u64) -> Option<Row<'_>> {
+        assert!(batch >= self.get_retained_batch(), "the versions of batch {batch} are released");
+        // SAFETY: No version that a batch after `batch` replaced is garbage.
+        unsafe { get_link(self.get_slot(entry)).find_version(batch) }
+    }
+
+    /// Returns the first entry at `position` for which `is_match`, given its newest version, is true.
+    #[inline]
+    pub fn find_at<'t>(
+        &'t self,
+        position: Position,
+        mut is_match: impl FnMut(Row<'t>) -> bool,
+    ) -> Option<Entry> {
+        let hash = get_table_hash(position);
+        let directory_index = get_directory_index(hash, self.content.directory.len());
+        let (slot_index, _) = self.get_buckets(directory_index).find(hash, |slot| {
+            let row = self.borrow_row(slot);
+            row.get_record().get_position() == position && is_match(row)
+        })?;
+        Some(Entry { directory_index, slot_index })
+    }
+
+    #[inline]
+    pub fn find(&self, key: Key<'_>) -> Option<Entry> {
+        self.find_at(key.position, |row| row.get_record().get_key().bytes == key.bytes)
+    }
+
+    /// Returns the entries of the next `bucket_count` buckets or fewer, or `None` after the last.
+    pub fn advance_cursor(&self, cursor: &mut Cursor, bucket_count: usize) -> Option<Vec<Entry>> {
+        let segment = self.content.segments.get(cursor.segment_index)?;
+        let directory_index = self.get_directory_range(segment).start;
+        let start = cursor.bucket_index.min(segment.buckets.len());
+        let end = start.saturating_add(bucket_count).min(segment.buckets.len());
+        cursor.bucket_index = end;
+        if end == segment.buckets.len() {
+            *cursor = Cursor { segment_index: cursor.segment_index + 1, bucket_index: 0 };
+        }
+        let mut entries = Vec::with_capacity((end - start) * MAX_ENTRIES_PER_BUCKET);
+        for (index, _) in Buckets(&segment.buckets[start..end]).iter_slots() {
+            entries.push(Entry { directory_index, slot_index: start * 8 + index });
+        }
+        Some(entries)
+    }
+
+    /// Adds the first version of a key that is not in the table.
+    pub fn insert(&mut self, row: OwnedRow, batch: u64, is_on_probation: bool) -> Entry {
+        assert!(!self.content.is_discarded, "the table is discarded");
+        let hash = get_table_hash(row.get_record().get_position());
+        loop {
+            let directory_index = get_directory_index(hash, self.content.directory.len());
+            let segment_index = self.content.segment_indexes[directory_index] as usize;
+            let segment = &mut self.content.segments[segment_index];
+            if segment.entry_count < MAX_ENTRIES_PER_BUCKET * segment.buckets.len() {
+                segment.entry_count += 1;
+                self.content.entry_count += 1;
+                let slot = create_slot(row, batch, (!is_on_probation).into(), is_on_probation);
+                let slot_index = Buckets(&segment.buckets).insert(hash, slot);
+                return Entry { directory_index, slot_index };
+            }
+            self.grow_segment(segment_index);
+        }
+    }
+
+    /// Returns the replaced version. The new one inherits its eviction state.
+    #[inline]
+    fn replace_newest(&mut self, entry: Entry, row: OwnedRow, batch: u64) -> SharedRow {
+        let old_slot = self.get_slot(entry);
+        let slot = create_slot(row, batch, old_slot.get_frequency(), old_slot.is_on_probation());
+        self.get_buckets(entry.directory_index).replace(entry.slot_index, slot);
+        // SAFETY: The slot owned this reference, and has been overwritten.
+        unsafe { get_link(old_slot).take_reference() }
+    }
+
+    /// Adds a version of the unpublished `batch`, which is the newest.
+    #[inline]
+    pub fn push_version(&mut self, entry: Entry, mut row: OwnedRow, batch: u64) {
+        let old_batch = self.get_newest(entry).get_batch();
+        assert!(
+            batch > self.get_published_batch() && batch >= old_batch,
+            "batch {batch} is closed"
+        );
+        row.set_previous(self.get_version(entry, batch - 1));
+        let old_row = self.replace_newest(entry, row, batch);
+        if old_batch == batch {
+            return self.content.garbage.add_row(old_row);
+        }
+        let is_open = |group: &ReplacedRows| group.batch == batch && !group.rows.is_full();
+        if !self.content.replaced.back().is_some_and(is_open) {
+            // Writers free rows faster than they replace them, so no backlog builds up.
+            let _ = self.release_replaced_rows() && self.release_replaced_rows();
+            let mut rows = Garbage::default();
+            rows.rows.reserve(GROUP_ROW_COUNT / 4);
+            self.content.replaced.push_back(ReplacedRows { batch, rows });
+        }
+        self.content.replaced_bytes += old_row.view().get_charged_bytes();
+        self.content.replaced.back_mut().expect("a group was added").rows.add_row(old_row);
+    }
+
+    /// Replaces the newest version, which must be published, with an equivalent one.
+    pub fn replace_published(&mut self, entry: Entry, mut row: OwnedRow, keeps_original: bool) {
+        let newest = self.get_newest(entry);
+        let batch = newest.get_batch();
+        assert!(batch <= self.get_published_batch(), "batch {batch} is not published");
+        if keeps_original {
+            row.set_original(newest.get_original().unwrap_or(newest).share());
+        } else {
+            row.set_previous(None);
+        }
+        let old_row = self.replace_newest(entry, row, batch);
+        self.content.garbage.add_row(old_row);
+    }
+
+    /// Changes the newest version in place. Returns false if it is published, shared or too small.
+    pub fn try_patch(&mut self, entry: Entry, patch: &RecordPatch) -> bool {
+        self.get_newest(entry).get_batch() > self.get_published_batch()
+            // SAFETY: Only a holder of the lock can borrow an unpublished version.
+            && unsafe { get_link(self.get_slot(entry)).try_patch(patch) }
+    }
+
+    pub fn set_eviction_state(&mut self, entry: Entry, frequency: u8, is_on_probation: bool) {
+        let slot = self.get_slot(entry).with_state(frequency, is_on_probation);
+        self.get_buckets(entry.directory_index).replace(entry.slot_index, slot);
+    }
+
+    /// Removes a key with all its versions. Other entries stay valid.
+    pub fn remove(&mut self, entry: Entry) {
+        let slot = self.get_slot(entry);
+        let hash = get_table_hash(self.borrow_row(slot).get_record().get_position());
+        self.get_buckets(entry.directory_index).remove(hash, entry.slot_index);
+        let content = &mut *self.content;
+        content.segments[content.segment_indexes[entry.directory_index] as usize].entry_count -= 1;
+        content.entry_count -= 1;
+        // SAFETY: The slot owned this reference, and has been cleared.
+        content.garbage.add_row(unsafe { get_link(slot).take_reference() });
+    }
+
+    pub fn publish(&mut self, batch: u64) {
+        assert!(batch >= self.get_published_batch(), "batch {batch} precedes the published one");
+        self.root.published_batch.store(batch, SeqCst);
+        while self.content.replaced_bytes > MAX_UNRELEASED_BYTES
+            && self.content.garbage.rows.len() < MAX_ROWS_RELEASED_BY_COMMIT
+            && self.release_replaced_rows()
+        {}
+    }
+
+    /// Keeps the versions as of `batch` readable by [`Self::get_version`], until the next call.
+    pub fn hold_batch(&mut self, batch: Option<u64>) {
+        let published_batch = self.get_published_batch();
+        assert!(batch.is_none_or(|batch| batch >= published_batch), "{batch:?} is released");
+        self.content.held_batch = batch;
+    }
+
+    /// Turns the oldest group of replaced versions into garbage. Returns false if it is still needed.
+    pub fn release_replaced_rows(&mut self) -> bool {
+        let retained_batch =
+            if self.content.is_discarded { u64::MAX } else { self.get_retained_batch() };
+        let content = &mut *self.content;
+        let Some(mut group) = content.replaced.pop_front_if(|group| group.batch <= retained_batch)
+        else {
+            return false;
+        };
+        content.replaced_bytes -= group.rows.byte_count;
+        content.garbage.byte_count += group.rows.byte_count;
+        content.garbage.rows.append(&mut group.rows.rows);
+        if content.replaced.is_empty() {
+            content.replaced.shrink_to(4);
+        }
+        true
+    }
+
+    /// Lets [`Self::release_replaced_rows`] release every version. The table must stay empty.
+    pub fn discard_replaced_rows(&mut self) {
+        assert_eq!(self.content.entry_count, 0, "the table still has entries");
+        self.content.is_discarded = true;
+    }
+
+    fn get_directory_range(&self, segment: &Segment) -> Range<usize> {
+        let length = self.content.directory.len();
+        let start = get_directory_index(segment.prefix, length);
+        start..start + (length >> segment.depth)
+    }
+
+    /// Returns the slots of a segment with their hashes.
+    fn list_slots(&self, segment_index: usize) -> Vec<(u64, Slot)> {
+        let segment = &self.content.segments[segment_index];
+        let mut slots = Vec::with_capacity(segment.entry_count);
+        for (_, slot) in Buckets(&segment.buckets).iter_slots() {
+            prefetch_line(slot.get_address() + CACHE_LINE_BYTES / 2);
+            slots.push((0, slot));
+        }
+        for (hash, slot) in &mut slots {
+            *hash = get_table_hash(self.borrow_row(*slot).get_record().get_position());
+        }
+        slots
+    }
+
+    /// Gives a segment a new array with `slots`. Readers of the old array see the former state.
+    fn rebuild_segment(
+        &mut self,
+        segment_index: usize,
+        slots: &[(u64, Slot)],
+        bucket_count: usize,
+    ) {
+        let buckets: Vec<_> = std::iter::repeat_with(Bucket::default).take(bucket_count).collect();
+        for (hash, slot) in slots {
+            Buckets(&buckets).insert(*hash, *slot);
+        }
+        let directory_range = self.get_directory_range(&self.content.segments[segment_index]);
+        let content = &mut *self.content;
+        for index in directory_range {
+            content.directory[index].store(Buckets(&buckets).pack(), Release);
+            content.segment_indexes[index] = segment_index as u32;
+        }
+        let segment = &mut content.segments[segment_index];
+        segment.entry_count = slots.len();
+        let old_buckets = std::mem::replace(&mut segment.buckets, buckets);
+        content.bucket_count = content.bucket_count + bucket_count - old_buckets.len();
+        content.garbage.byte_count += size_of_val(&old_buckets[..]);
+        content.garbage.bucket_arrays.push(old_buckets);
+    }
+
+    fn replace_directory(&mut self, directory: Vec<AtomicUsize>, segment_indexes: Vec<u32>) {
+        let address = directory.as_ptr().expose_provenance();
+        assert!(address >> DEPTH_SHIFT == 0, "address {address:#x} leaves no bits for the depth");
+        let depth = directory.len().ilog2() as usize;
+        self.root.packed_directory.store(address | depth << DEPTH_SHIFT, Release);
+        self.content.segment_indexes = segment_indexes;
+        let old_directory = std::mem::replace(&mut self.content.directory, directory);
+        self.content.garbage.byte_count += size_of_val(&old_directory[..]);
+        self.content.garbage.directories.push(old_directory);
+    }
+
+    /// Doubles a small segment, and splits a large one.
+    #[cold]
+    fn grow_segment(&mut self, segment_index: usize) {
+        let slots = self.list_slots(segment_index);
+        let Content { directory, segment_indexes, segments, entry_count, .. } = &*self.content;
+        let Segment { prefix, depth, .. } = segments[segment_index];
+        let (bucket_count, length) = (segments[segment_index].buckets.len(), directory.len());
+        let is_directory_full = depth == length.ilog2();
+        if bucket_count < MAX_SEGMENT_BUCKET_COUNT
+            || (is_directory_full && *entry_count < length * MIN_ENTRIES_PER_DIRECTORY_ENTRY)
+        {
+            return self.rebuild_segment(segment_index, &slots, 2 * bucket_count);
+        }
+        if is_directory_full {
+            let old_indexes = || (0..2 * length).map(|index| index / 2);
+            self.replace_directory(
+                old_indexes().map(|index| directory[index].load(Relaxed).into()).collect(),
+                old_indexes().map(|index| segment_indexes[index]).collect(),
+            );
+        }
+        let (split_bit, depth) = (1 << (63 - depth), depth + 1);
+        let (low_slots, high_slots): (Vec<_>, Vec<_>) =
+            slots.into_iter().partition(|(hash, _)| hash & split_bit == 0);
+        let (segments, prefix) = (&mut self.content.segments, prefix | split_bit);
+        segments[segment_index].depth = depth;
+        segments.push(Segment { buckets: Vec::new(), prefix, depth, entry_count: 0 });
+        self.rebuild_segment(self.content.segments.len() - 1, &high_slots, bucket_count);
+        self.rebuild_segment(segment_index, &low_slots, bucket_count);
+    }
+
+    /// Shrinks the segment at `cursor` if it is almost empty. That invalidates its entries.
+    pub fn shrink_segment(&mut self, cursor: Cursor) {
+        let segment = &self.content.segments[cursor.segment_index];
+        if segment.entry_count < segment.buckets.len() / 2 {
+            let slots = self.list_slots(cursor.segment_index);
+            self.rebuild_segment(
+                cursor.segment_index,
+                &slots,
+                (slots.len() / 2).next_power_of_two(),
+            );
+        }
+    }
+}

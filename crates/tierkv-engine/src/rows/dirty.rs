@@ -1,0 +1,163 @@
+//! The positions that the published, unflushed batches wrote. Flushes and scans merge them into
+//! record order, which the row index does not keep.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
+use std::sync::Arc;
+
+use tierkv_cache::LockedIndex;
+use tierkv_format::Position;
+use tierkv_format::key::is_request;
+use tierkv_runtime::{MemoryPool, Reservation};
+
+struct DirtyBatch {
+    number: u64,
+    /// In order.
+    positions: Arc<[Position]>,
+    log_bytes: usize,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct UnflushedSize {
+    /// The log bytes of the batches that no running flush covers.
+    pub log_bytes: usize,
+    pub memory_bytes: usize,
+    pub batch_count: usize,
+    pub data_key_count: usize,
+    pub is_flush_running: bool,
+}
+
+pub(super) struct DirtyBatches {
+    /// Oldest first.
+    batches: Vec<DirtyBatch>,
+    position_count: usize,
+    log_bytes: usize,
+    data_key_count: usize,
+    /// The last batch of the running flush.
+    flush_cut: Option<u64>,
+    /// The running flush keeps the replaced versions allocated.
+    pub is_holding_versions: bool,
+    reservation: Reservation,
+}
+
+impl DirtyBatches {
+    pub fn new(pool: &MemoryPool) -> Self {
+        Self {
+            batches: Vec::new(),
+            position_count: 0,
+            log_bytes: 0,
+            data_key_count: 0,
+            flush_cut: None,
+            is_holding_versions: false,
+            reservation: pool.force_reserve(0),
+        }
+    }
+
+    pub fn add_batch(&mut self, number: u64, positions: Arc<[Position]>, log_bytes: usize) {
+        if !positions.is_empty() {
+            self.position_count += positions.len();
+            self.log_bytes += if Some(number) > self.flush_cut { log_bytes } else { 0 };
+            self.batches.push(DirtyBatch { number, positions, log_bytes });
+        }
+    }
+
+    pub fn update_reservation(&mut self, index: &LockedIndex<'_, '_>) {
+        let usage = index.sum_dirty_rows();
+        let held_bytes = if self.is_holding_versions { index.get_replaced_bytes() } else { 0 };
+        let byte_count =
+            usage.byte_count + held_bytes + self.position_count * size_of::<Position>();
+        self.data_key_count = usage.data_key_count;
+        match byte_count.checked_sub(self.reservation.get_byte_count()) {
+            _ if index.is_closed() => self.discard_batches(),
+            Some(added_bytes) => self.reservation.force_grow(added_bytes),
+            None => self.reservation.shrink(self.reservation.get_byte_count() - byte_count),
+        }
+    }
+
+    pub fn get_size(&self) -> UnflushedSize {
+        UnflushedSize {
+            log_bytes: self.log_bytes,
+            memory_bytes: self.reservation.get_byte_count(),
+            batch_count: self.batches.len(),
+            data_key_count: self.data_key_count,
+            is_flush_running: self.flush_cut.is_some(),
+        }
+    }
+
+    pub fn begin_flush(&mut self, cut: u64) {
+        assert!(self.flush_cut.replace(cut).is_none(), "another flush is running");
+        let later_batches = self.batches.iter().filter(|batch| batch.number > cut);
+        self.log_bytes = later_batches.map(|batch| batch.log_bytes).sum();
+        self.is_holding_versions = true;
+    }
+
+    /// Removes the batches of the running flush, and returns its cut.
+    pub fn finish_flush(&mut self) -> u64 {
+        let cut = self.flush_cut.take().expect("a flush is running");
+        self.batches.retain(|batch| batch.number > cut);
+        self.count_positions();
+        cut
+    }
+
+    pub fn remove_data_positions(&mut self) {
+        for DirtyBatch { positions, .. } in &mut self.batches {
+            *positions =
+                positions.iter().copied().filter(|position| is_request(*position)).collect();
+        }
+        self.count_positions();
+    }
+
+    fn count_positions(&mut self) {
+        self.batches.shrink_to_fit();
+        self.position_count = self.batches.iter().map(|batch| batch.positions.len()).sum();
+    }
+
+    pub fn discard_batches(&mut self) {
+        self.batches = Vec::new();
+        self.reservation.shrink(usize::MAX);
+    }
+
+    /// Returns the positions from `first_position` on that the batches through `last_batch` wrote.
+    pub fn merge_positions(&self, first_position: Position, last_batch: u64) -> MergedPositions {
+        let batches = self.batches.iter().take_while(|batch| batch.number <= last_batch);
+        let lists: Vec<_> = (batches.map(|batch| batch.positions.clone()))
+            .map(|list| (list.partition_point(|position| *position < first_position), list))
+            .collect();
+        let heads = (lists.iter().enumerate())
+            .filter_map(|(list_index, (start, list))| {
+                Some(Reverse((*list.get(*start)?, list_index)))
+            })
+            .collect();
+        MergedPositions { lists, heads, last_position: None }
+    }
+}
+
+/// Yields distinct positions in order.
+pub(super) struct MergedPositions {
+    /// Each with the index of its element in `heads`.
+    lists: Vec<(usize, Arc<[Position]>)>,
+    heads: BinaryHeap<Reverse<(Position, usize)>>,
+    last_position: Option<Position>,
+}
+
+impl Iterator for MergedPositions {
+    type Item = Position;
+
+    #[inline]
+    fn next(&mut self) -> Option<Position> {
+        loop {
+            let mut head = self.heads.peek_mut()?;
+            let Reverse((position, list_index)) = *head;
+            let (index, list) = &mut self.lists[list_index];
+            *index += 1;
+            match list.get(*index) {
+                Some(next_position) => head.0.0 = *next_position,
+                None => drop(PeekMut::pop(head)),
+            }
+            if self.last_position.replace(position) != Some(position) {
+                return Some(position);
+            }
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! Collects the dirty rows as of one exact batch, while writes continue.
+
+use bytes::Bytes;
+use tierkv_format::{Position, Record};
+use tierkv_runtime::{MemoryPool, Reservation, yield_if_due};
+
+use super::{ROW_COST_BYTES, ROWS_PER_LOCK, RowState};
+use crate::error::ReadError;
+
+/// A shorter row is copied, so that the flush misses the CPU cache only once for it.
+const MAX_COPIED_BYTES: usize = 512;
+const BUFFER_BYTES: usize = 32 << 10;
+
+/// The input of a flush.
+pub(crate) struct FlushRows {
+    /// Each holds whole records, all in record order.
+    parts: Vec<Bytes>,
+    record_count: usize,
+    /// The positions of the records that hold no value.
+    valueless_positions: Vec<Position>,
+    reservation: Reservation,
+}
+
+impl FlushRows {
+    /// Returns the records. `update` may change each group of them.
+    pub async fn list_records(&self, update: impl Fn(&mut [Record])) -> Vec<Record> {
+        let mut records = Vec::with_capacity(self.record_count);
+        for part in &self.parts {
+            let (mut part, start) = (part.clone(), records.len());
+            while !part.is_empty() {
+                records.push(Record::split_from(&mut part).expect("a row is a well-formed record"));
+            }
+            update(&mut records[start..]);
+            yield_if_due(ROWS_PER_LOCK * ROW_COST_BYTES).await;
+        }
+        records
+    }
+}
+
+impl RowState {
+    /// Starts a flush through `min_cut` or the published batch, whichever is later, and returns that.
+    pub fn begin_flush(&self, min_cut: u64) -> u64 {
+        let mut dirty = self.dirty.lock();
+        self.index.update(|index| {
+            let cut = min_cut.max(index.get_published_batch());
+            index.hold_batch(Some(cut));
+            dirty.begin_flush(cut);
+            cut
+        })
+    }
+
+    /// Returns the rows of the running flush, whose `cut` must be published. Copies count in `pool`.
+    pub async fn collect_flush_rows(
+        &self,
+        cut: u64,
+        pool: &MemoryPool,
+    ) -> Result<FlushRows, ReadError> {
+        let mut merged = self.dirty.lock().merge_positions(0, cut);
+        let (mut parts, mut buffer) = (Vec::new(), bytes::BytesMut::new());
+        let (mut record_count, mut valueless_positions) = (0, Vec::new());
+        let (mut positions, mut reservation) = (Vec::new(), pool.force_reserve(0));
+        loop {
+            positions.clear();
+            positions.extend(merged.by_ref().take(ROWS_PER_LOCK));
+            self.prefetch_rows(positions.iter().copied());
+            let mut copied_bytes = 0;
+            self.index.update(|index| {
+                for position in &positions {
+                    for row in index.list_dirty_rows(*position, cut) {
+                        let (record, bytes) = (row.get_record(), row.get_record().as_bytes());
+                        let is_shared = bytes.len() > MAX_COPIED_BYTES;
+                        let is_full = buffer.capacity() - buffer.len() < bytes.len();
+                        if (is_shared || is_full) && !buffer.is_empty() {
+                            parts.push(buffer.split().freeze());
+                        }
+                        if is_shared {
+                            parts.push(Bytes::from_owner(row.share()));
+                        } else {
+                            buffer.reserve(if is_full { BUFFER_BYTES } else { 0 });
+                            buffer.extend_from_slice(bytes);
+                            copied_bytes += bytes.len();
+                        }
+                        record_count += 1;
+                        valueless_positions
+                            .extend((!record.get_kind().is_value()).then_some(position));
+                    }
+                }
+            });
+            reservation.force_grow(copied_bytes + positions.len() * size_of::<Record>());
+            if positions.len() < ROWS_PER_LOCK {
+                break;
+            }
+            yield_if_due(ROWS_PER_LOCK * ROW_COST_BYTES).await;
+        }
+        parts.push(buffer.freeze());
+        self.dirty.lock().is_holding_versions = false;
+        self.index.update(|index| index.hold_batch(None));
+        // A closed index has lost rows.
+        self.get_base()?;
+        Ok(FlushRows { parts, record_count, valueless_positions, reservation })
+    }
+
+    /// Frees `rows`, whose flush is published, and evicts what the cache should not or cannot keep.
+    pub async fn release_flush_rows(&self, mut rows: FlushRows) {
+        while !rows.parts.is_empty() {
+            rows.parts.truncate(rows.parts.len().saturating_sub(ROWS_PER_LOCK));
+            yield_if_due(ROWS_PER_LOCK * ROW_COST_BYTES).await;
+        }
+        drop(rows.reservation);
+        for positions in rows.valueless_positions.chunks(ROWS_PER_LOCK) {
+            self.prefetch_rows(positions.iter().copied());
+            self.index.update(|index| {
+                positions.iter().for_each(|position| index.remove_redundant_rows(*position));
+            });
+            yield_if_due(ROWS_PER_LOCK * ROW_COST_BYTES).await;
+        }
+        self.cache.evict_excess_rows().await;
+    }
+}

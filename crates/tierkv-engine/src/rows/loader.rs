@@ -1,0 +1,133 @@
+//! Loads rows from the sorted runs for reads. Concurrent reads of one row share one load.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared, WeakShared};
+use parking_lot::Mutex;
+use tierkv_cache::FillVersion;
+use tierkv_format::{Key, OwnedKey, Record};
+use tierkv_runtime::instrument::record_probe;
+use tierkv_runtime::{MemoryPool, Reservation};
+use tierkv_tree::Tree;
+use tokio::time::Instant;
+
+use super::{RowState, Runs};
+use crate::error::{ReadError, TreeError};
+
+/// The limit on the number of pending reads bounds the memory of shorter rows.
+const MIN_RESERVED_BYTES: usize = 4 << 10;
+
+type Load = BoxFuture<'static, Result<Record, ReadError>>;
+type LoadKey = Arc<(OwnedKey, FillVersion)>;
+
+/// Reads a key from the sorted runs. An absent key has a tombstone.
+pub(crate) async fn read_from_tree(
+    tree: &Tree,
+    key: Key<'_>,
+    deadline: Instant,
+) -> Result<Record, ReadError> {
+    Ok(tree.get(key, deadline).await?.unwrap_or_else(|| Record::new_tombstone(key)))
+}
+
+pub(super) struct Loader {
+    /// Each with its deadline.
+    running: Mutex<BTreeMap<LoadKey, (WeakShared<Load>, Instant)>>,
+    /// The loaded rows that reads still hold.
+    pool: MemoryPool,
+}
+
+/// Removes a load from [`Loader::running`] when it ends or is cancelled.
+struct Registration {
+    rows: Arc<RowState>,
+    key: LoadKey,
+}
+
+impl Drop for Registration {
+    fn drop(&mut self) {
+        self.rows.loader.running.lock().remove(&self.key);
+    }
+}
+
+struct ReservedRecord {
+    record: Record,
+    _reservation: Reservation,
+}
+
+impl AsRef<[u8]> for ReservedRecord {
+    fn as_ref(&self) -> &[u8] {
+        self.record.as_bytes()
+    }
+}
+
+impl Loader {
+    pub fn new(pool: MemoryPool) -> Self {
+        Self { running: Mutex::default(), pool }
+    }
+
+    /// Charges `record` to the pool until its last copy is dropped. One row may exceed the limit.
+    fn reserve_record(&self, record: Record) -> Result<Record, ReadError> {
+        let length = record.as_bytes().len();
+        if length < MIN_RESERVED_BYTES {
+            return Ok(record);
+        } else if self.pool.get_used_bytes() >= self.pool.get_limit_bytes() {
+            let reason = "pending reads of large rows have used up their share of memory_limit";
+            return Err(TreeError::Unavailable(reason.into()).into());
+        }
+        let _reservation = self.pool.force_reserve(length);
+        Ok(Record::from_encoded(Bytes::from_owner(ReservedRecord { record, _reservation })))
+    }
+}
+
+impl RowState {
+    /// Reads `key` from `runs`, and caches it. An absent key has a tombstone.
+    pub async fn load_row(
+        self: &Arc<Self>,
+        runs: &Runs,
+        key: OwnedKey,
+        deadline: Instant,
+    ) -> Result<Record, ReadError> {
+        let key = Arc::new((key, runs.version));
+        loop {
+            let (load, load_deadline) = self.join_load(runs, &key, deadline);
+            if load_deadline > deadline {
+                let timeout = TreeError::Unavailable("the read exceeded read_timeout".into());
+                return Box::pin(tokio::time::timeout_at(deadline, load))
+                    .await
+                    .map_err(|_| timeout)?;
+            }
+            let result = load.await;
+            if result.is_ok() || !(load_deadline..deadline).contains(&Instant::now()) {
+                return result;
+            }
+        }
+    }
+
+    fn join_load(
+        self: &Arc<Self>,
+        runs: &Runs,
+        key: &LoadKey,
+        deadline: Instant,
+    ) -> (Shared<Load>, Instant) {
+        let mut running = self.loader.running.lock();
+        if let Some((load, load_deadline)) = running.get(key)
+            && let Some(load) = load.upgrade()
+        {
+            record_probe("engine.row_load_shared");
+            return (load, *load_deadline);
+        }
+        let (registration, runs) =
+            (Registration { rows: self.clone(), key: key.clone() }, runs.clone());
+        let load = async move {
+            let Registration { rows, key } = &registration;
+            let record = read_from_tree(&runs.tree, key.0.view(), deadline).await?;
+            rows.fill_row(&runs, &record);
+            rows.loader.reserve_record(record)
+        };
+        let load = load.boxed().shared();
+        running.insert(key.clone(), (load.downgrade().expect("the load has not run"), deadline));
+        (load, deadline)
+    }
+}

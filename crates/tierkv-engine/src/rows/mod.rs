@@ -1,0 +1,205 @@
+//! The rows of one namespace and epoch: an index of row versions in RAM, over a tree of sorted runs.
+//!
+//! Invariant: a reader sees a tree before the index lets any of its rows be evicted, and sees the
+//! tree of a FLUSHALL as soon as the index reports that FLUSHALL.
+
+mod dirty;
+mod flush_input;
+mod loader;
+mod view;
+
+use std::sync::Arc;
+
+use parking_lot::{Mutex, RwLock};
+use tierkv_cache::{OwnedRow, RowCache, RowIndex};
+use tierkv_format::key::is_request;
+use tierkv_format::{Manifest, NamespaceId, Position, SlotMap};
+use tierkv_runtime::yield_if_due;
+use tierkv_tree::{LogContent, Tree};
+
+use self::dirty::DirtyBatches;
+pub(crate) use self::dirty::UnflushedSize;
+use self::loader::Loader;
+pub(crate) use self::loader::read_from_tree;
+pub(crate) use self::view::{DirtyPage, Runs, Source};
+use crate::engine::Engine;
+use crate::error::{EngineError, ReadError};
+
+/// A pass over many rows prefetches this many, and then locks the index for them.
+const ROWS_PER_LOCK: usize = 32;
+/// A lookup takes about as long as copying this much.
+const ROW_COST_BYTES: usize = 256;
+
+#[derive(Clone)]
+struct Base {
+    tree: Arc<Tree>,
+    /// The last batch that `tree` holds.
+    flushed_batch: u64,
+}
+
+pub(crate) struct RowState {
+    cache: Arc<RowCache>,
+    index: Arc<RowIndex>,
+    /// `None` once the state is closed.
+    base: RwLock<Option<Base>>,
+    /// Locked before `base`, which is locked before the index.
+    dirty: Mutex<DirtyBatches>,
+    loader: Loader,
+}
+
+impl RowState {
+    /// Returns the state of `manifest`, given its `tree` and its intact `logs`.
+    pub async fn replay(
+        engine: &Engine,
+        manifest: &Manifest,
+        tree: Arc<Tree>,
+        logs: Vec<LogContent>,
+    ) -> Result<Arc<Self>, EngineError> {
+        let flushed_batch = logs.first().map_or(manifest.last_batch, |log| log.entry.batch - 1);
+        let index = engine.row_cache.create_index(
+            SlotMap::new(engine.get_cluster_record().namespace_count),
+            manifest.namespace as NamespaceId,
+            flushed_batch,
+            manifest.tree.runs.is_empty(),
+        );
+        let state = Arc::new(Self {
+            cache: engine.row_cache.clone(),
+            index,
+            base: RwLock::new(Some(Base { tree, flushed_batch })),
+            dirty: Mutex::new(DirtyBatches::new(&engine.memtable_memory)),
+            loader: Loader::new(engine.read_memory.clone()),
+        });
+        for log in logs {
+            let is_cleared = Some(log.entry.batch) <= manifest.tree.cleared_through_batch;
+            state.replay_log(log, is_cleared).await?;
+        }
+        state.index.update(|index| index.publish(manifest.last_batch));
+        Ok(state)
+    }
+
+    async fn replay_log(&self, log: LogContent, is_cleared: bool) -> Result<(), EngineError> {
+        let LogContent { entry, mut records, damaged } = log;
+        assert!(damaged.is_empty(), "the log of batch {} is unreadable", entry.batch);
+        records.retain(|record| !is_cleared || is_request(record.get_position()));
+        for records in records.chunks(ROWS_PER_LOCK) {
+            self.prefetch_rows(records.iter().map(|record| record.get_position()));
+            self.index.update(|index| {
+                for record in records {
+                    index.write(OwnedRow::from_record(record.view()), entry.batch);
+                }
+            });
+            yield_if_due(
+                records.iter().map(|record| ROW_COST_BYTES + record.as_bytes().len()).sum(),
+            )
+            .await;
+        }
+        let log_bytes = records.iter().map(|record| record.as_bytes().len()).sum();
+        let positions = records.iter().map(|record| record.get_position()).collect();
+        self.publish_batch(entry.batch, positions, log_bytes);
+        Ok(())
+    }
+
+    fn prefetch_rows(&self, positions: impl Iterator<Item = Position> + Clone) {
+        let guard = self.cache.pin();
+        positions.clone().for_each(|position| self.index.prefetch_bucket(&guard, position));
+        positions.for_each(|position| self.index.prefetch_row(&guard, position));
+    }
+
+    #[inline]
+    pub fn get_index(&self) -> &Arc<RowIndex> {
+        &self.index
+    }
+
+    fn get_base(&self) -> Result<Base, ReadError> {
+        self.base.read().clone().ok_or(ReadError::NotOwner)
+    }
+
+    pub fn get_tree(&self) -> Result<Arc<Tree>, ReadError> {
+        Ok(self.get_base()?.tree)
+    }
+
+    /// Makes the versions of `batch` visible. `positions` are those of its records, in order.
+    pub fn publish_batch(&self, batch: u64, positions: Arc<[Position]>, log_bytes: usize) {
+        let mut dirty = self.dirty.lock();
+        dirty.add_batch(batch, positions, log_bytes);
+        self.index.update(|index| {
+            index.publish(batch);
+            dirty.update_reservation(index);
+        });
+    }
+
+    /// Makes a published tree visible. If `is_flushed`, it holds the rows of the running flush.
+    /// Returns the replaced tree, if it is another one.
+    pub fn apply_tree(&self, tree: Arc<Tree>, is_flushed: bool) -> Option<Arc<Tree>> {
+        let mut dirty = self.dirty.lock();
+        self.base.read().as_ref().filter(|base| is_flushed || !Arc::ptr_eq(&base.tree, &tree))?;
+        let mut guard = self.base.write();
+        let base = guard.as_mut()?;
+        let old_tree = std::mem::replace(&mut base.tree, tree);
+        if is_flushed {
+            base.flushed_batch = dirty.finish_flush();
+            self.index.update(|index| {
+                index.set_flushed_batch(base.flushed_batch);
+                dirty.update_reservation(index);
+            });
+            drop((guard, dirty));
+            self.cache.start_eviction();
+        }
+        Some(old_tree)
+    }
+
+    /// Makes the FLUSHALL that starts the next batch visible. `tree` is the cleared tree. Returns the
+    /// replaced one.
+    pub fn apply_clear(&self, tree: Arc<Tree>) -> Option<Arc<Tree>> {
+        let mut dirty = self.dirty.lock();
+        dirty.remove_data_positions();
+        let mut guard = self.base.write();
+        let old_tree = std::mem::replace(&mut guard.as_mut()?.tree, tree);
+        self.index.update(|index| index.publish_clear(index.get_published_batch() + 1));
+        Some(old_tree)
+    }
+
+    /// Frees the rows that a FLUSHALL deleted.
+    pub async fn remove_cleared_rows(&self) {
+        self.remove_rows(|_| false).await;
+    }
+
+    /// Frees every clean row that holds a deleted key, a reply, or data that is expired at `now_ms`.
+    pub async fn remove_dead_rows(&self, now_ms: u64) {
+        self.remove_rows(|row| {
+            let record = row.get_record();
+            !record.get_kind().is_value()
+                || record.has_expired_data(now_ms)
+                || row.get_original().is_some()
+        })
+        .await;
+        self.cache.free_removed_rows().await;
+    }
+
+    async fn remove_rows(&self, is_removed: impl Fn(tierkv_cache::Row<'_>) -> bool) {
+        for () in self.index.remove_rows(is_removed) {
+            yield_if_due(RowIndex::STEP_COST_BYTES).await;
+        }
+        let mut dirty = self.dirty.lock();
+        self.index.update(|index| dirty.update_reservation(index));
+    }
+
+    pub fn measure_unflushed(&self) -> UnflushedSize {
+        self.dirty.lock().get_size()
+    }
+
+    /// Discards all rows, and makes later reads fail.
+    pub fn close(&self) {
+        let mut dirty = self.dirty.lock();
+        let Some(_base) = self.base.write().take() else { return };
+        dirty.discard_batches();
+        drop(dirty);
+        self.cache.close_index(&self.index);
+    }
+}
+
+impl Drop for RowState {
+    fn drop(&mut self) {
+        self.close();
+    }
+}

@@ -1,0 +1,130 @@
+//! The newest records of a write request's keys, as far as RAM can tell.
+
+use std::sync::Arc;
+
+use bytes::BytesMut;
+use smallvec::SmallVec;
+use tierkv_cache::{Lookup, RowIndex};
+use tierkv_format::record::RecordHeader;
+use tierkv_format::{Expiry, Key, Record, RecordKind};
+use tierkv_runtime::instrument::is_bug_planted;
+
+use crate::error::ReadError;
+use crate::rows::{RowState, Source};
+
+/// A longer record is shared with the row index.
+const MAX_COPIED_BYTES: usize = 1 << 10;
+
+/// A key's newest record, and the queued batch that holds it (0 if it is visible).
+pub(super) struct Input {
+    pub record: Record,
+    pub batch: u64,
+}
+
+/// One input for each of [`super::WriteRequest::get_keys`]. For a repeated request ID the first is enough.
+pub(super) type Inputs = SmallVec<[Input; 2]>;
+
+/// Returns whether `input` shows that the request ID has already run.
+#[inline]
+pub(super) fn is_repeat(input: &Input) -> bool {
+    input.record.get_kind() == RecordKind::Request && !is_bug_planted("no_request_ids")
+}
+
+/// Returns the inputs of a request with `keys`, or `None` if `get_input` lacks one.
+#[inline]
+pub(super) fn collect_inputs<'a>(
+    keys: impl Iterator<Item = Key<'a>>,
+    mut get_input: impl FnMut(Key<'_>) -> Result<Option<Input>, ReadError>,
+) -> Result<Option<Inputs>, ReadError> {
+    let mut inputs = Inputs::new();
+    for key in keys {
+        let Some(input) = get_input(key)? else { return Ok(None) };
+        inputs.push(input);
+        if is_repeat(&inputs[0]) {
+            break;
+        }
+    }
+    Ok(Some(inputs))
+}
+
+/// Used only under the write lock, so no key changes during a call.
+pub(super) struct InputReader {
+    rows: Arc<RowState>,
+    index: Arc<RowIndex>,
+    /// Holds short inputs. It is reused once they are dropped, so they need no allocation.
+    buffer: BytesMut,
+}
+
+impl InputReader {
+    pub fn new(rows: Arc<RowState>) -> Self {
+        Self { index: rows.get_index().clone(), rows, buffer: BytesMut::new() }
+    }
+
+    #[inline]
+    pub fn get_index(&self) -> &RowIndex {
+        &self.index
+    }
+
+    /// Frees the buffer, which holds copies of user data.
+    pub fn release_buffer(&mut self) {
+        self.buffer = BytesMut::new();
+    }
+
+    /// Returns the newest queued or visible record of `key`, or `None` if that needs I/O.
+    #[inline]
+    pub fn get_input(&mut self, key: Key<'_>) -> Result<Option<Input>, ReadError> {
+        if is_bug_planted("evaluate_committed_only") {
+            let source = self.rows.create_view(&[key], |_| Ok(None))?.sources.remove(0);
+            let Source::Ram(record) = source else { return Ok(None) };
+            return Ok(Some(Input { record, batch: 0 }));
+        }
+        Ok(match self.find_input(key) {
+            None if self.rows.get_tree()?.is_absent(key) => {
+                Some(Input { record: create_tombstone(&mut self.buffer, key), batch: 0 })
+            }
+            input => input,
+        })
+    }
+
+    /// Returns the newest record of `key`, if the row index can tell it.
+    #[inline]
+    pub fn find_input(&mut self, key: Key<'_>) -> Option<Input> {
+        let buffer = &mut self.buffer;
+        self.index.update(|index| {
+            let (lookup, batch) = index.get_newest(key);
+            let record = match lookup {
+                Lookup::Found(row) => match row.get_record().as_bytes() {
+                    bytes if bytes.len() <= MAX_COPIED_BYTES => copy_record(buffer, [bytes, &[]]),
+                    _ => row.to_record(),
+                },
+                Lookup::Absent => create_tombstone(buffer, key),
+                Lookup::Missing => return None,
+            };
+            Some(Input { record, batch: batch.unwrap_or(0) })
+        })
+    }
+
+    pub fn get_queued_input(&mut self, key: Key<'_>) -> Option<Input> {
+        let is_queued = self.is_queued(key) && !is_bug_planted("evaluate_committed_only");
+        is_queued.then(|| self.find_input(key)).flatten()
+    }
+
+    /// Returns whether an unpublished batch writes or deletes `key`.
+    pub fn is_queued(&self, key: Key<'_>) -> bool {
+        self.index.update(|index| index.get_newest(key).1.is_some())
+    }
+}
+
+#[inline]
+fn copy_record(buffer: &mut BytesMut, parts: [&[u8]; 2]) -> Record {
+    if buffer.capacity() < parts[0].len() + parts[1].len() {
+        buffer.reserve(2 * MAX_COPIED_BYTES);
+    }
+    parts.into_iter().for_each(|part| buffer.extend_from_slice(part));
+    Record::from_encoded(buffer.split().freeze())
+}
+
+fn create_tombstone(buffer: &mut BytesMut, key: Key<'_>) -> Record {
+    let header = RecordHeader::new(key, RecordKind::Tombstone, Expiry::NEVER, 0);
+    copy_record(buffer, [header.as_bytes(), key.bytes])
+}
