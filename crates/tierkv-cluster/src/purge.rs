@@ -55,11 +55,22 @@ async fn purge_registered_nodes(node: &Arc<Node>, namespace: NamespaceId) -> boo
             let registration = registry::refresh_member(node, &peer.node_id).await;
             return registration.is_some_and(|member| member.state == NodeState::Forgotten);
         }
-        node.rpc.get_outcome(&peer, Body::Purge(namespace.into()), PEER_ATTEMPTS).await
-            == Some(true)
+        let purge = node.rpc.get_outcome(&peer, Body::Purge(namespace.into()), PEER_ATTEMPTS);
+        tokio::select! {
+            biased;
+            outcome = purge => outcome == Some(true),
+            () = wait_for_replacement(node, &peer) => false,
+        }
     };
     let purges: Vec<_> = node.list_peers(|_| true).into_iter().map(purge_peer).collect();
     stream::iter(purges).buffer_unordered(PEER_CONCURRENCY).all(std::future::ready).await
+}
+
+/// Returns once the view has another process for `peer`. That one ignores requests to its predecessor.
+async fn wait_for_replacement(node: &Node, peer: &Member) {
+    while node.get_member(peer.key).is_some_and(|member| member.process_id == peer.process_id) {
+        sleep(PEER_ATTEMPTS.interval).await;
+    }
 }
 
 /// No purge reaches a replaced process, so after a pause it must read its registration before it uploads.

@@ -98,3 +98,20 @@ async fn restored_bucket_is_refused_while_any_witness_keeps_its_disk() {
         }
     }
 }
+
+/// A purge request names a process, so the peer's next process never answers it.
+#[tokio::test(start_paused = true)]
+async fn erasure_meets_its_deadline_after_a_peer_restarted_during_a_purge() {
+    let mut cluster = TestCluster::create(1, 12).await;
+    cluster.engine_config.default_settings.erasure_deadline = 16 * SECOND;
+    cluster.start_nodes(0..3).await;
+    let namespaces = cluster.get_node(0).cluster.list_owned_namespaces();
+    for _ in 0..20 {
+        cluster.kill_node(2);
+        cluster.try_start_node(2, cluster.create_config(2), 0).await.unwrap();
+        sleep(SECOND / 2).await;
+    }
+    let receipt_ms = namespaces[0].get_time_ms();
+    sleep(16 * SECOND).await;
+    assert!(namespaces.iter().all(|namespace| namespace.is_erased(receipt_ms)));
+}
