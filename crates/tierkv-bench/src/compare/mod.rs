@@ -55,7 +55,7 @@ pub struct CompareArgs {
     /// Run one trial at this many reads and writes per second, instead of searching for the capacity
     #[arg(long, value_parser = value_parser!(u32).range(1..=100_000_000))]
     rate: Option<u32>,
-    /// Length of the trial that confirms a capacity, or of the trial at --rate
+    /// Length of the trials that confirm a capacity, or of the trial at --rate
     #[arg(long, default_value = "10s", value_parser = parse_duration)]
     duration: Duration,
     /// Length of each other trial of the search
@@ -101,25 +101,27 @@ impl CompareArgs {
         parse_file().with_context(|| format!("cannot use {}", path.display()))
     }
 
-    /// Returns whether the last of `trials` is the run's result.
+    /// Returns the index of the run's result in `trials`.
     fn run_trials(
         &self,
         experiment: &mut Experiment,
         trials: &mut Vec<Trial>,
-    ) -> anyhow::Result<bool> {
+    ) -> anyhow::Result<Option<usize>> {
         experiment.load_rows(self.caches == CacheMode::Reference)?;
         if let Some(rate) = self.rate {
             let load =
                 OfferedLoad { rate: rate.into(), duration: self.duration, stops_on_failure: false };
             trials.push(experiment.run_trial(load, self.profile.as_deref())?);
-            return Ok(true);
+            return Ok(Some(0));
         }
         let mut search = CapacitySearch::default();
         loop {
             let (rate, duration) = match search.get_step() {
                 Step::Probe(rate) => (rate, self.probe_duration),
                 Step::Confirm(rate) => (rate, self.duration),
-                Step::Finished(capacity) => return Ok(capacity.is_some()),
+                Step::Finished(capacity) => {
+                    return Ok(capacity.and(trials.iter().rposition(Trial::is_passed)));
+                }
             };
             // Work that a passing trial has deferred is left for the next trial.
             if trials.last().is_some_and(|trial| !trial.is_passed()) {
@@ -140,9 +142,9 @@ impl CompareArgs {
             &self.machine,
         )?;
         let mut run = Run { seed: workload.seed, system: system.label.clone(), ..Run::default() };
-        let result = self.run_trials(&mut experiment, &mut run.trials).and_then(|has_result| {
+        let result = self.run_trials(&mut experiment, &mut run.trials).and_then(|result_index| {
             experiment.verify_rows()?;
-            run.result_index = has_result.then(|| run.trials.len() - 1);
+            run.result_index = result_index;
             Ok(())
         });
         run.wrong_answers = experiment.get_wrong_answer_count();

@@ -1,14 +1,17 @@
 //! The search for the highest rate that passes, as a state machine.
 //!
-//! Short probes double the rate and then bisect. A long trial must confirm the result, because a
-//! probe can end before the flushes and merges that it causes.
+//! Short probes estimate it. Long trials then repeat the search from that estimate, because a probe
+//! can end before the flushes and merges that it causes.
+//!
+//! A disturbance of the machine can make any trial fail, but none pass. So a failure is not final: the
+//! search ends only on a fresh failure just above a rate that passed.
 
 const INITIAL_RATE: f64 = 100_000.0;
 pub const MIN_RATE: f64 = 2_000.0;
-/// Bisection ends when the bounds are within this factor.
-const PRECISION: f64 = 1.05;
-/// Each failed confirmation lowers the rate by the next of these factors; the last one repeats.
-const REDUCTION_FACTORS: [f64; 7] = [0.95, 0.93, 0.9, 0.85, 0.8, 0.7, 0.5];
+const MAX_STEP_FACTOR: f64 = 2.0;
+/// A search ends when its bounds are within this factor.
+const PRECISION: f64 = 1.1;
+const FIRST_CONFIRMATION_STEP_FACTOR: f64 = 1.06;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Step {
@@ -18,58 +21,75 @@ pub enum Step {
     Finished(Option<f64>),
 }
 
-pub struct CapacitySearch {
-    step: Step,
+/// Takes growing steps until one rate has passed and one has failed, and then bisects.
+struct Bisection {
+    rate: f64,
+    step_factor: f64,
     highest_passed: Option<f64>,
-    lowest_failed: Option<f64>,
-    /// A probe fails only if it fails twice, so that one stall of the machine does not halve the result.
-    is_repeat: bool,
-    failed_confirmation_count: usize,
+    /// In descending order.
+    failed_rates: Vec<f64>,
+}
+
+impl Bisection {
+    fn new(rate: f64, step_factor: f64) -> Self {
+        Self { rate, step_factor, highest_passed: None, failed_rates: Vec::new() }
+    }
+
+    /// Returns the result, or else selects the next rate.
+    fn record_outcome(&mut self, is_passed: bool) -> Option<f64> {
+        if is_passed {
+            self.highest_passed = Some(self.rate);
+        } else {
+            self.failed_rates.push(self.rate);
+        }
+        self.rate = match self.highest_passed.zip(self.failed_rates.last().copied()) {
+            Some((passed, failed)) if failed / passed > PRECISION => (passed * failed).sqrt(),
+            Some((passed, _)) if !is_passed => return Some(passed),
+            Some((_, failed)) => {
+                self.failed_rates.pop();
+                failed
+            }
+            None => {
+                let factor = self.step_factor;
+                self.step_factor = (factor * factor).min(MAX_STEP_FACTOR);
+                if is_passed { self.rate * factor } else { self.rate / factor }
+            }
+        };
+        None
+    }
+}
+
+pub struct CapacitySearch {
+    bisection: Bisection,
+    is_confirming: bool,
+    capacity: Option<f64>,
 }
 
 impl Default for CapacitySearch {
     fn default() -> Self {
         Self {
-            step: Step::Probe(INITIAL_RATE),
-            highest_passed: None,
-            lowest_failed: None,
-            is_repeat: false,
-            failed_confirmation_count: 0,
+            bisection: Bisection::new(INITIAL_RATE, MAX_STEP_FACTOR),
+            is_confirming: false,
+            capacity: None,
         }
     }
 }
 
 impl CapacitySearch {
     pub fn get_step(&self) -> Step {
-        match self.step {
-            Step::Probe(rate) | Step::Confirm(rate) if rate < MIN_RATE => Step::Finished(None),
-            step => step,
+        match self.bisection.rate {
+            rate if self.capacity.is_some() || rate < MIN_RATE => Step::Finished(self.capacity),
+            rate if self.is_confirming => Step::Confirm(rate),
+            rate => Step::Probe(rate),
         }
     }
 
     pub fn record_outcome(&mut self, is_passed: bool) {
-        self.step = match self.step {
-            Step::Probe(rate) => self.record_probe(rate, is_passed),
-            Step::Confirm(rate) if is_passed => Step::Finished(Some(rate)),
-            Step::Confirm(rate) => {
-                let index = self.failed_confirmation_count.min(REDUCTION_FACTORS.len() - 1);
-                self.failed_confirmation_count += 1;
-                Step::Confirm(rate * REDUCTION_FACTORS[index])
-            }
-            Step::Finished(_) => unreachable!("a finished search has no trial"),
-        };
-    }
-
-    fn record_probe(&mut self, rate: f64, is_passed: bool) -> Step {
-        self.is_repeat = !is_passed && !self.is_repeat;
-        if self.is_repeat {
-            return Step::Probe(rate);
-        }
-        *(if is_passed { &mut self.highest_passed } else { &mut self.lowest_failed }) = Some(rate);
-        match (self.highest_passed, self.lowest_failed) {
-            (Some(passed), Some(failed)) if failed / passed <= PRECISION => Step::Confirm(passed),
-            (Some(passed), Some(failed)) => Step::Probe((passed * failed).sqrt()),
-            _ => Step::Probe(if is_passed { rate * 2.0 } else { rate / 2.0 }),
+        let Some(rate) = self.bisection.record_outcome(is_passed) else { return };
+        if std::mem::replace(&mut self.is_confirming, true) {
+            self.capacity = Some(rate);
+        } else {
+            self.bisection = Bisection::new(rate, FIRST_CONFIRMATION_STEP_FACTOR);
         }
     }
 }
@@ -94,21 +114,23 @@ mod tests {
     }
 
     #[test]
-    fn search_finds_the_limit_although_every_other_probe_fails() {
-        for limit in [5e3, 99e3, 7e6] {
-            let mut is_disturbed = false;
-            let is_probe_passed = |rate| {
-                is_disturbed = !is_disturbed;
-                rate <= limit && !is_disturbed
-            };
-            let capacity = find_capacity(is_probe_passed, limit).unwrap();
-            assert!((limit / PRECISION..=limit).contains(&capacity), "{capacity} for {limit}");
+    fn search_finds_the_limit_although_two_consecutive_probes_are_disturbed() {
+        for limit in [30e3, 99e3, 7e6] {
+            for first_disturbed in 1..20 {
+                let mut probe_count = 0;
+                let is_probe_passed = |rate| {
+                    probe_count += 1;
+                    rate <= limit && !(first_disturbed..first_disturbed + 2).contains(&probe_count)
+                };
+                let capacity = find_capacity(is_probe_passed, limit).unwrap();
+                assert!((limit / PRECISION..=limit).contains(&capacity), "{capacity} for {limit}");
+            }
         }
     }
 
     #[test]
     fn only_a_confirmed_rate_is_a_capacity() {
-        assert!((5e5..=7e5).contains(&find_capacity(|rate| rate <= 1e6, 7e5).unwrap()));
+        assert!((7e5 / PRECISION..=7e5).contains(&find_capacity(|rate| rate <= 1e6, 7e5).unwrap()));
         assert_eq!(find_capacity(|rate| rate <= 1e6, 0.0), None);
         assert_eq!(find_capacity(|_| false, 1e6), None);
     }

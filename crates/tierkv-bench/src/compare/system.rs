@@ -99,6 +99,8 @@ impl Peer {
             command.args(["--save", "", "--io-threads", &thread_count]);
             if has_fsync {
                 command.args(["--appendonly", "yes", "--appendfsync", "always"]);
+                // A rewrite would share the server's core, and cost it over 80% of its capacity.
+                command.args(["--auto-aof-rewrite-percentage", "0"]);
             }
             return command;
         }
