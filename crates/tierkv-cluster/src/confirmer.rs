@@ -7,26 +7,26 @@ use std::collections::{BTreeMap, VecDeque};
 use std::future::poll_fn;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::task::Poll;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::FutureExt;
+use parking_lot::Mutex;
 use tierkv_runtime::instrument::record_probe;
-use tierkv_runtime::{Placement, Task};
+use tierkv_runtime::{Task, TaskClass};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::confirmation::{
-    ConfirmationQueue, ConfirmationState, Lease, Progress, get_holdable_clock_ms,
-};
+use crate::confirmation::{ConfirmationQueue, ConfirmationState, Progress, get_holdable_clock_ms};
+use crate::coverage::{Answer, Coverage};
 use crate::error::ClusterError;
 use crate::member::{Member, NodeKey};
 use crate::message::{
-    Body, Confirm, ConfirmEntry, MAX_DATAGRAM_BYTES, MAX_ROUND_NAMESPACES, Message, Verdict,
+    Body, Confirm, ConfirmEntry, MAX_DATAGRAM_BYTES, MAX_ROUND_NAMESPACES, Message, Verdict, Votes,
 };
 use crate::network::Socket;
 use crate::node::Node;
 use crate::owned::WitnessPlan;
 use crate::pacing::{RoundPacer, RoundTripEstimate};
+use crate::responder::handle_peer_datagram;
 use crate::rpc::{Origin, Received};
 
 /// While a round is in flight, the next starts no sooner than this after it.
@@ -36,9 +36,8 @@ const ROUND_IN_FLIGHT_LIMIT: usize = 8;
 const TIMER_PERIOD: Duration = Duration::from_millis(2);
 /// The age at which a round is repeated and the store is asked. Late replies still count.
 const OVERDUE_DELAY: Duration = Duration::from_millis(20);
-/// A busy worker delays a round by at most this time and this many turns, so that more reads share it.
-const GATHER_TIME_LIMIT: Duration = Duration::from_micros(250);
-const GATHER_TURN_LIMIT: usize = 16;
+/// Bounds the work of [`Confirmer::receive_datagrams`] on each socket.
+const DATAGRAMS_PER_CALL: usize = 32;
 const STORE_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 struct RoundEntry {
@@ -72,6 +71,8 @@ struct Round {
     answered: u8,
     is_hedged: bool,
     is_overdue: bool,
+    /// Its answers also confirm namespaces that it does not name.
+    is_tracked: bool,
 }
 
 impl Round {
@@ -90,7 +91,7 @@ pub(crate) struct Confirmer {
     queue: Arc<ConfirmationQueue>,
     socket: Arc<dyn Socket>,
     stream: u64,
-    round_count: u64,
+    is_timer_set: bool,
     /// Oldest first. `confirmation_timeout` and `ROUND_IN_FLIGHT_LIMIT` bound their number.
     rounds: VecDeque<Round>,
     /// The latest round that each witness failed to confirm in time.
@@ -107,30 +108,32 @@ impl Drop for Confirmer {
 }
 
 impl Confirmer {
-    pub fn start(node: &Arc<Node>) -> Result<(Arc<ConfirmationQueue>, Task<()>), ClusterError> {
+    pub fn start(
+        queue: &Arc<ConfirmationQueue>,
+    ) -> Result<(Arc<Mutex<Self>>, Task<()>), ClusterError> {
+        let node = &queue.node;
         let socket =
             node.network.open_socket().map_err(|error| ClusterError::Socket(error.to_string()))?;
-        let queue = Arc::new(ConfirmationQueue {
-            node: node.clone(),
-            waiting: Default::default(),
-            wake_confirmer: Default::default(),
-        });
         let confirmer = Self {
             node: node.clone(),
             queue: queue.clone(),
             socket,
             stream: node.env.next_u64(),
-            round_count: 0,
+            is_timer_set: false,
             rounds: VecDeque::new(),
             missed_rounds: BTreeMap::new(),
             pacer: RoundPacer::new(node.config.confirmation_spacing, Instant::now()),
             round_trip: RoundTripEstimate::default(),
         };
-        Ok((queue, node.env.spawn(Placement::Current, confirmer.run())))
+        let confirmer = Arc::new(Mutex::new(confirmer));
+        Ok((confirmer.clone(), node.env.spawn(TaskClass::Current, Self::run(confirmer))))
     }
 
-    async fn run(mut self) {
-        let (queue, socket) = (self.queue.clone(), self.socket.clone());
+    async fn run(confirmer: Arc<Mutex<Self>>) {
+        let (queue, socket) = {
+            let confirmer = confirmer.lock();
+            (confirmer.queue.clone(), confirmer.socket.clone())
+        };
         let mut buffer = [0; MAX_DATAGRAM_BYTES];
         let mut timer = std::pin::pin!(sleep(TIMER_PERIOD));
         let mut is_timer_set = false;
@@ -139,34 +142,67 @@ impl Confirmer {
             tokio::select! {
                 biased;
                 (length, address) = poll_fn(|context| socket.poll_receive(context, &mut buffer)) => {
-                    self.handle_datagram(address, &buffer[..length]);
+                    confirmer.lock().handle_datagram(address, &buffer[..length]);
                 }
                 () = &mut timer, if is_timer_set => {
                     is_timer_set = false;
-                    self.advance_old_rounds();
-                    is_early_tick = self.pacer.is_tick_early(Instant::now());
+                    let mut confirmer = confirmer.lock();
+                    confirmer.advance_old_rounds();
+                    is_early_tick = confirmer.pacer.is_tick_early(Instant::now());
                 }
                 () = queue.wake_confirmer.notified() => {}
             }
-            let is_waiting = !queue.waiting.lock().is_empty();
-            if is_waiting && !is_early_tick && !self.pacer.delay_round(Instant::now()) {
-                if self.rounds.is_empty() && !self.pacer.is_spacing() {
-                    gather_reads(&queue).await;
-                }
-                self.start_rounds();
-            }
-            if !is_timer_set && (is_waiting || !self.rounds.is_empty()) {
-                let spacing = self.node.config.confirmation_spacing;
-                let period =
-                    if self.pacer.is_spacing() { spacing.min(TIMER_PERIOD) } else { TIMER_PERIOD };
+            let mut confirmer = confirmer.lock();
+            let needs_timer = is_early_tick || confirmer.start_due_rounds();
+            if needs_timer && !is_timer_set {
+                let period = match confirmer.pacer.is_spacing() {
+                    true => queue.node.config.confirmation_spacing.min(TIMER_PERIOD),
+                    false => TIMER_PERIOD,
+                };
                 timer.as_mut().reset(Instant::now() + period);
                 is_timer_set = true;
             }
+            confirmer.is_timer_set = is_timer_set;
         }
     }
 
-    fn start_rounds(&mut self) {
-        let now = Instant::now();
+    /// Handles the answers and peers' rounds that have arrived, ahead of the tasks that wait for them.
+    pub fn receive_datagrams(&mut self) {
+        let mut buffer = [0; MAX_DATAGRAM_BYTES];
+        for _ in 0..DATAGRAMS_PER_CALL {
+            let Some((length, address)) = self.node.rpc.socket.try_receive(&mut buffer) else {
+                break;
+            };
+            handle_peer_datagram(&self.node, address, &buffer[..length]);
+        }
+        for _ in 0..DATAGRAMS_PER_CALL {
+            let received = self.rounds.back().and_then(|_| self.socket.try_receive(&mut buffer));
+            let Some((length, address)) = received else { break };
+            self.handle_datagram(address, &buffer[..length]);
+        }
+    }
+
+    /// Starts the rounds that are due, ahead of the confirmer's task.
+    pub fn advance_rounds(&mut self) {
+        if self.start_due_rounds() && !self.is_timer_set {
+            self.queue.wake_confirmer.notify_one();
+        }
+    }
+
+    /// Returns whether any read waits or any round is in flight.
+    fn start_due_rounds(&mut self) -> bool {
+        let is_waiting =
+            self.queue.lock_tracker().needs_round() || !self.queue.waiting.lock().is_empty();
+        if is_waiting {
+            let now = Instant::now();
+            if !self.pacer.delay_round(now) {
+                self.start_rounds(now);
+            }
+        }
+        is_waiting || !self.rounds.is_empty()
+    }
+
+    fn start_rounds(&mut self, now: Instant) {
         let mut in_flight = self.rounds.iter().rev().take_while(|round| !round.is_overdue);
         if in_flight.next().is_some_and(|latest| now < latest.start_time + ROUND_SPACING)
             || in_flight.count() + 1 >= ROUND_IN_FLIGHT_LIMIT
@@ -176,6 +212,7 @@ impl Confirmer {
         self.pacer.record_start(now);
         // Namespaces have different plans only while witnesses change.
         let mut groups: Vec<(Arc<WitnessPlan>, Vec<RoundEntry>)> = Vec::new();
+        let plan_version = self.node.plan_version.load(Ordering::SeqCst);
         let waiting = std::mem::take(&mut *self.queue.waiting.lock());
         for state in waiting {
             let (attempt, required_clock_ms) = {
@@ -197,13 +234,38 @@ impl Confirmer {
             }
         }
         for (plan, entries) in groups {
-            self.start_round(plan, entries, now);
+            self.start_round(plan, plan_version, entries, now);
+        }
+        let tracker = self.queue.lock_tracker();
+        let plan = tracker.get_plan().filter(|_| tracker.needs_round()).cloned();
+        drop(tracker);
+        if let Some(plan) = plan {
+            self.start_round(plan, plan_version, Vec::new(), now);
         }
     }
 
-    fn start_round(&mut self, plan: Arc<WitnessPlan>, entries: Vec<RoundEntry>, now: Instant) {
+    /// Returns whether the round `number` is tracked. Of several plans, the tracker follows the layout's.
+    fn track_round(&self, number: u64, plan: &Arc<WitnessPlan>, plan_version: u64) -> bool {
+        let mut tracker = self.queue.lock_tracker();
+        let is_preferred = |tracked: &Arc<WitnessPlan>| {
+            tracked != plan && plan.is_equal_to(&self.node.get_layout().witnesses)
+        };
+        if !plan.has_empty_set() && tracker.get_plan().is_none_or(is_preferred) {
+            tracker.set_plan(Some(plan.clone()), number);
+        }
+        tracker.start_round(number, plan, plan_version)
+    }
+
+    fn start_round(
+        &mut self,
+        plan: Arc<WitnessPlan>,
+        plan_version: u64,
+        entries: Vec<RoundEntry>,
+        now: Instant,
+    ) {
         let node = &self.node;
-        self.round_count += 1;
+        let number = self.queue.round_count.fetch_add(1, Ordering::SeqCst) + 1;
+        let is_tracked = self.track_round(number, &plan, plan_version);
         let describe_entry = |entry: &RoundEntry| {
             let namespace = &entry.state.owned.namespace;
             ConfirmEntry {
@@ -220,14 +282,14 @@ impl Confirmer {
         // Each witness receives a round at most once, so its number also serves as the sequence number.
         let request = Message {
             stream: self.stream,
-            number: self.round_count,
-            sequence: self.round_count,
+            number,
+            sequence: number,
             body: Some(Body::Confirm(request)),
             ..Message::default()
         };
         let first_witnesses = self.choose_quorum(&plan);
         let mut round = Round {
-            number: self.round_count,
+            number,
             start_time: now,
             plan,
             entries,
@@ -237,6 +299,7 @@ impl Confirmer {
             answered: 0,
             is_hedged: false,
             is_overdue: false,
+            is_tracked,
         };
         node.counters.confirmation_rounds_total.increment();
         round.ask_witnesses(first_witnesses, node, &*self.socket);
@@ -264,10 +327,13 @@ impl Confirmer {
 
     fn handle_datagram(&mut self, address: SocketAddr, datagram: &[u8]) {
         let node = &self.node;
-        let Some(Received { origin, body: Body::Verdicts(verdicts), .. }) =
-            node.rpc.decode(address, datagram)
-        else {
+        let Some(Received { origin, body, .. }) = node.rpc.decode(address, datagram) else {
             return;
+        };
+        let Votes { verdicts, revocation_count } = match body {
+            Body::Votes(votes) => votes,
+            Body::Verdicts(verdicts) => Votes { verdicts, revocation_count: None },
+            _ => return,
         };
         let Origin { sender, stream, number } = origin;
         let Ok(round_index) = self.rounds.binary_search_by_key(&number, |round| round.number)
@@ -283,13 +349,22 @@ impl Confirmer {
         if round.first_asked & !round.answered & (1 << witness_index) != 0 {
             self.round_trip.record_sample(round.start_time.elapsed());
         }
-        if verdicts.contains(&(Verdict::Abstained as u8)) {
+        if verdicts.contains(&(Verdict::Abstained as u8))
+            || (verdicts.is_empty() && revocation_count.is_none())
+        {
             self.missed_rounds.insert(sender.key, number);
             round.ask_witnesses(u8::MAX, node, &*self.socket);
         } else {
             round.answered |= 1 << witness_index;
         }
-        let (can_use_votes, mut is_complete) = (node.registration.has_recent_read(), true);
+        let can_use_votes = node.registration.has_recent_read();
+        let revocation_count = revocation_count.filter(|_| round.is_tracked && can_use_votes);
+        let coverage = revocation_count.and_then(|revocation_count| {
+            let answer =
+                Answer { round: number, round_start_time: round.start_time, revocation_count };
+            self.queue.lock_tracker().record_answer(witness_index, answer)
+        });
+        let mut is_complete = !round.entries.is_empty() || round.plan.is_quorum(round.answered);
         for (entry, verdict) in round.entries.iter_mut().zip(verdicts) {
             if verdict == Verdict::Superseded as u8 {
                 record_probe("cluster.confirmation_superseded");
@@ -297,6 +372,10 @@ impl Confirmer {
                 entry.state.update(|progress| progress.record_timeout(entry.attempt));
             } else if verdict == Verdict::Confirmed as u8 {
                 entry.confirmed_by |= 1 << witness_index;
+                if let Some(coverage) = coverage {
+                    let previous = Coverage(entry.state.coverage.load(Ordering::SeqCst));
+                    entry.state.coverage.store(previous.extend(coverage).0, Ordering::SeqCst);
+                }
             }
             if !round.plan.is_quorum(entry.confirmed_by) || !can_use_votes {
                 is_complete = false;
@@ -305,11 +384,6 @@ impl Confirmer {
                 entry.state.update(|progress| {
                     progress.record_success(entry.attempt, held_clock_ms);
                     progress.is_degraded = false;
-                    // The last tenth of a lease allows for clocks that run at different rates.
-                    progress.lease = node.config.read_lease.map(|lease| Lease {
-                        renewal_time: round.start_time + lease / 2,
-                        expiry_time: round.start_time + lease * 9 / 10,
-                    });
                 });
             } else if node.registration.can_serve_alone() && !entry.needs_clock() {
                 // A successor that finds the empty set asks no witness for the clock.
@@ -319,6 +393,9 @@ impl Confirmer {
             }
         }
         if is_complete {
+            if round.is_tracked {
+                self.queue.lock_tracker().resolve_round(number);
+            }
             self.rounds.remove(round_index);
         }
     }
@@ -331,7 +408,17 @@ impl Confirmer {
             if age < hedge_delay {
                 return true;
             }
-            let is_resolved = round.entries.iter().all(RoundEntry::is_resolved);
+            let mut is_resolved = round.entries.iter().all(RoundEntry::is_resolved);
+            if round.is_tracked {
+                let mut tracker = self.queue.lock_tracker();
+                if age >= OVERDUE_DELAY {
+                    tracker.record_overdue_round(round.number);
+                }
+                is_resolved &= !tracker.is_waiting_for(round.number);
+                if is_resolved {
+                    tracker.resolve_round(round.number);
+                }
+            }
             if !std::mem::replace(&mut round.is_hedged, true) {
                 for (index, witness) in round.plan.witnesses.iter().enumerate() {
                     if round.asked & !round.answered & (1 << index) != 0 {
@@ -367,25 +454,6 @@ impl Confirmer {
     }
 }
 
-/// Lets the worker take the requests that are already in its sockets, so that they share the round.
-/// An idle worker returns after one poll of its sockets.
-async fn gather_reads(queue: &ConfirmationQueue) {
-    let deadline = Instant::now() + GATHER_TIME_LIMIT;
-    for _ in 0..GATHER_TURN_LIMIT {
-        tokio::task::yield_now().await;
-        // An io_uring driver has only just woken its connections. This queues the task behind them.
-        poll_fn(|context| {
-            context.waker().wake_by_ref();
-            Poll::Ready(())
-        })
-        .await;
-        futures::pending!();
-        if queue.wake_confirmer.notified().now_or_never().is_none() || Instant::now() >= deadline {
-            return;
-        }
-    }
-}
-
 /// Confirms through the store, one request at a time, while reads wait and the witnesses are silent.
 fn start_store_checks(state: &Arc<ConfirmationState>, progress: &mut Progress) {
     progress.is_degraded = true;
@@ -393,7 +461,7 @@ fn start_store_checks(state: &Arc<ConfirmationState>, progress: &mut Progress) {
         return;
     }
     let (state, node) = (state.clone(), state.queue.node.clone());
-    node.env.clone().spawn_detached(Placement::Control, async move {
+    node.env.clone().spawn_detached(TaskClass::Control, async move {
         loop {
             let (attempt, required_clock_ms) = {
                 let progress = &mut *state.progress.lock();

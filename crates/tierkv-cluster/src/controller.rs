@@ -182,8 +182,7 @@ pub(crate) async fn refresh_witnesses(node: Arc<Node>) {
     loop {
         for owned in node.list_owned() {
             if let Route::Local(guard) = worker.get_route(owned.namespace.get_id()) {
-                // The round runs whether or not anything waits for its result.
-                drop(guard.start_confirmation());
+                guard.refresh_witnesses();
             }
         }
         sleep(node.env.apply_jitter(WITNESS_REFRESH_INTERVAL)).await;

@@ -71,6 +71,11 @@ impl Inbox {
                         }
                     }
                 }
+                message = rpc.receive_forwarded_message() => {
+                    if let Some(message) = self.try_accept(message) {
+                        self.hold_message(message);
+                    }
+                }
                 (length, address) = poll_fn(|context| rpc.socket.poll_receive(context, &mut buffer)) => {
                     let message = rpc.decode(address, &buffer[..length]);
                     if let Some(message) = message.and_then(|message| self.try_accept(message)) {

@@ -3,11 +3,11 @@
 //! The manifest alone decides who owns a namespace. Safety rests on takeover (T1-T3: `acquisition`,
 //! `revocation`, `tally`), process identity (V1-V4: `registration_watch`, `admission`, `inbox`),
 //! the witnesses (N1, N2: `witness`) and confirmation (R1, R2, R4: `confirmation`,
-//! `confirmer`). Membership, failure detection, placement and routing are hints: if they are wrong,
+//! `coverage`, `confirmer`). Membership, failure detection, placement and routing are hints: if they are wrong,
 //! requests are delayed but never answered wrongly. Rule names refer to `docs/protocol.md`.
 //!
-//! A node uses three kinds of threads. The peer thread answers heartbeats and confirmations. Each
-//! worker thread confirms its own reads through its own socket. Everything else is a control task.
+//! A node uses three kinds of threads. The peer thread answers heartbeats. Each worker thread confirms
+//! its own reads through its own socket, and answers other nodes' rounds. Everything else is a control task.
 
 mod acquisition;
 mod admission;
@@ -18,6 +18,7 @@ mod config;
 mod confirmation;
 mod confirmer;
 mod controller;
+mod coverage;
 mod detector;
 mod error;
 mod gossip;
@@ -38,6 +39,7 @@ mod purge;
 mod registration;
 mod registration_watch;
 mod registry;
+mod responder;
 mod revocation;
 mod rollback;
 mod routing;
@@ -56,6 +58,7 @@ pub use clients::{ClientSupport, FlushError, ScanScope, SlotHealth, SlotMapVersi
 pub use cluster::{Cluster, ClusterContext};
 pub use config::ClusterConfig;
 pub use confirmation::Confirmation;
+pub use coverage::{Coverage, RoundTicket};
 pub use error::{ClusterError, ConfirmError};
 pub use incarnation::Incarnation;
 pub use liveness::{ensure_no_node_runs, forget_former_caches, forget_node};
@@ -65,4 +68,4 @@ pub use status::{
     ClusterStatistics, ClusterStatus, NamespaceStatus, NodeInfo, SlotRange, Topology,
 };
 pub use upgrade::{UpgradeError, upgrade_cluster};
-pub use worker::{NamespaceGuard, Route, Worker};
+pub use worker::{NamespaceGuard, Route, RouteSnapshot, Worker};

@@ -43,7 +43,7 @@ pub(crate) struct Message {
     pub sequence: u64,
     #[prost(
         oneof = "Body",
-        tags = "4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 55, 56"
+        tags = "4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 55, 56"
     )]
     pub body: Option<Body>,
 }
@@ -52,7 +52,7 @@ pub(crate) struct Message {
 pub(crate) enum Body {
     #[prost(message, tag = "4")]
     Confirm(Confirm),
-    /// One [`Verdict`] for each entry of the [`Confirm`].
+    /// The reply to a [`Confirm`] in release 0.1.0: only [`Votes::verdicts`].
     #[prost(bytes, tag = "5")]
     Verdicts(Vec<u8>),
     #[prost(message, tag = "6")]
@@ -90,6 +90,8 @@ pub(crate) enum Body {
     /// The same for its writes.
     #[prost(message, tag = "19")]
     CheckUpload(()),
+    #[prost(message, tag = "20")]
+    Votes(Votes),
     #[prost(message, tag = "55")]
     Client(crate::clients::ClientRequest),
     #[prost(message, tag = "56")]
@@ -128,6 +130,18 @@ pub(crate) struct ConfirmEntry {
     /// The owner's latest published manifest, for the rollback guard.
     #[prost(uint64, tag = "4")]
     pub sequence: u64,
+}
+
+/// The reply to a [`Confirm`].
+#[derive(Clone, PartialEq, prost::Message)]
+pub(crate) struct Votes {
+    /// One [`Verdict`] for each entry.
+    #[prost(bytes, tag = "1")]
+    pub verdicts: Vec<u8>,
+    /// How many of the epochs that the witness ever confirmed it knew to be superseded, before it
+    /// reached `verdicts`. Absent if it may not vote.
+    #[prost(uint64, optional, tag = "2")]
+    pub revocation_count: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -46,6 +46,9 @@ fn generate_body() -> impl Strategy<Value = Body> {
         (prop::collection::vec(entry, 0..8), any::<u64>())
             .prop_map(|(entries, lease_ms)| Body::Confirm(Confirm { entries, lease_ms })),
         prop::collection::vec(0..3u8, 0..8).prop_map(Body::Verdicts),
+        (prop::collection::vec(0..3u8, 0..8), any::<Option<u64>>()).prop_map(
+            |(verdicts, revocation_count)| Body::Votes(Votes { verdicts, revocation_count })
+        ),
         Just(Body::Ping(())),
         any::<bool>().prop_map(Body::Outcome),
         any::<u32>().prop_map(Body::Handover),

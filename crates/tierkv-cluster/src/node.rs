@@ -61,6 +61,10 @@ pub(crate) struct Node {
     pub routes: RouteTable,
     pub clients: ClientState,
     pub witness_states: Box<[WitnessState]>,
+    /// See [`Votes::revocation_count`](crate::message::Votes). Epochs increase under its lock.
+    pub revocation_count: Mutex<u64>,
+    /// Increases after each change of the witness plan of an owned namespace.
+    pub plan_version: AtomicU64,
     pub standby_namespaces: Mutex<Vec<NamespaceId>>,
 
     pub health: Mutex<Health>,
@@ -121,6 +125,8 @@ impl Node {
             routes: RouteTable::new(namespace_count),
             clients: ClientState::new(member, namespace_count),
             witness_states: (0..namespace_count).map(|_| WitnessState::default()).collect(),
+            revocation_count: Mutex::new(0),
+            plan_version: AtomicU64::new(0),
             standby_namespaces: Mutex::default(),
             health: Mutex::default(),
             registration: RegistrationWatch::new(registration),

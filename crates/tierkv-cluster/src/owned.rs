@@ -113,10 +113,11 @@ impl OwnedNamespace {
         self.plan.lock().clone()
     }
 
-    fn set_plan(&self, plan: WitnessPlan) {
+    fn set_plan(&self, node: &Node, plan: WitnessPlan) {
         let has_witnesses = !plan.witnesses.is_empty();
         *self.plan.lock() = Arc::new(plan);
         self.has_witnesses.store(has_witnesses, Ordering::SeqCst);
+        node.plan_version.fetch_add(1, Ordering::SeqCst);
     }
 }
 
@@ -139,9 +140,9 @@ pub(crate) async fn maintain_witnesses(
             continue;
         }
         if is_bug_planted("new_set_only") {
-            owned.set_plan(WitnessPlan::new(&proposed, &proposed));
+            owned.set_plan(node, WitnessPlan::new(&proposed, &proposed));
         } else if !is_bug_planted("old_set_only") {
-            owned.set_plan(WitnessPlan::new(&current, &proposed));
+            owned.set_plan(node, WitnessPlan::new(&current, &proposed));
         }
         // After an error either set may be published, so the plan keeps both.
         if owned.namespace.change_witnesses(list_processes(&proposed)).await.is_err() {
@@ -149,7 +150,7 @@ pub(crate) async fn maintain_witnesses(
         }
         node.counters.witness_changes_total.increment();
         current = proposed;
-        owned.set_plan(WitnessPlan::new(&current, &current));
+        owned.set_plan(node, WitnessPlan::new(&current, &current));
     }
 }
 

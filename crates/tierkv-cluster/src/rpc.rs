@@ -1,8 +1,8 @@
 //! Requests and replies over the peer socket. Requests are idempotent, and are sent again until
 //! they are answered.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -18,6 +18,9 @@ use crate::member::{Member, NodeKey};
 use crate::message::{Body, Codec, DecodeError, Message, MessageVersion, NamespaceReport, Pong};
 use crate::network::Socket;
 use crate::status::Counters;
+
+/// Further messages are dropped, as by a full socket.
+const FORWARDED_MESSAGE_LIMIT: usize = 4096;
 
 /// A timeout that counts attempts instead of elapsed time, so that a pause of the caller is not
 /// taken for a failure of the peer.
@@ -89,6 +92,9 @@ pub(crate) struct Rpc {
     /// The recipient and the caller of each request, by its number.
     pending: Mutex<BTreeMap<u64, (Endpoint, oneshot::Sender<Body>)>>,
     counters: Arc<Counters>,
+    /// Messages that workers took from `socket`.
+    forwarded: Mutex<VecDeque<Received>>,
+    forwarded_signal: Notify,
 }
 
 struct PendingRequest<'a>(&'a Rpc, u64);
@@ -119,6 +125,27 @@ impl Rpc {
             next_number: AtomicU64::new(1),
             pending: Mutex::default(),
             counters,
+            forwarded: Mutex::default(),
+            forwarded_signal: Notify::new(),
+        }
+    }
+
+    pub fn forward_to_peer_thread(&self, message: Received) {
+        let mut forwarded = self.forwarded.lock();
+        if forwarded.len() < FORWARDED_MESSAGE_LIMIT {
+            forwarded.push_back(message);
+        }
+        drop(forwarded);
+        self.forwarded_signal.notify_one();
+    }
+
+    /// Cancelling the call loses no message.
+    pub async fn receive_forwarded_message(&self) -> Received {
+        loop {
+            if let Some(message) = self.forwarded.lock().pop_front() {
+                return message;
+            }
+            self.forwarded_signal.notified().await;
         }
     }
 

@@ -1,4 +1,4 @@
-//! The peer thread: it receives every message that arrives at the peer address.
+//! The peer thread: it handles the messages to the peer address that no worker has answered.
 //!
 //! Heartbeats, confirmations and revocations are answered at once. Requests that wait for anything
 //! become tasks, and gossip goes to the control threads.
@@ -18,7 +18,7 @@ use tokio::sync::mpsc;
 
 use crate::clients::{self, PeerReply};
 use crate::inbox::Inbox;
-use crate::message::{Body, Confirm, Verdict};
+use crate::message::{Body, Confirm, MessageVersion};
 use crate::node::Node;
 use crate::rpc::Origin;
 use crate::{detector, gossip, handover, health, store_access};
@@ -75,7 +75,7 @@ impl PeerService {
                 let _ = self.gossip.try_send((origin, body));
             }
             // Only a worker's socket expects these.
-            Body::Verdicts(_) => {}
+            Body::Verdicts(_) | Body::Votes(_) => {}
             _ if node.is_stopped() => {}
             _ => {
                 if node.is_reported_failed.load(Ordering::Relaxed) && !origin.is_anonymous() {
@@ -91,7 +91,7 @@ impl PeerService {
     /// Returns the reply, unless a task sends it or the request is invalid.
     fn handle_request(&mut self, node: &Arc<Node>, origin: Origin, body: Body) -> Option<Body> {
         match body {
-            Body::Confirm(round) => return Some(self.confirm_round(&round)),
+            Body::Confirm(round) => return Some(self.confirm_round(origin, &round)),
             Body::Ping(()) => return Some(Body::Pong(crate::clock_check::create_pong(node))),
             Body::Inspect(number) => {
                 let namespace = node.parse_namespace(number)?;
@@ -144,20 +144,17 @@ impl PeerService {
         None
     }
 
-    fn confirm_round(&mut self, round: &Confirm) -> Body {
-        // A successor of release 0.1.0 waits only for the leases that its revoked witnesses report.
-        let can_vote = round.lease_ms <= self.node.config.get_lease_ms()
-            && self.node.registration.has_recent_read();
-        let verdicts = round.entries.iter().map(|entry| {
-            match self.node.parse_namespace(entry.namespace).filter(|_| can_vote) {
-                Some(namespace) => {
-                    self.ensure_head_read(namespace);
-                    self.node.confirm_epoch(namespace, entry) as u8
-                }
-                None => Verdict::Abstained as u8,
+    fn confirm_round(&mut self, origin: Origin, round: &Confirm) -> Body {
+        let votes = self.node.vote_on_round(round);
+        for entry in round.entries.iter().filter(|_| votes.revocation_count.is_some()) {
+            if let Some(namespace) = self.node.parse_namespace(entry.namespace) {
+                self.ensure_head_read(namespace);
             }
-        });
-        Body::Verdicts(verdicts.collect())
+        }
+        match origin.sender.version {
+            MessageVersion::Legacy => Body::Verdicts(votes.verdicts),
+            _ => Body::Votes(votes),
+        }
     }
 
     /// Starts the head read that N2 requires, unless it has finished or is running.

@@ -8,7 +8,7 @@ use tierkv_format::NamespaceId;
 use tierkv_format::id::get_manifest_key;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 
-use crate::message::{ConfirmEntry, NamespaceReport, Verdict};
+use crate::message::{Confirm, ConfirmEntry, NamespaceReport, Verdict, Votes};
 use crate::node::Node;
 
 #[derive(Debug, thiserror::Error)]
@@ -29,6 +29,8 @@ pub(crate) struct WitnessState {
     /// The highest manifest number that is known to have been published.
     pub sequence: AtomicU64,
     has_read_head: AtomicBool,
+    /// This process may have confirmed `epoch`.
+    is_confirmed: AtomicBool,
 }
 
 impl WitnessState {
@@ -45,7 +47,14 @@ impl Node {
     /// Records `epoch`, and stops serving any lower one before it returns (N1).
     pub fn observe_epoch(&self, namespace: NamespaceId, epoch: u64) {
         let state = self.get_witness_state(namespace);
-        state.epoch.fetch_max(epoch, SeqCst);
+        let mut revocation_count = self.revocation_count.lock();
+        if state.epoch.fetch_max(epoch, SeqCst) < epoch
+            && state.is_confirmed.swap(false, SeqCst)
+            && !is_bug_planted("uncounted_revocation")
+        {
+            *revocation_count += 1;
+        }
+        drop(revocation_count);
         // An activation checks `state.epoch` under the lock that `get_owned` takes.
         if let Some(owned) = self.routes.get_owned(namespace)
             && owned.namespace.get_epoch() < epoch
@@ -55,21 +64,36 @@ impl Node {
         }
     }
 
-    /// Answers one entry of a confirmation round (R1).
-    pub fn confirm_epoch(&self, namespace: NamespaceId, entry: &ConfirmEntry) -> Verdict {
+    /// Answers a confirmation round (R1).
+    pub fn vote_on_round(&self, round: &Confirm) -> Votes {
+        // A successor of release 0.1.0 waits only for the leases that its revoked witnesses report.
+        let can_vote =
+            round.lease_ms <= self.config.get_lease_ms() && self.registration.has_recent_read();
+        let revocation_count = can_vote.then(|| *self.revocation_count.lock());
+        let verdicts = round.entries.iter().map(|entry| {
+            match self.parse_namespace(entry.namespace).filter(|_| can_vote) {
+                Some(namespace) => self.confirm_epoch(namespace, entry) as u8,
+                None => Verdict::Abstained as u8,
+            }
+        });
+        Votes { verdicts: verdicts.collect(), revocation_count }
+    }
+
+    fn confirm_epoch(&self, namespace: NamespaceId, entry: &ConfirmEntry) -> Verdict {
         let state = self.get_witness_state(namespace);
         let has_read_head = state.has_read_head();
         // The clock is raised before the epoch is read, and a revocation does the reverse. So a
         // revocation that this confirmation misses reveals this clock (R4).
         state.clock_ms.fetch_max(entry.clock_ms, SeqCst);
         state.sequence.fetch_max(entry.sequence, SeqCst);
-        let known_epoch = state.epoch.load(SeqCst);
-        if entry.epoch < known_epoch {
-            return Verdict::Superseded;
-        }
-        if entry.epoch > known_epoch {
+        if entry.epoch > state.epoch.load(SeqCst) {
             self.observe_epoch(namespace, entry.epoch);
         }
+        let _lock = self.revocation_count.lock();
+        if entry.epoch < state.epoch.load(SeqCst) {
+            return Verdict::Superseded;
+        }
+        state.is_confirmed.store(true, SeqCst);
         if has_read_head { Verdict::Confirmed } else { Verdict::Abstained }
     }
 

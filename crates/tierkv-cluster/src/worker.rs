@@ -4,20 +4,23 @@
 //! cache line that another thread uses.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tierkv_engine::Namespace;
 use tierkv_format::NamespaceId;
-use tierkv_runtime::{Placement, Task};
+use tierkv_runtime::{Task, TaskClass};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
 use crate::confirmation::{Confirmation, ConfirmationQueue, ConfirmationState};
 use crate::confirmer::Confirmer;
+use crate::coverage::{Coverage, RoundTicket};
 use crate::error::ClusterError;
 use crate::node::Node;
+use crate::responder::receive_peer_datagrams;
 use crate::routing::{Destination, LocalState};
 
 /// How long a node holds a request for a namespace without an owner before it redirects to the
@@ -44,6 +47,10 @@ pub enum Route {
 }
 
 struct GuardState {
+    /// The first three fields repeat those of the owned namespace, which saves two pointer loads.
+    namespace: Arc<Namespace>,
+    activation_time: Instant,
+    is_after_failover: bool,
     confirmation: Arc<ConfirmationState>,
     /// A planned move waits until these receivers are dropped.
     _pin: watch::Receiver<()>,
@@ -58,19 +65,19 @@ pub struct NamespaceGuard(Arc<GuardState>);
 impl NamespaceGuard {
     #[inline]
     pub fn get_namespace(&self) -> &Arc<Namespace> {
-        &self.0.confirmation.owned.namespace
+        &self.0.namespace
     }
 
     /// Returns when this node began to serve the namespace in its current epoch.
     #[inline]
     pub fn get_activation_time(&self) -> Instant {
-        self.0.confirmation.owned.activation_time
+        self.0.activation_time
     }
 
     /// Returns whether this node took the namespace from another that did not release it.
     #[inline]
     pub fn is_after_failover(&self) -> bool {
-        self.0.confirmation.owned.is_after_failover
+        self.0.is_after_failover
     }
 
     /// Returns whether a planned move waits for this guard.
@@ -79,54 +86,150 @@ impl NamespaceGuard {
         self.0.confirmation.owned.is_moving.load(Ordering::Relaxed)
     }
 
-    /// Starts a confirmation (R1) that covers every request that has arrived so far. Call it before
-    /// or after the lookups, once for each batch of requests. It does not allocate.
-    #[inline]
+    /// Starts a confirmation (R1) that covers every request that has arrived so far.
     pub fn start_confirmation(&self) -> Confirmation {
-        Confirmation::start(&self.0.confirmation)
+        self.join_confirmation(self.0.confirmation.queue.get_ticket())
+    }
+
+    /// Starts a confirmation of the requests that had arrived when this guard's worker issued `ticket`.
+    #[inline]
+    pub fn join_confirmation(&self, ticket: RoundTicket) -> Confirmation {
+        let confirmation = Confirmation::new(&self.0.confirmation, ticket);
+        confirmation.try_finish(0);
+        confirmation
+    }
+
+    /// Returns the argument for [`Worker::poll_coverage`]. Call it after the request has arrived.
+    #[inline]
+    pub fn get_coverage(&self) -> Coverage {
+        self.0.confirmation.get_coverage()
+    }
+
+    /// Sends the namespace's epoch, clock and manifest number to its witnesses.
+    pub(crate) fn refresh_witnesses(&self) {
+        self.0.confirmation.request_attempt();
     }
 }
 
+#[derive(Clone)]
 struct CachedRoute {
     version: u64,
     route: Route,
 }
 
+/// A worker's cached routes, for lookups without a lock. It delays every planned move, so drop it
+/// before suspending.
+pub struct RouteSnapshot(Arc<[CachedRoute]>);
+
 struct WorkerState {
     node: Arc<Node>,
     queue: Arc<ConfirmationQueue>,
-    routes: Mutex<Vec<CachedRoute>>,
+    routes: Mutex<Arc<[CachedRoute]>>,
+    route_change_count: AtomicU64,
 }
 
 /// The handle of one worker thread. Clone it for each connection of that thread.
 #[derive(Clone)]
 pub struct Worker {
     state: Arc<WorkerState>,
-    _tasks: Arc<[Task<()>; 2]>,
+    confirmer: Arc<Mutex<Confirmer>>,
+    tasks: Vec<Arc<Task<()>>>,
 }
 
 impl Worker {
     pub(crate) fn start(node: &Arc<Node>) -> Result<Self, ClusterError> {
-        let (queue, confirmer_task) = Confirmer::start(node)?;
+        let queue = ConfirmationQueue::new(node.clone());
+        let (confirmer, confirmer_task) = Confirmer::start(&queue)?;
         let routes =
             node.list_namespaces().map(|_| CachedRoute { version: 0, route: Route::Pending });
         let state = Arc::new(WorkerState {
             node: node.clone(),
             queue,
             routes: Mutex::new(routes.collect()),
+            route_change_count: AtomicU64::new(0),
         });
-        let eviction_task = node.env.spawn(Placement::Current, evict_stale_routes(state.clone()));
-        Ok(Self { state, _tasks: Arc::new([confirmer_task, eviction_task]) })
+        let eviction_task = node.env.spawn(TaskClass::Current, evict_stale_routes(state.clone()));
+        Ok(Self { state, confirmer, tasks: vec![confirmer_task.into(), eviction_task.into()] })
     }
 
+    /// Makes the calling thread wait for other nodes' rounds, unless another worker does.
+    pub fn start_responder(&mut self) {
+        let node = &self.state.node;
+        if let Some(socket) = node.network.share_peer_socket() {
+            let responder = receive_peer_datagrams(node.clone(), socket);
+            self.tasks.push(node.env.spawn(TaskClass::Current, responder).into());
+        }
+    }
+
+    /// Answers other nodes' rounds and advances this worker's own, without blocking. A busy thread
+    /// calls it between batches of requests, so that rounds do not wait in its task queue.
+    pub fn exchange_peer_messages(&self) {
+        let mut confirmer = self.confirmer.lock();
+        confirmer.receive_datagrams();
+        confirmer.advance_rounds();
+    }
+
+    /// Requests a round for input that has arrived and probably holds reads, before it is parsed.
+    pub fn request_round(&self) {
+        let queue = &self.state.queue;
+        if self.state.node.config.read_lease.is_none() {
+            queue.lock_tracker().require_round(queue.get_ticket());
+            self.confirmer.lock().advance_rounds();
+        }
+    }
+
+    /// Returns the ticket for every request that has arrived so far.
     #[inline]
+    pub fn get_ticket(&self) -> RoundTicket {
+        self.state.queue.get_ticket()
+    }
+
+    /// Confirms reads of any number of namespaces (R1) in constant time. `coverage` is the intersection
+    /// for their guards. After `false`, each namespace needs [`NamespaceGuard::join_confirmation`].
+    #[inline]
+    pub fn poll_coverage(
+        &self,
+        ticket: RoundTicket,
+        coverage: Coverage,
+        waker: Option<&Waker>,
+    ) -> Poll<bool> {
+        self.state.queue.poll_coverage(ticket, coverage, waker)
+    }
+
+    /// Returns a number that increases soon after any route changes.
+    #[inline]
+    pub fn get_route_change_count(&self) -> u64 {
+        self.state.route_change_count.load(Ordering::Acquire)
+    }
+
+    /// Like [`Self::get_route`]. Consecutive calls share `snapshot`, which starts as `None`.
+    #[inline]
+    pub fn get_route_in_batch(
+        &self,
+        snapshot: &mut Option<RouteSnapshot>,
+        namespace: NamespaceId,
+    ) -> Route {
+        let routes =
+            snapshot.get_or_insert_with(|| RouteSnapshot(self.state.routes.lock().clone()));
+        if let CachedRoute { version, route: Route::Local(guard) } =
+            &routes.0[usize::from(namespace)]
+            && *version == self.state.node.routes.get_version(namespace)
+            && guard.get_namespace().is_serving()
+        {
+            return Route::Local(guard.clone());
+        }
+        *snapshot = None;
+        self.get_route(namespace)
+    }
+
     pub fn get_route(&self, namespace: NamespaceId) -> Route {
         let version = self.state.node.routes.get_version(namespace);
-        let cached = &mut self.state.routes.lock()[usize::from(namespace)];
-        if cached.version != version {
-            *cached = CachedRoute { version, route: self.state.load_route(namespace) };
+        let (mut routes, index) = (self.state.routes.lock(), usize::from(namespace));
+        if routes[index].version != version {
+            let route = self.state.load_route(namespace);
+            Arc::make_mut(&mut routes)[index] = CachedRoute { version, route };
         }
-        match &cached.route {
+        match &routes[index].route {
             Route::Local(guard) if !guard.get_namespace().is_serving() => Route::Pending,
             route => route.clone(),
         }
@@ -176,6 +279,9 @@ impl WorkerState {
         self.node.routes.read(namespace, |entry| match (&entry.local, &entry.remote) {
             (LocalState::Serving(owned), _) if !owned.is_moving.load(Ordering::SeqCst) => {
                 Route::Local(NamespaceGuard(Arc::new(GuardState {
+                    namespace: owned.namespace.clone(),
+                    activation_time: owned.activation_time,
+                    is_after_failover: owned.is_after_failover,
                     confirmation: ConfirmationState::new(owned.clone(), self.queue.clone()),
                     _pin: owned.pins.subscribe(),
                 })))
@@ -192,11 +298,12 @@ impl WorkerState {
 async fn evict_stale_routes(state: Arc<WorkerState>) {
     let mut changes = state.node.routes.subscribe();
     loop {
-        for (namespace, cached) in (0..).zip(state.routes.lock().iter_mut()) {
+        for (namespace, cached) in (0..).zip(Arc::make_mut(&mut state.routes.lock()).iter_mut()) {
             if cached.version != state.node.routes.get_version(namespace) {
                 *cached = CachedRoute { version: 0, route: Route::Pending };
             }
         }
+        state.route_change_count.fetch_add(1, Ordering::Release);
         if changes.changed().await.is_err() {
             return;
         }

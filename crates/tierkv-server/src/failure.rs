@@ -62,6 +62,13 @@ impl Failure {
         Self::Unavailable(reason.into())
     }
 
+    pub fn for_commit_timeout(has_own_write: bool) -> Self {
+        match has_own_write {
+            true => Self::Indeterminate("the commit did not finish within write_timeout"),
+            false => Self::unavailable("an earlier write to the key is not committed yet"),
+        }
+    }
+
     /// Returns an index into [`FAILURE_CODES`].
     pub fn get_code_index(&self) -> usize {
         match self {

@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::config::ServerConfig;
-use crate::connection::{PollMonitor, RecentWrites, WriteScheduler};
+use crate::connection::{PollMonitor, RecentWrites, WriteScheduler, create_commit_window};
 use crate::handlers::{ClientInfo, DetachedClients};
 use crate::monitoring::{SlowLog, WorkerMetrics};
 use crate::worker::Worker;
@@ -91,15 +91,16 @@ impl Server {
 
     /// Creates the state of one worker thread. Call it on that thread's runtime.
     pub async fn create_worker(self: &Arc<Self>) -> io::Result<Arc<Worker>> {
-        let routes = self.cluster.create_worker().map_err(io::Error::other)?;
+        let mut routes = self.cluster.create_worker().map_err(io::Error::other)?;
+        routes.start_responder();
         let metrics = Arc::new(Mutex::new(WorkerMetrics::default()));
         self.worker_metrics.lock().push(metrics.clone());
-        let write_scheduler = WriteScheduler::new();
         Ok(Arc::new(Worker {
             server: self.clone(),
             routes,
             metrics,
-            write_scheduler,
+            write_scheduler: WriteScheduler::start(&self.env),
+            commit_window: create_commit_window(self.config.write_timeout),
             poll_monitor: PollMonitor::start(&self.env),
         }))
     }
@@ -155,6 +156,11 @@ impl Server {
             self.refused_connection_count.fetch_add(1, Ordering::Relaxed);
         }
         permit
+    }
+
+    pub(crate) fn count_connections(&self) -> usize {
+        self.config.max_connections.min(Semaphore::MAX_PERMITS)
+            - self.connection_permits.available_permits()
     }
 
     #[inline]

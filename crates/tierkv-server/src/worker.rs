@@ -5,13 +5,15 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tierkv_cluster::{ConfirmError, Confirmation, NamespaceGuard, Route};
-use tierkv_engine::{ReadError, TreeError};
+use tierkv_engine::{ReadError, TreeError, WriteError};
 use tierkv_format::NamespaceId;
 use tierkv_runtime::instrument::record_probe;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
-use crate::connection::{Connection, PollMonitor, SendMode, Transport, WriteScheduler};
+use crate::connection::{
+    Commit, Connection, PlainTransport, PollMonitor, ThroughputWindow, Transport, WriteScheduler,
+};
 use crate::failure::{Failure, Redirect};
 use crate::monitoring::WorkerMetrics;
 use crate::server::{CONNECTION_LIMIT_REPLY, Server};
@@ -25,7 +27,9 @@ pub struct Worker {
     pub(crate) server: Arc<Server>,
     pub(crate) routes: tierkv_cluster::Worker,
     pub(crate) metrics: Arc<Mutex<WorkerMetrics>>,
-    pub(crate) write_scheduler: Arc<WriteScheduler>,
+    pub(crate) write_scheduler: WriteScheduler,
+    /// The requests that wait for a commit, in bytes.
+    pub(crate) commit_window: Mutex<ThroughputWindow>,
     pub(crate) poll_monitor: PollMonitor,
 }
 
@@ -37,15 +41,12 @@ impl Worker {
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
         peer_address: String,
     ) -> impl Future<Output = ()> {
-        let transport = Transport {
-            peer_address,
-            send_mode: SendMode::Immediate,
-            connect_time: Instant::now(),
-            probe_socket: Box::new(|| None),
-        };
+        let connect_time = Instant::now();
         async move {
             match self.server.admit_connection() {
-                Some(_permit) => self.run_connection(stream, transport).await,
+                Some(_permit) => {
+                    self.run_connection(PlainTransport(stream), peer_address, connect_time).await
+                }
                 None => {
                     let timeout = self.server.config.authentication_timeout;
                     let refuse = stream.write_all(CONNECTION_LIMIT_REPLY);
@@ -58,11 +59,12 @@ impl Worker {
     /// Serves a connection that is already admitted.
     pub(crate) async fn run_connection(
         self: &Arc<Self>,
-        stream: impl AsyncRead + AsyncWrite + Unpin,
-        transport: Transport,
+        transport: impl Transport,
+        peer_address: String,
+        connect_time: Instant,
     ) {
         let _token = self.server.connections.token();
-        Connection::new(self.clone(), stream, transport).run().await;
+        Connection::new(self.clone(), transport, peer_address, connect_time).run().await;
     }
 
     /// Counts a connection that its client closed while a write was unanswered.
@@ -134,6 +136,44 @@ impl Worker {
     ) -> Result<(), Failure> {
         let namespace = guard.get_namespace().get_id();
         self.wait_for_confirmation(namespace, guard.start_confirmation(), required_clock_ms).await
+    }
+
+    pub(crate) async fn wait_for_commit(
+        &self,
+        guard: &NamespaceGuard,
+        commit: Commit,
+    ) -> Result<(), Failure> {
+        let wait = guard.get_namespace().get_progress().wait_for_batch(commit.batch);
+        let error = match timeout_at(commit.deadline, wait).await {
+            Ok(Ok(())) => return Ok(()),
+            Ok(Err(error)) if commit.has_own_write => error,
+            Ok(Err(_)) => WriteError::NotOwner,
+            Err(_) => return Err(Failure::for_commit_timeout(commit.has_own_write)),
+        };
+        Err(self.convert_write_error(guard, error).await)
+    }
+
+    pub(crate) async fn convert_write_error(
+        &self,
+        guard: &NamespaceGuard,
+        error: WriteError,
+    ) -> Failure {
+        match error {
+            WriteError::NotOwner => {
+                Failure::Redirect(self.find_redirect(guard.get_namespace().get_id()).await)
+            }
+            WriteError::QueueFull => Failure::WriteQueueFull,
+            WriteError::Read(error) => self.convert_read_error(guard, error).await,
+            WriteError::Indeterminate => {
+                Failure::Indeterminate("ownership was lost during the commit")
+            }
+            WriteError::Applied => Failure::Applied,
+            WriteError::ExpiredId => Failure::ExpiredId,
+            WriteError::Source(error) if error != tierkv_engine::SourceError::FutureTime => {
+                Failure::LostDeletes(error.to_string())
+            }
+            error => Failure::Invalid(error.to_string()),
+        }
     }
 
     pub(crate) async fn convert_read_error(

@@ -119,9 +119,7 @@ impl MemoryNetwork {
                 hub.datagram_count += 1;
                 inbox.datagrams.insert((Instant::now(), hub.datagram_count * 2), datagram.clone());
             }
-            if let Some(waker) = inbox.waker.take() {
-                waker.wake();
-            }
+            inbox.wakers.drain(..).rev().for_each(Waker::wake);
         }
     }
 
@@ -139,6 +137,10 @@ impl Network for Endpoint {
         self.0.clone()
     }
 
+    fn share_peer_socket(&self) -> Option<Arc<dyn Socket>> {
+        Some(self.get_peer_socket())
+    }
+
     fn open_socket(&self) -> io::Result<Arc<dyn Socket>> {
         let MemorySocket { network, node, .. } = &*self.0;
         let port = {
@@ -154,7 +156,8 @@ impl Network for Endpoint {
 struct Inbox {
     /// By delivery time, then by the order of sending.
     datagrams: BTreeMap<(Instant, u64), (SocketAddr, Vec<u8>)>,
-    waker: Option<Waker>,
+    /// A shared peer socket has several receivers.
+    wakers: Vec<Waker>,
     timer: Option<Pin<Box<Sleep>>>,
 }
 
@@ -192,9 +195,16 @@ impl Socket for MemorySocket {
                 inbox.datagrams.insert(order, (self.address, bytes));
             }
         }
-        if let Some(waker) = inbox.waker.take() {
-            waker.wake();
-        }
+        inbox.wakers.drain(..).rev().for_each(Waker::wake);
+    }
+
+    fn try_receive(&self, buffer: &mut [u8]) -> Option<(usize, SocketAddr)> {
+        let inbox = &mut *self.inbox.lock();
+        let first = inbox.datagrams.first_entry().filter(|first| first.key().0 <= Instant::now());
+        let (source, bytes) = first?.remove();
+        let length = bytes.len().min(buffer.len());
+        buffer[..length].copy_from_slice(&bytes[..length]);
+        Some((length, source))
     }
 
     fn poll_receive(
@@ -202,21 +212,19 @@ impl Socket for MemorySocket {
         context: &mut Context<'_>,
         buffer: &mut [u8],
     ) -> Poll<(usize, SocketAddr)> {
+        if let Some(received) = self.try_receive(buffer) {
+            return Poll::Ready(received);
+        }
         let inbox = &mut *self.inbox.lock();
-        if let Some(first) = inbox.datagrams.first_entry() {
-            let delivery_time = first.key().0;
-            let is_due = delivery_time <= Instant::now() || {
-                let timer = inbox.timer.insert(Box::pin(sleep_until(delivery_time)));
-                timer.as_mut().poll(context).is_ready()
-            };
-            if is_due {
-                let (source, bytes) = first.remove();
-                let length = bytes.len().min(buffer.len());
-                buffer[..length].copy_from_slice(&bytes[..length]);
-                return Poll::Ready((length, source));
+        if let Some(&(delivery_time, _)) = inbox.datagrams.keys().next() {
+            let timer = inbox.timer.insert(Box::pin(sleep_until(delivery_time)));
+            if timer.as_mut().poll(context).is_ready() {
+                context.waker().wake_by_ref();
             }
         }
-        inbox.waker = Some(context.waker().clone());
+        if inbox.wakers.iter().all(|waker| waker.data() != context.waker().data()) {
+            inbox.wakers.push(context.waker().clone());
+        }
         Poll::Pending
     }
 }

@@ -19,7 +19,10 @@ pub trait Socket: Send + Sync {
     /// Sends without blocking. A failure is a lost datagram.
     fn send(&self, destination: SocketAddr, datagram: &[u8]);
 
-    /// Returns the length and source of the next datagram. Only one task may receive.
+    /// Returns the length and source of a datagram that has already arrived. Any thread may call it.
+    fn try_receive(&self, buffer: &mut [u8]) -> Option<(usize, SocketAddr)>;
+
+    /// Returns the length and source of the next datagram. Only one task may call it.
     fn poll_receive(
         &self,
         context: &mut Context<'_>,
@@ -31,6 +34,10 @@ pub trait Socket: Send + Sync {
 pub trait Network: Send + Sync {
     /// Returns the socket that is bound to the node's peer address.
     fn get_peer_socket(&self) -> Arc<dyn Socket>;
+
+    /// Returns a second handle of the peer socket, which the caller's runtime polls, unless one exists.
+    /// Each datagram reaches one of the two.
+    fn share_peer_socket(&self) -> Option<Arc<dyn Socket>>;
 
     /// Opens a socket on a free port, which the caller's runtime polls.
     fn open_socket(&self) -> io::Result<Arc<dyn Socket>>;

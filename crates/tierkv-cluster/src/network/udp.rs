@@ -2,29 +2,45 @@
 
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use tierkv_runtime::{Env, Executor, Placement, Task};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
+use tokio::time::{Interval, MissedTickBehavior, interval};
 
 use super::{Network, Socket};
 
 /// Room for the burst of announcements when a whole cluster starts. The kernel may grant less.
 const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
+/// While a worker waits for the peer socket, the peer thread reads it at this interval. So a stalled
+/// worker delays a heartbeat by no more than this.
+const SHARED_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+fn bind_socket(address: SocketAddr) -> io::Result<UdpSocket> {
+    let socket = UdpSocket::bind(address)?;
+    socket.set_nonblocking(true)?;
+    rustix::net::sockopt::set_socket_recv_buffer_size(&socket, RECEIVE_BUFFER_BYTES)?;
+    Ok(socket)
+}
+
+fn send_datagram(socket: &UdpSocket, destination: SocketAddr, datagram: &[u8]) {
+    if let Err(error) = socket.send_to(datagram, destination) {
+        tracing::debug!(%destination, %error, "cannot send a peer message");
+    }
+}
 
 /// Registered for reading only: with write interest, every sent datagram would wake the poller.
 struct ReadPolledSocket(AsyncFd<UdpSocket>);
 
 impl ReadPolledSocket {
-    fn bind(address: SocketAddr) -> io::Result<Self> {
-        let socket = UdpSocket::bind(address)?;
-        socket.set_nonblocking(true)?;
-        rustix::net::sockopt::set_socket_recv_buffer_size(&socket, RECEIVE_BUFFER_BYTES)?;
+    fn register(socket: UdpSocket) -> io::Result<Self> {
         // SAFETY: the `AsyncFd` owns the socket, whose descriptor is never replaced or closed early.
         Ok(Self(unsafe { AsyncFd::register_with_interest(socket, Interest::READABLE) }?))
     }
@@ -32,9 +48,11 @@ impl ReadPolledSocket {
 
 impl Socket for ReadPolledSocket {
     fn send(&self, destination: SocketAddr, datagram: &[u8]) {
-        if let Err(error) = self.0.get_ref().send_to(datagram, destination) {
-            tracing::debug!(%destination, %error, "cannot send a peer message");
-        }
+        send_datagram(self.0.get_ref(), destination, datagram);
+    }
+
+    fn try_receive(&self, buffer: &mut [u8]) -> Option<(usize, SocketAddr)> {
+        self.0.get_ref().recv_from(buffer).ok()
     }
 
     fn poll_receive(
@@ -60,6 +78,61 @@ impl Socket for ReadPolledSocket {
     }
 }
 
+/// How the peer thread waits for datagrams.
+enum PeerWait {
+    Readiness(ReadPolledSocket),
+    Timer(Interval),
+}
+
+struct PeerSocket {
+    socket: UdpSocket,
+    wait: Mutex<Option<PeerWait>>,
+    worker_handle: Mutex<Weak<ReadPolledSocket>>,
+}
+
+impl PeerSocket {
+    fn register_duplicate(&self) -> Option<ReadPolledSocket> {
+        self.socket.try_clone().and_then(ReadPolledSocket::register).ok()
+    }
+}
+
+impl Socket for PeerSocket {
+    fn send(&self, destination: SocketAddr, datagram: &[u8]) {
+        send_datagram(&self.socket, destination, datagram);
+    }
+
+    fn try_receive(&self, buffer: &mut [u8]) -> Option<(usize, SocketAddr)> {
+        self.socket.recv_from(buffer).ok()
+    }
+
+    fn poll_receive(
+        &self,
+        context: &mut Context<'_>,
+        buffer: &mut [u8],
+    ) -> Poll<(usize, SocketAddr)> {
+        let is_shared = self.worker_handle.lock().strong_count() > 0;
+        let mut wait = self.wait.lock();
+        if is_shared == matches!(*wait, Some(PeerWait::Readiness(_))) {
+            let registration = if is_shared { None } else { self.register_duplicate() };
+            if is_shared || registration.is_some() {
+                *wait = registration.map(PeerWait::Readiness);
+            }
+        }
+        let create_timer = || {
+            let mut timer = interval(SHARED_POLL_INTERVAL);
+            timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+            PeerWait::Timer(timer)
+        };
+        match wait.get_or_insert_with(create_timer) {
+            PeerWait::Readiness(socket) => socket.poll_receive(context, buffer),
+            PeerWait::Timer(timer) => {
+                while timer.poll_tick(context).is_ready() {}
+                self.try_receive(buffer).map_or(Poll::Pending, Poll::Ready)
+            }
+        }
+    }
+}
+
 struct PeerThread(Handle);
 
 impl Executor for PeerThread {
@@ -69,32 +142,36 @@ impl Executor for PeerThread {
 }
 
 pub struct UdpNetwork {
-    peer_socket: Arc<ReadPolledSocket>,
+    peer_socket: Arc<PeerSocket>,
     local_address: SocketAddr,
     peer_thread: Env,
     _stop_on_drop: oneshot::Sender<()>,
 }
 
 impl UdpNetwork {
-    /// Binds the peer socket, and starts the thread that answers heartbeats and confirmations.
+    /// Binds the peer socket, and starts the thread that answers heartbeats.
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
+        let socket = bind_socket(address)?;
         let (stop_on_drop, stopped) = oneshot::channel();
         let (result_sender, result) = std::sync::mpsc::channel();
         std::thread::Builder::new().name("tierkv-peer".into()).spawn(move || {
             tierkv_runtime::set_thread_class(tierkv_runtime::ThreadClass::Peer);
             match Builder::new_current_thread().enable_all().build() {
                 Ok(runtime) => runtime.block_on(async {
-                    let socket = ReadPolledSocket::bind(address);
-                    let _ = result_sender.send(socket.map(|socket| (socket, Handle::current())));
+                    let _ = result_sender.send(Ok(Handle::current()));
                     let _ = stopped.await;
                 }),
                 Err(error) => drop(result_sender.send(Err(error))),
             }
         })?;
-        let (socket, handle) = result.recv().map_err(io::Error::other)??;
+        let handle = result.recv().map_err(io::Error::other)??;
         Ok(Self {
-            local_address: socket.0.get_ref().local_addr()?,
-            peer_socket: Arc::new(socket),
+            local_address: socket.local_addr()?,
+            peer_socket: Arc::new(PeerSocket {
+                socket,
+                wait: Mutex::default(),
+                worker_handle: Mutex::default(),
+            }),
             peer_thread: Env::with_executor(Arc::new(PeerThread(handle))),
             _stop_on_drop: stop_on_drop,
         })
@@ -110,8 +187,19 @@ impl Network for UdpNetwork {
         self.peer_socket.clone()
     }
 
+    fn share_peer_socket(&self) -> Option<Arc<dyn Socket>> {
+        let mut worker_handle = self.peer_socket.worker_handle.lock();
+        if worker_handle.strong_count() > 0 {
+            return None;
+        }
+        let socket = Arc::new(self.peer_socket.register_duplicate()?);
+        *worker_handle = Arc::downgrade(&socket);
+        Some(socket)
+    }
+
     fn open_socket(&self) -> io::Result<Arc<dyn Socket>> {
-        Ok(Arc::new(ReadPolledSocket::bind(SocketAddr::new(self.local_address.ip(), 0))?))
+        let socket = bind_socket(SocketAddr::new(self.local_address.ip(), 0))?;
+        Ok(Arc::new(ReadPolledSocket::register(socket)?))
     }
 
     fn spawn_peer_service(&self, _env: &Env, service: BoxFuture<'static, ()>) -> Task<()> {
@@ -144,5 +232,20 @@ mod tests {
         socket.send(network.get_local_address(), b"request");
         let (length, _) = poll_fn(|context| socket.poll_receive(context, &mut buffer)).await;
         assert_eq!(&buffer[..length], b"tierkv-peer");
+    }
+
+    #[tokio::test]
+    async fn peer_thread_receives_while_the_sharing_worker_is_stalled() {
+        let network = UdpNetwork::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let _unpolled_socket = network.share_peer_socket().unwrap();
+        assert!(network.share_peer_socket().is_none());
+        let peer_socket = network.get_peer_socket();
+        let mut receive = poll_fn(|context| peer_socket.poll_receive(context, &mut [0; 8]));
+        assert!(futures::poll!(&mut receive).is_pending());
+        let send = async {
+            tokio::time::sleep(2 * SHARED_POLL_INTERVAL).await;
+            network.open_socket().unwrap().send(network.get_local_address(), b"ping");
+        };
+        assert_eq!(futures::join!(receive, send).0.0, 4);
     }
 }

@@ -76,6 +76,22 @@ async fn read_needs_a_confirmation_that_starts_after_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn round_without_namespaces_reveals_a_revocation() {
+    check_rule("uncounted_revocation", async || {
+        let (cluster, namespace) = start_with_cached_value(4).await;
+        cluster.execute(0, namespace, Request::Get).await;
+        cluster.get_node(0).store_client.set_client_faults([FaultRule::new(Fault::Timeout)]);
+        suspend_owner(&cluster);
+        let is_successor =
+            |index: &usize| cluster.list_owned_namespaces(*index).contains(&namespace);
+        wait_until("the failover", || (1..4).any(|index| is_successor(&index))).await;
+        cluster.execute((1..4).find(is_successor).unwrap(), namespace, Request::Delete).await;
+        is_former_owner_stale(&cluster, namespace, &[1, 2, 3]).await
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn successor_must_revoke_enough_witnesses() {
     for bug in ["no_revocation", "small_revocation_quorum", "revoke_head_writer_only"] {
         check_rule(bug, async || {

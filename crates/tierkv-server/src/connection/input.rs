@@ -18,8 +18,10 @@ use crate::server::Server;
 const INITIAL_CAPACITY: usize = 4 * 1024;
 /// The buffer of a busy connection grows to this size, so that one read takes many requests.
 pub(super) const STREAMING_CAPACITY: usize = 64 * 1024;
-/// The number of requests whose cache lines are prefetched before the first of them runs.
-const PREFETCH_WINDOW: usize = 32;
+/// The number of requests whose index entries are prefetched before the first of them runs.
+const PREFETCH_WINDOW: usize = 64;
+/// A row is prefetched this many requests before its own.
+const ROW_PREFETCH_DISTANCE: usize = 12;
 
 /// A command with valid arity and key lengths.
 #[derive(Clone, Copy)]
@@ -57,6 +59,14 @@ struct ParsedRequest {
     /// `None` for an empty or invalid request.
     command: Option<&'static Command>,
     first_position: Option<Position>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct NextWrite {
+    pub first_position: Option<Position>,
+    pub request_bytes: usize,
+    /// The buffered bytes that follow the request.
+    pub following_bytes: usize,
 }
 
 pub(super) enum Next<'a> {
@@ -161,16 +171,30 @@ impl Input {
         cache_guard: &Guard<'_>,
     ) -> Result<bool, ProtocolError> {
         if self.next_index < self.window.len() {
+            self.prefetch_row(self.next_index + ROW_PREFETCH_DISTANCE, server, cache_guard);
             return Ok(true);
         }
         self.parse_window(is_authenticated, server, cache_guard);
         // The buckets were prefetched during parsing, and give the addresses of the rows.
-        for position in self.window.iter().filter_map(|request| request.first_position) {
-            server.engine.get_row_cache().prefetch_row(cache_guard, position);
+        for index in 0..self.window.len().min(ROW_PREFETCH_DISTANCE + 1) {
+            self.prefetch_row(index, server, cache_guard);
         }
         match self.protocol_error {
             Some(error) if self.window.is_empty() => Err(error),
             _ => Ok(!self.window.is_empty()),
+        }
+    }
+
+    #[inline]
+    fn prefetch_row(&self, index: usize, server: &Server, cache_guard: &Guard<'_>) {
+        if let Some(ParsedRequest {
+            command: Some(command), first_position: Some(position), ..
+        }) = self.window.get(index)
+        {
+            server.engine.get_row_cache().prefetch_row(cache_guard, *position);
+            if command.role == Role::Write {
+                server.recent_writes.prefetch_bucket(*position);
+            }
         }
     }
 
@@ -215,13 +239,17 @@ impl Input {
         }
     }
 
-    /// If the first request of a filled window may write, returns the position of its first key and the
-    /// number of buffered bytes that follow the request.
+    /// Describes the first request of a filled window, if it may write.
     #[inline]
-    pub fn peek_write(&self) -> Option<(Option<Position>, usize)> {
+    pub fn peek_write(&self) -> Option<NextWrite> {
         let ParsedRequest { frame, command, first_position } = &self.window[self.next_index];
         command.filter(|command| command.role == Role::Write || command.id == CommandId::Exec)?;
-        Some((*first_position, self.get_length() - frame.get_length()))
+        let (first_position, request_bytes) = (*first_position, frame.get_length());
+        Some(NextWrite {
+            first_position,
+            request_bytes,
+            following_bytes: self.get_length() - request_bytes,
+        })
     }
 
     /// Returns the first request of a filled window.

@@ -6,7 +6,11 @@
 mod arrivals;
 mod backlog;
 mod byte_queue;
+mod commit_waits;
+mod confirmation_waits;
+mod flow_control;
 mod input;
+mod limits;
 mod pending_writes;
 mod poll_monitor;
 mod recent_writes;
@@ -15,6 +19,7 @@ mod release_condition;
 mod reply_queue;
 mod request_batch;
 mod router;
+mod throughput_window;
 mod timers;
 mod transport;
 mod write_gate;
@@ -28,30 +33,35 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use tierkv_cluster::RoundTicket;
 use tierkv_commands::CommandKind;
 use tierkv_runtime::Reservation;
 use tierkv_runtime::instrument::record_probe;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, timeout};
 
 use self::arrivals::ArrivalTracker;
 use self::backlog::Backlog;
 use self::byte_queue::ByteQueue;
+pub(crate) use self::commit_waits::Commit;
+use self::flow_control::FlowControl;
+pub(crate) use self::flow_control::{WriteDelay, create_commit_window};
 pub(crate) use self::input::Request;
 use self::input::{Input, Next, STREAMING_CAPACITY};
+use self::limits::{DEFAULT_LIMITS, Limits, RESTRICTED_LIMITS, select_limits};
 pub(crate) use self::pending_writes::KeyUse;
 pub(crate) use self::poll_monitor::PollMonitor;
 pub(crate) use self::recent_writes::RecentWrites;
 pub(crate) use self::release_condition::ReleaseCondition;
-pub(crate) use self::reply_queue::{Cost, OperationResult, ReplyQueue};
-use self::request_batch::RequestBatch;
+pub(crate) use self::reply_queue::{Cost, OperationResult, RemainingOperation, ReplyQueue};
+pub(crate) use self::request_batch::RequestBatch;
 pub(crate) use self::router::{HeldNamespace, Router, Routing};
+pub(crate) use self::throughput_window::ThroughputWindow;
 use self::timers::Timers;
-use self::transport::SocketProbe;
-pub(crate) use self::transport::{PeerState, SendMode, SocketState, Transport};
+pub(crate) use self::transport::{PeerState, PlainTransport, SocketState, Transport};
 pub(crate) use self::write_gate::{Rejection, Write, WriteGate, WritePermit};
 pub(crate) use self::write_kind::WriteKind;
-pub(crate) use self::write_scheduler::{WriteScheduler, WriteTurn};
+pub(crate) use self::write_scheduler::WriteScheduler;
 use crate::failure::Failure;
 use crate::handlers::{Flow, Session};
 use crate::monitoring::CommandLabel;
@@ -63,6 +73,7 @@ const PIPELINE_GAP: Duration = Duration::from_millis(50);
 /// Work between two polls of the other connections: at most this many steps of this many commands.
 const STEPS_PER_TURN: usize = 3;
 const COMMANDS_PER_STEP: usize = 256;
+const REPLY_BYTES_PER_STEP: usize = 128 * 1024;
 
 /// A connection whose commands wait keeps reading up to this much input, which dates short requests
 /// exactly and reveals a close.
@@ -70,36 +81,6 @@ const STALLED_READ_AHEAD_BYTES: usize = STREAMING_CAPACITY / 4;
 /// A check for a close reads up to this much input. It is the largest default send buffer of Linux,
 /// and so the most that can precede the FIN of a closed socket.
 const CLOSE_CHECK_READ_AHEAD_BYTES: usize = 4 << 20;
-
-/// The limits at which a connection stops starting commands.
-struct Limits {
-    unanswered_command_count: usize,
-    /// The size of the requests that wait for a commit.
-    request_bytes: usize,
-    /// The number of keys that are being loaded from the SSD or the store.
-    read_count: usize,
-    /// Replies that the client has not read.
-    reply_bytes: usize,
-    /// Input that is buffered while the client does not read.
-    input_bytes: usize,
-}
-
-const DEFAULT_LIMITS: Limits = Limits {
-    unanswered_command_count: 32 * 1024,
-    request_bytes: 64 << 20,
-    read_count: 512,
-    reply_bytes: 8 << 20,
-    input_bytes: 256 << 20,
-};
-
-/// For unauthenticated connections, and for all while the client buffers are exhausted.
-const RESTRICTED_LIMITS: Limits = Limits {
-    unanswered_command_count: 32,
-    request_bytes: 1 << 20,
-    read_count: 32,
-    reply_bytes: 16 << 10,
-    input_bytes: 32 << 10,
-};
 
 /// The task, the session and the transport's own buffers.
 const CONNECTION_OVERHEAD_BYTES: usize = 8 * 1024;
@@ -112,7 +93,7 @@ enum Stall {
     /// The client does not read. Input is still buffered, because many clients send a whole
     /// pipeline before they read.
     Output,
-    /// Earlier commands must finish, or a write waits for its time slice. Both take bounded time,
+    /// Earlier commands must finish, or a write has a [`WriteDelay`]. Both take bounded time,
     /// and TCP flow control slows the client.
     Commands,
 }
@@ -122,14 +103,17 @@ enum Turn {
     Close,
 }
 
-pub(crate) struct Connection<S> {
+pub(crate) struct Connection<T> {
     /// The session's worker, to borrow while the session changes.
     worker: Arc<Worker>,
-    stream: S,
-    probe_socket: SocketProbe,
+    transport: T,
     input: Input,
     arrivals: ArrivalTracker,
     backlog: Backlog,
+    flow_control: FlowControl,
+    /// Covers all input that has been read. `None` after a command was blocked: what it waited for may
+    /// have taken effect on another node, so its confirmation must start afterwards.
+    ticket: Option<RoundTicket>,
     session: Session,
     output: ByteQueue,
     stall: Stall,
@@ -137,20 +121,23 @@ pub(crate) struct Connection<S> {
     /// Present once the client has closed the connection with an unanswered write.
     abandonment_token: Option<Arc<()>>,
     needs_flush: bool,
-    send_mode: SendMode,
-    /// Input has arrived since the last postponed send.
-    may_postpone_send: bool,
     timers: Timers,
     reservation: Reservation,
 }
 
-impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
-    pub fn new(worker: Arc<Worker>, stream: S, transport: Transport) -> Self {
-        let Transport { peer_address, send_mode, connect_time, probe_socket } = transport;
+impl<T: Transport> Connection<T> {
+    /// `connect_time` is the end of the TCP handshake, which can be long before the accept.
+    pub fn new(
+        worker: Arc<Worker>,
+        transport: T,
+        peer_address: String,
+        connect_time: Instant,
+    ) -> Self {
         let session = Session::new(worker.clone(), peer_address.into(), connect_time);
         Self {
-            stream,
-            probe_socket,
+            transport,
+            flow_control: FlowControl::new(worker.clone()),
+            ticket: None,
             arrivals: ArrivalTracker::new(connect_time),
             backlog: Backlog::default(),
             abandonment_token: None,
@@ -159,8 +146,6 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             stall: Stall::Input,
             is_end_of_input: false,
             needs_flush: false,
-            send_mode,
-            may_postpone_send: false,
             timers: Timers::new(&worker.server, session.write_gate.get_incarnation()),
             reservation: worker.server.client_memory.force_reserve(0),
             session,
@@ -189,9 +174,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
     async fn close_gracefully(self) {
         const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
         const LINGER_IDLE_TIMEOUT: Duration = Duration::from_millis(200);
-        let Self { mut stream, session, input, worker, .. } = self;
-        drop((session, input));
-        // With io_uring, the shutdown waits until the client has made room for the last send.
+        let Self { mut transport, session, input, flow_control, worker, .. } = self;
+        drop((session, input, flow_control));
+        let stream = transport.get_stream();
+        // The shutdown waits until the client has made room for the last send.
         if !matches!(
             timeout(worker.server.config.client_timeout, stream.shutdown()).await,
             Ok(Ok(()))
@@ -206,7 +192,6 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
     }
 
     fn poll_turn(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Turn>> {
-        self.session.write_turn.poll_wait(context);
         for _ in 0..STEPS_PER_TURN {
             let mut has_progress = self.poll_input(context);
             let is_check_postponed = self.session.write_gate.needs_close_check()
@@ -214,14 +199,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             has_progress |= self.start_commands(context);
             has_progress |= self.session.write_gate.needs_close_check() && !is_check_postponed;
             self.report_abandoned_write();
-            self.session.write_turn.end_batch();
             has_progress |= self.session.router.poll_wait(context);
-            has_progress |= self.session.replies.poll_operations(context);
+            has_progress |= self.poll_waits(context);
             has_progress |= self.release_replies();
-            if self.postpone_send() {
-                context.waker().wake_by_ref();
-                return Poll::Pending;
-            }
             has_progress |= self.poll_output(context);
             if has_progress {
                 continue;
@@ -243,14 +223,13 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         Poll::Ready(Ok(Turn::Yield))
     }
 
-    /// Returns true once for a short pipeline that is answered. A long one must end its turn with a
-    /// real yield, which polls the sockets of the other connections.
     #[inline]
-    fn postpone_send(&mut self) -> bool {
-        std::mem::take(&mut self.may_postpone_send)
-            && self.stall == Stall::Input
-            && !self.input.is_streaming
-            && !self.output.is_empty()
+    fn poll_waits(&mut self, context: &mut Context<'_>) -> bool {
+        let Session { replies, router, .. } = &mut self.session;
+        self.flow_control.report_unacknowledged_bytes(replies.get_running_cost().request_bytes);
+        let has_progress = replies.poll_waits(context, &self.worker, router);
+        self.flow_control.report_unacknowledged_bytes(replies.get_running_cost().request_bytes);
+        has_progress
     }
 
     fn has_unsent_output(&self) -> bool {
@@ -259,9 +238,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
 
     #[inline]
     fn get_limits(&self) -> &'static Limits {
-        let is_restricted =
-            !self.session.is_authenticated() || self.worker.server.is_client_memory_exhausted();
-        if is_restricted { &RESTRICTED_LIMITS } else { &DEFAULT_LIMITS }
+        match self.session.is_authenticated() {
+            true => select_limits(&self.worker.server, self.reservation.get_byte_count()),
+            false => &RESTRICTED_LIMITS,
+        }
     }
 
     /// Reads once, and returns whether anything happened.
@@ -293,13 +273,13 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
                     .replies
                     .push_failure(CommandLabel::INVALID, Failure::ClientBuffersFull);
                 self.session.is_closing = true;
-                self.finish_batch(Instant::now());
+                self.session.replies.finish_batch(Instant::now(), self.worker.routes.get_ticket());
             }
             self.pause_reading();
             return self.session.is_closing;
         }
         let is_between_bursts = self.input.get_length() == 0 && !self.input.is_streaming;
-        let Poll::Ready(result) = self.input.poll_read(&mut self.stream, context) else {
+        let Poll::Ready(result) = self.input.poll_read(self.transport.get_stream(), context) else {
             self.arrivals.record_empty_socket(Instant::now);
             if self.stall == Stall::Input {
                 self.backlog = Backlog::default();
@@ -307,7 +287,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             return false;
         };
         self.record_read(result);
-        self.may_postpone_send = self.send_mode == SendMode::Batched && is_between_bursts;
+        let ticket = self.transport.get_input_ticket();
+        let ticket = ticket.unwrap_or_else(|| self.worker.routes.get_ticket());
+        self.ticket = self.ticket.map(|previous| previous.max(ticket));
         if is_between_bursts {
             self.session.router.close_moving_namespaces();
         }
@@ -358,7 +340,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             return false;
         }
         record_probe("server.close_checked");
-        self.arrivals.record_probe((self.probe_socket)(), now);
+        self.arrivals.record_probe(self.transport.probe_socket(), now);
         self.arrivals.record_close_check(now);
         self.session.write_gate.finish_close_check();
         true
@@ -391,30 +373,39 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         backlog.is_store_overloaded = backlog.start_time.is_some()
             && replies.get_running_cost().read_count > 0
             && self.worker.server.engine.get_store().is_overloaded();
-        self.session.write_turn.begin_batch(start_time);
-        self.stall = self.run_requests(context, start_time);
+        self.flow_control.begin_batch(start_time, backlog.start_time.is_none());
+        let ticket = *self.ticket.get_or_insert_with(|| self.worker.routes.get_ticket());
+        self.transport.prepare_batch(start_time);
+        self.stall = self.run_requests(context, start_time, ticket);
+        self.session.router.finish_batch();
         if self.stall == Stall::Commands {
             self.backlog.record_stall(start_time, self.session.router.is_blocked());
         }
         let has_entries = self.session.replies.get_next_sequence() > old_sequence;
         if has_entries {
-            self.finish_batch(start_time);
+            self.transport.record_batch(self.session.replies.finish_batch(start_time, ticket));
             self.timers.last_command_time = start_time;
-            self.session.write_turn.record_batch(self.session.replies.get_first_sequence());
         }
         has_entries || self.input.get_length() < old_length || self.stall != old_stall
     }
 
     #[inline]
-    fn run_requests(&mut self, context: &mut Context<'_>, start_time: Instant) -> Stall {
+    fn run_requests(
+        &mut self,
+        context: &Context<'_>,
+        start_time: Instant,
+        ticket: RoundTicket,
+    ) -> Stall {
         let limits = self.get_limits();
         let session = &mut self.session;
         let server = &self.worker.server;
         let cache_guard = server.engine.get_row_cache().pin();
         let unsent_bytes = self.output.get_length();
+        let max_reply_bytes = (limits.reply_bytes.saturating_sub(unsent_bytes))
+            .min(session.replies.get_reply_bytes() + REPLY_BYTES_PER_STEP);
         let (arrivals, backlog) = (&mut self.arrivals, self.backlog);
         let create_batch =
-            |arrival| RequestBatch::new(&server.config, start_time, arrival, backlog);
+            |arrival| RequestBatch::new(&server.config, start_time, arrival, backlog, ticket);
         let is_reset = arrivals.get_peer_state() == PeerState::Reset;
         arrivals.select_request(self.input.get_length() - 1);
         let (mut batch, mut has_write) = (create_batch(arrivals.get_arrival()), false);
@@ -428,41 +419,45 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
                 }
             }
             let write = self.input.peek_write();
-            let is_continuation = (write.and_then(|(position, _)| position))
+            let is_continuation = (write.and_then(|write| write.first_position))
                 .is_some_and(|position| session.write_gate.is_continuation(position));
             let cost = session.replies.get_running_cost();
             if is_continuation {
                 // A delay could let the deadline pass between an `HSET` and its `EXPIRE`.
-            } else if unsent_bytes >= limits.reply_bytes {
+            } else if unsent_bytes >= limits.unsent_bytes {
                 return Stall::Output;
             } else if command_count >= COMMANDS_PER_STEP
-                || unsent_bytes + session.replies.get_reply_bytes() >= limits.reply_bytes
+                || session.replies.get_reply_bytes() >= max_reply_bytes
                 || session.replies.get_entry_count() >= limits.unanswered_command_count
                 || cost.request_bytes >= limits.request_bytes
                 || cost.read_count >= limits.read_count
             {
                 break;
             }
-            if let Some((_, following_bytes)) = write {
-                if !is_continuation && !session.write_turn.try_start_write(context) {
-                    break;
-                }
-                if arrivals.select_request(following_bytes) || !has_write {
+            if let Some(write) = write {
+                if arrivals.select_request(write.following_bytes) || !has_write {
                     if arrivals.needs_probe(start_time) {
-                        arrivals.record_probe((self.probe_socket)(), start_time);
+                        arrivals.record_probe(self.transport.probe_socket(), start_time);
                     }
                     (batch, has_write) = (create_batch(arrivals.get_arrival()), true);
+                }
+                let may_start = is_continuation
+                    || self.flow_control.try_start_write(
+                        context,
+                        &batch,
+                        write.request_bytes,
+                        cost.request_bytes,
+                    );
+                if !may_start {
+                    break;
                 }
             }
             match self.input.peek_request(&batch) {
                 Next::Request(request) if is_reset && request.command.kind == CommandKind::Read => {
                 }
                 Next::Request(request) => {
-                    let flow = session.start_command(request, &cache_guard);
-                    if write.is_some() {
-                        session.write_turn.charge_write(session.replies.get_next_sequence());
-                    }
-                    if let Flow::Blocked = flow {
+                    if let Flow::Blocked = session.start_command(request, &cache_guard) {
+                        self.ticket = None;
                         return Stall::Commands;
                     }
                 }
@@ -475,12 +470,6 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             }
         }
         Stall::Commands
-    }
-
-    #[inline]
-    fn finish_batch(&mut self, start_time: Instant) {
-        let confirmations = self.session.router.finish_batch();
-        self.session.replies.finish_batch(start_time, confirmations);
     }
 
     #[inline]
@@ -515,8 +504,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
     fn send_output(&mut self, context: &mut Context<'_>) -> io::Result<bool> {
         let mut has_progress = false;
         if !self.output.is_empty()
-            && let Poll::Ready(byte_count) =
-                Pin::new(&mut self.stream).poll_write(context, self.output.get_bytes())?
+            && let Poll::Ready(byte_count) = Pin::new(self.transport.get_stream())
+                .poll_write(context, self.output.get_bytes())?
         {
             if byte_count == 0 {
                 return Err(io::ErrorKind::WriteZero.into());
@@ -527,7 +516,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             (has_progress, self.needs_flush) = (true, true);
         }
         if self.needs_flush && self.output.is_empty() {
-            self.needs_flush = Pin::new(&mut self.stream).poll_flush(context)?.is_pending();
+            self.needs_flush =
+                Pin::new(self.transport.get_stream()).poll_flush(context)?.is_pending();
         }
         Ok(has_progress)
     }

@@ -73,6 +73,8 @@ pub(crate) struct PendingWrites {
     /// The sequence number and position of each key, and whether the command writes it.
     keys: VecDeque<(u64, Position, bool)>,
     writes: VecDeque<Write>,
+    /// The index after the write that finished last. Writes normally finish in order.
+    next_finish_index: usize,
     by_position: OnceLock<HashMap<Position, KeyCommands>>,
     by_slot: OnceLock<HashMap<u16, SlotWrites>>,
 }
@@ -106,6 +108,7 @@ impl PendingWrites {
     }
 
     /// Records the keys of the command `sequence`, and whether it writes each. It has at least one.
+    #[inline]
     pub fn add_keys(&mut self, sequence: u64, keys: &[(Position, bool)]) {
         for &(position, is_written) in keys {
             self.keys.push_back((sequence, position, is_written));
@@ -115,6 +118,7 @@ impl PendingWrites {
         }
     }
 
+    #[inline]
     pub(super) fn start_write(&mut self, sequence: u64, slot: u16) {
         let write = Write { sequence, slot, may_apply: None };
         self.writes.push_back(write);
@@ -123,10 +127,17 @@ impl PendingWrites {
         }
     }
 
+    #[inline]
     pub(super) fn finish_write(&mut self, sequence: u64, slot: u16, may_apply: bool) {
         const INVARIANT: &str = "the write is unanswered";
-        let index = self.writes.binary_search_by_key(&sequence, |write| write.sequence);
-        self.writes[index.expect(INVARIANT)].may_apply = Some(may_apply);
+        let index = match self.writes.get(self.next_finish_index) {
+            Some(write) if write.sequence == sequence => self.next_finish_index,
+            _ => self
+                .writes
+                .binary_search_by_key(&sequence, |write| write.sequence)
+                .expect(INVARIANT),
+        };
+        (self.writes[index].may_apply, self.next_finish_index) = (Some(may_apply), index + 1);
         if let Some(by_slot) = self.by_slot.get_mut() {
             by_slot.get_mut(&slot).expect(INVARIANT).finish_write(sequence, may_apply);
         }
@@ -154,6 +165,7 @@ impl PendingWrites {
             }
         }
         while let Some(write) = self.writes.pop_front_if(|write| write.sequence < end_sequence) {
+            self.next_finish_index = self.next_finish_index.saturating_sub(1);
             if let Some(by_slot) = self.by_slot.get_mut()
                 && let Entry::Occupied(entry) = by_slot.entry(write.slot)
                 && entry.get().last_sequence == write.sequence

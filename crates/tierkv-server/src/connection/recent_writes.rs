@@ -7,44 +7,49 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::{Mutex, MutexGuard};
+use smallvec::SmallVec;
+use tierkv_cache::prefetch_line;
 use tierkv_format::Position;
 use tokio::time::Instant;
 
 use super::write_kind::WriteKind;
 
-const ENTRIES_PER_BUCKET: usize = 4;
-/// The table takes less than 1% of the write queue's limit, and at most 9 MB.
-const QUEUE_BYTES_PER_BUCKET: usize = 32 * 1024;
-const MIN_BUCKET_COUNT: usize = 512;
-const MAX_BUCKET_COUNT: usize = 32 * 1024;
-const SLOT_LOCK_COUNT: usize = 4096;
+const ENTRIES_PER_BUCKET: usize = 3;
+/// The table takes less than 1% of the write queue's limit, and at most 6 MiB.
+const QUEUE_BYTES_PER_BUCKET: usize = 16 * 1024;
+const MIN_BUCKET_COUNT: usize = 1024;
+const MAX_BUCKET_COUNT: usize = 48 * 1024;
+/// A bucket's base time is a multiple of two to this power, in microseconds: about 18 minutes.
+const BASE_TIME_SHIFT: u32 = 30;
 
 /// Microseconds since the table was created. The default precedes every write.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Timestamp(u64);
 
+/// Microseconds after the base time of a bucket, or 0 for no write.
+type TimeOffset = u32;
+
 /// The latest arrival times of the writes that may have stored data, and that may have deleted some.
 #[derive(Clone, Copy, Default)]
 struct WriteTimes {
-    store_time: Timestamp,
+    store_time: TimeOffset,
     /// Increments are not included in `store_time`.
-    increment_time: Timestamp,
-    delete_time: Timestamp,
+    increment_time: TimeOffset,
+    delete_time: TimeOffset,
 }
 
 impl WriteTimes {
-    fn get_latest_time(self) -> Timestamp {
+    fn get_latest_time(self) -> TimeOffset {
         self.store_time.max(self.increment_time).max(self.delete_time)
     }
 }
 
 #[derive(Clone, Copy, Default)]
 struct Entry {
-    position: Position,
+    /// As bytes, so that the entry needs no padding.
+    position: [u8; size_of::<Position>()],
     /// The low bits of the ID of the client that wrote last.
     client_id: u32,
-    /// That client's last write stored data, and set no expiry time by a command of its own.
-    is_awaiting_expiry: bool,
     all_writes: WriteTimes,
     /// `all_writes` before that client's consecutive writes.
     earlier_writes: WriteTimes,
@@ -53,8 +58,55 @@ struct Entry {
 #[derive(Default)]
 struct Bucket {
     entries: [Entry; ENTRIES_PER_BUCKET],
-    evicted_time: Timestamp,
+    /// For each entry: the last write stored data, and set no expiry time by a command of its own.
+    is_awaiting_expiry: [bool; ENTRIES_PER_BUCKET],
+    evicted_time: TimeOffset,
+    shifted_base_time: u32,
 }
+
+impl Bucket {
+    #[inline]
+    fn get_base_time(&self) -> u64 {
+        u64::from(self.shifted_base_time) << BASE_TIME_SHIFT
+    }
+
+    #[inline]
+    fn to_timestamp(&self, offset: TimeOffset) -> Timestamp {
+        Timestamp(if offset == 0 { 0 } else { self.get_base_time() + u64::from(offset) })
+    }
+
+    /// A time before the base time is rounded up.
+    #[inline]
+    fn encode_time(&mut self, time: Timestamp) -> TimeOffset {
+        if time.0 > self.get_base_time() + u64::from(TimeOffset::MAX) {
+            self.advance_base_time(time);
+        }
+        time.0.saturating_sub(self.get_base_time()).max(1) as TimeOffset
+    }
+
+    /// Moves the base time to at least 35 minutes before `time`.
+    #[cold]
+    fn advance_base_time(&mut self, time: Timestamp) {
+        let old_base_time = self.get_base_time();
+        self.shifted_base_time = (time.0 >> BASE_TIME_SHIFT) as u32 - 2;
+        let distance = self.get_base_time() - old_base_time;
+        let offsets = (self.entries.iter_mut())
+            .flat_map(|entry| [&mut entry.all_writes, &mut entry.earlier_writes])
+            .flat_map(|times| {
+                [&mut times.store_time, &mut times.increment_time, &mut times.delete_time]
+            });
+        for offset in offsets.chain([&mut self.evicted_time]).filter(|offset| **offset != 0) {
+            *offset = u64::from(*offset).saturating_sub(distance).max(1) as TimeOffset;
+        }
+    }
+}
+
+/// Two cache lines.
+#[derive(Default)]
+#[repr(align(128))]
+struct AlignedBucket(Mutex<Bucket>);
+
+const _: () = assert!(size_of::<AlignedBucket>() == 128);
 
 /// What other clients have written to the keys of a request.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -70,8 +122,7 @@ pub(super) struct KeyHistory {
 
 pub(crate) struct RecentWrites {
     start_time: Instant,
-    buckets: Box<[Mutex<Bucket>]>,
-    slot_locks: Box<[Mutex<()>]>,
+    buckets: Box<[AlignedBucket]>,
     /// The timestamp of the latest `FLUSHALL`.
     clear_time: AtomicU64,
 }
@@ -82,8 +133,7 @@ impl RecentWrites {
             (write_queue_bytes / QUEUE_BYTES_PER_BUCKET).clamp(MIN_BUCKET_COUNT, MAX_BUCKET_COUNT);
         Self {
             start_time: Instant::now(),
-            buckets: (0..bucket_count).map(|_| Mutex::default()).collect(),
-            slot_locks: (0..SLOT_LOCK_COUNT).map(|_| Mutex::default()).collect(),
+            buckets: (0..bucket_count).map(|_| AlignedBucket::default()).collect(),
             clear_time: AtomicU64::new(0),
         }
     }
@@ -93,53 +143,97 @@ impl RecentWrites {
         Timestamp(time.saturating_duration_since(self.start_time).as_micros() as u64)
     }
 
-    /// Hold the lock from [`Self::get_history`] until the write is submitted and recorded, so that no
-    /// other write to `slot` comes between.
     #[inline]
-    pub(super) fn lock_slot(&self, slot: u16) -> MutexGuard<'_, ()> {
-        self.slot_locks[usize::from(slot) % SLOT_LOCK_COUNT].lock()
+    fn get_bucket_index(&self, position: Position) -> usize {
+        ((u64::from(position as u32) * self.buckets.len() as u64) >> u32::BITS) as usize
     }
 
     #[inline]
-    fn lock_bucket(&self, position: Position) -> MutexGuard<'_, Bucket> {
-        let index = (u64::from(position as u32) * self.buckets.len() as u64) >> u32::BITS;
-        self.buckets[index as usize].lock()
+    pub(super) fn prefetch_bucket(&self, position: Position) {
+        let address = std::ptr::from_ref(&self.buckets[self.get_bucket_index(position)]).addr();
+        prefetch_line(address);
+        prefetch_line(address + size_of::<AlignedBucket>() / 2);
+    }
+
+    /// Hold the result until the write is submitted and recorded, so that no other write to one of
+    /// its keys comes between.
+    #[inline]
+    pub(super) fn lock_keys(&self, positions: impl Iterator<Item = Position>) -> LockedKeys<'_> {
+        let mut indexes = SmallVec::<[usize; 4]>::new();
+        positions.for_each(|position| indexes.push(self.get_bucket_index(position)));
+        let lock_bucket = |index: usize| (index, self.buckets[index].0.lock());
+        if let [index] = indexes[..] {
+            return LockedKeys { table: self, buckets: SmallVec::from_buf([lock_bucket(index)]) };
+        }
+        indexes.sort_unstable();
+        indexes.dedup();
+        LockedKeys { table: self, buckets: indexes.into_iter().map(lock_bucket).collect() }
+    }
+
+    /// Records the deletion of every key.
+    pub fn record_clear(&self, arrival_time: Instant) {
+        self.clear_time.fetch_max(self.to_timestamp(arrival_time).0, Ordering::SeqCst);
+    }
+}
+
+/// The buckets of a request's keys.
+pub(super) struct LockedKeys<'a> {
+    table: &'a RecentWrites,
+    /// In the order of their indexes, which is the lock order.
+    buckets: SmallVec<[(usize, MutexGuard<'a, Bucket>); 1]>,
+}
+
+impl LockedKeys<'_> {
+    #[inline]
+    fn get_bucket(&mut self, position: Position) -> &mut Bucket {
+        let bucket_index = self.table.get_bucket_index(position);
+        let index = self.buckets.binary_search_by_key(&bucket_index, |(index, _)| *index);
+        &mut self.buckets[index.expect("the key is locked")].1
     }
 
     #[inline]
-    pub(super) fn get_history(
-        &self,
+    pub fn get_history(
+        &mut self,
         client_id: u64,
         positions: impl Iterator<Item = Position>,
     ) -> KeyHistory {
-        let delete_time = Timestamp(self.clear_time.load(Ordering::SeqCst));
+        let delete_time = Timestamp(self.table.clear_time.load(Ordering::SeqCst));
         let mut history = KeyHistory { delete_time, ..KeyHistory::default() };
         for position in positions {
-            let bucket = self.lock_bucket(position);
-            history.unknown_time = history.unknown_time.max(bucket.evicted_time);
-            if let Some(entry) = bucket.entries.iter().find(|entry| entry.position == position) {
+            let bucket = self.get_bucket(position);
+            let advance_time =
+                |time: &mut Timestamp, offset| *time = bucket.to_timestamp(offset).max(*time);
+            advance_time(&mut history.unknown_time, bucket.evicted_time);
+            let is_match = |entry: &Entry| entry.position == position.to_ne_bytes();
+            if let Some(index) = bucket.entries.iter().position(is_match) {
+                let entry = &bucket.entries[index];
                 let is_own = entry.client_id == client_id as u32;
                 let times = if is_own { entry.earlier_writes } else { entry.all_writes };
-                history.store_time = history.store_time.max(times.store_time);
-                history.increment_time = history.increment_time.max(times.increment_time);
-                history.delete_time = history.delete_time.max(times.delete_time);
-                history.is_awaiting_expiry |= is_own && entry.is_awaiting_expiry;
+                advance_time(&mut history.store_time, times.store_time);
+                advance_time(&mut history.increment_time, times.increment_time);
+                advance_time(&mut history.delete_time, times.delete_time);
+                history.is_awaiting_expiry |= is_own && bucket.is_awaiting_expiry[index];
             }
         }
         history
     }
 
     #[inline]
-    pub(super) fn record_write(
-        &self,
+    pub fn record_write(
+        &mut self,
         client_id: u64,
         position: Position,
         kind: WriteKind,
         arrival_time: Timestamp,
     ) {
-        let Bucket { entries, evicted_time } = &mut *self.lock_bucket(position);
-        let entry = (entries.iter_mut())
-            .min_by_key(|entry| (entry.position != position, entry.all_writes.get_latest_time()))
+        let bucket = self.get_bucket(position);
+        let (arrival_time, position) = (bucket.encode_time(arrival_time), position.to_ne_bytes());
+        let Bucket { entries, is_awaiting_expiry, evicted_time, .. } = bucket;
+        let (index, entry) = (entries.iter_mut().enumerate())
+            .min_by_key(|(_, entry)| {
+                u64::from(entry.position != position) << TimeOffset::BITS
+                    | u64::from(entry.all_writes.get_latest_time())
+            })
             .expect("a bucket has entries");
         if entry.position != position {
             *evicted_time = entry.all_writes.get_latest_time().max(*evicted_time);
@@ -148,9 +242,9 @@ impl RecentWrites {
         if entry.client_id != client_id as u32 {
             (entry.client_id, entry.earlier_writes) = (client_id as u32, entry.all_writes);
         }
-        entry.is_awaiting_expiry = kind.stores_data();
+        is_awaiting_expiry[index] = kind.stores_data();
         let WriteTimes { store_time, increment_time, delete_time } = &mut entry.all_writes;
-        let advance_time = |time: &mut Timestamp| *time = arrival_time.max(*time);
+        let advance_time = |time: &mut TimeOffset| *time = arrival_time.max(*time);
         match kind {
             WriteKind::Store => advance_time(store_time),
             WriteKind::Increment => advance_time(increment_time),
@@ -161,24 +255,36 @@ impl RecentWrites {
             }
         }
     }
-
-    /// Records the deletion of every key.
-    pub fn record_clear(&self, arrival_time: Instant) {
-        self.clear_time.fetch_max(self.to_timestamp(arrival_time).0, Ordering::SeqCst);
-    }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::iter::once;
+
     use super::*;
+
+    fn record_write(
+        table: &RecentWrites,
+        client_id: u64,
+        position: Position,
+        kind: WriteKind,
+        time: u64,
+    ) {
+        table.lock_keys(once(position)).record_write(client_id, position, kind, Timestamp(time));
+    }
+
+    fn get_history(table: &RecentWrites, client_id: u64, position: Position) -> KeyHistory {
+        let mut keys = table.lock_keys([position, !position, position].into_iter());
+        keys.get_history(client_id, once(position))
+    }
 
     #[test]
     fn own_writes_neither_count_nor_hide_those_of_other_clients() {
         let table = RecentWrites::new(0);
-        table.record_write(1, 7, WriteKind::Delete, Timestamp(10));
-        table.record_write(2, 7, WriteKind::Delete, Timestamp(20));
-        table.record_write(2, 7, WriteKind::Store, Timestamp(30));
-        let [own, other] = [2, 3].map(|client_id| table.get_history(client_id, [7].into_iter()));
+        record_write(&table, 1, 7, WriteKind::Delete, 10);
+        record_write(&table, 2, 7, WriteKind::Delete, 20);
+        record_write(&table, 2, 7, WriteKind::Store, 30);
+        let [own, other] = [2, 3].map(|client_id| get_history(&table, client_id, 7));
         assert_eq!((own.delete_time, own.store_time), (Timestamp(10), Timestamp(0)));
         assert_eq!((other.delete_time, other.store_time), (Timestamp(20), Timestamp(30)));
         assert!(own.is_awaiting_expiry && !other.is_awaiting_expiry);
@@ -189,11 +295,23 @@ mod tests {
         let table = RecentWrites::new(0);
         let positions = (1..=100).map(|index| index << u32::BITS);
         for (time, position) in (1..).zip(positions.clone()) {
-            table.record_write(1, position, WriteKind::Delete, Timestamp(time));
+            record_write(&table, 1, position, WriteKind::Delete, time);
         }
         for (time, position) in (1..).zip(positions) {
-            let history = table.get_history(2, [position].into_iter());
+            let history = get_history(&table, 2, position);
             assert!(history.delete_time.max(history.unknown_time) >= Timestamp(time));
+        }
+    }
+
+    #[test]
+    fn recent_times_stay_exact_when_the_base_time_advances() {
+        let table = RecentWrites::new(0);
+        for time in [1 << 32, 1 << 50] {
+            record_write(&table, 1, 7, WriteKind::Delete, time - 5);
+            record_write(&table, 1, 7, WriteKind::Store, time + 5);
+            let (delete_time, store_time) = (Timestamp(time - 5), Timestamp(time + 5));
+            let expected = KeyHistory { delete_time, store_time, ..KeyHistory::default() };
+            assert_eq!(get_history(&table, 2, 7), expected);
         }
     }
 }

@@ -1,19 +1,6 @@
 //! The event that must precede the transmission of a reply.
 
-use tierkv_format::NamespaceId;
-
-use super::HeldNamespace;
-
-/// Identifies the ownership confirmation of one namespace in the current batch. Only joining that
-/// confirmation creates one, so a reply cannot depend on a confirmation that never started.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) struct ConfirmationId(NamespaceId);
-
-impl ConfirmationId {
-    pub(super) fn get_namespace(self) -> NamespaceId {
-        self.0
-    }
-}
+use super::confirmation_waits::ConfirmationId;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum ReleaseCondition {
@@ -25,13 +12,4 @@ pub(crate) enum ReleaseCondition {
     Completed,
     /// The reply acknowledges a write, which may apply even if its commit times out.
     Committed,
-}
-
-impl HeldNamespace {
-    /// Returns the condition for a reply that is rendered from this namespace's state.
-    #[inline]
-    pub fn require_confirmation(&mut self) -> ReleaseCondition {
-        self.join_confirmation();
-        ReleaseCondition::Confirmed(ConfirmationId(self.id))
-    }
 }

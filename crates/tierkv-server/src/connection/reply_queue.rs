@@ -1,9 +1,8 @@
 //! Puts the replies of concurrently running commands back in request order.
 //!
-//! A command that finishes at once renders its reply into `staged`. Any other command is an
-//! operation whose result arrives later. Commands that start together form a batch, which has one
-//! ownership confirmation for each namespace that it read from the cache, and one operation for each
-//! commit that its plain writes share.
+//! A command whose rows are in memory renders its reply into `staged`, where it waits for its batch's
+//! confirmation or for its commit. Any other command is an operation whose result arrives later.
+//! Commands that start together form a batch.
 //!
 //! Invariants:
 //! - No reply leaves before its batch's confirmations have ended (R1). If one failed, the replies
@@ -19,16 +18,18 @@ use std::task::{Context, Poll, ready};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use smallvec::SmallVec;
+use tierkv_cluster::{NamespaceGuard, RoundTicket};
 use tierkv_commands::{Protocol, ReplyWriter};
-use tierkv_format::NamespaceId;
 use tierkv_runtime::instrument::record_probe;
 use tokio::time::Instant;
 
 use super::byte_queue::ByteQueue;
+use super::commit_waits::{Commit, CommitWait, CommitWaits, FinishedWaits};
+use super::confirmation_waits::{ConfirmationWait, ConfirmationWaits, FailedConfirmations};
 use super::pending_writes::PendingWrites;
 use super::redirect_filter::RedirectFilter;
 use super::release_condition::ReleaseCondition;
+use super::router::Router;
 use crate::failure::{Failure, Redirect};
 use crate::monitoring::{CommandLabel, LatencyRecorder};
 use crate::worker::Worker;
@@ -40,7 +41,6 @@ const MAX_COMPLETIONS_PER_POLL: usize = 256;
 const MAX_COMPLETED_BYTES_PER_POLL: usize = 1 << 20;
 
 pub(crate) type OperationResult = Result<Vec<u8>, Failure>;
-pub(super) type FailedConfirmations = Vec<(NamespaceId, Failure)>;
 
 enum Body {
     /// The length of the reply in `staged`.
@@ -63,24 +63,19 @@ struct Batch {
     /// The sequence number after its last entry.
     end_sequence: u64,
     start_time: Instant,
-    is_confirming: bool,
+    /// Counts its confirmation and its reads that load a row, so that its replies leave in one send.
+    unfinished_count: usize,
     failed_confirmations: FailedConfirmations,
 }
 
-/// Identifies a group commit: the namespace, its epoch and the batch number.
-pub(crate) type CommitId = (NamespaceId, u64, u64);
-
-/// The writes of one batch that succeed or fail together.
-#[derive(Default)]
-struct CommitGroup {
-    sequences: SmallVec<[u64; 2]>,
-    request_bytes: usize,
-}
+/// The part of an operation that follows its loads.
+pub(crate) struct RemainingOperation<F>(pub F);
 
 enum Completion {
-    Commit { group: CommitGroup, failure: Option<Failure> },
+    Loads { read_count: usize, remainder: BoxFuture<'static, Completion> },
+    Commit { waits: Vec<CommitWait>, failure: Option<Failure> },
     Reply { sequence: u64, cost: Cost, result: OperationResult },
-    Confirmations { end_sequence: u64, failures: FailedConfirmations },
+    Confirmations { sequence: u64, failures: FailedConfirmations },
 }
 
 /// What a running operation counts against the connection's limits.
@@ -101,8 +96,10 @@ pub(crate) struct ReplyQueue {
     staged_entry_bytes: usize,
     finished_bytes: usize,
     operations: FuturesUnordered<BoxFuture<'static, Completion>>,
-    /// The commits of the current batch, which join `operations` when the batch ends.
-    open_commits: Vec<(CommitId, CommitGroup, BoxFuture<'static, OperationResult>)>,
+    confirmation_waits: ConfirmationWaits,
+    commit_waits: CommitWaits,
+    /// The reads of the current batch that load a row.
+    batch_load_count: usize,
     running_cost: Cost,
     pub writes: PendingWrites,
     pub redirect_filter: RedirectFilter,
@@ -155,6 +152,8 @@ impl ReplyQueue {
             + self.entries.capacity() * size_of::<Entry>()
             + self.batches.capacity() * size_of::<Batch>()
             + self.operations.len() * OPERATION_BYTES
+            + self.confirmation_waits.get_size_bytes()
+            + self.commit_waits.get_size_bytes()
             + self.writes.get_size_bytes()
     }
 
@@ -163,6 +162,7 @@ impl ReplyQueue {
         self.staged.shrink_to(capacity);
         if self.is_empty() && self.entries.capacity() * size_of::<Entry>() > capacity {
             (self.entries, self.batches, self.writes) = Default::default();
+            (self.confirmation_waits, self.commit_waits) = Default::default();
         }
     }
 
@@ -179,9 +179,43 @@ impl ReplyQueue {
             matches!(condition, ReleaseCondition::Immediate | ReleaseCondition::Confirmed(_)),
             "a rendered reply has no operation or commit to wait for"
         );
+        self.push_staged(label, condition, Body::Staged);
+    }
+
+    #[inline]
+    fn push_staged(
+        &mut self,
+        label: CommandLabel,
+        condition: ReleaseCondition,
+        create_body: impl FnOnce(usize) -> Body,
+    ) {
         let length = self.staged.get_length() - self.staged_entry_bytes;
         self.staged_entry_bytes += length;
-        self.entries.push_back(Entry { label, condition, body: Body::Staged(length) });
+        self.entries.push_back(Entry { label, condition, body: create_body(length) });
+    }
+
+    /// Returns the condition for a reply that is rendered from the state of the namespace of `guard`.
+    #[inline]
+    pub fn require_confirmation(&mut self, guard: &NamespaceGuard) -> ReleaseCondition {
+        ReleaseCondition::Confirmed(self.confirmation_waits.join_confirmation(guard))
+    }
+
+    /// Queues the reply that was rendered from the state of the namespace of `guard`.
+    #[inline]
+    pub fn push_read(&mut self, label: CommandLabel, guard: &NamespaceGuard) {
+        let condition = self.require_confirmation(guard);
+        self.push_staged(label, condition, Body::Staged);
+    }
+
+    /// Copies a reply that was rendered elsewhere.
+    pub fn append_rendered(&mut self, reply: &[u8]) {
+        self.staged.buffer.extend_from_slice(reply);
+    }
+
+    /// Removes the rendered reply that is not queued yet.
+    pub fn take_rendered(&mut self) -> Vec<u8> {
+        let length = self.staged.get_length() - self.staged_entry_bytes;
+        self.staged.buffer.drain(self.staged.buffer.len() - length..).collect()
     }
 
     pub fn push_failure(&mut self, label: CommandLabel, failure: Failure) {
@@ -207,6 +241,35 @@ impl ReplyQueue {
         cost: Cost,
         operation: impl Future<Output = OperationResult> + Send + 'static,
     ) {
+        let sequence = self.push_running(label, condition, cost);
+        self.batch_load_count += usize::from(is_loading_read(condition, cost));
+        let completion = operation.map(move |result| Completion::Reply { sequence, cost, result });
+        self.operations.push(completion.boxed());
+    }
+
+    /// Queues an operation whose `cost.read_count` applies only until `load` ends.
+    pub fn push_loading_operation<F: Future<Output = OperationResult> + Send + 'static>(
+        &mut self,
+        label: CommandLabel,
+        condition: ReleaseCondition,
+        mut cost: Cost,
+        load: impl Future<Output = RemainingOperation<F>> + Send + 'static,
+    ) {
+        let sequence = self.push_running(label, condition, cost);
+        let read_count = std::mem::take(&mut cost.read_count);
+        self.operations.push(Box::pin(load.map(move |RemainingOperation(operation)| {
+            let remainder =
+                operation.map(move |result| Completion::Reply { sequence, cost, result });
+            Completion::Loads { read_count, remainder: remainder.boxed() }
+        })));
+    }
+
+    fn push_running(
+        &mut self,
+        label: CommandLabel,
+        condition: ReleaseCondition,
+        cost: Cost,
+    ) -> u64 {
         let sequence = self.get_next_sequence();
         self.entries.push_back(Entry { label, condition, body: Body::Running });
         if let (ReleaseCondition::Committed, Some(slot)) = (condition, label.slot) {
@@ -214,67 +277,138 @@ impl ReplyQueue {
         }
         self.running_cost.request_bytes += cost.request_bytes;
         self.running_cost.read_count += cost.read_count;
-        let completion = operation.map(move |result| Completion::Reply { sequence, cost, result });
-        self.operations.push(completion.boxed());
+        sequence
     }
 
-    /// Queues the reply of a write, which is sent once `commit_id` succeeds. The first write
-    /// of the batch with that ID supplies the operation that waits for it, through `create_wait`.
-    pub fn push_queued_write<F: Future<Output = OperationResult> + Send + 'static>(
+    /// Queues the rendered reply, which is sent once `commit` is visible and `condition` holds.
+    #[inline]
+    pub fn push_committing(
         &mut self,
         label: CommandLabel,
+        condition: ReleaseCondition,
         request_bytes: usize,
-        reply: &[u8],
-        commit_id: CommitId,
-        create_wait: impl FnOnce() -> F,
+        commit: Commit,
     ) {
         let sequence = self.get_next_sequence();
-        self.staged.buffer.extend_from_slice(reply);
-        self.staged_entry_bytes += reply.len();
-        let body = Body::Committing(reply.len());
-        self.entries.push_back(Entry { label, condition: ReleaseCondition::Committed, body });
-        self.writes.start_write(sequence, label.slot.expect("a write has a slot"));
+        assert_eq!(condition == ReleaseCondition::Committed, commit.has_own_write);
+        self.push_staged(label, condition, Body::Committing);
+        if commit.has_own_write {
+            self.writes.start_write(sequence, label.slot.expect("a write has a slot"));
+        }
         self.running_cost.request_bytes += request_bytes;
-        let index =
-            self.open_commits.iter().rposition(|(id, ..)| *id == commit_id).unwrap_or_else(|| {
-                self.open_commits.push((commit_id, CommitGroup::default(), create_wait().boxed()));
-                self.open_commits.len() - 1
-            });
-        let (_, group, _) = &mut self.open_commits[index];
-        group.sequences.push(sequence);
-        group.request_bytes += request_bytes;
+        self.commit_waits.add_wait(CommitWait { sequence, request_bytes, commit });
     }
 
-    /// Ends the batch of the entries since the previous call; there must be at least one.
+    /// Ends the batch of the entries since the previous call; there must be at least one. Returns
+    /// whether the batch needs a confirmation.
     #[inline]
-    pub(super) fn finish_batch(
-        &mut self,
-        start_time: Instant,
-        confirmations: Option<impl Future<Output = FailedConfirmations> + Send + 'static>,
-    ) {
+    pub(super) fn finish_batch(&mut self, start_time: Instant, ticket: RoundTicket) -> bool {
+        let start_sequence =
+            self.batches.back().map_or(self.first_sequence, |batch| batch.end_sequence);
         let end_sequence = self.get_next_sequence();
-        let is_confirming = confirmations.is_some();
+        let is_confirming =
+            self.confirmation_waits.finish_batch(start_sequence..end_sequence, ticket);
+        let unfinished_count =
+            std::mem::take(&mut self.batch_load_count) + usize::from(is_confirming);
         let failed_confirmations = Vec::new();
         self.batches.push_back(Batch {
             end_sequence,
             start_time,
-            is_confirming,
+            unfinished_count,
             failed_confirmations,
         });
-        while let Some((_, group, wait)) = self.open_commits.pop() {
-            self.operations.push(
-                wait.map(|result| Completion::Commit { group, failure: result.err() }).boxed(),
-            );
+        unfinished_count > 0
+    }
+
+    /// Drives the confirmations, commits and operations, and returns whether any of them ended.
+    #[inline]
+    pub(super) fn poll_waits(
+        &mut self,
+        context: &mut Context<'_>,
+        worker: &Arc<Worker>,
+        router: &Router,
+    ) -> bool {
+        let mut has_progress = false;
+        while let Some((wait, is_confirmed)) =
+            self.confirmation_waits.take_finished(context, worker)
+        {
+            match is_confirmed {
+                true => self.find_batch(wait.sequences.start).unfinished_count -= 1,
+                false => self.start_confirmation_operation(worker, router, &wait),
+            }
+            has_progress = true;
         }
-        if let Some(confirmations) = confirmations {
-            let finish = move |failures| Completion::Confirmations { end_sequence, failures };
-            self.operations.push(confirmations.map(finish).boxed());
+        while let Some(finished) = self.commit_waits.take_finished(context, router) {
+            match finished {
+                FinishedWaits::Visible(wait) => self.finish_commit_wait(&wait, None),
+                FinishedWaits::Undecided(waits) => {
+                    self.start_commit_operations(worker, router, waits)
+                }
+            }
+            has_progress = true;
+        }
+        self.poll_operations(context) || has_progress
+    }
+
+    #[cold]
+    fn start_confirmation_operation(
+        &mut self,
+        worker: &Arc<Worker>,
+        router: &Router,
+        wait: &ConfirmationWait,
+    ) {
+        let namespaces = wait.sequences.clone().filter_map(|sequence| {
+            match self.entries[(sequence - self.first_sequence) as usize].condition {
+                ReleaseCondition::Confirmed(id) => Some(id.get_namespace()),
+                _ => None,
+            }
+        });
+        let confirmations = wait.confirm_namespaces(worker.clone(), router, namespaces.collect());
+        let sequence = wait.sequences.start;
+        let finish = move |failures| Completion::Confirmations { sequence, failures };
+        self.operations.push(confirmations.map(finish).boxed());
+    }
+
+    #[cold]
+    fn start_commit_operations(
+        &mut self,
+        worker: &Arc<Worker>,
+        router: &Router,
+        waits_by_commit: BTreeMap<Commit, Vec<CommitWait>>,
+    ) {
+        for (commit, waits) in waits_by_commit {
+            let (worker, guard) = (worker.clone(), router.get_guard(commit.namespace).clone());
+            self.operations.push(Box::pin(async move {
+                let failure = worker.wait_for_commit(&guard, commit).await.err();
+                Completion::Commit { waits, failure }
+            }));
         }
     }
 
-    /// Drives the operations, and returns whether any of them ended.
     #[inline]
-    pub(super) fn poll_operations(&mut self, context: &mut Context<'_>) -> bool {
+    fn find_batch(&mut self, sequence: u64) -> &mut Batch {
+        let index = self.batches.partition_point(|batch| batch.end_sequence <= sequence);
+        &mut self.batches[index]
+    }
+
+    #[inline]
+    fn finish_commit_wait(&mut self, wait: &CommitWait, failure: Option<&Failure>) {
+        self.running_cost.request_bytes -= wait.request_bytes;
+        let entry = &mut self.entries[(wait.sequence - self.first_sequence) as usize];
+        let (&Body::Committing(length), Some(slot)) = (&entry.body, entry.label.slot) else {
+            unreachable!("push_committing created the entry")
+        };
+        if wait.commit.has_own_write {
+            self.writes.finish_write(wait.sequence, slot, may_apply(entry.condition, failure));
+        }
+        entry.body = match failure {
+            None => Body::Staged(length),
+            Some(failure) => Body::Replaced(length as u32, Box::new(failure.clone())),
+        };
+    }
+
+    #[inline]
+    fn poll_operations(&mut self, context: &mut Context<'_>) -> bool {
         let byte_limit = self.finished_bytes + MAX_COMPLETED_BYTES_PER_POLL;
         let mut completion_count = 0;
         while !self.operations.is_empty()
@@ -290,24 +424,12 @@ impl ReplyQueue {
 
     fn record_completion(&mut self, completion: Completion) {
         match completion {
-            Completion::Commit { group, failure } => {
-                self.running_cost.request_bytes -= group.request_bytes;
-                for sequence in group.sequences {
-                    let entry = &mut self.entries[(sequence - self.first_sequence) as usize];
-                    let (Body::Committing(length), Some(slot)) = (&entry.body, entry.label.slot)
-                    else {
-                        unreachable!("push_queued_write created the entry")
-                    };
-                    self.writes.finish_write(
-                        sequence,
-                        slot,
-                        may_apply(entry.condition, failure.as_ref()),
-                    );
-                    entry.body = match &failure {
-                        None => Body::Staged(*length),
-                        Some(failure) => Body::Replaced(*length as u32, Box::new(failure.clone())),
-                    };
-                }
+            Completion::Loads { read_count, remainder } => {
+                self.running_cost.read_count -= read_count;
+                self.operations.push(remainder);
+            }
+            Completion::Commit { waits, failure } => {
+                waits.iter().for_each(|wait| self.finish_commit_wait(wait, failure.as_ref()));
             }
             Completion::Reply { sequence, cost, result } => {
                 self.running_cost.request_bytes -= cost.request_bytes;
@@ -324,11 +446,14 @@ impl ReplyQueue {
                     self.writes.finish_write(sequence, slot, may_apply);
                 }
                 entry.body = Body::Finished(Box::new(result));
+                if is_loading_read(entry.condition, cost) {
+                    self.find_batch(sequence).unfinished_count -= 1;
+                }
             }
-            Completion::Confirmations { end_sequence, failures } => {
-                let index = self.batches.partition_point(|batch| batch.end_sequence < end_sequence);
-                let batch = &mut self.batches[index];
-                (batch.is_confirming, batch.failed_confirmations) = (false, failures);
+            Completion::Confirmations { sequence, failures } => {
+                let batch = self.find_batch(sequence);
+                batch.unfinished_count -= 1;
+                batch.failed_confirmations = failures;
             }
         }
     }
@@ -355,7 +480,7 @@ impl ReplyQueue {
         mut record_redirect: impl FnMut(u16, &Redirect),
     ) -> bool {
         let is_blocked = self.is_withholding
-            || self.batches.front().is_none_or(|batch| batch.is_confirming)
+            || self.batches.front().is_none_or(|batch| batch.unfinished_count > 0)
             || self
                 .entries
                 .front()
@@ -365,7 +490,7 @@ impl ReplyQueue {
         }
         let start_sequence = self.first_sequence;
         let mut recorder = LatencyRecorder::new(worker, peer_address);
-        while let Some(batch) = self.batches.front().filter(|batch| !batch.is_confirming) {
+        while let Some(batch) = self.batches.front().filter(|batch| batch.unfinished_count == 0) {
             let end_sequence = batch.end_sequence;
             recorder.select_batch(batch.start_time);
             if batch.failed_confirmations.is_empty() && self.sent_redirects.is_empty() {
@@ -499,6 +624,10 @@ impl ReplyQueue {
         }
         Poll::Ready(own_failure.cloned())
     }
+}
+
+fn is_loading_read(condition: ReleaseCondition, cost: Cost) -> bool {
+    condition == ReleaseCondition::Completed && cost.read_count > 0
 }
 
 fn may_apply(condition: ReleaseCondition, failure: Option<&Failure>) -> bool {

@@ -2,12 +2,15 @@
 
 use std::cell::OnceCell;
 
-use tierkv_engine::{Admission, Engine};
+use tierkv_cluster::RoundTicket;
+use tierkv_engine::{Admission, Engine, TimeBounds};
 use tokio::time::Instant;
 
 use super::arrivals::Arrival;
 use super::backlog::Backlog;
+use super::write_gate::WriteTiming;
 use crate::config::ServerConfig;
+use crate::server::Server;
 
 /// Requests that arrived together and start together.
 pub(crate) struct RequestBatch {
@@ -17,7 +20,10 @@ pub(crate) struct RequestBatch {
     pub deadline: Instant,
     /// The wait before `start_time`, which shortens loads and the wait for an owner.
     pub backlog: Backlog,
+    pub ticket: RoundTicket,
     admission: OnceCell<Admission>,
+    time: OnceCell<TimeBounds>,
+    write_timing: OnceCell<WriteTiming>,
 }
 
 impl RequestBatch {
@@ -27,9 +33,22 @@ impl RequestBatch {
         start_time: Instant,
         arrival: Arrival,
         backlog: Backlog,
+        ticket: RoundTicket,
     ) -> Self {
         let deadline = arrival.time + config.write_timeout;
-        Self { start_time, arrival, deadline, backlog, admission: OnceCell::new() }
+        let (admission, time, write_timing) = Default::default();
+        Self { start_time, arrival, deadline, backlog, ticket, admission, time, write_timing }
+    }
+
+    /// Returns one reading of the validated time for all requests.
+    #[inline]
+    pub fn get_time(&self, engine: &Engine) -> TimeBounds {
+        *self.time.get_or_init(|| engine.get_time_source().get_time())
+    }
+
+    #[inline]
+    pub(super) fn get_write_timing(&self, server: &Server) -> &WriteTiming {
+        self.write_timing.get_or_init(|| WriteTiming::new(server, self))
     }
 
     /// The first write decides, so that reads do not touch the write queue's shared counter.

@@ -13,14 +13,12 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use smallvec::SmallVec;
-use tierkv_cluster::{Confirmation, NamespaceGuard, Route};
+use tierkv_cluster::{NamespaceGuard, Route, RouteSnapshot};
 use tierkv_format::{NamespaceId, SlotMap};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::time::{Instant, timeout_at};
 
 use super::PIPELINE_GAP;
-use super::reply_queue::FailedConfirmations;
 use super::request_batch::RequestBatch;
 use crate::failure::{Failure, Redirect};
 use crate::worker::Worker;
@@ -29,25 +27,11 @@ const NOT_HELD: u16 = u16::MAX;
 
 /// A namespace that unanswered commands use.
 pub(crate) struct HeldNamespace {
-    pub(super) id: NamespaceId,
+    id: NamespaceId,
     pub guard: NamespaceGuard,
-    /// The current batch's confirmation.
-    batch: Option<Confirmation>,
     moving_since: Option<Instant>,
     /// A planned move waits for the guard, so no further commands may use it.
     is_closed: bool,
-}
-
-impl HeldNamespace {
-    /// Makes the current batch wait for a confirmation, and advances the namespace clock once per batch.
-    #[inline]
-    pub fn join_confirmation(&mut self) -> &Confirmation {
-        let guard = &self.guard;
-        self.batch.get_or_insert_with(|| {
-            guard.get_namespace().get_time();
-            guard.start_confirmation()
-        })
-    }
 }
 
 pub(crate) enum Routing<'a> {
@@ -63,6 +47,10 @@ pub(crate) struct Router {
     held: Vec<HeldNamespace>,
     /// For each namespace, its index in `held`.
     held_indexes: Box<[u16]>,
+    /// Present only during a batch.
+    snapshot: Option<RouteSnapshot>,
+    /// The worker's route change count at which no held namespace was moving.
+    checked_change_count: u64,
     redirects: BTreeMap<u16, Redirect>,
     /// The results of finished waits, so that a pipeline is held once and not once per command.
     wait_results: BTreeMap<NamespaceId, Failure>,
@@ -83,6 +71,8 @@ impl Router {
             slot_map,
             held: Vec::new(),
             held_indexes: vec![NOT_HELD; slot_map.get_namespace_count().into()].into(),
+            snapshot: None,
+            checked_change_count: 0,
             redirects: BTreeMap::new(),
             wait_results: BTreeMap::new(),
             has_wait_timed_out: false,
@@ -117,7 +107,7 @@ impl Router {
     fn hold_namespace(&mut self, namespace: NamespaceId) -> Result<usize, Route> {
         let index = &mut self.held_indexes[usize::from(namespace)];
         if *index == NOT_HELD {
-            let guard = match self.worker.routes.get_route(namespace) {
+            let guard = match self.worker.routes.get_route_in_batch(&mut self.snapshot, namespace) {
                 Route::Local(guard) => guard,
                 route => return Err(route),
             };
@@ -125,8 +115,8 @@ impl Router {
                 self.failover_time = self.failover_time.max(Some(guard.get_activation_time()));
             }
             *index = self.held.len() as u16;
-            let (batch, moving_since, is_closed) = (None, None, false);
-            self.held.push(HeldNamespace { id: namespace, guard, batch, moving_since, is_closed });
+            let (moving_since, is_closed) = (None, false);
+            self.held.push(HeldNamespace { id: namespace, guard, moving_since, is_closed });
         }
         Ok(usize::from(*index))
     }
@@ -249,7 +239,12 @@ impl Router {
     /// so it releases the guard of a moving namespace at such a boundary.
     #[inline]
     pub(super) fn close_moving_namespaces(&mut self) {
+        let change_count = self.worker.routes.get_route_change_count();
+        if std::mem::replace(&mut self.checked_change_count, change_count) == change_count {
+            return;
+        }
         for held in self.held.iter_mut().filter(|held| held.guard.is_moving()) {
+            self.checked_change_count = 0;
             let now = Instant::now();
             held.is_closed |= now >= *held.moving_since.get_or_insert(now) + PIPELINE_GAP;
         }
@@ -270,33 +265,14 @@ impl Router {
         had_guards
     }
 
-    /// Ends the current batch. Returns `None` if its confirmations have already succeeded.
+    /// Returns the guard with which the unanswered commands on `namespace` were routed.
     #[inline]
-    pub(super) fn finish_batch(
-        &mut self,
-    ) -> Option<impl Future<Output = FailedConfirmations> + use<>> {
-        let mut unfinished = SmallVec::<[(NamespaceId, Confirmation); 4]>::new();
-        for held in &mut self.held {
-            if let Some(confirmation) = held.batch.take()
-                && confirmation.try_finish(0) != Some(Ok(()))
-            {
-                unfinished.push((held.id, confirmation));
-            }
-        }
-        let worker = (!unfinished.is_empty()).then(|| self.worker.clone())?;
-        Some(async move {
-            let mut errors = Vec::new();
-            for (namespace, confirmation) in unfinished {
-                errors.extend(confirmation.wait(0).await.err().map(|error| (namespace, error)));
-            }
-            if errors.is_empty() {
-                return Vec::new();
-            }
-            let worker = &worker;
-            let failures = errors.into_iter().map(|(namespace, error)| async move {
-                (namespace, worker.convert_confirm_error(namespace, error).await)
-            });
-            futures::future::join_all(failures).boxed().await
-        })
+    pub(super) fn get_guard(&self, namespace: NamespaceId) -> &NamespaceGuard {
+        &self.held[usize::from(self.held_indexes[usize::from(namespace)])].guard
+    }
+
+    #[inline]
+    pub(super) fn finish_batch(&mut self) {
+        self.snapshot = None;
     }
 }

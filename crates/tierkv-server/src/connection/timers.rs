@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use tierkv_cluster::Incarnation;
 use tierkv_runtime::instrument::record_probe;
-use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::{Instant, Sleep, sleep_until};
 use tokio_util::sync::WaitForCancellationFutureOwned;
 
-use super::{Connection, PIPELINE_GAP, Stall};
+use super::limits::exceeds_fair_share;
+use super::{Connection, PIPELINE_GAP, Stall, Transport};
 use crate::server::Server;
 
 /// A multiplexed client never pauses, so its redirects are repeated for this long at most.
@@ -21,6 +21,8 @@ const MAX_REDIRECT_REPETITION: Duration = Duration::from_millis(500);
 const MAX_EXTENDED_REPETITION: Duration = Duration::from_secs(3);
 /// A draining node closes a connection that has sent no command for this long.
 const DRAIN_IDLE_TIME: Duration = Duration::from_millis(500);
+/// Replaces `client_timeout` for a connection that exceeds its share of scarce client buffers.
+const EVICTION_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The optional times are set when the connection next waits, to keep clock reads off the hot path.
 pub(super) struct Timers {
@@ -90,7 +92,7 @@ impl Schedule {
     }
 }
 
-impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
+impl<T: Transport> Connection<T> {
     /// Called when nothing else can progress. Returns whether a deadline changed that.
     #[inline]
     pub(super) fn poll_timers(&mut self, context: &mut Context<'_>) -> io::Result<bool> {
@@ -102,11 +104,21 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         let session = &self.session;
         let has_deadline = session.worker.server.is_draining()
             || session.write_gate.is_closed()
-            || session.write_gate.needs_close_check()
             || session.authentication_deadline.is_some()
             || self.has_refusals()
+            || self.get_write_resume_time().is_some()
             || self.is_waiting_for_client();
         if has_deadline { self.poll_deadlines(context) } else { Ok(false) }
+    }
+
+    /// Returns when a waiting write must be offered again, if no other event ends its wait.
+    #[inline]
+    fn get_write_resume_time(&self) -> Option<Instant> {
+        match self.session.write_gate.needs_close_check() {
+            _ if self.session.is_closing => None,
+            true => self.arrivals.get_close_check_time(),
+            false => self.flow_control.get_resume_time(),
+        }
     }
 
     fn has_refusals(&self) -> bool {
@@ -122,15 +134,18 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
     fn poll_deadlines(&mut self, context: &mut Context<'_>) -> io::Result<bool> {
         let mut schedule = Schedule { now: Instant::now(), next_deadline: None };
         self.check_client_timeouts(&mut schedule)?;
+        let resume_time = self.get_write_resume_time();
         if self.check_pipeline_end(&mut schedule)
             || self.check_drain(&mut schedule)
             || self.check_write_gate(&mut schedule)
-            || self.is_close_check_due(&mut schedule)
+            || resume_time.is_some_and(|time| schedule.check_deadline(time))
         {
             return Ok(true);
         }
         let Some(deadline) = schedule.next_deadline else { return Ok(false) };
-        if self.timers.sleep.deadline() != deadline {
+        // An early wake-up is harmless, and cheaper than moving the timer after each partial request.
+        let timer_deadline = self.timers.sleep.deadline();
+        if timer_deadline <= schedule.now || timer_deadline > deadline {
             self.timers.sleep.as_mut().reset(deadline);
         }
         Ok(self.timers.sleep.as_mut().poll(context).is_ready())
@@ -138,8 +153,14 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
 
     fn check_client_timeouts(&mut self, schedule: &mut Schedule) -> io::Result<()> {
         let stall_deadline = self.is_waiting_for_client().then(|| {
-            *self.timers.stalled_since.get_or_insert(schedule.now)
-                + self.worker.server.config.client_timeout
+            let (server, now) = (&self.worker.server, schedule.now);
+            let mut timeout = server.config.client_timeout;
+            if exceeds_fair_share(server, self.reservation.get_byte_count()) {
+                timeout = timeout.min(EVICTION_TIMEOUT);
+            }
+            // The buffers can become scarce later.
+            schedule.check_deadline(now + EVICTION_TIMEOUT);
+            *self.timers.stalled_since.get_or_insert(now) + timeout
         });
         let authentication_deadline =
             self.session.authentication_deadline.filter(|_| self.session.replies.is_empty());
@@ -202,12 +223,6 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         self.session.is_closing =
             is_idle || (self.stall == Stall::Input && schedule.check_deadline(deadline));
         self.session.is_closing
-    }
-
-    /// A write waits for a postponed check for a close, and no input need arrive to wake it.
-    fn is_close_check_due(&self, schedule: &mut Schedule) -> bool {
-        self.session.write_gate.needs_close_check()
-            && self.arrivals.get_close_check_time().is_none_or(|time| schedule.check_deadline(time))
     }
 
     fn check_drain(&mut self, schedule: &mut Schedule) -> bool {

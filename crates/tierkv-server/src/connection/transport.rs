@@ -1,15 +1,8 @@
-//! What a connection knows about its socket, beyond the byte stream.
+//! What a connection needs from the source of its requests. Only the byte stream is required.
 
+use tierkv_cluster::RoundTicket;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::Instant;
-
-/// When a connection sends replies that are ready.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum SendMode {
-    Immediate,
-    /// After the other runnable connections have read their requests. Sends in a burst wake a client
-    /// less often. A stream that batches sends itself does not need this.
-    Batched,
-}
 
 /// The client's end of the connection. It only advances in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,13 +21,35 @@ pub(crate) struct SocketState {
     pub last_data_time: Instant,
 }
 
-/// Asks the kernel for the state of the socket, with one system call.
-pub(crate) type SocketProbe = Box<dyn Fn() -> Option<SocketState> + Send>;
+pub(crate) trait Transport {
+    type Stream: AsyncRead + AsyncWrite + Unpin;
 
-pub(crate) struct Transport {
-    pub peer_address: String,
-    pub send_mode: SendMode,
-    /// When the handshake ended, which can be long before the connection was accepted.
-    pub connect_time: Instant,
-    pub probe_socket: SocketProbe,
+    fn get_stream(&mut self) -> &mut Self::Stream;
+
+    /// Asks the kernel for the state of the socket, with one system call.
+    fn probe_socket(&self) -> Option<SocketState> {
+        None
+    }
+
+    /// Returns a ticket that was issued after all input that has been read had arrived.
+    fn get_input_ticket(&self) -> Option<RoundTicket> {
+        None
+    }
+
+    /// Lets the thread send replies and exchange peer messages before a batch that starts at `now`.
+    fn prepare_batch(&self, _now: Instant) {}
+
+    /// If a batch needed a confirmation, the next input starts a round before it is parsed.
+    fn record_batch(&self, _needs_confirmation: bool) {}
+}
+
+/// A stream that is not a socket of the event loop.
+pub(crate) struct PlainTransport<S>(pub S);
+
+impl<S: AsyncRead + AsyncWrite + Unpin> Transport for PlainTransport<S> {
+    type Stream = S;
+
+    fn get_stream(&mut self) -> &mut S {
+        &mut self.0
+    }
 }

@@ -8,16 +8,14 @@
 
 use std::sync::Arc;
 
-use parking_lot::MutexGuard;
 use tierkv_cluster::{Incarnation, NamespaceGuard};
-use tierkv_engine::{Admission, Ticket};
+use tierkv_engine::Admission;
 use tierkv_format::Position;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::time::Instant;
 
-use super::arrivals::Arrival;
 use super::pending_writes::KeyUse;
-use super::recent_writes::{KeyHistory, RecentWrites};
+use super::recent_writes::{KeyHistory, LockedKeys, Timestamp};
 use super::reply_queue::ReplyQueue;
 use super::request_batch::RequestBatch;
 use super::write_kind::WriteKind;
@@ -29,11 +27,34 @@ const MAX_CONTINUATION_COUNT: u32 = 3;
 /// The last part of `write_timeout`, one over this, is left for the continuations of a write.
 const CONTINUATION_TIME_DIVISOR: u32 = 16;
 
+/// The times of a [`RequestBatch`] in the form in which each of its writes needs them.
+pub(super) struct WriteTiming {
+    /// The deadline of a write that continues no other.
+    first_write_deadline: Instant,
+    latest_time: Timestamp,
+    earliest_close_time: Timestamp,
+    concurrency_end_time: Timestamp,
+    input_end_time: Timestamp,
+}
+
+impl WriteTiming {
+    pub fn new(server: &Server, batch: &RequestBatch) -> Self {
+        let to_timestamp = |time| server.recent_writes.to_timestamp(time);
+        Self {
+            first_write_deadline: batch.deadline
+                - server.config.write_timeout / CONTINUATION_TIME_DIVISOR,
+            latest_time: to_timestamp(batch.arrival.latest_time),
+            earliest_close_time: to_timestamp(batch.arrival.earliest_close_time),
+            concurrency_end_time: to_timestamp(batch.arrival.concurrency_end_time),
+            input_end_time: to_timestamp(batch.arrival.input_end_time),
+        }
+    }
+}
+
 /// A routed request that writes at least one key.
 #[derive(Clone, Copy)]
 pub(crate) struct Write<'a> {
     pub batch: &'a RequestBatch,
-    pub slot: u16,
     pub kind: WriteKind,
     /// The position of each key, and whether the request may write it.
     pub positions: &'a [(Position, bool)],
@@ -51,12 +72,12 @@ pub(crate) enum Rejection {
     NeedsCloseCheck,
 }
 
-/// The right to submit one write. It excludes other connections' writes to the slot.
+/// The right to submit one write. It excludes other connections' writes to its keys.
 pub(crate) struct WritePermit<'a> {
     pub admission: Admission,
     write: Write<'a>,
-    recent_writes: &'a RecentWrites,
-    _slot_lock: MutexGuard<'a, ()>,
+    arrival_time: Timestamp,
+    keys: LockedKeys<'a>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -221,21 +242,21 @@ impl WriteGate {
             is_unanswered(previous)
                 || (kind == WriteKind::Expiry && batch.arrival.time < previous.deadline)
         });
-        let deadline = match previous {
-            Some(_) => batch.deadline,
-            None => batch.deadline - server.config.write_timeout / CONTINUATION_TIME_DIVISOR,
-        };
+        let timing = batch.get_write_timing(server);
+        let deadline = previous.map_or(timing.first_write_deadline, |_| batch.deadline);
         self.check_age(batch.start_time, deadline).map_err(Rejection::Refused)?;
 
         let recent_writes = &server.recent_writes;
-        let slot_lock = recent_writes.lock_slot(write.slot);
-        let mut history = recent_writes.get_history(self.client_id, write.list_written_positions());
+        let mut keys = recent_writes.lock_keys(write.list_written_positions());
+        let mut history = keys.get_history(self.client_id, write.list_written_positions());
         // The table lacks the writes that the previous owner took.
-        if !is_bug_planted("no_conflict_after_move") {
+        if guard.get_activation_time() > batch.arrival.earliest_close_time
+            && !is_bug_planted("no_conflict_after_move")
+        {
             let activation_time = recent_writes.to_timestamp(guard.get_activation_time());
             history.unknown_time = history.unknown_time.max(activation_time);
         }
-        let is_overtaken = is_overtaken(recent_writes, &history, kind, &batch.arrival);
+        let is_overtaken = is_overtaken(&history, kind, timing, batch.arrival.is_connection_closed);
         if is_overtaken && !batch.arrival.is_connection_closed {
             self.needs_close_check = true;
             return Err(Rejection::NeedsCloseCheck);
@@ -270,19 +291,15 @@ impl WriteGate {
         } else {
             batch.get_admission(&server.engine)
         };
-        Ok(WritePermit { admission, write, recent_writes, _slot_lock: slot_lock })
+        Ok(WritePermit { admission, write, arrival_time: timing.latest_time, keys })
     }
 
-    /// Records that the write of `permit` was submitted, with `ticket` as its result.
+    /// Records that the write queue had room for the write of `permit`.
     #[inline]
-    pub fn record_submission(&mut self, permit: WritePermit<'_>, ticket: &Ticket) {
-        if ticket.is_queue_full() {
-            return;
-        }
-        let WritePermit { write, recent_writes, .. } = &permit;
-        let arrival_time = recent_writes.to_timestamp(write.batch.arrival.latest_time);
+    pub fn record_submission(&mut self, mut permit: WritePermit<'_>) {
+        let WritePermit { write, arrival_time, keys, .. } = &mut permit;
         for position in write.list_written_positions() {
-            recent_writes.record_write(self.client_id, position, write.kind, arrival_time);
+            keys.record_write(self.client_id, position, write.kind, *arrival_time);
         }
         self.previous.as_mut().expect("admit_write recorded the write").outcome = Outcome::Queued;
     }
@@ -292,23 +309,21 @@ impl WriteGate {
 /// is closed. Arrival times are inexact, and each doubt is resolved in favor of the delete.
 #[inline]
 fn is_overtaken(
-    recent_writes: &RecentWrites,
     history: &KeyHistory,
     kind: WriteKind,
-    arrival: &Arrival,
+    timing: &WriteTiming,
+    is_connection_closed: bool,
 ) -> bool {
-    let to_timestamp = |time| recent_writes.to_timestamp(time);
     let store_time = match kind {
         WriteKind::Increment => history.store_time,
         _ => history.store_time.max(history.increment_time),
     };
     if is_bug_planted("no_overtaking_check") {
         false
-    } else if arrival.is_connection_closed && !kind.stores_data() {
-        store_time > to_timestamp(arrival.input_end_time)
+    } else if is_connection_closed && !kind.stores_data() {
+        store_time > timing.input_end_time
     } else {
-        store_time > to_timestamp(arrival.concurrency_end_time)
-            || history.delete_time.max(history.unknown_time)
-                > to_timestamp(arrival.earliest_close_time)
+        store_time > timing.concurrency_end_time
+            || history.delete_time.max(history.unknown_time) > timing.earliest_close_time
     }
 }

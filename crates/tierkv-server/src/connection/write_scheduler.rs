@@ -1,185 +1,165 @@
-//! Gives reads priority over writes on one worker thread.
+//! Divides one worker thread's time between long pipelines of writes and everything else.
 //!
-//! Connections start writes in time slices, in FIFO order, and the thread polls its sockets between
-//! two slices. While other connections read, the slices are short and add up to a limited share of
-//! the thread's time, so that TCP flow control slows a backfill. See `journal/read-priority.md`.
+//! A few writes run at once. Further ones need a time slice, and each iteration of the event loop
+//! grants one, to as many connections as it can serve. See `journal/connection-path.md`.
 
-use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
+use std::collections::VecDeque;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::task::{Context, Poll};
+use std::sync::{Arc, Weak};
+use std::task::{Context, Waker};
 use std::time::Duration;
 
-use futures::FutureExt;
-use futures::future::BoxFuture;
-use tierkv_runtime::instrument::record_probe;
-use tokio::sync::{Mutex, OwnedMutexGuard};
+use parking_lot::Mutex;
+use tierkv_runtime::{Env, Task, TaskClass};
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 const MIN_SLICE: Duration = Duration::from_micros(100);
-/// Also the length of every slice while nothing reads.
-const MAX_SLICE: Duration = Duration::from_millis(1);
+/// Up to this length, a slice equals the rest of the iteration. Beyond it, writes keep a quarter.
+const MAX_EQUAL_SLICE: Duration = Duration::from_millis(1);
+/// Limits the slice that follows a pause of the thread.
+const MAX_SLICE: Duration = Duration::from_millis(50);
+/// A slice is divided into grants of at least this length.
+const MIN_GRANT: Duration = Duration::from_micros(50);
 /// The least that a write is charged, so that slices also end under a simulated clock.
-const MIN_WRITE_COST: Duration = Duration::from_micros(1);
-/// The time that each batch of reads takes from writes. It is several times the batch's own cost,
-/// which leaves idle time for commits and compaction.
-const READ_BATCH_COST: Duration = Duration::from_micros(100);
-/// The share of the thread's time that writes get however many reads arrive.
-const MIN_WRITE_SHARE: f64 = 0.25;
-/// Writes are limited for this long after a read.
-const READ_PRIORITY_DURATION: Duration = Duration::from_millis(10);
-/// Unused write time accumulates up to this. It covers the resolution of a timer.
-const MAX_CREDIT_S: f64 = 0.001;
-const CREDIT_POLL_INTERVAL: Duration = Duration::from_millis(1);
-/// Limits the delay that follows one very slow command.
-const MAX_DEBT_S: f64 = 0.005;
+const MIN_WRITE_COST: Duration = Duration::from_nanos(250);
+/// The clock is read once for each group of writes. The first group after an idle time needs no slice.
+const GROUP_WRITE_COUNT: u32 = 16;
+const GROUP_BYTES: usize = 32 * 1024;
 
-struct Budget {
-    slice_remaining: Duration,
-    /// The write time that may still be granted, in seconds.
-    credit_s: f64,
-    refill_time: Instant,
-    /// The time that reads have claimed beyond `refill_time`.
-    claimed: Duration,
-    /// The latest refill that found reads.
-    read_time: Option<Instant>,
+struct Waiter {
+    grant_ns: Weak<AtomicU64>,
+    waker: Waker,
+}
+
+struct Queue {
+    /// At most one for each connection.
+    waiters: VecDeque<Waiter>,
+    grant_time: Instant,
+}
+
+struct SharedState {
+    queue: Mutex<Queue>,
+    has_waiters: Notify,
+    /// The time that writes have used since the latest slice began.
+    used_ns: AtomicU64,
 }
 
 pub(crate) struct WriteScheduler {
-    /// The lock's queue orders the connections that wait for a slice.
-    budget: Arc<Mutex<Budget>>,
-    /// The batches of reads since `refill_time`.
-    read_batch_count: AtomicU32,
+    state: Arc<SharedState>,
+    _task: Task<()>,
 }
 
 impl WriteScheduler {
-    pub fn new() -> Arc<Self> {
-        let budget = Budget {
-            slice_remaining: MAX_SLICE,
-            credit_s: MAX_CREDIT_S,
-            refill_time: Instant::now(),
-            claimed: Duration::ZERO,
-            read_time: None,
-        };
-        Arc::new(Self { budget: Arc::new(Mutex::new(budget)), read_batch_count: 0.into() })
+    /// Schedules the writes of the calling thread.
+    pub fn start(env: &Env) -> Self {
+        let queue = Mutex::new(Queue { waiters: VecDeque::new(), grant_time: Instant::now() });
+        let state = Arc::new(SharedState { queue, has_waiters: Notify::new(), used_ns: 0.into() });
+        Self { _task: env.spawn(TaskClass::Current, grant_slices(state.clone())), state }
     }
+}
 
-    /// Adds the credit for the time since the previous call, and returns whether reads arrived recently.
-    fn refill_credit(&self, budget: &mut Budget) -> bool {
-        let now = Instant::now();
-        let elapsed = now - std::mem::replace(&mut budget.refill_time, now);
-        let read_batch_count = self.read_batch_count.swap(0, Relaxed);
-        let claimed = budget.claimed + READ_BATCH_COST * read_batch_count;
-        budget.claimed = claimed.saturating_sub(elapsed).min(READ_PRIORITY_DURATION);
-        let unclaimed = elapsed.saturating_sub(claimed);
-        let earned_s = unclaimed.as_secs_f64().max(elapsed.as_secs_f64() * MIN_WRITE_SHARE);
-        budget.credit_s = (budget.credit_s + earned_s).clamp(-MAX_DEBT_S, MAX_CREDIT_S);
-        if read_batch_count > 0 {
-            budget.read_time = Some(now);
-        }
-        budget.read_time.is_some_and(|time| now - time < READ_PRIORITY_DURATION)
-    }
+fn compute_slice(other_work: Duration) -> Duration {
+    other_work.clamp(MIN_SLICE, MAX_EQUAL_SLICE).max(other_work / 3).min(MAX_SLICE)
+}
 
-    async fn wait_for_slice(self: Arc<Self>) -> OwnedMutexGuard<Budget> {
-        let mut budget = self.budget.clone().lock_owned().await;
-        if budget.slice_remaining.is_zero() {
-            let start_time = Instant::now();
+async fn grant_slices(state: Arc<SharedState>) {
+    loop {
+        state.has_waiters.notified().await;
+        let mut start_time = Instant::now();
+        state.used_ns.store(0, Relaxed);
+        loop {
             tokio::task::yield_now().await;
-            // Writes keep their share however long one turn of the other connections takes.
-            let fair_slice =
-                start_time.elapsed().mul_f64(MIN_WRITE_SHARE / (1.0 - MIN_WRITE_SHARE));
-            let mut has_reads = self.refill_credit(&mut budget);
-            while has_reads && budget.credit_s < 0.0 {
-                record_probe("server.writes_delayed_for_reads");
-                tokio::time::sleep(CREDIT_POLL_INTERVAL).await;
-                has_reads = self.refill_credit(&mut budget);
+            let (mut queue, now) = (state.queue.lock(), Instant::now());
+            if queue.waiters.is_empty() {
+                break;
             }
-            budget.slice_remaining =
-                if has_reads { fair_slice.clamp(MIN_SLICE, MAX_SLICE) } else { MAX_SLICE };
+            let used = Duration::from_nanos(state.used_ns.swap(0, Relaxed));
+            let slice = compute_slice((now - start_time).saturating_sub(used));
+            let grant_count = queue.waiters.len().min(slice.div_duration_f32(MIN_GRANT) as usize);
+            for Waiter { grant_ns, waker } in queue.waiters.drain(..grant_count) {
+                if let Some(grant_ns) = grant_ns.upgrade() {
+                    grant_ns.store(slice.as_nanos() as u64 / grant_count as u64, Relaxed);
+                    waker.wake();
+                }
+            }
+            (queue.grant_time, start_time) = (now, now);
         }
-        budget
     }
 }
 
 /// One connection's use of its worker's [`WriteScheduler`].
-pub(crate) struct WriteTurn {
-    scheduler: Arc<WriteScheduler>,
-    wait: Option<BoxFuture<'static, OwnedMutexGuard<Budget>>>,
-    /// Held only while the connection starts a batch of commands.
-    budget: Option<OwnedMutexGuard<Budget>>,
-    /// When the batch or its latest write began.
-    charged_until: Instant,
-    /// The reply sequence number that follows the latest write.
-    write_end_sequence: u64,
+pub(super) struct WriteTurn {
+    state: Arc<SharedState>,
+    /// Becomes positive when a wait ends.
+    grant_ns: Arc<AtomicU64>,
+    is_waiting: bool,
+    /// `None` until the first group of writes has ended.
+    remaining: Option<Duration>,
+    /// When the current group, or its part in the current batch, began.
+    group_start_time: Instant,
+    group_write_count: u32,
+    group_bytes: usize,
 }
 
 impl WriteTurn {
-    pub fn new(scheduler: Arc<WriteScheduler>) -> Self {
+    pub fn new(scheduler: &WriteScheduler) -> Self {
         Self {
-            scheduler,
-            wait: None,
-            budget: None,
-            charged_until: Instant::now(),
-            write_end_sequence: 0,
+            state: scheduler.state.clone(),
+            grant_ns: Arc::default(),
+            is_waiting: false,
+            remaining: None,
+            group_start_time: Instant::now(),
+            group_write_count: 0,
+            group_bytes: 0,
         }
     }
 
-    /// Takes the slice that this connection waits for, if it has begun. The caller must then start
-    /// a batch and call [`Self::end_batch`] before it suspends. A second poll in one turn of the
-    /// task would end the wait for the sockets early.
+    /// `is_caught_up` states that no input was left over from the previous batch.
     #[inline]
-    pub(super) fn poll_wait(&mut self, context: &mut Context<'_>) {
-        if let Some(wait) = &mut self.wait
-            && let Poll::Ready(budget) = wait.poll_unpin(context)
-        {
-            (self.wait, self.budget) = (None, Some(budget));
+    pub fn begin_batch(&mut self, start_time: Instant, is_caught_up: bool) {
+        self.group_start_time = start_time;
+        if is_caught_up && !self.is_waiting {
+            (self.remaining, self.group_write_count, self.group_bytes) = (None, 0, 0);
         }
     }
 
+    /// Returns whether a write of `request_bytes` may start. If not, the task is woken when it may.
     #[inline]
-    pub(super) fn begin_batch(&mut self, start_time: Instant) {
-        self.charged_until = start_time;
+    pub fn try_start_write(&mut self, context: &Context<'_>, request_bytes: usize) -> bool {
+        if self.group_write_count == GROUP_WRITE_COUNT || self.group_bytes >= GROUP_BYTES {
+            self.finish_group(context);
+        }
+        if self.is_waiting {
+            match self.grant_ns.swap(0, Relaxed) {
+                0 => return false,
+                grant_ns => self.remaining = Some(Duration::from_nanos(grant_ns)),
+            }
+            self.is_waiting = false;
+        }
+        self.group_write_count += 1;
+        self.group_bytes += request_bytes;
+        true
     }
 
-    /// Returns whether a write may start now. If not, the task is woken when one may.
-    pub(super) fn try_start_write(&mut self, context: &mut Context<'_>) -> bool {
-        if self.wait.is_some() {
-            return false;
-        }
-        let budget =
-            self.budget.take().or_else(|| self.scheduler.budget.clone().try_lock_owned().ok());
-        self.budget = budget.filter(|budget| !budget.slice_remaining.is_zero());
-        if self.budget.is_none() {
-            self.wait = Some(self.scheduler.clone().wait_for_slice().boxed());
-            self.poll_wait(context);
-        }
-        self.budget.is_some()
-    }
-
-    /// Charges the write that [`Self::try_start_write`] allowed, with the time to parse it.
-    pub(super) fn charge_write(&mut self, next_sequence: u64) {
-        self.write_end_sequence = next_sequence;
+    fn finish_group(&mut self, context: &Context<'_>) {
         let now = Instant::now();
-        let cost = (now - std::mem::replace(&mut self.charged_until, now)).max(MIN_WRITE_COST);
-        if let Some(budget) = &mut self.budget {
-            budget.slice_remaining = budget.slice_remaining.saturating_sub(cost);
-            budget.credit_s -= cost.as_secs_f64();
+        let cost = (now - self.group_start_time).max(MIN_WRITE_COST * self.group_write_count);
+        (self.group_start_time, self.group_write_count, self.group_bytes) = (now, 0, 0);
+        self.state.used_ns.fetch_add(cost.as_nanos() as u64, Relaxed);
+        self.remaining = Some(self.remaining.unwrap_or_default().saturating_sub(cost));
+        if self.remaining > Some(Duration::ZERO) {
+            return;
         }
-    }
-
-    #[inline]
-    pub(super) fn end_batch(&mut self) {
-        self.budget = None;
-    }
-
-    /// Counts a batch of reads, unless its replies queue behind a write and so gain nothing from
-    /// priority. `first_sequence` is that of the oldest unanswered command.
-    #[inline]
-    pub(super) fn record_batch(&self, first_sequence: u64) {
-        if first_sequence >= self.write_end_sequence {
-            // Only the worker's own thread updates the count.
-            let count = &self.scheduler.read_batch_count;
-            count.store(count.load(Relaxed).saturating_add(1), Relaxed);
+        let mut queue = self.state.queue.lock();
+        if queue.waiters.is_empty() && now >= queue.grant_time + 2 * MIN_SLICE {
+            (queue.grant_time, self.remaining) = (now, Some(MIN_SLICE));
+        } else {
+            let (grant_ns, waker) = (Arc::downgrade(&self.grant_ns), context.waker().clone());
+            queue.waiters.push_back(Waiter { grant_ns, waker });
+            self.is_waiting = true;
+            self.state.has_waiters.notify_one();
         }
     }
 }

@@ -31,7 +31,7 @@ pub(crate) use self::keyspace::DetachedClients;
 use self::library::Library;
 use self::transaction::{OpenTransaction, WatchedKeys};
 use crate::connection::{
-    HeldNamespace, ReleaseCondition, ReplyQueue, Request, Router, Routing, WriteGate, WriteTurn,
+    HeldNamespace, ReleaseCondition, ReplyQueue, Request, Router, Routing, WriteGate,
 };
 use crate::failure::Failure;
 use crate::monitoring::CommandLabel;
@@ -66,7 +66,6 @@ pub(crate) struct Session {
     pub replies: ReplyQueue,
     pub router: Router,
     pub write_gate: WriteGate,
-    pub write_turn: WriteTurn,
     /// No further command starts; the connection closes once the earlier ones are answered.
     pub is_closing: bool,
     /// Present until the client authenticates.
@@ -102,7 +101,6 @@ impl Session {
                 .cluster
                 .get_client_support()
                 .get_oldest_client_version(),
-            write_turn: WriteTurn::new(worker.write_scheduler.clone()),
             worker,
             peer_address,
             replies: ReplyQueue::default(),
@@ -165,6 +163,7 @@ impl Session {
             {
                 self.start_order_checked_write(request)
             }
+            Ok(()) if request.command.is_write() => self.start_write(request),
             Ok(()) => self.start_other_command(request),
         };
         result.unwrap_or_else(|refusal| {

@@ -38,25 +38,25 @@ impl Session {
         if let (Some(key), 1) = (request.first_key, request.key_count)
             && self.replies.writes.get_key_use(key.position) == KeyUse::None
         {
-            held.join_confirmation();
-            // No earlier command on this namespace has used a later time.
             let namespace = held.guard.get_namespace();
-            let now_ms = namespace.get_observed_time_ms();
+            let now_ms = namespace.advance_time(request.batch.get_time(&self.worker.server.engine));
             if let Some(record) = namespace.read_cached(cache_guard, key, now_ms) {
                 let mut writer = self.replies.get_writer(self.protocol);
                 execute_read(request.command, request.arguments, &[record], now_ms, &mut writer);
-                self.replies.push_rendered(
-                    CommandLabel::new(request, Some(slot)),
-                    held.require_confirmation(),
-                );
+                self.replies.push_read(CommandLabel::new(request, Some(slot)), &held.guard);
                 return Ok(Flow::Started);
             }
         }
-        self.start_snapshot_read(request, slot)
+        self.start_snapshot_read(request, slot, cache_guard)
     }
 
     #[inline(never)]
-    fn start_snapshot_read(&mut self, request: Request<'_>, slot: u16) -> HandlerResult {
+    fn start_snapshot_read(
+        &mut self,
+        request: Request<'_>,
+        slot: u16,
+        cache_guard: &Guard,
+    ) -> HandlerResult {
         let Request { command, arguments, .. } = request;
         let keys: SmallVec<[Key<'_>; 4]> =
             request.hash_keys(self.worker.server.key_hasher).collect();
@@ -71,20 +71,32 @@ impl Session {
             Ok(held) => held,
             Err(flow) => return Ok(flow),
         };
-        let confirmation = held.join_confirmation().clone();
-        let read = held.guard.get_namespace().read(&keys);
+        let namespace = held.guard.get_namespace();
+        if keys.len() > 1 {
+            let now_ms = namespace.advance_time(request.batch.get_time(&self.worker.server.engine));
+            if let Some(records) = namespace.read_batch(cache_guard, keys.iter().copied(), now_ms) {
+                execute_read(
+                    command,
+                    arguments,
+                    &records,
+                    now_ms,
+                    &mut self.replies.get_writer(self.protocol),
+                );
+                self.replies.push_read(CommandLabel::new(request, Some(slot)), &held.guard);
+                return Ok(Flow::Started);
+            }
+        }
+        let read = namespace.read(&keys);
         let read = match read {
             Read::Ready(snapshot) => {
                 let mut writer = self.replies.get_writer(self.protocol);
                 render_records(command, arguments, &snapshot.records, snapshot.now_ms, &mut writer);
-                self.replies.push_rendered(
-                    CommandLabel::new(request, Some(slot)),
-                    held.require_confirmation(),
-                );
+                self.replies.push_read(CommandLabel::new(request, Some(slot)), &held.guard);
                 return Ok(Flow::Started);
             }
             read => read,
         };
+        let confirmation = held.guard.join_confirmation(request.batch.ticket);
         let read = StartedRead { read, confirmation, guard: held.guard.clone() };
         let arguments = arguments.to_owned_arguments();
         let cost = Cost { request_bytes: arguments.get_size_bytes(), read_count: keys.len() };

@@ -30,7 +30,7 @@ impl Session {
             Err(flow) => return flow,
         };
         let script = std::mem::take(script);
-        let confirmation = held.join_confirmation().clone();
+        let confirmation = held.guard.join_confirmation(request.batch.ticket);
         let keys: Vec<_> = script.read_keys.iter().map(OwnedKey::view).collect();
         let read = held.guard.get_namespace().read(&keys);
         let read = StartedRead { read, confirmation, guard: held.guard.clone() };

@@ -9,7 +9,9 @@ use tierkv_commands::{
     Command, CommandError, CommandId, CommandKind, Keyspace, MAX_REPLY_BYTES, OwnedArguments,
     Protocol, ReplyWriter, Role, execute,
 };
-use tierkv_engine::{Admission, Outcome, Ticket, Transaction, Watch, WriteError, WriteRequest};
+use tierkv_engine::{
+    Admission, Evaluated, Outcome, Ticket, Transaction, Watch, WriteError, WriteRequest,
+};
 use tierkv_format::record::RecordPatch;
 use tierkv_format::{Expiry, Key, KeyHasher, OwnedKey, Position, Record, RecordKind, RequestId};
 use tierkv_runtime::{MemoryPool, Reservation};
@@ -20,15 +22,14 @@ use super::erasure::run_erase;
 use super::import::{declare_import, run_import};
 use super::{Flow, HandlerResult, Refusal, Session, get_common_slot, route_request};
 use crate::connection::{
-    Cost, OperationResult, Rejection, ReleaseCondition, Request, Write, WriteKind, WritePermit,
+    Commit, Cost, OperationResult, Rejection, ReleaseCondition, RemainingOperation, ReplyQueue,
+    Request, RequestBatch, Write, WriteGate, WriteKind, WritePermit,
 };
 use crate::failure::Failure;
 use crate::monitoring::CommandLabel;
 use crate::worker::Worker;
 
 const MAX_REQUEST_ID_BYTES: usize = 256;
-/// Enough for any integer.
-const SHORT_REPLY_BYTES: usize = 32;
 /// A reply above this size counts against the client buffers while it waits for its commit.
 const LARGE_REPLY_BYTES: usize = 4 * 1024;
 pub(super) const REPLY_TOO_LARGE: &str = "ERR the command ran, but the reply to EXEC is too large";
@@ -267,9 +268,7 @@ impl Evaluator {
 }
 
 /// What the reply queue needs to know about a submitted request.
-#[derive(Default)]
 struct Submission<'a> {
-    slot: u16,
     /// See [`Script::positions`].
     positions: &'a [(Position, bool)],
     size_bytes: usize,
@@ -280,65 +279,62 @@ struct Submission<'a> {
 }
 
 impl Session {
+    /// Starts a write, or a read that follows a write to its key. If its rows are in memory, it is
+    /// evaluated from the input buffer into the reply buffer.
     pub(super) fn start_write(&mut self, request: Request<'_>) -> HandlerResult {
         let slot = get_common_slot(request)?;
         let guard = match route_request(&mut self.router, &mut self.replies, request, slot) {
-            Ok(held) => held.guard.clone(),
+            Ok(held) => &held.guard,
             Err(flow) => return Ok(flow),
         };
-        let worker = self.worker.clone();
-        let hasher = worker.server.key_hasher;
-        let positions: SmallVec<[_; 4]> =
-            request.hash_keys(hasher).map(|key| (key.position, true)).collect();
-        // A read comes here if it follows a write to its key.
-        let write = (request.command.role == Role::Write).then(|| {
-            let kind = WriteKind::from_command(request.command.id);
-            Write { batch: request.batch, slot, kind, positions: &positions }
-        });
-        let permit = write.map(|write| self.admit_write(&worker, request, &guard, write));
-        let permit = match permit.transpose() {
-            Ok(permit) => permit,
-            Err(flow) => return Ok(flow),
+        let (server, replies) = (&*self.worker.server, &mut self.replies);
+        let Request { command, arguments, first_key: known_key, batch, .. } = request;
+        let (hasher, is_write) = (server.key_hasher, command.role == Role::Write);
+        let label = CommandLabel::new(request, Some(slot));
+        let mut positions = SmallVec::<[_; 4]>::new();
+        request.hash_keys(hasher).for_each(|key| positions.push((key.position, is_write)));
+        let mut permit = None;
+        if is_write {
+            let write =
+                Write { batch, kind: WriteKind::from_command(command.id), positions: &positions };
+            match self.write_gate.admit_write(server, guard, replies, write) {
+                Ok(granted) => permit = Some(granted),
+                Err(rejection) => return Ok(reject_write(&self.worker, replies, label, rejection)),
+            }
+        }
+        let admission = permit.as_ref().map_or(Admission::Continued, |permit| permit.admission);
+        let evaluate = || {
+            let needs_old_value = !is_write || command.needs_old_value(arguments);
+            let read_count = if needs_old_value { request.key_count } else { 0 };
+            let read_keys = request.hash_keys(hasher).take(read_count);
+            guard.get_namespace().advance_time(batch.get_time(&server.engine));
+            guard.get_namespace().try_write(slot, admission, read_keys, |transaction| {
+                let mut keyspace = TransactionKeyspace { transaction, hasher, known_key };
+                execute(command, arguments, &mut keyspace, &mut replies.get_writer(self.protocol));
+            })
         };
-        if let Some(admission) = permit.as_ref().map(|permit| permit.admission)
-            && let Some(ticket) = self.try_submit_request(request, slot, &guard, admission)
-            && let Some(permit) = permit
-        {
-            self.write_gate.record_submission(permit, &ticket);
-            let size_bytes = size_of::<Step>() + request.arguments.get_size_bytes();
-            let submission =
-                Submission { slot, positions: &positions, size_bytes, ..Default::default() };
-            self.queue_reply(request, guard, ticket, submission);
-        } else {
-            let mut script = Script::default();
-            script.add_command(request, hasher)?;
-            self.submit_routed_script(request, slot, guard, script, permit);
+        let result = (command.kind != CommandKind::Server).then(evaluate).flatten();
+        let mut submitter = Submitter {
+            worker: &self.worker,
+            replies,
+            write_gate: &mut self.write_gate,
+            protocol: self.protocol,
+            guard,
+            batch,
+            label,
+        };
+        match result {
+            Some(result) => {
+                let size_bytes = size_of::<Step>() + arguments.get_size_bytes();
+                submitter.queue_rendered_reply(result, permit, &positions, size_bytes);
+            }
+            None => {
+                let mut script = Script::default();
+                script.add_command(request, hasher)?;
+                submitter.submit_script(slot, script, permit);
+            }
         }
         Ok(Flow::Started)
-    }
-
-    /// Evaluates a write with a short reply from the input buffer, unless it must wait for a read.
-    fn try_submit_request(
-        &self,
-        request: Request<'_>,
-        slot: u16,
-        guard: &NamespaceGuard,
-        admission: Admission,
-    ) -> Option<Ticket> {
-        let Request { command, arguments, first_key: known_key, .. } = request;
-        if command.kind != CommandKind::Write || !command.is_reply_storable(arguments) {
-            return None;
-        }
-        let hasher = self.worker.server.key_hasher;
-        let read_count = if command.needs_old_value(arguments) { request.key_count } else { 0 };
-        let read_keys = request.hash_keys(hasher).take(read_count);
-        guard.get_namespace().try_submit(slot, admission, read_keys, |transaction| {
-            let mut reply = Vec::with_capacity(SHORT_REPLY_BYTES);
-            let mut keyspace = TransactionKeyspace { transaction, hasher, known_key };
-            let mut writer = ReplyWriter::new(&mut reply, self.protocol);
-            execute(command, arguments, &mut keyspace, &mut writer);
-            reply
-        })
     }
 
     /// `ONCE key request-id COMMAND [ARG ...]`.
@@ -373,21 +369,25 @@ impl Session {
         script: &mut Script,
     ) -> Flow {
         let guard = match route_request(&mut self.router, &mut self.replies, request, slot) {
-            Ok(held) => held.guard.clone(),
+            Ok(held) => &held.guard,
             Err(flow) => return flow,
         };
+        let Self { worker, replies, write_gate, protocol, .. } = self;
+        let (batch, label) = (request.batch, CommandLabel::new(request, Some(slot)));
         let positions = script.positions.clone();
         // `ONCE` writes its request record even around commands that only read.
         let kind = script.write_kind.or(script.once.as_ref().map(|_| WriteKind::Store));
-        let write =
-            kind.map(|kind| Write { batch: request.batch, slot, kind, positions: &positions });
-        let worker = self.worker.clone();
-        match write.map(|write| self.admit_write(&worker, request, &guard, write)).transpose() {
+        let write = kind.map(|kind| Write { batch, kind, positions: &positions });
+        match write
+            .map(|write| write_gate.admit_write(&worker.server, guard, replies, write))
+            .transpose()
+        {
             Ok(permit) => {
-                self.submit_routed_script(request, slot, guard, std::mem::take(script), permit);
+                Submitter { worker, replies, write_gate, protocol: *protocol, guard, batch, label }
+                    .submit_script(slot, std::mem::take(script), permit);
                 Flow::Started
             }
-            Err(flow) => flow,
+            Err(rejection) => reject_write(worker, replies, label, rejection),
         }
     }
 
@@ -399,7 +399,9 @@ impl Session {
     ) -> HandlerResult {
         let batch = request.batch;
         if let Err(failure) = self.write_gate.check_age(batch.start_time, batch.deadline) {
-            return Ok(self.refuse_write(CommandLabel::new(request, None), failure));
+            let (label, rejection) =
+                (CommandLabel::new(request, None), Rejection::Refused(failure));
+            return Ok(reject_write(&self.worker, &mut self.replies, label, rejection));
         }
         let flow = start(self, request)?;
         if let Flow::Started = flow {
@@ -407,44 +409,102 @@ impl Session {
         }
         Ok(flow)
     }
+}
 
-    /// Returns the permit to submit `write`, or else the command's outcome.
+/// Counts a refusal here, because the reply to a closed connection may never be released.
+#[cold]
+fn reject_write(
+    worker: &Worker,
+    replies: &mut ReplyQueue,
+    label: CommandLabel,
+    rejection: Rejection,
+) -> Flow {
+    let Rejection::Refused(failure) = rejection else { return Flow::Blocked };
+    let counters = &mut worker.metrics.lock().counters;
+    counters.expired_writes_total += u64::from(matches!(failure, Failure::WriteExpired));
+    counters.superseded_writes_total += u64::from(matches!(failure, Failure::WriteSuperseded));
+    replies.push_failure(label, failure);
+    Flow::Started
+}
+
+/// Submits one routed request and queues its reply. A request that only reads has no `permit`.
+struct Submitter<'a> {
+    worker: &'a Arc<Worker>,
+    replies: &'a mut ReplyQueue,
+    write_gate: &'a mut WriteGate,
+    protocol: Protocol,
+    guard: &'a NamespaceGuard,
+    batch: &'a RequestBatch,
+    label: CommandLabel,
+}
+
+impl Submitter<'_> {
     #[inline]
-    fn admit_write<'a>(
-        &mut self,
-        worker: &'a Worker,
-        request: Request<'_>,
-        guard: &NamespaceGuard,
-        write: Write<'a>,
-    ) -> Result<WritePermit<'a>, Flow> {
-        match self.write_gate.admit_write(&worker.server, guard, &self.replies, write) {
-            Ok(permit) => Ok(permit),
-            Err(Rejection::NeedsCloseCheck) => Err(Flow::Blocked),
-            Err(Rejection::Refused(failure)) => {
-                Err(self.refuse_write(CommandLabel::new(request, Some(write.slot)), failure))
-            }
+    fn get_deadline(&self, is_write: bool) -> Instant {
+        match is_write {
+            true => self.batch.deadline,
+            false => self.batch.start_time + self.worker.server.config.write_timeout,
         }
     }
 
-    /// Counts the refusal here, because the reply to a closed connection may never be released.
-    #[cold]
-    fn refuse_write(&mut self, label: CommandLabel, failure: Failure) -> Flow {
-        let counters = &mut self.worker.metrics.lock().counters;
-        counters.expired_writes_total += u64::from(matches!(failure, Failure::WriteExpired));
-        counters.superseded_writes_total += u64::from(matches!(failure, Failure::WriteSuperseded));
-        self.replies.push_failure(label, failure);
-        Flow::Started
+    /// Queues the reply of a request that has been evaluated.
+    #[inline]
+    fn queue_rendered_reply(
+        &mut self,
+        result: Result<Evaluated, WriteError>,
+        permit: Option<WritePermit<'_>>,
+        positions: &[(Position, bool)],
+        size_bytes: usize,
+    ) {
+        let deadline = self.get_deadline(permit.is_some());
+        if let Some(permit) = permit.filter(|_| !matches!(result, Err(WriteError::QueueFull))) {
+            self.write_gate.record_submission(permit);
+        }
+        let Evaluated { batch, confirmation } = match result {
+            Ok(evaluated) => evaluated,
+            Err(error) => return self.replace_reply(error),
+        };
+        let (replies, namespace) = (&mut *self.replies, self.guard.get_namespace());
+        if batch > 0 {
+            replies.writes.add_keys(replies.get_next_sequence(), positions);
+        }
+        let has_own_write = confirmation.is_none();
+        let commit = Commit { namespace: namespace.get_id(), batch, deadline, has_own_write };
+        let condition = match confirmation {
+            None => ReleaseCondition::Committed,
+            Some(clock_ms) if clock_ms <= namespace.get_published_clock_ms() => {
+                replies.require_confirmation(self.guard)
+            }
+            Some(clock_ms) => return self.queue_clock_confirmation(commit, clock_ms),
+        };
+        replies.push_committing(self.label, condition, size_bytes, commit);
     }
 
-    /// A script that only reads has no `permit`.
-    fn submit_routed_script(
-        &mut self,
-        request: Request<'_>,
-        slot: u16,
-        guard: NamespaceGuard,
-        mut script: Script,
-        permit: Option<WritePermit<'_>>,
-    ) {
+    #[cold]
+    fn replace_reply(&mut self, error: WriteError) {
+        self.replies.take_rendered();
+        let (worker, guard) = (self.worker.clone(), self.guard.clone());
+        self.replies.push_operation(self.label, Cost::default(), async move {
+            Err(worker.convert_write_error(&guard, error).await)
+        });
+    }
+
+    /// Queues a rendered reply that reports data as expired at the unpublished time `clock_ms` (R4).
+    #[cold]
+    fn queue_clock_confirmation(&mut self, commit: Commit, clock_ms: u64) {
+        let outcome = Outcome { reply: self.replies.take_rendered(), confirmation: Some(clock_ms) };
+        let (worker, guard) = (self.worker.clone(), self.guard.clone());
+        let reservation = worker.server.client_memory.force_reserve(outcome.reply.len());
+        self.replies.push_operation(self.label, Cost::default(), async move {
+            let _reservation = reservation;
+            worker.wait_for_commit(&guard, commit).await?;
+            finish_write(&worker, &guard, Ok(outcome), commit.deadline).await
+        });
+    }
+
+    #[inline(never)]
+    fn submit_script(&mut self, slot: u16, mut script: Script, permit: Option<WritePermit<'_>>) {
+        let guard = self.guard;
         let server = &self.worker.server;
         let request_id = script.create_request_id(&server.engine.get_cluster_record().secret, slot);
         script.positions.extend(script.watches.iter().map(|watch| (watch.get_position(), false)));
@@ -483,30 +543,20 @@ impl Session {
         write_request.evaluate = Box::new(move |transaction| evaluator.evaluate(transaction));
         let admission = permit.as_ref().map_or(Admission::Continued, |permit| permit.admission);
         let ticket = guard.get_namespace().submit_with_admission(write_request, admission);
-        if let Some(permit) = permit {
-            self.write_gate.record_submission(permit, &ticket);
+        if let Some(permit) = permit.filter(|_| !ticket.is_queue_full()) {
+            self.write_gate.record_submission(permit);
         }
         let Script { size_bytes, is_transaction, ref positions, .. } = script;
         let submission =
-            Submission { slot, positions, size_bytes, is_transaction, is_recorded, reply_memory };
-        self.queue_reply(request, guard, ticket, submission);
+            Submission { positions, size_bytes, is_transaction, is_recorded, reply_memory };
+        self.queue_reply(ticket, submission);
     }
 
-    fn queue_reply(
-        &mut self,
-        request: Request<'_>,
-        guard: NamespaceGuard,
-        mut ticket: Ticket,
-        submission: Submission<'_>,
-    ) {
-        let Submission { slot, positions, size_bytes, is_transaction, is_recorded, reply_memory } =
+    fn queue_reply(&mut self, mut ticket: Ticket, submission: Submission<'_>) {
+        let Submission { positions, size_bytes, is_transaction, is_recorded, reply_memory } =
             submission;
-        let server = &self.worker.server;
         let is_write = positions.iter().any(|(_, is_written)| *is_written);
-        let deadline = match is_write {
-            true => request.batch.deadline,
-            false => request.batch.start_time + server.config.write_timeout,
-        };
+        let deadline = self.get_deadline(is_write);
         let read_count = usize::from(ticket.is_loading());
         let sequence = self.replies.get_next_sequence();
         if !is_recorded
@@ -514,21 +564,15 @@ impl Session {
             && let Some((batch, reply)) = ticket.take_queued_reply()
         {
             self.replies.writes.add_keys(sequence, positions);
-            let commit_id =
-                (guard.get_namespace().get_id(), guard.get_namespace().get_epoch(), batch);
-            let label = CommandLabel::new(request, Some(slot));
-            self.replies.push_queued_write(label, size_bytes, &reply, commit_id, || {
-                let worker = self.worker.clone();
-                async move {
-                    finish_write(
-                        &worker,
-                        &guard,
-                        wait_for_ticket(ticket, deadline, true).await?,
-                        deadline,
-                    )
-                    .await
-                }
-            });
+            self.replies.append_rendered(&reply);
+            let namespace = self.guard.get_namespace().get_id();
+            let commit = Commit { namespace, batch, deadline, has_own_write: true };
+            self.replies.push_committing(
+                self.label,
+                ReleaseCondition::Committed,
+                size_bytes,
+                commit,
+            );
             return;
         }
         let early_result = ticket.try_take();
@@ -542,9 +586,9 @@ impl Session {
             false => ReleaseCondition::Completed,
         };
         let (worker, protocol) = (self.worker.clone(), self.protocol);
-        let label = CommandLabel::new(request, Some(slot));
+        let (guard, label) = (self.guard.clone(), self.label);
         let cost = Cost { request_bytes: size_bytes, read_count };
-        self.replies.push_operation_with_condition(label, condition, cost, async move {
+        let finish = move |ticket| async move {
             let result = match early_result {
                 Some(result) => result,
                 None => wait_for_ticket(ticket, deadline, is_write).await?,
@@ -556,23 +600,24 @@ impl Session {
             } else {
                 reply
             })
+        };
+        self.replies.push_loading_operation(label, condition, cost, async move {
+            let _ = timeout_at(deadline, ticket.wait_until_evaluated()).await;
+            RemainingOperation(finish(ticket))
         });
     }
 }
 
-pub(super) async fn wait_for_ticket(
+async fn wait_for_ticket(
     mut ticket: Ticket,
     deadline: Instant,
     is_write: bool,
 ) -> Result<Result<Outcome, WriteError>, Failure> {
-    timeout_at(deadline, ticket.wait()).await.map_err(|_| match is_write {
-        true => Failure::Indeterminate("the commit did not finish within write_timeout"),
-        false => Failure::unavailable("an earlier write to the key is not committed yet"),
-    })
+    timeout_at(deadline, ticket.wait()).await.map_err(|_| Failure::for_commit_timeout(is_write))
 }
 
 /// Turns the engine's result into a reply. The rare steps are boxed to keep the future small.
-pub(super) async fn finish_write(
+async fn finish_write(
     worker: &Worker,
     guard: &NamespaceGuard,
     result: Result<Outcome, WriteError>,
@@ -587,28 +632,7 @@ pub(super) async fn finish_write(
                 .map_err(|_| Failure::unavailable("ownership was not confirmed in time"))??;
             Ok(reply)
         }
-        Err(error) => Err(Box::pin(convert_write_error(worker, guard, error)).await),
-    }
-}
-
-async fn convert_write_error(
-    worker: &Worker,
-    guard: &NamespaceGuard,
-    error: WriteError,
-) -> Failure {
-    match error {
-        WriteError::NotOwner => {
-            Failure::Redirect(worker.find_redirect(guard.get_namespace().get_id()).await)
-        }
-        WriteError::QueueFull => Failure::WriteQueueFull,
-        WriteError::Read(error) => worker.convert_read_error(guard, error).await,
-        WriteError::Indeterminate => Failure::Indeterminate("ownership was lost during the commit"),
-        WriteError::Applied => Failure::Applied,
-        WriteError::ExpiredId => Failure::ExpiredId,
-        WriteError::Source(error) if error != tierkv_engine::SourceError::FutureTime => {
-            Failure::LostDeletes(error.to_string())
-        }
-        error => Failure::Invalid(error.to_string()),
+        Err(error) => Err(Box::pin(worker.convert_write_error(guard, error)).await),
     }
 }
 

@@ -1,5 +1,6 @@
 //! The counters and latency histograms of one worker thread.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use tierkv_commands::COMMANDS;
 use tokio::time::Instant;
 
 use super::slow_log::SlowCommand;
-use crate::connection::{ReleaseCondition, Request};
+use crate::connection::{ReleaseCondition, Request, WriteDelay};
 use crate::failure::{FAILURE_CODES, Failure};
 use crate::worker::Worker;
 
@@ -78,6 +79,8 @@ pub struct ConnectionCounters {
     pub expired_writes_total: u64,
     /// Writes of closed connections that were dropped because a later write had overtaken them.
     pub superseded_writes_total: u64,
+    /// How often flow control made a connection wait before a write.
+    pub write_delays_total_by_cause: BTreeMap<WriteDelay, u64>,
 }
 
 #[repr(align(128))]
@@ -109,6 +112,9 @@ impl WorkerMetrics {
         total.abandoned_write_connections_total += counters.abandoned_write_connections_total;
         total.expired_writes_total += counters.expired_writes_total;
         total.superseded_writes_total += counters.superseded_writes_total;
+        for (cause, count) in &counters.write_delays_total_by_cause {
+            *total.write_delays_total_by_cause.entry(*cause).or_default() += count;
+        }
         add_counts(&mut self.failure_counts, &other.failure_counts);
         let totals = self.histograms.as_flattened_mut().iter_mut();
         for (total, histogram) in totals.zip(other.histograms.as_flattened()) {

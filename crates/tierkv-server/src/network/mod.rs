@@ -1,7 +1,11 @@
 //! Sockets and worker threads. The simulation bypasses this module.
 
+mod driver;
+mod handshake;
+mod poller;
 mod ring;
-mod ring_stream;
+mod socket;
+mod socket_stream;
 mod tcp_state;
 mod worker_thread;
 

@@ -1,96 +1,35 @@
 //! One worker thread's io_uring: a multishot receive for each socket, and sends submitted together.
 //!
-//! A turn of the event loop costs one system call, however many connections it serves.
+//! Task work is deferred, so all packets that reach a socket during one iteration cost one receive.
 //!
 //! Invariants:
 //! - A socket's entry, and with it the descriptor and the send buffer, lives until the kernel has
 //!   completed all of its operations.
-//! - `send_buffer` is not modified while a send is in flight.
+//! - A send buffer is not modified while a send is in flight.
 
-use std::cell::RefCell;
-use std::future::poll_fn;
-use std::io::{self, Read};
-use std::mem::ManuallyDrop;
-use std::net::{Shutdown, TcpStream};
-use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
-use std::rc::Rc;
+use std::io;
+use std::os::fd::AsRawFd;
 use std::sync::atomic::{AtomicU16, Ordering};
-use std::task::{Context, Poll, Waker};
 
-use io_uring::types::{BufRingEntry, Fd};
+use io_uring::types::{BufRingEntry, CancelBuilder, Fd};
 use io_uring::{EnterFlags, IoUring, cqueue, opcode, squeue};
 use slab::Slab;
-use tierkv_runtime::{MemoryPool, Reservation};
-use tokio::io::unix::AsyncFd;
-use tokio::io::{Interest, ReadBuf};
+
+use super::socket::{ReceiveState, Socket};
 
 const SUBMISSION_QUEUE_LENGTH: u32 = 1024;
-const RECEIVE_BUFFER_COUNT: usize = 256;
-const RECEIVE_BUFFER_BYTES: usize = 8 * 1024;
+const RECEIVE_BUFFER_COUNT: usize = 128;
+/// Not a power of two, so that the starts of the buffers use different cache sets.
+const RECEIVE_BUFFER_BYTES: usize = 17 * 1024;
 const BUFFER_GROUP: u16 = 0;
-/// With more unread bytes than this, a socket stops receiving and TCP flow control takes over.
-const MAX_UNREAD_BYTES: usize = 128 * 1024;
-/// Memory up to this size per socket is covered by the connection's fixed reservation.
-pub(super) const RETAINED_BUFFER_BYTES: usize = 16 * 1024;
+/// One system call runs at most 20 items of task work. With fewer completions than this, none are left.
+const PARTIAL_RUN_COMPLETION_COUNT: usize = 8;
 
 /// The low bits of an operation's `user_data`; the rest is the socket's index.
 const RECEIVE_TAG: u64 = 0;
 const SEND_TAG: u64 = 1;
 const CANCEL_TAG: u64 = 2;
 const TAG_BIT_COUNT: u32 = 2;
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum ReceiveState {
-    Idle,
-    Armed,
-    Cancelling,
-}
-
-pub(super) struct Socket {
-    stream: TcpStream,
-    pub received: Vec<u8>,
-    pub read_offset: usize,
-    pub send_buffer: Vec<u8>,
-    sent_byte_count: usize,
-    receive_state: ReceiveState,
-    pub is_end_of_input: bool,
-    /// The `errno` of the first failed operation.
-    pub error_code: Option<i32>,
-    pub read_waker: Option<Waker>,
-    pub write_waker: Option<Waker>,
-    is_closed: bool,
-    reservation: Reservation,
-}
-
-impl Socket {
-    pub fn is_sending(&self) -> bool {
-        !self.send_buffer.is_empty()
-    }
-
-    /// Reads what has queued up in the kernel while no receive was armed.
-    pub fn read_directly(&mut self, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
-        if self.receive_state != ReceiveState::Idle {
-            return Poll::Pending;
-        }
-        match self
-            .stream
-            .read(buffer.initialize_unfilled_to(buffer.remaining().min(MAX_UNREAD_BYTES)))
-        {
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Poll::Pending,
-            result => Poll::Ready(result.map(|byte_count| buffer.advance(byte_count))),
-        }
-    }
-
-    pub fn shut_down(&self, direction: Shutdown) -> io::Result<()> {
-        self.stream.shutdown(direction)
-    }
-
-    pub fn update_reservation(&mut self) {
-        let byte_count = self.received.capacity().saturating_sub(RETAINED_BUFFER_BYTES)
-            + self.send_buffer.capacity().saturating_sub(RETAINED_BUFFER_BYTES);
-        crate::connection::resize_reservation(&mut self.reservation, byte_count);
-    }
-}
 
 /// The descriptors through which the kernel picks a receive buffer, and the buffers themselves.
 #[repr(C, align(65536))]
@@ -99,62 +38,33 @@ struct ReceiveBuffers {
     bytes: [[u8; RECEIVE_BUFFER_BYTES]; RECEIVE_BUFFER_COUNT],
 }
 
-pub(super) struct RingState {
+pub(super) struct Ring {
     ring: IoUring,
-    /// Leaked unless `Drop` has confirmed that the kernel no longer uses the sockets' buffers.
-    pub sockets: ManuallyDrop<Slab<Socket>>,
     buffers: *mut ReceiveBuffers,
     buffer_tail: u16,
     /// Operations that wait for the next system call; at most three for each socket.
     queued_operations: Vec<squeue::Entry>,
-    driver_waker: Option<Waker>,
-    memory: MemoryPool,
+    needs_task_work: bool,
 }
-
-pub(super) struct Ring(pub RefCell<RingState>);
 
 impl Ring {
-    /// Creates the ring and spawns its driver on the current `LocalRuntime`. Needs Linux 6.0.
-    pub fn start(memory: &MemoryPool) -> io::Result<Rc<Self>> {
-        let state = RingState::new(memory.clone())?;
-        // SAFETY: `state.ring` owns the descriptor during this statement.
-        let descriptor =
-            unsafe { BorrowedFd::borrow_raw(state.ring.as_raw_fd()) }.try_clone_to_owned()?;
-        // SAFETY: `readiness` owns the descriptor, which therefore stays open and unchanged.
-        let readiness = unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE) }?;
-        let ring = Rc::new(Self(RefCell::new(state)));
-        let driver = ring.clone();
-        tokio::task::spawn_local(async move {
-            poll_fn(|context| driver.0.borrow_mut().poll_driver(&readiness, context)).await;
-        });
-        Ok(ring)
-    }
-}
-
-impl RingState {
-    fn new(memory: MemoryPool) -> io::Result<Self> {
+    /// Needs Linux 6.1.
+    pub fn new() -> io::Result<Self> {
         let ring = IoUring::builder()
             .setup_single_issuer()
-            // Deferred task work does not reliably wake an epoll waiter; see journal/network-io.md.
-            .setup_coop_taskrun()
+            .setup_defer_taskrun()
             .setup_taskrun_flag()
             .setup_submit_all()
             .setup_cqsize(4 * SUBMISSION_QUEUE_LENGTH)
             .build(SUBMISSION_QUEUE_LENGTH)?;
         let buffers = Box::into_raw(Box::<ReceiveBuffers>::new_zeroed()).cast::<ReceiveBuffers>();
-        let mut state = Self {
-            ring,
-            sockets: ManuallyDrop::default(),
-            buffers,
-            buffer_tail: 0,
-            queued_operations: Vec::new(),
-            driver_waker: None,
-            memory,
-        };
+        let queued_operations = Vec::new();
+        let mut ring =
+            Self { ring, buffers, buffer_tail: 0, queued_operations, needs_task_work: false };
         // SAFETY: `entries` is the first field, page-aligned and zeroed, and is freed only after
         // `Drop` has cancelled every operation.
         unsafe {
-            state.ring.submitter().register_buf_ring_with_flags(
+            ring.ring.submitter().register_buf_ring_with_flags(
                 buffers as u64,
                 RECEIVE_BUFFER_COUNT as u16,
                 BUFFER_GROUP,
@@ -162,85 +72,66 @@ impl RingState {
             )?;
         }
         for buffer_id in 0..RECEIVE_BUFFER_COUNT as u16 {
-            state.provide_buffer(buffer_id);
+            ring.provide_buffer(buffer_id);
         }
-        Ok(state)
+        Ok(ring)
     }
 
-    pub fn add_socket(&mut self, stream: TcpStream) -> usize {
-        self.sockets.insert(Socket {
-            stream,
-            received: Vec::new(),
-            read_offset: 0,
-            send_buffer: Vec::new(),
-            sent_byte_count: 0,
-            receive_state: ReceiveState::Idle,
-            is_end_of_input: false,
-            error_code: None,
-            read_waker: None,
-            write_waker: None,
-            is_closed: false,
-            reservation: self.memory.force_reserve(0),
-        })
+    pub fn queue_receive(&mut self, socket: &Socket, index: usize) {
+        let operation = opcode::RecvMulti::new(Fd(socket.stream.as_raw_fd()), BUFFER_GROUP);
+        self.queue_operation(operation.build(), index, RECEIVE_TAG);
+        self.needs_task_work = true;
     }
 
-    pub fn close_socket(&mut self, index: usize) {
-        let socket = &mut self.sockets[index];
-        socket.is_closed = true;
-        // This completes the operations in flight. It fails only if the peer has already reset
-        // the connection, which completes them too.
-        let _ = socket.shut_down(Shutdown::Both);
-        self.remove_if_finished(index);
-    }
-
-    /// Arms the multishot receive unless it is in flight.
-    pub fn start_receive(&mut self, index: usize) {
-        let socket = &mut self.sockets[index];
-        if socket.receive_state == ReceiveState::Idle {
-            socket.receive_state = ReceiveState::Armed;
-            let operation = opcode::RecvMulti::new(Fd(socket.stream.as_raw_fd()), BUFFER_GROUP);
-            self.queue_operation(operation.build(), index, RECEIVE_TAG);
-        }
-    }
-
-    /// Sends the rest of the socket's `send_buffer`.
-    pub fn start_send(&mut self, index: usize) {
-        let socket = &self.sockets[index];
-        let bytes = &socket.send_buffer[socket.sent_byte_count..];
+    #[inline]
+    pub fn queue_send(&mut self, socket: &Socket, index: usize) {
+        let bytes = socket.get_unsent_bytes();
         let operation =
             opcode::Send::new(Fd(socket.stream.as_raw_fd()), bytes.as_ptr(), bytes.len() as u32);
         self.queue_operation(operation.build(), index, SEND_TAG);
     }
 
+    #[inline]
     fn queue_operation(&mut self, operation: squeue::Entry, index: usize, tag: u64) {
         self.queued_operations.push(operation.user_data((index as u64) << TAG_BIT_COUNT | tag));
-        // The driver runs after the tasks that are already runnable, and submits for all of them.
-        if let Some(waker) = self.driver_waker.take() {
-            waker.wake();
+    }
+
+    /// Returns whether [`Self::run_task_work`] is needed even if no socket becomes ready.
+    #[inline]
+    pub fn has_unannounced_work(&self) -> bool {
+        self.needs_task_work
+    }
+
+    /// Receives on all sockets that have input, and adds them to `readable_indexes`.
+    pub fn run_task_work(&mut self, sockets: &mut Slab<Socket>, readable_indexes: &mut Vec<usize>) {
+        for _ in 0..=sockets.len() / PARTIAL_RUN_COMPLETION_COUNT {
+            self.needs_task_work = false;
+            self.enter_kernel(EnterFlags::GETEVENTS);
+            if self.handle_completions(sockets, readable_indexes) < PARTIAL_RUN_COMPLETION_COUNT {
+                self.needs_task_work |= self.ring.submission().taskrun();
+                return;
+            }
+        }
+        self.needs_task_work = true;
+    }
+
+    /// Submits the queued operations. A send to a socket with buffer space completes in this call.
+    #[inline]
+    pub fn submit_operations(
+        &mut self,
+        sockets: &mut Slab<Socket>,
+        readable_indexes: &mut Vec<usize>,
+    ) {
+        let operation_count = self.queued_operations.len();
+        if operation_count > 0 {
+            self.enter_kernel(EnterFlags::empty());
+            let completion_count = self.handle_completions(sockets, readable_indexes);
+            self.needs_task_work |= completion_count < operation_count;
         }
     }
 
-    fn poll_driver(&mut self, readiness: &AsyncFd<OwnedFd>, context: &mut Context<'_>) -> Poll<()> {
-        // Readiness is cleared before the system call, so that later completions set it again.
-        while let Poll::Ready(Ok(mut guard)) = readiness.poll_read_ready(context) {
-            guard.clear_ready();
-        }
-        self.enter_kernel();
-        while let Some(completion) = { self.ring.completion().next() } {
-            self.handle_completion(&completion);
-        }
-        let submission = self.ring.submission();
-        let has_kernel_work = !submission.is_empty() || submission.cq_overflow();
-        if has_kernel_work || !self.queued_operations.is_empty() {
-            context.waker().wake_by_ref();
-        } else {
-            self.driver_waker = Some(context.waker().clone());
-        }
-        Poll::Pending
-    }
-
-    /// Submits the queued operations and collects completions, without blocking.
-    fn enter_kernel(&mut self) {
+    /// Never blocks.
+    fn enter_kernel(&mut self, flags: EnterFlags) {
         let mut submission = self.ring.submission();
         let count = self.queued_operations.len().min(submission.capacity() - submission.len());
         // SAFETY: by the module's invariants, descriptors and buffers outlive their operations.
@@ -248,53 +139,63 @@ impl RingState {
             .expect("count is at most the free capacity");
         self.queued_operations.drain(..count);
         let submit_count = submission.len() as u32;
-        if submit_count == 0 && !submission.taskrun() && !submission.cq_overflow() {
-            return;
-        }
         drop(submission);
-        let flags = EnterFlags::GETEVENTS.bits();
         // SAFETY: no argument structure is passed.
-        let result = unsafe { self.ring.submitter().enter::<()>(submit_count, 0, flags, None) };
+        let result =
+            unsafe { self.ring.submitter().enter::<()>(submit_count, 0, flags.bits(), None) };
         if let Err(error) = result {
-            // EINTR, EAGAIN and EBUSY leave the operations queued for the next turn.
+            // EINTR, EAGAIN and EBUSY leave the operations queued for the next iteration.
             tracing::debug!(%error, "io_uring_enter failed");
+            self.needs_task_work = true;
         }
     }
 
-    fn handle_completion(&mut self, completion: &cqueue::Entry) {
-        let index = (completion.user_data() >> TAG_BIT_COUNT) as usize;
-        match completion.user_data() & ((1 << TAG_BIT_COUNT) - 1) {
-            RECEIVE_TAG => self.handle_receive(index, completion.result(), completion.flags()),
-            SEND_TAG => self.handle_send(index, completion.result()),
-            _ => return,
+    fn handle_completions(
+        &mut self,
+        sockets: &mut Slab<Socket>,
+        readable_indexes: &mut Vec<usize>,
+    ) -> usize {
+        let mut completion_count = 0;
+        while let Some(completion) = { self.ring.completion().next() } {
+            completion_count += 1;
+            let (index, result) =
+                ((completion.user_data() >> TAG_BIT_COUNT) as usize, completion.result());
+            match completion.user_data() & ((1 << TAG_BIT_COUNT) - 1) {
+                RECEIVE_TAG => {
+                    self.handle_receive(&mut sockets[index], index, result, completion.flags());
+                    readable_indexes.push(index);
+                }
+                SEND_TAG => {
+                    if sockets[index].record_send(usize::try_from(result).map_err(|_| -result)) {
+                        self.queue_send(&sockets[index], index);
+                    }
+                }
+                _ => continue,
+            }
+            Self::remove_if_finished(sockets, index);
         }
-        self.remove_if_finished(index);
+        let submission = self.ring.submission();
+        self.needs_task_work |= !self.queued_operations.is_empty()
+            || !submission.is_empty()
+            || submission.cq_overflow();
+        completion_count
     }
 
-    fn handle_receive(&mut self, index: usize, result: i32, flags: u32) {
+    fn handle_receive(&mut self, socket: &mut Socket, index: usize, result: i32, flags: u32) {
         if let Some(buffer_id) = cqueue::buffer_select(flags) {
             // SAFETY: the kernel has filled this buffer, and leaves it alone until it is provided again.
             let buffer = unsafe { &(*self.buffers).bytes[usize::from(buffer_id)] };
-            let socket = &mut self.sockets[index];
-            socket.received.extend_from_slice(&buffer[..result.max(0) as usize]);
-            socket.update_reservation();
+            socket.append_input(&buffer[..result.max(0) as usize]);
             self.provide_buffer(buffer_id);
         }
-        let socket = &mut self.sockets[index];
         if result == 0 {
-            socket.is_end_of_input = true;
+            socket.end_input(None);
         } else if result < 0 && ![libc::ENOBUFS, libc::ECANCELED].contains(&-result) {
-            socket.is_end_of_input = true;
-            socket.error_code.get_or_insert(-result);
-        }
-        if let Some(waker) = socket.read_waker.take() {
-            waker.wake();
+            socket.end_input(Some(-result));
         }
         if !cqueue::more(flags) {
             socket.receive_state = ReceiveState::Idle;
-        } else if socket.received.len() > MAX_UNREAD_BYTES
-            && socket.receive_state == ReceiveState::Armed
-        {
+        } else if socket.is_input_full() && socket.receive_state == ReceiveState::Armed {
             socket.receive_state = ReceiveState::Cancelling;
             let receive_user_data = (index as u64) << TAG_BIT_COUNT | RECEIVE_TAG;
             let operation = opcode::AsyncCancel::new(receive_user_data).build();
@@ -302,29 +203,10 @@ impl RingState {
         }
     }
 
-    fn handle_send(&mut self, index: usize, result: i32) {
-        let socket = &mut self.sockets[index];
-        if result < 0 {
-            socket.error_code.get_or_insert(-result);
-        } else {
-            socket.sent_byte_count += result as usize;
-            if socket.sent_byte_count < socket.send_buffer.len() {
-                return self.start_send(index);
-            }
-        }
-        socket.sent_byte_count = 0;
-        socket.send_buffer.clear();
-        socket.send_buffer.shrink_to(RETAINED_BUFFER_BYTES);
-        socket.update_reservation();
-        if let Some(waker) = socket.write_waker.take() {
-            waker.wake();
-        }
-    }
-
-    fn remove_if_finished(&mut self, index: usize) {
-        let socket = &self.sockets[index];
+    pub fn remove_if_finished(sockets: &mut Slab<Socket>, index: usize) {
+        let socket = &sockets[index];
         if socket.is_closed && socket.receive_state == ReceiveState::Idle && !socket.is_sending() {
-            self.sockets.remove(index);
+            sockets.remove(index);
         }
     }
 
@@ -342,18 +224,19 @@ impl RingState {
             AtomicU16::from_ptr(tail).store(self.buffer_tail, Ordering::Release);
         }
     }
+
+    /// Returns whether no operation is in flight any more.
+    pub fn cancel_operations(&self) -> bool {
+        let result = self.ring.submitter().register_sync_cancel(None, CancelBuilder::any());
+        result.err().is_none_or(|error| error.kind() == io::ErrorKind::NotFound)
+    }
 }
 
-impl Drop for RingState {
+impl Drop for Ring {
     fn drop(&mut self) {
-        let everything = io_uring::types::CancelBuilder::any();
-        let result = self.ring.submitter().register_sync_cancel(None, everything);
-        if result.err().is_none_or(|error| error.kind() == io::ErrorKind::NotFound) {
-            // SAFETY: no operation is in flight, and neither field is used again.
-            unsafe {
-                ManuallyDrop::drop(&mut self.sockets);
-                drop(Box::from_raw(self.buffers));
-            }
+        if self.cancel_operations() {
+            // SAFETY: no operation is in flight, and the buffers are not used again.
+            drop(unsafe { Box::from_raw(self.buffers) });
         }
     }
 }

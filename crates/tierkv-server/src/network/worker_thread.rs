@@ -1,5 +1,6 @@
 //! Serves the connections that are assigned to one event loop.
 
+use std::cell::RefCell;
 use std::io;
 use std::net::{SocketAddr, TcpStream};
 use std::os::fd::AsRawFd;
@@ -7,16 +8,15 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use tierkv_runtime::EventLoops;
-use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_local;
 use tokio_rustls::TlsAcceptor;
 
 use super::IoBackend;
-use super::ring::Ring;
-use super::ring_stream::RingStream;
-use super::tcp_state::{PeerMonitor, read_connect_time, read_socket_state};
-use crate::connection::{SendMode, Transport};
+use super::driver::SocketDriver;
+use super::handshake::Handshaker;
+use super::socket_stream::{SocketStream, SocketTransport};
+use super::tcp_state::{PeerMonitor, read_connect_time};
 use crate::server::ConnectionPermit;
 use crate::{Server, Worker};
 
@@ -44,11 +44,14 @@ impl WorkerThread {
     ) -> io::Result<Self> {
         let (assignments, receiver) = mpsc::unbounded_channel();
         let (result_sender, result_receiver) = oneshot::channel();
-        loops.spawn_pinned(index, async move || match server.create_worker().await {
-            Err(error) => drop(result_sender.send(Err(error))),
-            Ok(worker) => {
-                drop(result_sender.send(Ok(())));
-                serve_assignments(receiver, worker, tls_acceptor, io_backend).await;
+        loops.spawn_pinned(index, async move || {
+            let worker = server.create_worker().await;
+            match worker.and_then(|worker| ThreadState::start(worker, tls_acceptor, io_backend)) {
+                Err(error) => drop(result_sender.send(Err(error))),
+                Ok(state) => {
+                    drop(result_sender.send(Ok(())));
+                    state.serve_assignments(receiver).await;
+                }
             }
         });
         let result: io::Result<()> = result_receiver.await.map_err(io::Error::other)?;
@@ -73,74 +76,63 @@ impl WorkerThread {
     }
 }
 
-async fn serve_assignments(
-    mut receiver: mpsc::UnboundedReceiver<Assignment>,
+/// What the connections of one thread share.
+struct ThreadState {
     worker: Arc<Worker>,
-    tls_acceptor: Option<TlsAcceptor>,
-    io_backend: IoBackend,
-) {
-    let ring = match io_backend {
-        IoBackend::Epoll => None,
-        IoBackend::IoUring => Ring::start(&worker.server.client_memory)
-            .inspect_err(|error| tracing::info!(%error, "io_uring is unavailable; using epoll"))
-            .ok(),
-    };
-    let peer_monitor = PeerMonitor::start();
-    while let Some(assignment) = receiver.recv().await {
-        spawn_local(serve_assignment(
-            assignment,
-            worker.clone(),
-            tls_acceptor.clone(),
-            ring.clone(),
-            peer_monitor.clone(),
-        ));
-    }
-}
-
-async fn serve_assignment(
-    assignment: Assignment,
-    worker: Arc<Worker>,
-    tls_acceptor: Option<TlsAcceptor>,
-    ring: Option<Rc<Ring>>,
+    driver: Rc<RefCell<SocketDriver>>,
     peer_monitor: Rc<PeerMonitor>,
-) {
-    let Assignment { stream, peer_address, _permit, _load_token } = assignment;
-    let descriptor = stream.as_raw_fd();
-    // SAFETY: the stream is closed in the poll in which this function returns, or later.
-    let _registration = unsafe { peer_monitor.register_socket(descriptor) };
-    let transport = Transport {
-        peer_address: peer_address.to_string(),
-        send_mode: if ring.is_some() { SendMode::Immediate } else { SendMode::Batched },
-        connect_time: read_connect_time(descriptor),
-        probe_socket: Box::new(move || read_socket_state(descriptor)),
-    };
-    if let Some(ring) = ring {
-        serve_stream(RingStream::new(ring, stream), transport, worker, tls_acceptor).await;
-    } else if let Ok(stream) = tokio::net::TcpStream::from_std(stream) {
-        serve_stream(stream, transport, worker, tls_acceptor).await;
-    }
+    handshaker: Option<Handshaker>,
 }
 
-async fn serve_stream(
-    stream: impl AsyncRead + AsyncWrite + Unpin,
-    transport: Transport,
-    worker: Arc<Worker>,
-    tls_acceptor: Option<TlsAcceptor>,
-) {
-    let Some(tls_acceptor) = tls_acceptor else {
-        return worker.run_connection(stream, transport).await;
-    };
-    let timeout = worker.server.config.authentication_timeout;
-    // Boxed, so that connections without TLS do not carry its state.
-    Box::pin(async {
-        let handshake = tokio::time::timeout(timeout, tls_acceptor.accept(stream));
-        match handshake.await.unwrap_or_else(|elapsed| Err(elapsed.into())) {
-            Ok(stream) => worker.run_connection(stream, transport).await,
-            Err(error) => {
-                worker.metrics.lock().counters.tls_handshake_failures_total += 1;
-                tracing::debug!(peer_address = transport.peer_address, %error, "TLS handshake failed");
-            }
+impl ThreadState {
+    fn start(
+        worker: Arc<Worker>,
+        tls_acceptor: Option<TlsAcceptor>,
+        io_backend: IoBackend,
+    ) -> io::Result<Rc<Self>> {
+        let driver = SocketDriver::start(worker.clone(), io_backend)?;
+        let handshaker = tls_acceptor.map(Handshaker::start).transpose()?;
+        Ok(Rc::new(Self { worker, driver, peer_monitor: PeerMonitor::start(), handshaker }))
+    }
+
+    async fn serve_assignments(self: Rc<Self>, mut receiver: mpsc::UnboundedReceiver<Assignment>) {
+        while let Some(assignment) = receiver.recv().await {
+            let state = self.clone();
+            spawn_local(async move {
+                let Assignment { stream, peer_address, _permit, _load_token } = assignment;
+                if let Err(error) = state.serve_socket(stream, peer_address.to_string()).await {
+                    tracing::debug!(%peer_address, %error, "cannot establish a connection");
+                }
+            });
         }
-    })
-    .await;
+    }
+
+    async fn serve_socket(&self, stream: TcpStream, peer_address: String) -> io::Result<()> {
+        let (worker, connect_time) = (&self.worker, read_connect_time(stream.as_raw_fd()));
+        let register_socket = |stream: TcpStream| {
+            // SAFETY: the stream is closed in the poll in which this function returns, or later.
+            let registration =
+                unsafe { self.peer_monitor.clone().register_socket(stream.as_raw_fd()) };
+            SocketStream::new(self.driver.clone(), stream).map(|stream| (stream, registration))
+        };
+        let Some(handshaker) = &self.handshaker else {
+            let (stream, _registration) = register_socket(stream)?;
+            worker.run_connection(SocketTransport(stream), peer_address, connect_time).await;
+            return Ok(());
+        };
+        // Boxed, so that connections without TLS do not carry its state.
+        Box::pin(async {
+            let timeout = worker.server.config.authentication_timeout;
+            let handshake = tokio::time::timeout(timeout, handshaker.run_handshake(stream)).await;
+            let (stream, session) = (handshake.unwrap_or_else(|elapsed| Err(elapsed.into())))
+                .inspect_err(|_| {
+                    worker.metrics.lock().counters.tls_handshake_failures_total += 1
+                })?;
+            let (stream, _registration) = register_socket(stream)?;
+            let stream = handshaker.attach_session(stream, session).await?;
+            worker.run_connection(SocketTransport(stream), peer_address, connect_time).await;
+            Ok(())
+        })
+        .await
+    }
 }

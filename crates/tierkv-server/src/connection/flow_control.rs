@@ -1,0 +1,146 @@
+//! Decides whether a connection's next write starts now, and otherwise why it waits.
+//!
+//! Under overload a connection keeps a small window of unacknowledged writes. So it gets replies with
+//! every commit, which renews the deadline of the input that TCP flow control holds back (A3).
+
+use std::sync::Arc;
+use std::task::Context;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::Serialize;
+use tierkv_engine::Backlog;
+use tokio::time::Instant;
+
+use super::request_batch::RequestBatch;
+use super::throughput_window::ThroughputWindow;
+use super::write_scheduler::WriteTurn;
+use crate::worker::Worker;
+
+/// The unacknowledged requests that a connection may always have.
+const CONNECTION_WINDOW_BYTES: usize = 32 * 1024;
+/// The same once a write has waited for a quarter of `write_timeout`. It exceeds the input whose
+/// deadline no reply renews.
+const LATE_CONNECTION_WINDOW_BYTES: usize = 128 * 1024;
+/// The unacknowledged requests that a worker may always have.
+const MIN_COMMIT_WINDOW_BYTES: usize = 8 << 20;
+/// Shared state is read and updated at this granularity.
+const UPDATE_BYTES: usize = 16 * 1024;
+
+/// Why a write waits. These are the labels of `write_delays_total`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WriteDelay {
+    /// Other work of the thread runs first.
+    TimeSlice,
+    /// The unacknowledged writes exceed what the store has recently committed in a short time.
+    Commits,
+    WriteQueue,
+    Flush,
+    Compaction,
+}
+
+/// Limits a worker's unacknowledged writes to those that commit in an eighth of `write_timeout`.
+pub(crate) fn create_commit_window(write_timeout: Duration) -> Mutex<ThroughputWindow> {
+    Mutex::new(ThroughputWindow::new(write_timeout / 8, MIN_COMMIT_WINDOW_BYTES, Instant::now()))
+}
+
+pub(super) struct FlowControl {
+    worker: Arc<Worker>,
+    turn: WriteTurn,
+    /// This connection's part of the worker's commit window.
+    reported_bytes: usize,
+    /// Below this size of the unacknowledged requests, the current batch needs no further check.
+    allowed_bytes: usize,
+    delay: Option<WriteDelay>,
+    resume_time: Option<Instant>,
+}
+
+impl FlowControl {
+    pub fn new(worker: Arc<Worker>) -> Self {
+        let turn = WriteTurn::new(&worker.write_scheduler);
+        Self { worker, turn, reported_bytes: 0, allowed_bytes: 0, delay: None, resume_time: None }
+    }
+
+    /// `is_caught_up` states that no input was left over from the previous batch.
+    #[inline]
+    pub fn begin_batch(&mut self, start_time: Instant, is_caught_up: bool) {
+        (self.allowed_bytes, self.resume_time) = (CONNECTION_WINDOW_BYTES, None);
+        self.turn.begin_batch(start_time, is_caught_up);
+    }
+
+    /// Returns whether a write of `request_bytes` may start. If not, try again after the task is woken,
+    /// after a reply, and at [`Self::get_resume_time`].
+    #[inline]
+    pub fn try_start_write(
+        &mut self,
+        context: &Context<'_>,
+        batch: &RequestBatch,
+        request_bytes: usize,
+        unacknowledged_bytes: usize,
+    ) -> bool {
+        let mut delay = None;
+        if unacknowledged_bytes >= self.allowed_bytes {
+            delay = self.find_overload(batch, unacknowledged_bytes);
+            self.allowed_bytes = unacknowledged_bytes + UPDATE_BYTES;
+        }
+        if delay.is_none() && !self.turn.try_start_write(context, request_bytes) {
+            delay = Some(WriteDelay::TimeSlice);
+        }
+        if std::mem::replace(&mut self.delay, delay) != delay
+            && let Some(cause) = delay
+        {
+            let counters = &mut self.worker.metrics.lock().counters;
+            *counters.write_delays_total_by_cause.entry(cause).or_default() += 1;
+        }
+        delay.is_none()
+    }
+
+    fn find_overload(
+        &mut self,
+        batch: &RequestBatch,
+        unacknowledged_bytes: usize,
+    ) -> Option<WriteDelay> {
+        self.report_unacknowledged_bytes(unacknowledged_bytes);
+        let (server, now) = (&self.worker.server, batch.start_time);
+        let write_timeout = server.config.write_timeout;
+        // Only a failing store delays a write this long. The write queue then takes or refuses it.
+        let resume_time = batch.arrival.time + write_timeout * 2 / 3;
+        let is_late = now >= batch.arrival.time + write_timeout / 4;
+        if now >= resume_time || (is_late && unacknowledged_bytes < LATE_CONNECTION_WINDOW_BYTES) {
+            return None;
+        }
+        let delay = match server.engine.find_backlog() {
+            Some(Backlog::WriteQueue) => WriteDelay::WriteQueue,
+            Some(Backlog::Flush) => WriteDelay::Flush,
+            Some(Backlog::Compaction) => WriteDelay::Compaction,
+            None => self.worker.commit_window.lock().is_full(now).then_some(WriteDelay::Commits)?,
+        };
+        self.resume_time = Some(resume_time);
+        Some(delay)
+    }
+
+    #[inline]
+    pub fn get_resume_time(&self) -> Option<Instant> {
+        self.resume_time
+    }
+
+    /// Call it after each increase and each decrease.
+    #[inline]
+    pub fn report_unacknowledged_bytes(&mut self, byte_count: usize) {
+        let byte_count = byte_count - byte_count % UPDATE_BYTES;
+        let previous_count = std::mem::replace(&mut self.reported_bytes, byte_count);
+        if byte_count > previous_count {
+            self.worker.commit_window.lock().record_start(byte_count - previous_count);
+        } else if byte_count < previous_count {
+            let mut window = self.worker.commit_window.lock();
+            window.record_completion(previous_count - byte_count, Instant::now());
+        }
+    }
+}
+
+impl Drop for FlowControl {
+    fn drop(&mut self) {
+        self.report_unacknowledged_bytes(0);
+    }
+}

@@ -1,0 +1,59 @@
+//! Runs an event loop's TLS handshakes on another thread, because one signature would stall the loop
+//! for up to a millisecond.
+
+use std::io;
+use std::net::TcpStream;
+
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::runtime::{Builder, Runtime};
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::ServerConnection;
+use tokio_rustls::server::TlsStream;
+use tokio_util::task::AbortOnDropHandle;
+
+pub(super) struct Handshaker {
+    acceptor: TlsAcceptor,
+    /// Present until the drop.
+    runtime: Option<Runtime>,
+}
+
+impl Handshaker {
+    pub fn start(acceptor: TlsAcceptor) -> io::Result<Self> {
+        let runtime = Builder::new_multi_thread()
+            .worker_threads(1)
+            .thread_name("tierkv-tls")
+            .enable_io()
+            .build()?;
+        Ok(Self { acceptor, runtime: Some(runtime) })
+    }
+
+    /// Returns `stream` and its TLS session. The caller bounds the wait.
+    pub async fn run_handshake(
+        &self,
+        stream: TcpStream,
+    ) -> io::Result<(TcpStream, ServerConnection)> {
+        let acceptor = self.acceptor.clone();
+        let task = self.runtime.as_ref().expect("the runtime is present").spawn(async move {
+            let stream = tokio::net::TcpStream::from_std(stream)?;
+            let (stream, session) = acceptor.accept(stream).await?.into_inner();
+            Ok((stream.into_std()?, session))
+        });
+        AbortOnDropHandle::new(task).await?
+    }
+
+    /// Continues the established `session` on `stream`, which wraps the socket of its handshake.
+    pub async fn attach_session<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        stream: S,
+        session: ServerConnection,
+    ) -> io::Result<TlsStream<S>> {
+        self.acceptor.accept_with(stream, |new_session| *new_session = session).await
+    }
+}
+
+impl Drop for Handshaker {
+    fn drop(&mut self) {
+        // A plain drop would block, which is an error inside another runtime.
+        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}

@@ -1,0 +1,156 @@
+//! A TCP stream whose I/O goes through the thread's [`SocketDriver`].
+
+use std::cell::RefCell;
+use std::io;
+use std::net::{Shutdown, TcpStream};
+use std::os::fd::AsRawFd;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::task::{Context, Poll, ready};
+
+use tierkv_cluster::RoundTicket;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::Instant;
+
+use super::driver::SocketDriver;
+use super::socket::{ReceiveState, Socket};
+use super::tcp_state::read_socket_state;
+use crate::connection::{SocketState, Transport};
+
+const MAX_SEND_BYTES: usize = 256 * 1024;
+
+pub(super) struct SocketStream {
+    driver: Rc<RefCell<SocketDriver>>,
+    index: usize,
+}
+
+impl SocketStream {
+    pub fn new(driver: Rc<RefCell<SocketDriver>>, stream: TcpStream) -> io::Result<Self> {
+        let index = driver.borrow_mut().add_socket(stream)?;
+        Ok(Self { driver, index })
+    }
+}
+
+impl Drop for SocketStream {
+    fn drop(&mut self) {
+        self.driver.borrow_mut().close_socket(self.index);
+    }
+}
+
+/// A [`SocketStream`], or a layer over one.
+pub(super) trait SocketLayer: AsyncRead + AsyncWrite + Unpin {
+    fn get_socket(&self) -> &SocketStream;
+}
+
+impl SocketLayer for SocketStream {
+    fn get_socket(&self) -> &SocketStream {
+        self
+    }
+}
+
+impl SocketLayer for tokio_rustls::server::TlsStream<SocketStream> {
+    fn get_socket(&self) -> &SocketStream {
+        self.get_ref().0
+    }
+}
+
+pub(super) struct SocketTransport<S>(pub S);
+
+impl<S: SocketLayer> Transport for SocketTransport<S> {
+    type Stream = S;
+
+    fn get_stream(&mut self) -> &mut S {
+        &mut self.0
+    }
+
+    fn probe_socket(&self) -> Option<SocketState> {
+        let SocketStream { driver, index } = self.0.get_socket();
+        read_socket_state(driver.borrow().sockets[*index].stream.as_raw_fd())
+    }
+
+    fn get_input_ticket(&self) -> Option<RoundTicket> {
+        let SocketStream { driver, index } = self.0.get_socket();
+        Some(driver.borrow().sockets[*index].input_ticket)
+    }
+
+    fn prepare_batch(&self, now: Instant) {
+        self.0.get_socket().driver.borrow_mut().run_due_checkpoint(now);
+    }
+
+    fn record_batch(&self, needs_confirmation: bool) {
+        let SocketStream { driver, index } = self.0.get_socket();
+        driver.borrow_mut().sockets[*index].expects_reads = needs_confirmation;
+    }
+}
+
+#[inline]
+fn poll_send_completion(socket: &mut Socket, context: &Context<'_>) -> Poll<io::Result<()>> {
+    if socket.is_sending() {
+        socket.write_waker = Some(context.waker().clone());
+        return Poll::Pending;
+    }
+    Poll::Ready(socket.check_error())
+}
+
+impl AsyncRead for SocketStream {
+    #[inline]
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let mut driver = self.driver.borrow_mut();
+        loop {
+            let socket = &mut driver.sockets[self.index];
+            let unread = socket.get_unread_bytes();
+            if !unread.is_empty() {
+                let byte_count = unread.len().min(buffer.remaining());
+                buffer.put_slice(&unread[..byte_count]);
+                socket.consume_input(byte_count);
+                return Poll::Ready(Ok(()));
+            }
+            // After a failed send, the kernel still delivers the input that it had received.
+            if socket.is_end_of_input {
+                return Poll::Ready(socket.check_error());
+            }
+            // A connection takes `Pending` to mean that it has caught up with its client.
+            if socket.receive_state != ReceiveState::Idle {
+                if !socket.read_waker.as_ref().is_some_and(|waker| waker.will_wake(context.waker()))
+                {
+                    socket.read_waker = Some(context.waker().clone());
+                }
+                return Poll::Pending;
+            }
+            driver.resume_receive(self.index);
+        }
+    }
+}
+
+impl AsyncWrite for SocketStream {
+    #[inline]
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        let mut driver = self.driver.borrow_mut();
+        ready!(poll_send_completion(&mut driver.sockets[self.index], context))?;
+        let byte_count = bytes.len().min(MAX_SEND_BYTES);
+        if byte_count > 0 {
+            driver.start_send(self.index, &bytes[..byte_count]);
+        }
+        Poll::Ready(Ok(byte_count))
+    }
+
+    /// Accepted bytes are sent without further calls, as with the kernel's own send buffer.
+    fn poll_flush(self: Pin<&mut Self>, _context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let mut driver = self.driver.borrow_mut();
+        let socket = &mut driver.sockets[self.index];
+        ready!(poll_send_completion(socket, context))?;
+        Poll::Ready(socket.stream.shutdown(Shutdown::Write))
+    }
+}
