@@ -1,6 +1,7 @@
 //! `tierkv serve`: one node on real threads, sockets, disk and S3.
 
 mod config;
+mod prefault;
 mod resident_memory;
 
 use std::sync::Arc;

@@ -1,6 +1,7 @@
 //! Keeps the process's resident memory below `memory_limit`. See `journal/memory-limit.md`.
 
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use mimalloc::sys::{
@@ -11,14 +12,21 @@ use tierkv_engine::Engine;
 use tierkv_node::memory::MemoryBudget;
 use tierkv_store::Method;
 
+use super::prefault::Prefaulter;
+
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Below this limit, the partly used huge pages of each thread waste too much of it.
 const MIN_HUGE_PAGE_LIMIT_BYTES: usize = 2 << 30;
 const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(3);
 const SMALL_PURGE_SIZE_KIB: std::ffi::c_long = 64;
 const IMMEDIATE_PURGE_SIZE_KIB: std::ffi::c_long = 1 << 20;
-/// The allocator returns all free memory at four times this interval, however recently it was used.
-const PURGE_DELAY_MS: std::ffi::c_long = 5000;
+/// Freed memory is kept until the limit is near. A negative delay would also prevent forced purges.
+const PURGE_DELAY_MS: std::ffi::c_long = 1 << 40;
+/// The most free memory that is touched in advance.
+const MAX_HEADROOM_BYTES: usize = 512 << 20;
+/// While clients read, the headroom is refilled only to this fraction.
+const LOW_HEADROOM_DIVISOR: usize = 8;
+const READ_IDLE_DURATION: Duration = Duration::from_secs(1);
 
 /// Call this before starting threads.
 pub fn configure_allocator(budget: &MemoryBudget) {
@@ -33,52 +41,101 @@ pub fn configure_allocator(budget: &MemoryBudget) {
 
 /// Starts a thread that first makes the allocator return freed memory, then shrinks the row cache.
 /// It also gives the row cache's memory to a metadata cache that has outgrown its share.
-pub fn start_enforcement(budget: MemoryBudget, engine: &Engine) -> Result<()> {
-    let row_cache = engine.get_row_cache().clone();
-    let metadata_cache = engine.get_tree_context().metadata_cache.clone();
-    let process = Process::myself().context("cannot read /proc/self")?;
-    let read_resident_bytes =
-        move || process.statm().map_or(0, |pages| (pages.resident * procfs::page_size()) as usize);
-    let has_huge_pages = rustix::thread::transparent_huge_pages_are_disabled() == Ok(false);
-    let mut capacity_bytes = budget.row_cache_bytes;
-    let (store, mut was_outage) = (engine.get_store().clone(), false);
-    let mut check_memory = move || {
-        // The kernel slowly fills partly used ranges to make huge pages, and memory must stay flat in an outage.
-        let is_outage = (store.get_unanswered_since(Method::Put))
-            .is_some_and(|time| time.elapsed() > MIN_OUTAGE_DURATION);
-        if std::mem::replace(&mut was_outage, is_outage) != is_outage && has_huge_pages {
-            let _ = rustix::thread::disable_transparent_huge_pages(is_outage);
-        }
-        let budget = budget.lend_to_metadata_cache(metadata_cache.get_statistics().used_bytes);
-        // The allocator keeps freed memory for seconds, which saves page faults while there is room.
-        let is_near_limit = read_resident_bytes() > budget.get_purge_threshold_bytes();
-        mimalloc::option_set(mi_option_purge_delay, if is_near_limit { 0 } else { PURGE_DELAY_MS });
-        if is_near_limit {
-            mimalloc::collect(true);
-        } else if capacity_bytes == budget.row_cache_bytes {
-            return;
-        }
-        let (resident_bytes, used_bytes) =
-            (read_resident_bytes(), row_cache.get_statistics().used_bytes);
-        let next_bytes = budget.adjust_row_cache(resident_bytes, capacity_bytes, used_bytes);
-        if next_bytes != capacity_bytes {
-            if capacity_bytes >= budget.row_cache_bytes && next_bytes < budget.row_cache_bytes {
-                let limit_bytes = budget.limit_bytes;
-                tracing::warn!(
-                    resident_bytes,
-                    limit_bytes,
-                    "memory is at the limit; shrinking the row cache"
-                );
-            }
-            capacity_bytes = next_bytes;
-            row_cache.set_capacity(capacity_bytes);
-        }
+pub fn start_enforcement(budget: MemoryBudget, engine: &Arc<Engine>) -> Result<()> {
+    let mut controller = MemoryController {
+        budget,
+        engine: engine.clone(),
+        process: Process::myself().context("cannot read /proc/self")?,
+        prefaulter: Prefaulter::start(&engine.get_tree_context().env),
+        has_huge_pages: rustix::thread::transparent_huge_pages_are_disabled() == Ok(false),
+        are_huge_pages_paused: false,
+        row_cache_bytes: budget.row_cache_bytes,
+        read_count: 0,
+        last_read_time: None,
     };
     std::thread::Builder::new().name("tierkv-memory".into()).spawn(move || {
         loop {
             std::thread::sleep(CHECK_INTERVAL);
-            check_memory();
+            controller.check_memory();
         }
     })?;
     Ok(())
+}
+
+struct MemoryController {
+    budget: MemoryBudget,
+    engine: Arc<Engine>,
+    process: Process,
+    prefaulter: Prefaulter,
+    has_huge_pages: bool,
+    are_huge_pages_paused: bool,
+    row_cache_bytes: usize,
+    read_count: u64,
+    last_read_time: Option<Instant>,
+}
+
+impl MemoryController {
+    fn read_resident_bytes(&self) -> usize {
+        self.process.statm().map_or(0, |pages| (pages.resident * procfs::page_size()) as usize)
+    }
+
+    fn check_memory(&mut self) {
+        let is_outage = (self.engine.get_store().get_unanswered_since(Method::Put))
+            .is_some_and(|time| time.elapsed() > MIN_OUTAGE_DURATION);
+        let has_readers = self.detect_readers();
+        // The kernel slowly fills partly used ranges to make huge pages, and memory must stay flat in an outage.
+        self.pause_huge_pages(is_outage || has_readers && self.prefaulter.are_huge_faults_slow());
+
+        let metadata_cache = &self.engine.get_tree_context().metadata_cache;
+        let budget = self.budget.lend_to_metadata_cache(metadata_cache.get_statistics().used_bytes);
+        let resident_bytes = self.read_resident_bytes();
+        let room_bytes = budget.get_purge_threshold_bytes().saturating_sub(resident_bytes);
+        let is_near_limit = room_bytes == 0;
+        mimalloc::option_set(mi_option_purge_delay, if is_near_limit { 0 } else { PURGE_DELAY_MS });
+        if is_near_limit {
+            mimalloc::collect(true);
+            self.prefaulter.record_purge();
+        } else if room_bytes > MAX_HEADROOM_BYTES && !is_outage {
+            let divisor = if has_readers { LOW_HEADROOM_DIVISOR } else { 1 };
+            let headroom_bytes = MAX_HEADROOM_BYTES.min(resident_bytes / 3);
+            self.prefaulter.touch_free_memory(headroom_bytes / divisor);
+        }
+        if is_near_limit || self.row_cache_bytes != budget.row_cache_bytes {
+            self.resize_row_cache(&budget);
+        }
+    }
+
+    fn detect_readers(&mut self) -> bool {
+        let statistics = self.engine.get_row_cache().get_statistics();
+        let read_count = statistics.hits_total + statistics.misses_total;
+        if std::mem::replace(&mut self.read_count, read_count) != read_count {
+            self.last_read_time = Some(Instant::now());
+        }
+        self.last_read_time.is_some_and(|time| time.elapsed() < READ_IDLE_DURATION)
+    }
+
+    /// Existing huge pages stay during a pause.
+    fn pause_huge_pages(&mut self, is_paused: bool) {
+        let was_paused = std::mem::replace(&mut self.are_huge_pages_paused, is_paused);
+        if self.has_huge_pages && was_paused != is_paused {
+            let _ = rustix::thread::disable_transparent_huge_pages(is_paused);
+        }
+    }
+
+    fn resize_row_cache(&mut self, budget: &MemoryBudget) {
+        let (row_cache, resident_bytes) = (self.engine.get_row_cache(), self.read_resident_bytes());
+        let used_bytes = row_cache.get_statistics().used_bytes;
+        let next_bytes = budget.adjust_row_cache(resident_bytes, self.row_cache_bytes, used_bytes);
+        if self.row_cache_bytes >= budget.row_cache_bytes && next_bytes < budget.row_cache_bytes {
+            let limit_bytes = budget.limit_bytes;
+            tracing::warn!(
+                resident_bytes,
+                limit_bytes,
+                "memory is at the limit; shrinking the row cache"
+            );
+        }
+        if std::mem::replace(&mut self.row_cache_bytes, next_bytes) != next_bytes {
+            row_cache.set_capacity(next_bytes);
+        }
+    }
 }
