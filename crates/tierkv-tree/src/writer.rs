@@ -31,6 +31,8 @@ const MAX_INLINE_PARTITION_COUNT: usize = 4;
 const INDEX_COPY_COUNT: usize = 2;
 /// Smaller runs are soon rewritten and hold little of the data, so compressing them does not pay.
 const MIN_COMPRESSED_SEGMENT_COUNT: u64 = 4;
+/// The same holds for a run if the older ones are over this many times its size.
+const MAX_COMPRESSED_SIZE_RATIO: u64 = 32;
 /// Commits wait for a slow flush, so it uploads up to this many smaller segments in parallel.
 const FLUSH_SEGMENT_COUNT: usize = 4;
 const MIN_FLUSH_SEGMENT_BYTES: usize = 8 << 20;
@@ -233,8 +235,9 @@ impl RunWriter {
         max_upload_count: usize,
     ) -> Self {
         let config = &uploader.source.context.config;
-        let is_large =
-            run_size.record_bytes / MIN_COMPRESSED_SEGMENT_COUNT >= config.segment_bytes as u64;
+        let is_large = run_size.record_bytes / MIN_COMPRESSED_SEGMENT_COUNT
+            >= config.segment_bytes as u64
+            && run_size.record_bytes >= run_size.older_bytes / MAX_COMPRESSED_SIZE_RATIO;
         let capacity_bytes = segment_bytes.min(expected_bytes as usize);
         let options = SegmentOptions {
             block_bytes: config.block_bytes,
@@ -325,7 +328,7 @@ pub struct FlushInput {
 }
 
 impl Tree {
-    /// Uploads `input` as a run that is newer than all others. Runs on a background thread.
+    /// Uploads `input` as a run that is newer than all others. Runs in a background task.
     pub async fn flush(
         &self,
         allocator: Arc<dyn SegmentAllocator>,

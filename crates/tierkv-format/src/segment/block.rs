@@ -13,6 +13,9 @@ use crate::record::RecordRef;
 
 /// Larger blocks are stored uncompressed, which bounds the memory that decompression allocates.
 const MAX_COMPRESSIBLE_BYTES: usize = 20 << 20;
+/// After this many incompressible blocks in a row, only one in [`SAMPLE_INTERVAL`] is tried.
+const MAX_FAILURE_COUNT: usize = 4;
+const SAMPLE_INTERVAL: usize = 16;
 const ZSTD_LEVEL: i32 = 1;
 const MALFORMED: FormatError = FormatError::Malformed("segment block");
 
@@ -30,6 +33,8 @@ pub enum Compression {
 pub(super) struct BlockCompressor {
     output: Vec<u8>,
     zstd: Option<zstd::bulk::Compressor<'static>>,
+    /// The number of blocks since the last one that shrank.
+    uncompressed_count: usize,
 }
 
 impl BlockCompressor {
@@ -38,6 +43,11 @@ impl BlockCompressor {
         let input = &segment[start..];
         let input_length = input.len();
         if codec == Compression::None || input_length > MAX_COMPRESSIBLE_BYTES {
+            return frame::KIND_BLOCK;
+        }
+        let count = self.uncompressed_count;
+        self.uncompressed_count += 1;
+        if count >= MAX_FAILURE_COUNT && !count.is_multiple_of(SAMPLE_INTERVAL) {
             return frame::KIND_BLOCK;
         }
         let capacity = lz4_flex::block::get_maximum_output_size(input_length);
@@ -56,6 +66,7 @@ impl BlockCompressor {
         let Some(length) = length.filter(|length| length + 4 <= input_length / 8 * 7) else {
             return frame::KIND_BLOCK;
         };
+        self.uncompressed_count = 0;
         segment.truncate(start);
         segment.put_u32_le(input_length as u32);
         segment.put_slice(&self.output[..length]);
@@ -214,5 +225,22 @@ impl<'a> BlockDecoder<'a> {
             self.decoded.damaged.push(lowest..=last_position);
         }
         self.decoded
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn compression_pauses_on_incompressible_blocks_and_resumes() {
+        let hashes = (0..512u32).map(|index| xxhash_rust::xxh3::xxh3_64(&index.to_le_bytes()));
+        let random_block: Vec<u8> = hashes.flat_map(u64::to_le_bytes).collect();
+        let mut compressor = BlockCompressor::default();
+        let compressed_indexes = (0..40).filter(|index| {
+            let mut block = if *index < 20 { random_block.clone() } else { vec![0; 4096] };
+            compressor.compress_tail(Compression::Lz4, &mut block, 0) == frame::KIND_LZ4_BLOCK
+        });
+        assert!(compressed_indexes.eq(32..40));
     }
 }
