@@ -41,6 +41,8 @@ pub struct EngineConfig {
     pub batch_bytes: usize,
     /// The number of compaction steps that run at once, over all namespaces.
     pub compaction_concurrency: usize,
+    /// The longest time for which a due merge waits for more runs.
+    pub max_merge_delay: Duration,
     pub read_timeout: Duration,
     /// How long callers wait for a write. A backlog that stays older makes new writes fail.
     pub write_timeout: Option<Duration>,
@@ -70,6 +72,7 @@ impl Default for EngineConfig {
             flush_log_count: 128,
             batch_bytes: 4 << 20,
             compaction_concurrency: 4,
+            max_merge_delay: Duration::from_secs(60),
             read_timeout: Duration::from_millis(1500),
             write_timeout: None,
             gc_grace: Duration::from_secs(60),

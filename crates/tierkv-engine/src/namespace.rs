@@ -232,6 +232,7 @@ impl Namespace {
     }
 
     /// Starts a task that ends when the namespace is fenced.
+    #[track_caller]
     pub(crate) fn spawn_task(
         &self,
         placement: Placement,

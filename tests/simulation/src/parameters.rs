@@ -94,6 +94,7 @@ impl Parameters {
         let mut node = NodeConfig::new(ClusterConfig::new("", "", get_peer_address(0)), &budget);
         // The search for markers reads uncompressed bytes.
         node.tree.compression = Compression::None;
+        node.engine.max_merge_delay = Duration::ZERO;
         node.row_cache_bytes = 1 << 20;
         node.metadata_cache_bytes = 1 << 20;
         Self {
@@ -257,6 +258,7 @@ fn draw_node_config(random: &mut Random, config: &mut NodeConfig, has_markers: b
     engine.flush_log_count = random.draw_size(2, 24);
     engine.batch_bytes = random.draw_size(256, 1 << 20);
     engine.compaction_concurrency = random.draw(1..=4);
+    engine.max_merge_delay = Duration::from_millis(random.choose(&[0, 0, 300, 5000]));
     engine.gc_grace = Duration::from_millis(random.choose(&[0, 0, 0, 500, 60_000]));
     engine.orphan_scan_interval = random.draw_duration(700, 30_000);
     engine.scrub_interval = random.draw_duration(1000, 100_000);

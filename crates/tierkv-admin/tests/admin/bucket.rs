@@ -116,6 +116,7 @@ impl Bucket {
         let config = EngineConfig {
             memtable_bytes,
             gc_grace: std::time::Duration::ZERO,
+            max_merge_delay: std::time::Duration::ZERO,
             scrub_bytes_per_second: 0,
             ..Default::default()
         };

@@ -9,21 +9,18 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tierkv_format::Retention;
 use tierkv_runtime::instrument::record_probe;
-use tierkv_tree::Compaction;
-use tokio::sync::{mpsc, oneshot};
+use tierkv_tree::{Compaction, Tree};
+use tokio::sync::{SemaphorePermit, mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::merge_delay::{MergeDelay, TreeSize};
+use crate::Backlog;
 use crate::error::EngineError;
 use crate::namespace::Namespace;
 
 const MAX_RUNNING_COMPACTION_COUNT: usize = 4;
 /// A compaction for erasure is spread over time, but reads at least this many bytes per second.
 const MIN_ERASURE_RATE: f64 = 32e6;
-/// The write queue has a backlog while it is above this fraction of its limit.
-const BACKLOG_FRACTION: f64 = 0.25;
-const BACKLOG_CHECK_INTERVAL: Duration = Duration::from_millis(250);
-/// The longest time for which a backlog delays one step.
-const MAX_BACKLOG_DELAY: Duration = Duration::from_secs(30);
 
 /// Asks for a merge of all runs.
 pub(super) struct FullCompactionRequest {
@@ -77,6 +74,10 @@ impl Namespace {
         // The running merge for `full_request`, and the time with which that merge started.
         let mut erasure: Option<(Compaction, u64)> = None;
         let mut earliest_erasure = Instant::now();
+        let mut merge_delay = None;
+        let mut next_permit = pin!(self.engine.compaction_permits.acquire());
+        let mut permit = None;
+        let mut _backlog_reports = None;
         loop {
             let Ok(tree) = self.get_tree() else { return };
             let is_delayed = Instant::now() < earliest_erasure;
@@ -91,19 +92,41 @@ impl Namespace {
                 match &erasure {
                     Some((compaction, _)) => {
                         busy.push(compaction.clone());
-                        running.push(self.run_compaction(compaction.clone(), true, &signals));
+                        running.push(self.run_compaction(compaction.clone(), true, None, &signals));
                         full_request = Some(request);
                     }
                     None => drop(request.sender.send(request.erasure_ms)),
                 }
             }
+            let (mut merge_time, mut needs_permit) = (None, false);
             while !is_interrupted
                 && busy.len() < MAX_RUNNING_COMPACTION_COUNT
                 && let Some(compaction) = tree.plan_compaction(&busy.iter().collect::<Vec<_>>())
             {
+                if tree.can_delay(&compaction) {
+                    merge_time = self.delay_merge(&tree, &mut merge_delay);
+                }
+                // Planning again once there is a permit includes the runs that arrived meanwhile.
+                needs_permit = merge_time.is_none() && permit.is_none();
+                if merge_time.is_some() || needs_permit {
+                    break;
+                }
+                merge_delay = None;
                 busy.push(compaction.clone());
-                running.push(self.run_compaction(compaction, false, &signals));
+                running.push(self.run_compaction(compaction, false, permit.take(), &signals));
             }
+            permit = None;
+            if !needs_permit {
+                next_permit.set(self.engine.compaction_permits.acquire());
+            }
+            // Slowing the whole node would not help runs that cannot be merged.
+            let is_behind = tree.has_excess_runs()
+                && (needs_permit || !busy.is_empty())
+                && signals.failure_count.load(Ordering::Relaxed) == 0;
+            _backlog_reports = is_behind.then(|| {
+                let slow_writers = || self.engine.slow_writers(Backlog::Compaction);
+                (self.engine.env.report_backlog(), (tree.get_debt() > 0.0).then(slow_writers))
+            });
             drop(tree);
             tokio::select! {
                 biased;
@@ -119,6 +142,11 @@ impl Namespace {
                 Some(request) = full_requests.recv(), if full_request.is_none() => {
                     full_request = Some(request);
                 }
+                acquired = &mut next_permit, if needs_permit => {
+                    permit = acquired.ok();
+                    next_permit.set(self.engine.compaction_permits.acquire());
+                }
+                () = sleep_until(merge_time.unwrap_or(earliest_erasure)), if merge_time.is_some() => {}
                 _ = published.changed() => {}
                 () = &mut recheck => recheck.set(self.recheck_object()),
                 () = sleep_until(earliest_erasure), if is_delayed => {}
@@ -137,14 +165,12 @@ impl Namespace {
         self: &Arc<Self>,
         compaction: Compaction,
         is_for_erasure: bool,
+        mut permit: Option<SemaphorePermit<'_>>,
         signals: &Signals,
     ) -> (Compaction, bool) {
         let mut is_retry = false;
         loop {
-            if !is_for_erasure {
-                self.wait_for_backlog(&signals.is_interrupted).await;
-            }
-            match self.run_compaction_step(&compaction).await {
+            match self.run_compaction_step(&compaction, permit.take()).await {
                 Ok(false) => return (compaction, true),
                 Ok(true) => {
                     is_retry = false;
@@ -173,26 +199,33 @@ impl Namespace {
         }
     }
 
-    /// Leaves the background threads to flushes while they limit the commits of a backlog. The wait
-    /// ends before the run count would delay commits, and when an erasure needs the runs.
-    async fn wait_for_backlog(&self, is_interrupted: &AtomicBool) {
-        let (pool, deadline) = (&self.engine.queue_memory, Instant::now() + MAX_BACKLOG_DELAY);
-        while pool.get_used_bytes() as f64 > pool.get_limit_bytes() as f64 * BACKLOG_FRACTION
-            && self.get_tree().is_ok_and(|tree| !tree.has_excess_runs())
-            && !is_interrupted.load(Ordering::Relaxed)
-            && Instant::now() < deadline
-        {
-            record_probe("engine.compaction_yields_to_backlog");
-            sleep(BACKLOG_CHECK_INTERVAL).await;
-        }
+    /// Returns until when the due merge of `tree` waits for more runs, and starts `delay` if needed.
+    fn delay_merge(&self, tree: &Tree, delay: &mut Option<MergeDelay>) -> Option<Instant> {
+        let (engine, now, shape) = (&self.engine, Instant::now(), tree.get_shape());
+        let size = TreeSize { run_count: shape.run_count, table_bytes: shape.byte_count };
+        let start_delay = || {
+            let context = &engine.tree_context;
+            // Namespaces flush at the same rate, so equal limits would make them all merge at once.
+            let quarter = context.config.merge_policy.max_run_count / 4;
+            let max_run_count = 2 * quarter + engine.env.next_u64() as usize % (quarter + 1);
+            let max_duration = engine.env.apply_jitter(engine.config.max_merge_delay);
+            let ssd_bytes = context.disk_cache.get_statistics().capacity_bytes as u64;
+            let ssd_share_bytes = ssd_bytes.div_ceil(engine.namespaces.lock().len().max(1) as u64);
+            MergeDelay::new(now, size, max_duration, max_run_count, ssd_share_bytes)
+        };
+        delay.get_or_insert_with(start_delay).get_deadline(now, size)
     }
 
     /// Returns false if the compaction had already finished.
     async fn run_compaction_step(
         self: &Arc<Self>,
         compaction: &Compaction,
+        permit: Option<SemaphorePermit<'_>>,
     ) -> Result<bool, EngineError> {
-        let permit = self.engine.compaction_permits.acquire().await;
+        let permit = match permit {
+            None => self.engine.compaction_permits.acquire().await.ok(),
+            permit => permit,
+        };
         let uploads = self.create_upload_scope();
         let edit =
             compaction.run_step(&self.get_tree()?, uploads.clone(), self.get_retention()).await?;

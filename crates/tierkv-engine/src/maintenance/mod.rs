@@ -7,6 +7,7 @@ mod deleter;
 mod erasure;
 mod flush;
 mod log_recovery;
+mod merge_delay;
 mod upkeep;
 
 use std::sync::Arc;

@@ -50,7 +50,11 @@ impl Cluster {
         )
         .await
         .unwrap();
-        let config = EngineConfig { gc_grace: Duration::ZERO, ..EngineConfig::default() };
+        let config = EngineConfig {
+            gc_grace: Duration::ZERO,
+            max_merge_delay: Duration::ZERO,
+            ..EngineConfig::default()
+        };
         let peers = Arc::new(Peers { is_reachable: true.into(), purge_count: 0.into() });
         Self {
             env,

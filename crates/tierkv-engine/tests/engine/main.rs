@@ -1,6 +1,7 @@
 //! Tests of one namespace on an in-memory store, in simulated time.
 
 mod commit;
+mod compaction;
 mod erasure;
 mod erasure_progress;
 mod following_logs;

@@ -59,7 +59,7 @@ impl Compaction {
         self.output_id == run.id || self.input_ids.contains(&run.id)
     }
 
-    /// Merges the next range of positions on a background thread. Returns `None` once finished.
+    /// Merges the next range of positions in a background task. Returns `None` once finished.
     ///
     /// `tree` must include the edit of the previous step. A step whose edit was not applied, or
     /// that failed, may be run again. `retention` must be published already.
@@ -167,16 +167,29 @@ impl Tree {
         self.plan_withdrawal(|run| !compaction.uses_run(run)).is_some()
     }
 
+    /// Returns whether `compaction` is a new merge that only lowers the run count and the space.
+    pub fn can_delay(&self, compaction: &Compaction) -> bool {
+        compaction.job == Job::Merge
+            && self
+                .runs
+                .iter()
+                .all(|run| run.id != compaction.output_id && !self.has_cleared_rows(run))
+    }
+
+    fn has_cleared_rows(&self, run: &Run) -> bool {
+        self.is_cleared(run) && {
+            let summary = run.get_summary();
+            summary.record_count > summary.request_count + summary.tombstone_count
+        }
+    }
+
     /// Chooses among the adjacent, free `runs` of a tree with `run_count` runs.
     fn choose_inputs<'a>(&self, runs: &'a [Arc<Run>], run_count: usize) -> Option<&'a [Arc<Run>]> {
         let policy = &self.source.context.config.merge_policy;
         let (oldest, newer_runs) = runs.split_last()?;
         if self.runs.last().is_some_and(|run| run.id == oldest.id) {
             let cleared_runs = &runs[runs.partition_point(|run| !self.is_cleared(run))..];
-            let mut summaries = cleared_runs.iter().map(|run| run.get_summary());
-            if summaries.any(|summary| {
-                summary.record_count > summary.request_count + summary.tombstone_count
-            }) {
+            if cleared_runs.iter().any(|run| self.has_cleared_rows(run)) {
                 return Some(cleared_runs);
             }
             // A tombstone is small, but frees a whole record.

@@ -107,6 +107,8 @@ impl ServeOptions {
         engine.default_settings =
             engine.default_settings.apply_stored(self.cluster_settings.to_stored_settings());
         engine.ledger_key = self.ledger_key_file.as_deref().map(read_ledger_key).transpose()?;
+        // A small merge spends most of its time waiting for the store.
+        engine.compaction_concurrency *= self.threads.unwrap_or_else(get_core_count).min(8);
         engine.gc_grace = self.gc_grace;
         engine.orphan_scan_interval = self.orphan_scan_interval;
         engine.scrub_bytes_per_second = self.scrub_rate as u64;
