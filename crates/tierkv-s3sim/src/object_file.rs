@@ -118,7 +118,7 @@ impl ObjectWriter {
             Some(file) => file,
             None => fs::create_dir_all(directory).and_then(|()| create())?,
         };
-        let algorithms = [Algorithm::Md5, algorithm].into_iter();
+        let algorithms = [algorithm].into_iter();
         let digests = Digests::new(algorithms.chain(extra_algorithms.iter().copied()));
         Ok(Self { file, algorithm, digests, length: 0 })
     }
@@ -130,7 +130,8 @@ impl ObjectWriter {
         Ok(())
     }
 
-    /// Writes the header and closes the file. The ETag is the MD5 unless `etag` is given.
+    /// Writes the header and closes the file. Without `etag`, the ETag is the MD5, which must be
+    /// among the extra algorithms.
     pub fn finish(self, etag: Option<String>) -> io::Result<StagedObject> {
         let identity = Identity {
             etag: etag.unwrap_or_else(|| self.digests.get_hex(Algorithm::Md5)),
@@ -156,7 +157,8 @@ impl StagedObject {
 
     /// Returns the first `length` bytes as a new object, with the digests of those bytes.
     pub fn rewrite_prefix(&self, length: u64) -> io::Result<Self> {
-        let mut writer = ObjectWriter::create(&self.path, self.identity.algorithm, &[])?;
+        let mut writer =
+            ObjectWriter::create(&self.path, self.identity.algorithm, &[Algorithm::Md5])?;
         self.open()?.copy_prefix(length, &mut writer)?;
         writer.finish(None)
     }

@@ -46,13 +46,18 @@ pub struct Args {
     /// Sync each write to disk, so that objects also survive a power loss
     #[arg(long)]
     pub fsync: bool,
+    // Off by default because S3's ETags are MD5s by default. Turn it on for benchmarks: it saves a
+    // third of the stand-in's CPU time under heavy writes. See journal/event-loops.md.
+    /// Give uploads random ETags instead of their MD5, as S3 does under SSE-KMS
+    #[arg(long)]
+    pub opaque_etags: bool,
 }
 
 impl Args {
     /// Returns options for a test: a free loopback port and no latency.
     pub fn for_directory(directory: impl Into<PathBuf>) -> Self {
         let (listen, latency) = ("127.0.0.1:0".to_owned(), LatencyProfile::None);
-        Self { listen, dir: directory.into(), latency, seed: 0, fsync: false }
+        Self { listen, dir: directory.into(), latency, seed: 0, fsync: false, opaque_etags: false }
     }
 }
 
@@ -68,7 +73,12 @@ impl Server {
             io::Error::other(format!("cannot open directory {}: {error}", args.dir.display()))
         })?;
         let faults = Faults::new(args.latency, args.seed);
-        let service = Arc::new(Service { buckets, faults, statistics: Statistics::default() });
+        let service = Arc::new(Service {
+            buckets,
+            faults,
+            has_opaque_etags: args.opaque_etags,
+            statistics: Statistics::default(),
+        });
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .thread_name("s3sim")
             .max_blocking_threads(FILE_THREAD_COUNT)

@@ -20,6 +20,7 @@ use crate::upload::{Expectations, discard_body, read_document, stage_upload};
 pub(crate) struct Service {
     pub buckets: Buckets,
     pub faults: Faults,
+    pub has_opaque_etags: bool,
     pub statistics: Statistics,
 }
 
@@ -87,7 +88,7 @@ async fn process_request(
         Some(document) => Payload::Document(document),
         None => {
             let path = service.buckets.get_or_create(&request.bucket)?.get_path(&request.key);
-            Payload::Object(stage_upload(&request, body, path).await?)
+            Payload::Object(stage_upload(&request, body, path, service.has_opaque_etags).await?)
         }
     };
     // As on S3, a request that has fully arrived takes effect even if its client disconnects.

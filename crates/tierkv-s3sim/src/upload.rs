@@ -170,6 +170,7 @@ pub(crate) async fn stage_upload(
     request: &S3Request,
     body: &mut Incoming,
     destination: PathBuf,
+    has_opaque_etag: bool,
 ) -> Result<StagedObject> {
     let has_header_text =
         |name, text| request.get_header(name).is_some_and(|value| value.contains(text));
@@ -187,7 +188,9 @@ pub(crate) async fn stage_upload(
     check_length(declared_length.unwrap_or(0))?;
 
     let mut expectations = Expectations::parse(request);
-    let (algorithm, extra_algorithms) = (expectations.algorithm, expectations.list_algorithms());
+    let (algorithm, mut extra_algorithms) =
+        (expectations.algorithm, expectations.list_algorithms());
+    extra_algorithms.extend((!has_opaque_etag).then_some(Algorithm::Md5));
     let append = move |writer: Option<ObjectWriter>, buffer: Vec<u8>| -> Result<ObjectWriter> {
         let create = || ObjectWriter::create(&destination, algorithm, &extra_algorithms);
         let mut writer = writer.map_or_else(create, Ok)?;
@@ -217,7 +220,7 @@ pub(crate) async fn stage_upload(
             return Err(S3Error::bad_request("IncompleteBody", message));
         }
         expectations.verify_digests(&writer.digests)?;
-        Ok(writer.finish(None)?)
+        Ok(writer.finish(has_opaque_etag.then(|| format!("{:032x}", rand::random::<u128>())))?)
     })
     .await
 }

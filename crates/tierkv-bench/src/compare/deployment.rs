@@ -164,6 +164,7 @@ impl Deployment {
             (self.ports.allocate_address()?, ScratchDirectory::create(&machine.store_dir)?);
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["s3sim", "--listen", &address.to_string(), "--latency", &machine.latency]);
+        command.arg("--opaque-etags");
         command.args(["--seed", &rand::random::<u32>().to_string(), "--dir"]).arg(directory.path());
         self.directories.push(directory);
         let endpoint = format!("http://{address}");
