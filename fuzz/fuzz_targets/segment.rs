@@ -3,7 +3,8 @@
 
 use bytes::Bytes;
 use libfuzzer_sys::fuzz_target;
-use tierkv_format::segment::{LogMetadata, Partition, decode_block};
+use tierkv_format::run_index::validate_segments;
+use tierkv_format::segment::{FilterPage, LogMetadata, Partition, decode_block};
 use tierkv_format::{Compression, Key, Record, Retention, SegmentInfo, decode_segment};
 use tierkv_fuzz::{SEGMENT_ID, build_segment, create_records, write_seeds};
 
@@ -35,6 +36,15 @@ fn check_segment(input: &[u8]) {
     // Compaction and repair pass decoded records to a builder, which requires record order.
     build_segment(&records, Compression::None);
 
+    if validate_segments(std::slice::from_ref(&info)).is_ok() {
+        for (_, filter) in info.list_filters() {
+            let pages = bytes.slice(filter.offset as usize..filter.get_range().end as usize);
+            if let Ok(page) = FilterPage::decode_from_pages(info.id, filter, 0, &pages) {
+                page.may_contain(0);
+                page.visit_codes(filter.get_code_space(&pages), |_| ());
+            }
+        }
+    }
     for index in 0..info.partitions.len() {
         let frame = input.get(info.get_metadata_range(index).start as usize..).unwrap_or_default();
         let Ok(partition) = Partition::decode(&info, index, frame) else { continue };

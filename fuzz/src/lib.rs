@@ -84,6 +84,7 @@ pub fn build_segment(records: &[Record], compression: Compression) -> (Bytes, Se
         block_bytes: 48,
         compression,
         filter_bits: 8,
+        has_paged_filters: compression != Compression::Lz4,
         partition_key_count: 8,
         capacity_bytes: 0,
     };

@@ -8,8 +8,9 @@ mod ssd;
 pub use directory::{CacheDirectory, DirectoryInUse};
 pub use disk::{Disk, DiskFaults, LocalDisk, MemoryDisk, ReadMethod, identify_location};
 pub use ram::{
-    FillVersion, Guard, LockedIndex, Lookup, MetadataCache, MetadataKey, OwnedRow, RamStatistics,
-    Row, RowCache, RowIndex, RowSnapshot, SharedRow, Usage, prefetch_line,
+    BloomProbe, FillVersion, FilterDemand, FilterSlot, Guard, LockedIndex, Lookup, MetadataCache,
+    MetadataKey, OwnedRow, PositionCounts, RamStatistics, Row, RowCache, RowIndex, RowSnapshot,
+    SharedRow, Usage, prefetch_line,
 };
 pub use ssd::{
     DiskCache, DiskCacheConfig, DiskStatistics, MAX_HEAT, RowLookup, SegmentHeat, SegmentState,

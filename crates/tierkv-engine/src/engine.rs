@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tierkv_cache::RowCache;
 use tierkv_format::id::{CLUSTER_RECORD_KEY, get_manifest_key};
-use tierkv_format::{ClusterRecord, FeatureSet, NamespaceId};
+use tierkv_format::{ClusterRecord, Feature, FeatureSet, NamespaceId};
 use tierkv_runtime::{Env, MemoryPool};
 use tierkv_store::Store;
 use tierkv_tree::{Tree, TreeContext};
@@ -48,6 +48,9 @@ impl Engine {
         cluster_record: ClusterRecord,
         config: EngineConfig,
     ) -> Arc<Self> {
+        if cluster_record.features.contains(Feature::PagedFilters) {
+            tree_context.enable_paged_filters();
+        }
         Arc::new(Self {
             env: tree_context.env.clone(),
             store: tree_context.store.clone(),
@@ -128,6 +131,9 @@ impl Engine {
     /// Makes every owned namespace publish `features`, which the cluster has enabled.
     pub(crate) fn adopt_features(&self, features: FeatureSet) {
         if self.revision.add_features(features) {
+            if features.contains(Feature::PagedFilters) {
+                self.tree_context.enable_paged_filters();
+            }
             let namespaces: Vec<_> =
                 self.namespaces.lock().values().filter_map(Weak::upgrade).collect();
             namespaces.iter().for_each(|namespace| namespace.commit_wakeup.notify_one());

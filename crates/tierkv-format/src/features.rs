@@ -9,13 +9,15 @@ use crate::error::FormatError;
 pub enum Feature {
     /// The cluster record holds the settings on which promises depend.
     ClusterSettings = 0,
+    /// Table segments have version 2, with filter pages.
+    PagedFilters = 2,
     /// Deletes add ledger records, and the manifest holds the ledger's floor.
     DeletionLedger = 4,
 }
 
 impl Feature {
     /// The features that `init` and `upgrade` enable.
-    pub const STABLE: &[Self] = &[Self::ClusterSettings, Self::DeletionLedger];
+    pub const STABLE: &[Self] = &[Self::ClusterSettings, Self::PagedFilters, Self::DeletionLedger];
     /// The features that this release reads, but that only tests enable.
     pub const UNSTABLE: &[Self] = &[];
 }

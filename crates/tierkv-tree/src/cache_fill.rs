@@ -16,7 +16,7 @@ impl Source {
         blocks: &[Bytes],
         heats: Vec<u8>,
     ) -> Result<(), ReadError> {
-        self.cache_partitions(segment, &bytes[segment.data_length as usize..], true)?;
+        self.cache_new_metadata(segment, bytes).await?;
         if !self.context.has_disk_cache() {
             return Ok(());
         }

@@ -1,6 +1,7 @@
 //! The settings and resources that all trees of a node share.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use tierkv_cache::{DiskCache, MetadataCache};
 use tierkv_format::{Compression, SegmentId};
@@ -12,6 +13,9 @@ use crate::statistics::{Counters, TreeStatistics};
 
 /// The largest GET of a sequential read.
 pub(crate) const MAX_CHUNK_BYTES: usize = 4 << 20;
+
+/// The Bloom filters that are built at once on behalf of lookups.
+const FILTER_LOAD_CONCURRENCY: usize = 2;
 
 /// Names new objects. The implementation protects them from garbage collection until the edit that
 /// adds them is published or abandoned (G1).
@@ -72,6 +76,8 @@ pub struct TreeContext {
     /// Serves reservations in order, so that small ones cannot starve a large one.
     memory_queue: tokio::sync::Mutex<()>,
     has_disk_cache: bool,
+    has_paged_filters: AtomicBool,
+    pub(crate) filter_load_permits: Arc<tokio::sync::Semaphore>,
     /// Has one receiver for each owner's warm-up step that is running.
     pub(crate) owner_warm_ups: tokio::sync::watch::Sender<()>,
 }
@@ -94,9 +100,20 @@ impl TreeContext {
             compaction_memory,
             config,
             counters: Counters::default(),
+            has_paged_filters: AtomicBool::new(false),
+            filter_load_permits: Arc::new(tokio::sync::Semaphore::new(FILTER_LOAD_CONCURRENCY)),
             memory_queue: Default::default(),
             owner_warm_ups: Default::default(),
         })
+    }
+
+    /// Makes new segments version 2. The cluster must have enabled `Feature::PagedFilters`.
+    pub fn enable_paged_filters(&self) {
+        self.has_paged_filters.store(true, Ordering::Release);
+    }
+
+    pub fn has_paged_filters(&self) -> bool {
+        self.has_paged_filters.load(Ordering::Acquire)
     }
 
     pub(crate) fn has_disk_cache(&self) -> bool {

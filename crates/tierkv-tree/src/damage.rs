@@ -6,7 +6,7 @@
 use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock};
 
-use tierkv_format::segment::{DamageFilter, Filter};
+use tierkv_format::segment::DamageFilter;
 use tierkv_format::{DamageInfo, Position, SegmentId, SegmentKind};
 
 use crate::error::ReadError;
@@ -29,15 +29,10 @@ impl DamagedRange {
     pub fn for_table(
         positions: RangeInclusive<Position>,
         object: SegmentId,
-        filter: Option<Filter>,
+        filter: Option<DamageFilter>,
     ) -> Self {
         let info = DamageInfo::new(positions, object, SegmentKind::Table);
-        Self {
-            info,
-            filter: Arc::new(
-                filter.map(DamageFilter::from).map_or_else(OnceLock::new, OnceLock::from),
-            ),
-        }
+        Self { info, filter: Arc::new(filter.map_or_else(OnceLock::new, OnceLock::from)) }
     }
 
     pub fn get_filter(&self) -> Option<&DamageFilter> {

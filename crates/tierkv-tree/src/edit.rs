@@ -8,6 +8,7 @@ use tierkv_format::heat_summary::HeatInfo;
 use tierkv_format::{DamageInfo, Position, SegmentId};
 
 use crate::error::EditConflict;
+use crate::probe::find_latest_request_id_ms;
 use crate::run::Run;
 use crate::tree::Tree;
 
@@ -104,6 +105,8 @@ impl Tree {
             tree.is_ordered_by_age() || !self.is_ordered_by_age(),
             "an edit put a run above a newer one"
         );
+        tree.latest_request_id_ms = find_latest_request_id_ms(&tree.runs);
+        tree.update_filter_demand();
         Ok(Arc::new(tree))
     }
 

@@ -4,107 +4,45 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::{Either, join_all, select};
-use tierkv_cache::{Guard, RowLookup};
-use tierkv_format::segment::{BlockRecords, Partition, decode_block, is_frame_intact};
-use tierkv_format::{Key, Position, Record, RecordKind, SegmentId, SegmentInfo};
+use tierkv_cache::RowLookup;
+use tierkv_format::segment::{BlockRecords, Family, decode_block, is_frame_intact};
+use tierkv_format::{Key, Position, Record, RecordKind, SegmentInfo};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::time::Instant;
 
 use crate::error::ReadError;
-use crate::run::{Run, find_segment};
+use crate::probe::Probe;
+use crate::run::{ListedSegment, Run};
 use crate::source::Access;
 use crate::tree::Tree;
 
-/// What the metadata in RAM says about one position in one run.
-enum Probe<'a> {
-    Excluded,
-    Possible(&'a SegmentInfo),
-    NeedsMetadata,
-}
-
 impl Tree {
-    /// Returns the runs that count for `position`, newest first.
-    #[inline]
-    fn list_runs_at(&self, position: Position) -> impl Iterator<Item = &Arc<Run>> + Clone {
-        let is_request = position & 1 == 1;
-        let runs = self.runs.iter().take_while(move |run| is_request || !self.is_cleared(run));
-        runs.filter(move |run| run.first_position <= position)
-    }
-
-    #[inline]
-    fn probe_run<'a>(&self, guard: &Guard<'_>, run: &'a Run, position: Position) -> Probe<'a> {
-        let part = run.get_parts_from(position).first();
-        let Some(part) = part.filter(|part| part.info.first_position <= position) else {
-            return Probe::Excluded;
-        };
-        let Some(segments) = part.get_loaded_segments() else { return Probe::NeedsMetadata };
-        let segment = find_segment(segments, position);
-        let Some(segment) = segment.filter(|segment| segment.first_position <= position) else {
-            return Probe::Excluded;
-        };
-        let key = self.source.get_partition_key(segment, segment.find_partition(position));
-        match self.source.context.metadata_cache.get::<Partition>(guard, key) {
-            Some(partition) if partition.may_contain(position) => Probe::Possible(segment),
-            Some(_) => Probe::Excluded,
-            None => Probe::NeedsMetadata,
-        }
-    }
-
-    /// Advances `runs` to the first run that RAM alone cannot exclude for `position`.
-    #[inline]
-    fn find_candidate_run<'a>(
-        &self,
-        runs: &mut impl Iterator<Item = &'a Arc<Run>>,
-        position: Position,
-    ) -> Option<(&'a Run, Probe<'a>)> {
-        let guard = self.source.context.metadata_cache.pin();
-        runs.find_map(|run| {
-            let probe = self.probe_run(&guard, run, position);
-            let is_excluded = matches!(probe, Probe::Excluded)
-                && !run.damage.iter().any(|range| range.affects(position));
-            (!is_excluded).then_some((&**run, probe))
-        })
-    }
-
-    /// Returns whether a filter in RAM says that a run newer than run `run_index` holds `position`.
-    pub(crate) fn is_probably_shadowed(&self, run_index: usize, position: Position) -> bool {
-        let guard = self.source.context.metadata_cache.pin();
-        let mut newer_runs = self.runs[..run_index].iter();
-        newer_runs.any(|run| matches!(self.probe_run(&guard, run, position), Probe::Possible(_)))
-    }
-
-    /// Returns the newest segment that may hold `position`, if the filters in RAM name one.
-    pub(crate) fn find_probable_segment(&self, position: Position) -> Option<SegmentId> {
-        match self.find_candidate_run(&mut self.list_runs_at(position), position)? {
-            (_, Probe::Possible(segment)) => Some(segment.id),
-            _ => None,
-        }
-    }
-
-    /// Returns true if the filters in RAM prove that no run holds `key`. False means unknown.
-    pub fn is_absent(&self, key: Key<'_>) -> bool {
-        self.find_candidate_run(&mut self.list_runs_at(key.position), key.position).is_none()
-    }
-
     /// Returns the newest record of `key`, which may be a tombstone or expired, in an allocation of
     /// its own.
     pub async fn get(&self, key: Key<'_>, deadline: Instant) -> Result<Option<Record>, ReadError> {
         self.source.save_schedule.record_use();
+        self.register_filter_demand();
         let access = Access::for_read(deadline);
-        let mut runs = self.list_runs_at(key.position);
-        let mut prefetch = None;
-        while let Some((run, probe)) = self.find_candidate_run(&mut runs, key.position) {
+        let runs = self.get_runs_for(key.position);
+        let (mut next_index, mut prefetch) = (0, None);
+        while let Some((index, probe)) = self.find_candidate_run(next_index, key.position) {
+            next_index = index + 1;
+            let (run, older_runs) = (&runs[index], &runs[next_index..]);
             let result = match probe {
                 Probe::Excluded => Ok(None),
-                Probe::Possible(segment) => self.get_from_segment(segment, key, access).await,
-                Probe::NeedsMetadata => {
+                Probe::Passed(segment) => self.get_row_first(segment, key, access).await,
+                // Most keys that reach the oldest run are in it, so its filter would only add a read.
+                Probe::NeedsFilter(segment)
+                    if older_runs.iter().all(|run| run.find_part(key.position).is_none()) =>
+                {
+                    self.get_from_oldest_run(segment, key, access).await
+                }
+                Probe::NeedsFilter(_) | Probe::NeedsRunIndex => {
                     // A cold lookup waits for one round of GETs instead of one for each run.
                     let prefetch = prefetch.get_or_insert_with(|| {
-                        let older_runs = runs.clone().collect();
                         Box::pin(self.prefetch_metadata(older_runs, key.position, access).fuse())
                     });
-                    match select(Box::pin(self.get_with_cold_metadata(run, key, access)), prefetch)
-                        .await
+                    match select(Box::pin(self.get_filter_first(run, key, access)), prefetch).await
                     {
                         Either::Left((result, _)) => result,
                         Either::Right(((), lookup)) => lookup.await,
@@ -155,32 +93,54 @@ impl Tree {
         run: &'a Run,
         position: Position,
         access: Access,
-    ) -> Result<Option<&'a Arc<SegmentInfo>>, ReadError> {
-        let part = run.get_parts_from(position).first();
-        let Some(part) = part.filter(|part| part.info.first_position <= position) else {
-            return Ok(None);
-        };
-        let segment = find_segment(part.load_segments(&self.source, access).await?, position);
-        Ok(segment.filter(|segment| segment.first_position <= position))
+    ) -> Result<Option<&'a ListedSegment>, ReadError> {
+        let Some(part) = run.find_part(position) else { return Ok(None) };
+        part.load_segments(&self.source, access).await?;
+        Ok(part.find_listed_segment(position).expect("the list was just loaded"))
     }
 
-    /// Loads the filters and indexes that cover `position` in `runs` into the cache, concurrently.
-    async fn prefetch_metadata(&self, runs: Vec<&Arc<Run>>, position: Position, access: Access) {
-        let mut loads = Vec::new();
+    /// Loads the filters and indexes that cover `position` in `runs` into the caches, concurrently.
+    async fn prefetch_metadata(&self, runs: &[Arc<Run>], position: Position, access: Access) {
+        let (source, mut loads) = (&self.source, Vec::new());
         for run in runs {
             loads.push(async move {
                 let segment = self.load_segment(run, position, access).await.ok()??;
-                self.source
-                    .load_partition(segment, segment.find_partition(position), access)
-                    .await
-                    .ok()
+                let state =
+                    source.context.disk_cache.get_segment_state(source.namespace, segment.info.id);
+                let is_cold = state.cached_bytes == 0
+                    && matches!(self.probe_segment(segment, position), Probe::NeedsFilter(_));
+                if is_cold { self.check_filter(segment, position, access).await.ok() } else { None }
             });
         }
         // The lookup repeats a failed load if it reaches that run, and reports the error then.
         join_all(loads).await;
     }
 
-    async fn get_with_cold_metadata(
+    /// Returns false if the widest available filter of `segment` excludes `position`.
+    async fn check_filter(
+        &self,
+        segment: &ListedSegment,
+        position: Position,
+        access: Access,
+    ) -> Result<bool, ReadError> {
+        let (source, info, family) = (&self.source, &segment.info, Family::from_position(position));
+        if !info.has_paged_filters() {
+            let partition = source.load_partition(info, info.find_partition(position), access);
+            return Ok(partition.await?.may_contain(position));
+        }
+        let Some(filter) = info.get_filter(family) else { return Ok(false) };
+        if let Some(is_listed) = source.probe_page(info.id, filter, position).await {
+            source.request_bloom_filter(&segment.slot, info.id, family, *filter);
+            return Ok(is_listed);
+        }
+        if matches!(self.probe_segment(segment, position), Probe::Excluded) {
+            return Ok(false);
+        }
+        Box::pin(source.probe_stored_filter(segment, position, access)).await
+    }
+
+    /// Looks up a key that `run` is unlikely to hold.
+    async fn get_filter_first(
         &self,
         run: &Run,
         key: Key<'_>,
@@ -189,13 +149,49 @@ impl Tree {
         let Some(segment) = self.load_segment(run, key.position, access).await? else {
             return Ok(None);
         };
-        let index = segment.find_partition(key.position);
-        match self.source.load_partition(segment, index, access).await {
-            Ok(partition) if !partition.may_contain(key.position) => Ok(None),
-            Ok(_) => self.get_from_segment(segment, key, access).await,
-            // The SSD needs no filter.
-            Err(error) => self.get_from_disk(segment, key).await?.ok_or(error),
+        let may_contain = self.check_filter(segment, key.position, access).await;
+        if may_contain == Ok(false) {
+            return Ok(None);
         }
+        // The SSD needs no filter.
+        if let Some(record) = self.get_from_disk(&segment.info, key).await? {
+            return Ok(record);
+        }
+        may_contain?;
+        self.get_from_store(&segment.info, key, access).await
+    }
+
+    /// Looks up a key that `segment` is likely to hold.
+    async fn get_row_first(
+        &self,
+        segment: &ListedSegment,
+        key: Key<'_>,
+        access: Access,
+    ) -> Result<Option<Record>, ReadError> {
+        if let Some(record) = self.get_from_disk(&segment.info, key).await? {
+            return Ok(record);
+        }
+        if !Box::pin(self.check_filter(segment, key.position, access)).await? {
+            return Ok(None);
+        }
+        Box::pin(self.get_from_store(&segment.info, key, access)).await
+    }
+
+    /// Like [`Self::get_row_first`], and brings the filter into RAM if that displaces no other.
+    async fn get_from_oldest_run(
+        &self,
+        segment: &ListedSegment,
+        key: Key<'_>,
+        access: Access,
+    ) -> Result<Option<Record>, ReadError> {
+        let (source, family) = (&self.source, Family::from_position(key.position));
+        if let Some(filter) = segment.info.get_filter(family) {
+            source.request_bloom_filter(&segment.slot, segment.info.id, family, *filter);
+        } else if source.context.metadata_cache.has_free_space() {
+            let index = segment.info.find_partition(key.position);
+            Box::pin(source.load_cached_partition(&segment.info, index, true)).await;
+        }
+        self.get_row_first(segment, key, access).await
     }
 
     /// Returns what `segment` holds for `key`, if the SSD knows.
@@ -212,18 +208,6 @@ impl Tree {
             RowLookup::Overloaded => {
                 Err(ReadError::Unavailable("too many SSD reads are queued".into()))
             }
-        }
-    }
-
-    async fn get_from_segment(
-        &self,
-        segment: &SegmentInfo,
-        key: Key<'_>,
-        access: Access,
-    ) -> Result<Option<Record>, ReadError> {
-        match self.get_from_disk(segment, key).await? {
-            Some(record) => Ok(record),
-            None => Box::pin(self.get_from_store(segment, key, access)).await,
         }
     }
 

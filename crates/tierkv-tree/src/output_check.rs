@@ -2,7 +2,7 @@
 //! last, so they cannot reveal a fault of memory, of a codec or of the builder.
 
 use bytes::Bytes;
-use tierkv_format::segment::{BlockRecords, Partition, decode_block};
+use tierkv_format::segment::{BlockRecords, FilterCheck, Partition, decode_block};
 use tierkv_format::{FormatError, RecordRef, SegmentInfo};
 use tierkv_runtime::yield_if_due;
 use xxhash_rust::xxh3::xxh3_64;
@@ -31,6 +31,7 @@ pub(crate) async fn verify_segment(
 ) -> Result<Vec<Bytes>, FormatError> {
     tierkv_format::run_index::validate_segments(std::slice::from_ref(segment))?;
     let (mut blocks, mut digest) = (Vec::new(), RecordDigest::default());
+    let mut filter_check = FilterCheck::new(segment, bytes);
     for partition_index in 0..segment.partitions.len() {
         let offset = segment.get_metadata_range(partition_index).start;
         let partition = Partition::decode(segment, partition_index, &bytes[offset as usize..])?;
@@ -43,6 +44,7 @@ pub(crate) async fn verify_segment(
                 if !extent.positions.contains(&position) || !partition.may_contain(position) {
                     return Err(FormatError::Malformed("the filter or index"));
                 }
+                filter_check.iter_mut().for_each(|check| check.add_position(position));
                 digest.add_record(record);
             }
             yield_if_due(block.len()).await;
@@ -51,6 +53,9 @@ pub(crate) async fn verify_segment(
     }
     if digest != expected || digest.record_count != segment.summary.record_count {
         return Err(FormatError::ChecksumMismatch("the record set"));
+    }
+    while filter_check.as_mut().map_or(Ok(false), FilterCheck::check_page)? {
+        yield_if_due(8 << 10).await;
     }
     Ok(blocks)
 }

@@ -152,7 +152,7 @@ impl PartitionRead {
         let (blocks, lost) = self.read_blocks(block_indexes).await?;
         let mut chunk = Chunk { segment: self.segment.id, byte_count, blocks, damage: Vec::new() };
         if let (Some(first), Some(last)) = (lost.first(), lost.last()) {
-            self.recover_records(&mut chunk, &lost, *first.start()..=*last.end()).await;
+            self.recover_records(&mut chunk, &lost, *first.start()..=*last.end()).await?;
         }
         Ok(chunk)
     }
@@ -197,7 +197,7 @@ impl PartitionRead {
         chunk: &mut Chunk,
         lost: &[RangeInclusive<Position>],
         hull: RangeInclusive<Position>,
-    ) {
+    ) -> Result<(), ReadError> {
         let (id, source) = (self.segment.id, &self.source);
         let disk_cache = &source.context.disk_cache;
         let (rows, is_complete) = disk_cache.read_rows(source.namespace, id, hull.clone()).await;
@@ -209,9 +209,12 @@ impl PartitionRead {
             record_probe("tree.damage_recovered_from_cache");
         } else {
             record_probe("tree.damage_found_by_reader");
-            let filter = self.partition.as_ref().map(|partition| partition.get_filter().clone());
+            let filter = source
+                .load_damage_filter(&self.segment, self.partition.as_deref(), self.access)
+                .await?;
             chunk.damage.extend(DamagedRange::for_table(hull, id, filter).clip(&self.positions));
         }
+        Ok(())
     }
 }
 

@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock};
 
+use tierkv_cache::FilterSlot;
 use tierkv_format::run_index::validate_segments;
 use tierkv_format::segment::RecordSummary;
 use tierkv_format::{
@@ -31,10 +32,35 @@ pub(crate) fn describe_object(segment: &SegmentInfo) -> ObjectInfo {
     ObjectInfo { id: segment.id, length: segment.length, checksum: segment.checksum }
 }
 
-/// Consecutive segments of a run. Their list stays in memory once loaded: about 2 MB per TB.
+/// A segment as a lookup sees it. The positions are copied, so that a search reads only these entries.
+pub(crate) struct ListedSegment {
+    first_position: Position,
+    last_position: Position,
+    pub slot: Arc<FilterSlot>,
+    pub info: Arc<SegmentInfo>,
+}
+
+struct SegmentList {
+    infos: Vec<Arc<SegmentInfo>>,
+    entries: Box<[ListedSegment]>,
+}
+
+impl SegmentList {
+    fn new(source: &Source, infos: Vec<Arc<SegmentInfo>>) -> Self {
+        let create_entry = |info: &Arc<SegmentInfo>| ListedSegment {
+            first_position: info.first_position,
+            last_position: info.last_position,
+            slot: source.get_filter_slot(info.id),
+            info: info.clone(),
+        };
+        Self { entries: infos.iter().map(create_entry).collect(), infos }
+    }
+}
+
+/// Consecutive segments of a run. Their list stays in memory once loaded: about 10 MB per TB.
 pub(crate) struct Part {
     pub info: RunPart,
-    segments: OnceLock<Vec<Arc<SegmentInfo>>>,
+    segments: OnceLock<SegmentList>,
 }
 
 impl Part {
@@ -42,8 +68,12 @@ impl Part {
         Arc::new(Self { info, segments: OnceLock::new() })
     }
 
-    pub fn with_segments(info: RunPart, segments: Vec<Arc<SegmentInfo>>) -> Arc<Self> {
-        Arc::new(Self { info, segments: segments.into() })
+    pub fn with_segments(
+        source: &Source,
+        info: RunPart,
+        segments: Vec<Arc<SegmentInfo>>,
+    ) -> Arc<Self> {
+        Arc::new(Self { info, segments: SegmentList::new(source, segments).into() })
     }
 
     pub fn get_positions(&self) -> RangeInclusive<Position> {
@@ -62,7 +92,15 @@ impl Part {
 
     #[inline]
     pub fn get_loaded_segments(&self) -> Option<&[Arc<SegmentInfo>]> {
-        self.segments.get().map(Vec::as_slice)
+        self.segments.get().map(|list| &list.infos[..])
+    }
+
+    /// Returns the segment whose range includes `position`, or `None` if the list is not loaded.
+    #[inline]
+    pub fn find_listed_segment(&self, position: Position) -> Option<Option<&ListedSegment>> {
+        let entries = &self.segments.get()?.entries;
+        let entry = entries.get(entries.partition_point(|entry| entry.last_position < position));
+        Some(entry.filter(|entry| entry.first_position <= position))
     }
 
     pub async fn load_segments(
@@ -74,7 +112,8 @@ impl Part {
             return Ok(segments);
         }
         let segments = self.fetch_segments(source, access).await?;
-        Ok(self.segments.get_or_init(|| segments.into_iter().map(Arc::new).collect()))
+        let create_list = || SegmentList::new(source, segments.into_iter().map(Arc::new).collect());
+        Ok(&self.segments.get_or_init(create_list).infos)
     }
 
     async fn fetch_segments(
@@ -179,6 +218,13 @@ impl Run {
     #[inline]
     pub fn get_parts_from(&self, position: Position) -> &[Arc<Part>] {
         &self.parts[self.parts.partition_point(|part| part.info.last_position < position)..]
+    }
+
+    /// Returns the part whose range includes `position`, if this run counts there.
+    #[inline]
+    pub fn find_part(&self, position: Position) -> Option<&Arc<Part>> {
+        let part = self.get_parts_from(position).first()?;
+        (self.first_position.max(part.info.first_position) <= position).then_some(part)
     }
 
     /// Returns this run without the positions below `position`.

@@ -1,12 +1,12 @@
 //! Verified reads of one namespace's table objects, through the caches.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tierkv_cache::MetadataKey;
+use tierkv_cache::{FilterDemand, MetadataKey};
 use tierkv_format::segment::{Partition, is_frame_intact};
 use tierkv_format::{FormatError, NamespaceId, ObjectInfo, SegmentId, SegmentInfo, SegmentKind};
 use tierkv_runtime::instrument::record_probe;
@@ -44,6 +44,7 @@ pub(crate) struct Source {
     pub namespace: NamespaceId,
     pub suspects: Mutex<Suspects>,
     pub suspect_added: Notify,
+    pub filter_demand: OnceLock<Mutex<FilterDemand>>,
     pub withdrawal_count: AtomicU64,
     /// Another node owns the namespace, and may delete any object.
     pub is_unpinned: AtomicBool,
@@ -57,6 +58,7 @@ impl Source {
         Self {
             suspects: Suspects::new(context.store.get_damage_confirmation_time()).into(),
             suspect_added: Notify::new(),
+            filter_demand: OnceLock::new(),
             withdrawal_count: AtomicU64::new(0),
             context,
             namespace,
@@ -127,7 +129,7 @@ impl Source {
     }
 
     /// Reads metadata from the SSD, or else from the store.
-    async fn load_metadata(
+    pub async fn load_metadata(
         &self,
         id: SegmentId,
         range: Range<u64>,
@@ -188,24 +190,6 @@ impl Source {
             );
         }
         Ok(partition)
-    }
-
-    /// Puts all partitions of `segment` on the SSD, and in RAM if `fills_ram`. `frames` are the
-    /// verified bytes from the end of its data blocks on.
-    pub fn cache_partitions(
-        &self,
-        segment: &SegmentInfo,
-        frames: &[u8],
-        fills_ram: bool,
-    ) -> Result<(), ReadError> {
-        for index in 0..segment.partitions.len() {
-            let Range { start, end } = segment.get_metadata_range(index);
-            let frame = &frames
-                [(start - segment.data_length) as usize..(end - segment.data_length) as usize];
-            self.decode_partition(segment, index, frame, fills_ram)?;
-            self.cache_metadata(segment.id, start, frame);
-        }
-        Ok(())
     }
 
     pub async fn load_partition(

@@ -41,6 +41,8 @@ define_statistics! {
     false_positive_fetches_total,
     /// Filters and indexes read from the object store.
     metadata_fetches_total,
+    /// Filter pages that lookups read from the SSD.
+    filter_page_reads_total,
     flushes_total,
     flush_written_bytes_total,
     compaction_steps_total,

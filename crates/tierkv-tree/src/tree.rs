@@ -11,6 +11,7 @@ use tierkv_format::{
 use crate::context::TreeContext;
 use crate::error::ReadError;
 use crate::heat::HeatSummaries;
+use crate::probe::find_latest_request_id_ms;
 use crate::run::Run;
 use crate::source::{Access, Source};
 use crate::statistics::TreeShape;
@@ -24,6 +25,7 @@ pub struct Tree {
     /// Newest first.
     pub(crate) runs: Vec<Arc<Run>>,
     pub(crate) cleared_through_batch: Option<u64>,
+    pub(crate) latest_request_id_ms: Option<u64>,
     pub(crate) heat: Arc<HeatSummaries>,
 }
 
@@ -34,9 +36,11 @@ impl Tree {
         namespace: NamespaceId,
         manifest: TreeManifest,
     ) -> Arc<Self> {
+        let runs: Vec<_> = manifest.runs.into_iter().map(Run::from_info).map(Arc::new).collect();
         Arc::new(Self {
             source: Arc::new(Source::new(context, namespace)),
-            runs: manifest.runs.into_iter().map(Run::from_info).map(Arc::new).collect(),
+            latest_request_id_ms: find_latest_request_id_ms(&runs),
+            runs,
             cleared_through_batch: manifest.cleared_through_batch,
             heat: Arc::new(HeatSummaries::new(manifest.heat_summaries)),
         })

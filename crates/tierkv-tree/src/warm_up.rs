@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use tierkv_cache::MAX_HEAT;
 use tierkv_format::key::get_table_hash;
-use tierkv_format::segment::{BlockRecords, Partition, are_frames_intact};
+use tierkv_format::segment::BlockRecords;
 use tierkv_format::{Position, SegmentId, SegmentInfo};
 use tierkv_runtime::Placement;
 use tokio::time::Instant;
@@ -244,32 +244,11 @@ impl WarmUp {
         self: Arc<Self>,
         Target { segment, .. }: Target,
     ) -> Result<(), ReadError> {
-        let (source, is_owner) = (&self.tree.source, self.step_end.is_some());
-        let (context, count) = (&source.context, segment.partitions.len());
-        let mut is_cached = true;
-        // A standby stores all partitions or none, so the last one stands for all.
-        for index in if is_owner { 0 } else { count - 1 }..count {
-            let key = source.get_partition_key(&segment, index);
-            if is_owner && context.metadata_cache.get_shared::<Partition>(key).is_some() {
-                continue;
-            }
-            let offset = segment.get_metadata_range(index).start;
-            let frame = context.disk_cache.get_metadata(source.namespace, segment.id, offset).await;
-            is_cached &= frame.is_some_and(|frame| {
-                source.decode_partition(&segment, index, &frame, is_owner).is_ok()
-            });
+        let is_owner = self.step_end.is_some();
+        if is_owner {
+            self.tree.register_filter_demand();
         }
-        if is_cached || (!is_owner && context.disk_cache.get_warmup_bytes(source.namespace) == 0) {
-            return Ok(());
-        }
-        let range = segment.data_length..segment.get_metadata_range(count - 1).end;
-        let verify = |bytes: &[u8]| are_frames_intact(segment.id, range.start, bytes);
-        let frames = source.fetch(segment.id, range.clone(), Access::WARM_UP, verify).await?;
-        context.counters.warm_up_fetched_bytes_total.add(frames.len() as u64);
-        source.cache_partitions(&segment, &frames, is_owner)?;
-        // Keeps the cache's insert buffer from overflowing.
-        context.disk_cache.flush().await;
-        Ok(())
+        self.tree.source.warm_metadata(&segment, is_owner).await
     }
 
     async fn load_rows(self: Arc<Self>, target: Target) -> Result<(), ReadError> {

@@ -152,7 +152,7 @@ impl Uploader {
                 info.index_copies = futures::future::try_join_all(uploads).await?;
                 self.source.cache_metadata(info.index_copies[0].id, 0, &bytes);
             }
-            parts.push(Part::with_segments(info, segments.to_vec()));
+            parts.push(Part::with_segments(&self.source, info, segments.to_vec()));
         }
         Ok(parts)
     }
@@ -243,6 +243,7 @@ impl RunWriter {
             block_bytes: config.block_bytes,
             compression: if is_large { config.compression } else { Compression::None },
             filter_bits: choose_filter_bits(run_size.record_bytes, run_size.older_bytes),
+            has_paged_filters: uploader.source.context.has_paged_filters(),
             partition_key_count: config.partition_key_count,
             capacity_bytes: capacity_bytes + capacity_bytes / 16,
         };

@@ -1,14 +1,16 @@
 //! The RAM cache of decoded filters and indexes.
 
 use std::any::Any;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ptr::{self, NonNull};
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tierkv_format::key::get_table_hash;
 use tierkv_format::{NamespaceId, SegmentId};
 use tierkv_runtime::{Env, Task};
 
+use super::filter_pool::FilterPool;
 use super::reclaim::Guard;
 use super::shard::Entry;
 use super::table::{RamStatistics, Table};
@@ -29,14 +31,33 @@ impl MetadataKey {
     }
 }
 
+/// The entries that are not freed yet, so that a segment's entries are found without a scan.
+#[derive(Default)]
+struct EntryIndex {
+    /// A replaced entry and its successor have the same key.
+    counts: BTreeMap<MetadataKey, usize>,
+    charged_bytes: usize,
+}
+
 struct Metadata {
     key: MetadataKey,
     charged_bytes: usize,
     value: Arc<dyn Any + Send + Sync>,
+    index: Arc<Mutex<EntryIndex>>,
+}
+
+impl Drop for Metadata {
+    fn drop(&mut self) {
+        let mut index = self.index.lock();
+        index.charged_bytes -= self.charged_bytes;
+        if let Some(count @ 2..) = index.counts.remove(&self.key) {
+            index.counts.insert(self.key, count - 1);
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
-struct MetadataPointer(NonNull<Metadata>);
+pub(super) struct MetadataPointer(NonNull<Metadata>);
 
 // SAFETY: `Metadata` is `Send` and `Sync`.
 unsafe impl Send for MetadataPointer {}
@@ -82,8 +103,11 @@ impl Entry for MetadataPointer {
     }
 }
 
-/// A scan-resistant cache of immutable values of any type.
+/// A scan-resistant cache of immutable values of any type. It shares its capacity with the Bloom
+/// filters, which take precedence.
 pub struct MetadataCache {
+    index: Arc<Mutex<EntryIndex>>,
+    filter_pool: Arc<FilterPool>,
     table: Arc<Table<MetadataPointer>>,
     _reclaim_task: Task<()>,
 }
@@ -91,7 +115,17 @@ pub struct MetadataCache {
 impl MetadataCache {
     pub fn new(env: &Env, capacity_bytes: usize) -> Arc<Self> {
         let (table, _reclaim_task) = Table::start(env, capacity_bytes);
-        Arc::new(Self { table, _reclaim_task })
+        let filter_pool = FilterPool::new(table.clone(), capacity_bytes);
+        Arc::new(Self { index: Arc::default(), filter_pool, table, _reclaim_task })
+    }
+
+    pub fn get_filter_pool(&self) -> &Arc<FilterPool> {
+        &self.filter_pool
+    }
+
+    /// Returns whether an insert is unlikely to evict another entry.
+    pub fn has_free_space(&self) -> bool {
+        self.index.lock().charged_bytes < self.table.get_capacity_bytes() / 4 * 3
     }
 
     #[inline]
@@ -121,42 +155,52 @@ impl MetadataCache {
     pub fn insert<T: Any + Send + Sync>(&self, key: MetadataKey, value: Arc<T>, heap_bytes: usize) {
         let charged_bytes = heap_bytes + size_of::<Metadata>() + size_of::<(T, [usize; 2])>();
         if self.table.can_admit(charged_bytes) {
-            let metadata = Box::leak(Box::new(Metadata { key, charged_bytes, value }));
+            {
+                let mut index = self.index.lock();
+                index.charged_bytes += charged_bytes;
+                *index.counts.entry(key).or_default() += 1;
+            }
+            let index = self.index.clone();
+            let metadata = Box::leak(Box::new(Metadata { key, charged_bytes, value, index }));
             self.table.insert(MetadataPointer(metadata.into()), |entry| entry.get().key == key);
         }
     }
 
-    /// Removes all entries of `segments`. It scans the table, so pass many segments at once.
+    /// Removes the entries of the segments from `first` to `last` that `is_removed` accepts.
+    fn remove_entries(
+        &self,
+        namespace: NamespaceId,
+        (first, last): (SegmentId, SegmentId),
+        is_removed: impl Fn(&SegmentId) -> bool,
+    ) {
+        let range = MetadataKey { namespace, segment: first, offset: 0 }..=MetadataKey {
+            namespace,
+            segment: last,
+            offset: u64::MAX,
+        };
+        let keys: Vec<_> = self.index.lock().counts.range(range).map(|(key, _)| *key).collect();
+        for key in keys.into_iter().filter(|key| is_removed(&key.segment)) {
+            self.table.replace(key.get_hash(), |entry| entry.get().key == key, || None);
+        }
+    }
+
     pub fn remove_segments(&self, namespace: NamespaceId, segments: &[SegmentId]) {
-        let mut is_removed_group = [false; 256];
-        segments.iter().for_each(|id| is_removed_group[usize::from(id.random as u8)] = true);
-        let segments: BTreeSet<_> = segments.iter().collect();
-        self.table.purge(
-            |group| is_removed_group[usize::from(group)],
-            |entry| {
-                let key = entry.get().key;
-                key.namespace == namespace && segments.contains(&key.segment)
-            },
-        );
+        segments.iter().for_each(|id| self.remove_entries(namespace, (*id, *id), |_| true));
     }
 
     /// Removes the entries of all segments of `namespace` that are not in `live`.
     pub fn retain_segments(&self, namespace: NamespaceId, live: &BTreeSet<SegmentId>) {
-        self.table.purge(
-            |_| true,
-            |entry| {
-                let key = entry.get().key;
-                key.namespace == namespace && !live.contains(&key.segment)
-            },
-        );
+        let all_ids = (SegmentId::default(), SegmentId { epoch: u64::MAX, random: u64::MAX });
+        self.remove_entries(namespace, all_ids, |id| !live.contains(id));
     }
 
-    /// Changes the capacity, and evicts entries at once if it shrinks.
-    pub fn set_capacity(&self, capacity_bytes: usize) {
-        self.table.set_capacity(capacity_bytes);
-    }
-
+    /// The entries and their size include the Bloom filters.
     pub fn get_statistics(&self) -> RamStatistics {
-        self.table.get_statistics()
+        let (filter_count, filter_bytes) = self.filter_pool.get_usage();
+        let mut statistics = self.table.get_statistics();
+        statistics.capacity_bytes = self.filter_pool.get_capacity_bytes();
+        statistics.entries += filter_count;
+        statistics.used_bytes += filter_bytes;
+        statistics
     }
 }

@@ -1,6 +1,9 @@
 //! The RAM tier: the indexes of row versions and the metadata cache, both with lock-free readers.
 
+mod bloom;
 mod buckets;
+mod filter_budget;
+mod filter_pool;
 mod metadata_cache;
 mod reclaim;
 mod row_cache;
@@ -16,7 +19,10 @@ mod usage;
 mod version;
 mod version_table;
 
+pub use bloom::BloomProbe;
 pub use buckets::prefetch_line;
+pub use filter_budget::PositionCounts;
+pub use filter_pool::{FilterDemand, FilterSlot};
 pub use metadata_cache::{MetadataCache, MetadataKey};
 pub use reclaim::Guard;
 pub use row_cache::RowCache;

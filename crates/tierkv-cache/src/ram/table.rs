@@ -79,6 +79,15 @@ impl<E: Entry> Table<E> {
     }
 
     #[inline]
+    pub fn get_reclaimer(&self) -> &Reclaimer {
+        &self.reclaimer
+    }
+
+    pub fn get_capacity_bytes(&self) -> usize {
+        self.capacity_bytes.load(Relaxed)
+    }
+
+    #[inline]
     fn get_shard_index(&self, hash: u64) -> usize {
         (hash >> 48) as usize & (self.published_buckets.len() - 1)
     }

@@ -352,6 +352,26 @@ impl CacheFile {
         read_block(location).await
     }
 
+    /// Returns `range` of the newest copy of a metadata block, without verifying it.
+    pub async fn find_metadata_range(
+        &self,
+        device: &Device,
+        offset: u64,
+        range: Range<usize>,
+    ) -> io::Result<Option<Bytes>> {
+        /// The frame's header, the tag and the offset.
+        const PREFIX_BYTES: usize = super::encoding::FRAME_HEADER_BYTES + 9;
+        let location = self.load_log(device).await?.lock().metadata.get(&offset).copied();
+        let Some(location) = location.or_else(|| self.metadata.get(&offset).copied()) else {
+            return Ok(None);
+        };
+        let file_offset = location.offset + (PREFIX_BYTES + range.start) as u64;
+        let start = (file_offset % PAGE_SIZE) as usize;
+        let page_count = (start + range.len()).div_ceil(PAGE_BYTES);
+        let pages = device.read_pages(&*self.handle, file_offset / PAGE_SIZE, page_count).await?;
+        Ok(pages.get(start..start + range.len()).map(Bytes::copy_from_slice))
+    }
+
     /// Returns the offsets of the metadata blocks, including those of a loaded log.
     pub fn list_metadata_offsets(&self) -> Vec<u64> {
         let mut offsets: Vec<_> = self.metadata.keys().copied().collect();

@@ -180,6 +180,25 @@ impl DiskCache {
         block
     }
 
+    /// Returns `range` of a metadata block with one small read. The caller must verify the bytes.
+    pub async fn get_metadata_range(
+        &self,
+        namespace: NamespaceId,
+        id: SegmentId,
+        offset: u64,
+        range: std::ops::Range<usize>,
+    ) -> Option<Bytes> {
+        let (Shared { device, .. }, segment) = self.find_segment(namespace, id)?;
+        if let Some(block) = segment.find_pending_metadata(offset) {
+            return Some(block.slice_ref(block.get(range)?));
+        }
+        let lookup = pin!(async {
+            let Some(file) = segment.load_file(device).await? else { return Ok(None) };
+            file.find_metadata_range(device, offset, range).await
+        });
+        device.run_lookup(lookup).await.ok()?
+    }
+
     fn insert_item(&self, namespace: NamespaceId, id: SegmentId, item: Item<'_>) {
         let Some(shared) = self.get_shared() else { return };
         let mut body = Vec::with_capacity(item.get_encoded_length());

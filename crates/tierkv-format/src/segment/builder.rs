@@ -3,10 +3,13 @@
 use bytes::Bytes;
 
 use super::block::{BlockCompressor, Compression};
-use super::filter::MAX_FILTER_BITS;
+use super::filter::{MAX_FILTER_BITS, OLDEST_FILTER_BITS};
 use super::frame::{HEADER_BYTES, KIND_PARTITION, finish_frame, start_frame};
-use super::info::{PartitionInfo, RecordSummary, SEGMENT_VERSION, SegmentInfo};
+use super::info::{
+    PAGED_SEGMENT_VERSION, PartitionInfo, RecordSummary, SEGMENT_VERSION, SegmentInfo,
+};
 use super::log_metadata::LogMetadata;
+use super::paged_filter::FilterEncoder;
 use super::partition::{BlockEntry, Partition};
 use crate::id::SegmentId;
 use crate::key::Position;
@@ -24,6 +27,8 @@ pub struct SegmentOptions {
     pub compression: Compression,
     /// The fingerprint width, up to [`MAX_FILTER_BITS`]. Zero omits the filters and indexes.
     pub filter_bits: u8,
+    /// Writes version 2, whose wider fingerprints follow from `filter_bits`.
+    pub has_paged_filters: bool,
     /// The target number of keys that share a filter and an index.
     pub partition_key_count: usize,
     /// The initial capacity of the output buffer.
@@ -36,6 +41,7 @@ impl SegmentOptions {
         block_bytes: 32 << 10,
         compression: Compression::None,
         filter_bits: 0,
+        has_paged_filters: false,
         partition_key_count: 64 << 10,
         capacity_bytes: 0,
     };
@@ -55,6 +61,7 @@ pub struct SegmentBuilder {
     positions: Vec<Position>,
     blocks: Vec<BlockEntry>,
     partitions: Vec<PartitionInfo>,
+    filter_encoder: Option<FilterEncoder>,
     /// The offset of the last record. Its block is still open.
     last_record_offset: usize,
     summary: RecordSummary,
@@ -71,6 +78,7 @@ impl SegmentBuilder {
             positions: Vec::new(),
             blocks: Vec::new(),
             partitions: Vec::new(),
+            filter_encoder: None,
             last_record_offset: 0,
             summary: RecordSummary::default(),
             compressor: BlockCompressor::default(),
@@ -138,7 +146,7 @@ impl SegmentBuilder {
         });
     }
 
-    /// Appends the filter and index of the next partition, and returns its number of keys, or `None`
+    /// Appends the next partition or filter page, and returns its number of keys, or `None`
     /// if none is left. Calling it divides the work of [`Self::finish`]. No record may follow.
     ///
     /// Partitions have equal sizes: a small last filter would waste memory.
@@ -147,9 +155,11 @@ impl SegmentBuilder {
         let target_count = self.options.partition_key_count.max(1);
         let partition_count = ((self.positions.len() + target_count / 2) / target_count).max(1);
         let mut groups = self.blocks.chunks(self.blocks.len().div_ceil(partition_count).max(1));
-        let blocks = groups.nth(self.partitions.len()).filter(|_| self.options.filter_bits > 0)?;
+        let blocks = groups.nth(self.partitions.len()).filter(|_| self.options.filter_bits > 0);
+        let Some(blocks) = blocks else { return self.append_filter_page() };
         let offset = start_frame(&mut self.bytes);
-        Partition::encode(&mut self.bytes, blocks, &self.positions, self.options.filter_bits);
+        let filter_bits = if self.options.has_paged_filters { 0 } else { self.options.filter_bits };
+        Partition::encode(&mut self.bytes, blocks, &self.positions, filter_bits);
         finish_frame(self.id, &mut self.bytes, offset, KIND_PARTITION);
         let last = &blocks[blocks.len() - 1];
         self.partitions.push(PartitionInfo {
@@ -158,6 +168,16 @@ impl SegmentBuilder {
             metadata_end: self.bytes.len() as u64,
         });
         Some(last.position_indexes.end - blocks[0].position_indexes.start)
+    }
+
+    fn append_filter_page(&mut self) -> Option<usize> {
+        if self.options.has_paged_filters && self.filter_encoder.is_none() {
+            let size_rank = self.options.filter_bits.saturating_sub(OLDEST_FILTER_BITS);
+            let offset = self.bytes.len() as u64;
+            self.filter_encoder =
+                Some(FilterEncoder::new(self.id, offset, &self.positions, size_rank));
+        }
+        self.filter_encoder.as_mut()?.encode_step(&mut self.bytes, &self.positions)
     }
 
     pub fn finish(self) -> (Bytes, SegmentInfo) {
@@ -183,6 +203,10 @@ impl SegmentBuilder {
         if self.options.filter_bits > 0 {
             info.summary = self.summary;
             info.partitions = self.partitions;
+        }
+        if let Some(encoder) = self.filter_encoder {
+            [info.key_filter, info.request_filter] = encoder.filters;
+            info.version = PAGED_SEGMENT_VERSION;
         }
         if let Some(metadata) = log_metadata {
             metadata.append_frame(self.id, &mut self.bytes);

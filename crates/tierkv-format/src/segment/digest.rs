@@ -3,6 +3,7 @@
 use bytes::Bytes;
 
 use super::filter::Filter;
+use super::paged_filter::FilterCopy;
 use crate::envelope::Envelope;
 use crate::error::FormatError;
 use crate::key::Position;
@@ -35,9 +36,10 @@ impl PositionDigest {
 /// The positions that a damaged object may have held, with no false negatives.
 #[derive(Clone, PartialEq)]
 pub struct DamageFilter {
-    /// Beside `sorted_digest` it passes every position, for readers that know no digests.
+    /// Beside another field it passes every position, for readers that know only this one.
     filter: Filter,
     sorted_digest: Option<PositionDigest>,
+    pages: Option<FilterCopy>,
 }
 
 #[derive(prost::Message)]
@@ -46,21 +48,32 @@ struct StoredDamageFilter {
     filter: Bytes,
     #[prost(message, optional, tag = "2")]
     sorted_digest: Option<PositionDigest>,
+    #[prost(message, optional, tag = "3")]
+    pages: Option<FilterCopy>,
 }
 
 impl From<Filter> for DamageFilter {
     fn from(filter: Filter) -> Self {
-        Self { filter, sorted_digest: None }
+        Self { filter, sorted_digest: None, pages: None }
     }
+}
+
+fn create_passing_filter() -> DamageFilter {
+    let mut encoded = Vec::new();
+    Filter::encode(&mut encoded, &[], 0);
+    Filter::decode(&mut encoded.into()).expect("the filter was just encoded").into()
 }
 
 impl From<PositionDigest> for DamageFilter {
     fn from(mut digest: PositionDigest) -> Self {
         digest.hashes.sort_unstable();
-        let mut encoded = Vec::new();
-        Filter::encode(&mut encoded, &[], 0);
-        let filter = Filter::decode(&mut encoded.into()).expect("the filter was just encoded");
-        Self { filter, sorted_digest: Some(digest) }
+        Self { sorted_digest: Some(digest), ..create_passing_filter() }
+    }
+}
+
+impl From<FilterCopy> for DamageFilter {
+    fn from(pages: FilterCopy) -> Self {
+        Self { pages: Some(pages), ..create_passing_filter() }
     }
 }
 
@@ -68,21 +81,28 @@ impl DamageFilter {
     /// Encodes the filter as an object of its own, which outlives a damaged segment.
     pub fn to_bytes(&self) -> Bytes {
         let (filter, sorted_digest) = (self.filter.get_encoded(), self.sorted_digest.clone());
-        FILTER_OBJECT.encode(&StoredDamageFilter { filter, sorted_digest })
+        FILTER_OBJECT.encode(&StoredDamageFilter {
+            filter,
+            sorted_digest,
+            pages: self.pages.clone(),
+        })
     }
 
     pub fn from_bytes(bytes: &Bytes) -> Result<Self, FormatError> {
-        let StoredDamageFilter { mut filter, sorted_digest } = FILTER_OBJECT.decode(bytes)?;
+        let StoredDamageFilter { mut filter, sorted_digest, pages } =
+            FILTER_OBJECT.decode(bytes)?;
         if sorted_digest.as_ref().is_some_and(|digest| !digest.hashes.is_sorted()) {
             return Err(FormatError::Malformed(FILTER_OBJECT.name));
         }
-        Ok(Self { filter: Filter::decode(&mut filter)?, sorted_digest })
+        Ok(Self { filter: Filter::decode(&mut filter)?, sorted_digest, pages })
     }
 
     pub fn may_contain(&self, position: Position) -> bool {
         let has_hash =
             |digest: &PositionDigest| digest.hashes.binary_search(&hash_position(position)).is_ok();
-        self.filter.may_contain(position) && self.sorted_digest.as_ref().is_none_or(has_hash)
+        self.filter.may_contain(position)
+            && self.sorted_digest.as_ref().is_none_or(has_hash)
+            && self.pages.as_ref().is_none_or(|pages| pages.may_contain(position))
     }
 }
 

@@ -1,7 +1,5 @@
-//! A 3-wise binary fuse filter (Graf and Lemire, 2022) with fingerprints of 1 to 16 bits.
-//!
-//! Library implementations offer 8 or 16 bits only. Two 8-bit runs already exceed the budget for
-//! false positives, and 16-bit runs exceed the budget for memory; see `journal/segment-format.md`.
+//! The filter of a version 1 partition: a 3-wise binary fuse filter (Graf and Lemire, 2022) with
+//! fingerprints of up to 16 bits.
 
 use bytes::{Buf, BufMut, Bytes};
 
@@ -10,7 +8,17 @@ use crate::error::FormatError;
 use crate::key::Position;
 
 pub const MAX_FILTER_BITS: u8 = 16;
+/// The width in the oldest run. A newer run adds its size rank.
+pub const OLDEST_FILTER_BITS: u8 = 8;
 const MAX_WINDOW_SHIFT: u8 = 18;
+
+/// A bijection (the SplitMix64 finalizer), so that distinct values have distinct hashes.
+#[inline]
+pub fn mix_bits(mut value: u64) -> u64 {
+    value = (value ^ value >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    value = (value ^ value >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    value ^ value >> 31
+}
 
 /// Maps a position to one cell in each of three consecutive windows of the fingerprint array.
 #[derive(Clone, Copy)]
@@ -36,14 +44,9 @@ impl Geometry {
         (self.window_count as usize + 2) << self.window_shift
     }
 
-    /// A bijection (the SplitMix64 finalizer), so that distinct positions have distinct hashes.
     #[inline]
     fn hash_position(self, position: Position) -> u64 {
-        let mut hash =
-            position.wrapping_add(u64::from(self.seed).wrapping_mul(0x9e37_79b9_7f4a_7c15));
-        hash = (hash ^ hash >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-        hash = (hash ^ hash >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
-        hash ^ hash >> 31
+        mix_bits(position.wrapping_add(u64::from(self.seed).wrapping_mul(0x9e37_79b9_7f4a_7c15)))
     }
 
     #[inline]

@@ -15,6 +15,7 @@ pub(super) const KIND_ZSTD_BLOCK: u8 = 2;
 pub(super) const KIND_PARTITION: u8 = 3;
 pub(super) const KIND_FOOTER: u8 = 4;
 pub(super) const KIND_LOG_METADATA: u8 = 5;
+pub(super) const KIND_FILTER_PAGE: u8 = 6;
 
 /// A verified frame.
 pub(super) struct Frame<'a> {

@@ -7,6 +7,7 @@ use prost::Message;
 use serde::Serialize;
 
 use super::frame::{KIND_FOOTER, are_frames_intact, finish_frame, parse_frame, start_frame};
+use super::paged_filter::{Family, FilterInfo};
 use crate::checksum::compute_checksum;
 use crate::error::FormatError;
 use crate::id::SegmentId;
@@ -16,6 +17,8 @@ use crate::record::{RecordKind, RecordRef, Retention};
 use crate::request::RequestRecord;
 
 pub const SEGMENT_VERSION: u32 = 1;
+/// The version of a table segment whose filters are pages, apart from its partitions.
+pub(super) const PAGED_SEGMENT_VERSION: u32 = 2;
 const MAGIC: [u8; 4] = *b"TKVS";
 /// The footer's offset, the version and the magic number.
 const TRAILER_BYTES: usize = 16;
@@ -57,6 +60,9 @@ pub struct RecordSummary {
     /// The earliest time of a ledger entry that is subject to retention.
     #[prost(uint64, optional, tag = "40")]
     pub earliest_deletion_ms: Option<u64>,
+    /// The latest time that a request ID carries. Release 0.1.0 neither writes nor keeps it.
+    #[prost(uint64, optional, tag = "8")]
+    pub latest_request_id_ms: Option<u64>,
 }
 
 #[inline]
@@ -83,6 +89,7 @@ impl RecordSummary {
             && let Ok(request) = RequestRecord::parse(record.get_value())
         {
             lower_time(&mut self.earliest_request_id_ms, request.id_time_ms);
+            self.latest_request_id_ms = self.latest_request_id_ms.max(request.id_time_ms);
             lower_time(
                 &mut self.earliest_reply_ms,
                 request.outcome.map(|_| request.recorded_at_ms),
@@ -105,8 +112,15 @@ impl RecordSummary {
         .all(|quantity| *quantity <= MAX_QUANTITY)
     }
 
+    /// Returns an upper bound of the times that the request IDs carry, if any carries one.
+    pub fn get_request_id_limit_ms(&self) -> Option<u64> {
+        self.latest_request_id_ms.or(self.earliest_request_id_ms.and(Some(u64::MAX)))
+    }
+
     /// Returns the summary of the records of both `self` and `other`.
     pub fn combine(mut self, other: Self) -> Self {
+        self.latest_request_id_ms =
+            self.get_request_id_limit_ms().max(other.get_request_id_limit_ms());
         self.record_count = self.record_count.saturating_add(other.record_count);
         self.record_bytes = self.record_bytes.saturating_add(other.record_bytes);
         self.tombstone_count = self.tombstone_count.saturating_add(other.tombstone_count);
@@ -169,12 +183,17 @@ pub struct SegmentInfo {
     /// Empty for a log segment.
     #[prost(message, repeated, tag = "9")]
     pub partitions: Vec<PartitionInfo>,
+    /// In version 2, each filter is present if the segment has a record of its family.
+    #[prost(message, optional, tag = "10")]
+    pub key_filter: Option<FilterInfo>,
+    #[prost(message, optional, tag = "11")]
+    pub request_filter: Option<FilterInfo>,
 }
 
 impl SegmentInfo {
     pub fn check_version(&self) -> Result<(), FormatError> {
         match self.version {
-            SEGMENT_VERSION => Ok(()),
+            SEGMENT_VERSION | PAGED_SEGMENT_VERSION => Ok(()),
             version => Err(FormatError::UnknownVersion { format: "segment", version }),
         }
     }
@@ -221,11 +240,49 @@ impl SegmentInfo {
         Extent { bytes: offset..partition.data_end, positions: position..=partition.last_position }
     }
 
+    #[inline]
+    pub fn has_paged_filters(&self) -> bool {
+        self.version == PAGED_SEGMENT_VERSION
+    }
+
+    #[inline]
+    pub fn get_filter(&self, family: Family) -> Option<&FilterInfo> {
+        match family {
+            Family::Key => self.key_filter.as_ref(),
+            Family::Request => self.request_filter.as_ref(),
+        }
+    }
+
+    /// Returns the paged filters in the order of their offsets.
+    pub fn list_filters(&self) -> impl Iterator<Item = (Family, &FilterInfo)> {
+        Family::ALL.into_iter().filter_map(|family| Some((family, self.get_filter(family)?)))
+    }
+
+    fn get_partitions_end(&self) -> u64 {
+        self.partitions.last().map_or(self.data_length, |last| last.metadata_end)
+    }
+
+    /// Returns the end offset of the partitions and filter pages.
+    pub fn get_metadata_end(&self) -> u64 {
+        self.list_filters()
+            .last()
+            .map_or(self.get_partitions_end(), |(_, last)| last.get_range().end)
+    }
+
+    /// Returns whether the filters suit the version, and directly follow the partitions.
+    fn has_valid_filters(&self) -> bool {
+        let end = self.list_filters().try_fold(self.get_partitions_end(), |offset, (_, filter)| {
+            (filter.offset == offset && filter.is_valid()).then(|| filter.get_range().end)
+        });
+        end.is_some_and(|end| end < self.length)
+            && self.has_paged_filters() == self.list_filters().next().is_some()
+    }
+
     /// Returns whether the partitions are nonempty, in order, and cover exactly the data blocks.
     pub(crate) fn is_valid_table(&self) -> bool {
         self.partitions.last().is_some_and(|last| {
             (last.last_position, last.data_end) == (self.last_position, self.data_length)
-                && last.metadata_end < self.length
+                && self.has_valid_filters()
                 && self.summary.is_within_limits(self.length)
         }) && (0..self.partitions.len()).all(|index| {
             let extent = self.get_partition_extent(index);

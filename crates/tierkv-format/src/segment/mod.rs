@@ -1,7 +1,7 @@
 //! Immutable files of sorted records: log and table segments. See `docs/formats/segment.md`.
 //!
-//! A segment is a sequence of checksummed frames: the data blocks, one frame of filter and index
-//! for each partition, and a footer. All records of one position are in one block.
+//! A segment is a sequence of checksummed frames: the data blocks, one frame for each partition,
+//! the filter pages, and a footer. All records of one position are in one block.
 
 mod block;
 mod builder;
@@ -11,6 +11,7 @@ mod frame;
 mod info;
 mod log_metadata;
 mod packed;
+mod paged_filter;
 mod partition;
 #[cfg(test)]
 mod tests;
@@ -21,10 +22,13 @@ pub use block::{
 pub use builder::{SegmentBuilder, SegmentOptions};
 use bytes::Bytes;
 pub use digest::{DamageFilter, PositionDigest};
-pub use filter::{Filter, MAX_FILTER_BITS};
+pub use filter::{Filter, MAX_FILTER_BITS, OLDEST_FILTER_BITS, mix_bits};
 pub use frame::{are_frames_intact, is_frame_intact};
 pub use info::{Extent, PartitionInfo, RecordSummary, SEGMENT_VERSION, SegmentInfo};
 pub use log_metadata::LogMetadata;
+pub use paged_filter::{
+    CodeSpace, Family, FilterCheck, FilterCopy, FilterInfo, FilterPage, MAX_SIZE_RANK,
+};
 pub use partition::Partition;
 
 use crate::error::FormatError;

@@ -33,7 +33,8 @@ pub struct Partition {
 }
 
 impl Partition {
-    /// Appends the payload for `blocks`, which index into the segment's distinct `positions`.
+    /// Appends the payload for `blocks`, which index into the segment's distinct `positions`. With
+    /// zero `filter_bits`, the filter is empty and passes every position.
     pub(super) fn encode(
         output: &mut Vec<u8>,
         blocks: &[BlockEntry],
@@ -42,7 +43,11 @@ impl Partition {
     ) {
         let (first, last) = (&blocks[0], &blocks[blocks.len() - 1]);
         let indexes = first.position_indexes.start..last.position_indexes.end;
-        Filter::encode(output, &positions[indexes], filter_bits);
+        Filter::encode(
+            output,
+            if filter_bits == 0 { &[] } else { &positions[indexes] },
+            filter_bits,
+        );
 
         let starts = blocks[1..].iter().map(|block| block.position_indexes.start);
         let differences = starts.clone().map(|index| positions[index - 1] ^ positions[index]);

@@ -48,6 +48,42 @@ fn decode_partitions(bytes: &Bytes, info: &SegmentInfo) -> Vec<Partition> {
         .collect()
 }
 
+fn probe_pages(bytes: &Bytes, info: &SegmentInfo, position: u64) -> Result<bool, FormatError> {
+    let filter = info.get_filter(Family::from_position(position)).unwrap();
+    let pages = slice_bytes(bytes, filter.get_range());
+    let page = FilterPage::decode_from_pages(ID, filter, filter.find_page(position), &pages)?;
+    Ok(page.may_contain(position))
+}
+
+const PAGED_TABLE: SegmentOptions =
+    SegmentOptions { filter_bits: 8, has_paged_filters: true, ..SegmentOptions::LOG };
+
+#[test]
+fn filter_pages_meet_their_size_and_false_positive_rate() {
+    // Request IDs have the narrowest fingerprints, so few probes suffice.
+    let records: Vec<_> = (1..=20_000u64)
+        .map(|index| Record::new_tombstone(Key { position: index, bytes: b"key" }))
+        .collect();
+    let (bytes, info) = build_segment(&records, PAGED_TABLE);
+    let bits_per_position = info.list_filters().map(|(_, filter)| filter.get_length() * 8 / 10_000);
+    assert_eq!(bits_per_position.collect::<Vec<_>>(), [21, 12]);
+    let absent_positions = (30_001..130_000).step_by(2);
+    let passed = absent_positions.filter(|position| probe_pages(&bytes, &info, *position).unwrap());
+    let passed_count = passed.count();
+    assert!((30..100).contains(&passed_count), "{passed_count} of 50,000 passed");
+}
+
+#[test]
+fn flipped_bit_of_a_filter_page_is_an_error() {
+    let records = create_records(60, 1);
+    let (bytes, info) = build_segment(&records, PAGED_TABLE);
+    for offset in info.key_filter.unwrap().get_range() {
+        let mut flipped = bytes.to_vec();
+        flipped[offset as usize] ^= 1 << (offset % 8);
+        assert!(probe_pages(&flipped.into(), &info, records[0].get_position()).is_err());
+    }
+}
+
 #[test]
 fn damage_at_any_offset_is_detected_and_confined_to_one_block() {
     let records = create_records(60, 20);
@@ -121,8 +157,8 @@ fn run_index_round_trips_and_refuses_overlap_and_unknown_versions() {
     assert_eq!(decode(segments.clone()).unwrap().segments, segments);
     assert!(decode(vec![segments[1].clone(), segments[0].clone()]).is_err());
     assert_eq!(
-        decode(vec![SegmentInfo { version: 2, ..segments[0].clone() }]),
-        Err(crate::FormatError::UnknownVersion { format: "segment", version: 2 })
+        decode(vec![SegmentInfo { version: 3, ..segments[0].clone() }]),
+        Err(crate::FormatError::UnknownVersion { format: "segment", version: 3 })
     );
 }
 
@@ -167,6 +203,7 @@ proptest! {
         block_bytes in 1..300usize,
         partition_key_count in 1..50usize,
         filter_bits in 1..=MAX_FILTER_BITS,
+        has_paged_filters: bool,
         compression in prop::sample::select(&CODECS[..]),
     ) {
         // A large shift makes positions collide.
@@ -176,7 +213,7 @@ proptest! {
             let key = Key { position: *position, bytes: &[*name] };
             Record::new(key, RecordKind::String, Expiry::NEVER, &value.repeat(3))
         }).collect();
-        let options = SegmentOptions { block_bytes, compression, filter_bits, partition_key_count, capacity_bytes: 0 };
+        let options = SegmentOptions { block_bytes, compression, filter_bits, has_paged_filters, partition_key_count, capacity_bytes: 0 };
         let (bytes, info) = build_segment(&records, options);
         prop_assert!(info.is_intact(&bytes) && (records.is_empty() || info.is_valid_table()));
         prop_assert_eq!(&SegmentInfo::from_footer(ID, &bytes).unwrap(), &info);
@@ -189,6 +226,7 @@ proptest! {
             let index = partition.find_block(position);
             let extent = partition.get_extent(index..index + 1);
             prop_assert!(partition.may_contain(position) && extent.positions.contains(&position));
+            prop_assert!(!has_paged_filters || probe_pages(&bytes, &info, position).unwrap());
             let block = decode_block(ID, extent.bytes.start, &slice_bytes(&bytes, extent.bytes)).unwrap();
             prop_assert!(BlockRecords::new(&[block]).any(|found| found == record.view()));
         }

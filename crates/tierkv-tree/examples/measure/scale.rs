@@ -32,6 +32,7 @@ fn create_segment(fixture: &Fixture, first_position: u64, span: u64) -> SegmentI
         data_length,
         summary: RecordSummary {
             earliest_deletion_ms: None,
+            latest_request_id_ms: Some(1 << 41),
             record_count,
             record_bytes: data_length,
             tombstone_count: 1000,
@@ -41,6 +42,7 @@ fn create_segment(fixture: &Fixture, first_position: u64, span: u64) -> SegmentI
             earliest_reply_ms: Some(1 << 41),
         },
         partitions: (1..=count).map(create_partition).collect(),
+        ..SegmentInfo::default()
     }
 }
 

@@ -89,7 +89,7 @@ impl Compaction {
 
 impl Tree {
     /// Divides the runs into single runs and unfinished merges, which start with their output.
-    fn list_run_groups(&self) -> impl Iterator<Item = &[Arc<Run>]> {
+    pub(crate) fn list_run_groups(&self) -> impl Iterator<Item = &[Arc<Run>]> {
         let mut runs = &self.runs[..];
         std::iter::from_fn(move || {
             let group;

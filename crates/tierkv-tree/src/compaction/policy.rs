@@ -2,10 +2,7 @@
 
 use std::ops::Range;
 
-use tierkv_format::segment::MAX_FILTER_BITS;
-
-/// The filter of the oldest run passes one absent key in 256.
-const OLDEST_FILTER_BITS: u8 = 8;
+use tierkv_format::segment::{MAX_FILTER_BITS, OLDEST_FILTER_BITS};
 
 /// Returns the fingerprint width for a run of `byte_count` bytes above `older_bytes` of older runs.
 ///

@@ -50,7 +50,8 @@ async fn written_data_is_served_from_the_ssd_after_a_restart_in_an_outage() {
 
 #[tokio::test(start_paused = true)]
 async fn fetched_rows_and_false_positives_are_fetched_once() {
-    let (mut harness, disk) = (Harness::new(1, create_medium_config()), MemoryDisk::new(1));
+    let (mut harness, disk) =
+        (Harness::for_version_1(1, create_medium_config()), MemoryDisk::new(1));
     harness.flush(create_rows("value")).await;
     harness.reopen_on_disk(&disk, SMALL_CAPACITY_BYTES).await;
     let expected = [&create_rows("value")[..1000], &create_tombstones(20_000..30_000)].concat();

@@ -20,6 +20,8 @@ use tokio::time::Instant;
 
 pub const NAMESPACE: u16 = 7;
 
+const METADATA_CACHE_BYTES: usize = 16 << 20;
+
 struct Allocator(Env);
 
 impl SegmentAllocator for Allocator {
@@ -76,12 +78,22 @@ pub struct Harness {
     pub tree: Arc<Tree>,
     pub last_batch: u64,
     pub retention: Retention,
+    /// Applies from the next reopening.
+    pub metadata_cache_bytes: usize,
 }
 
 impl Harness {
     pub fn new(seed: u64, config: TreeConfig) -> Self {
+        let harness = Self::for_version_1(seed, config);
+        harness.context.enable_paged_filters();
+        harness
+    }
+
+    /// Returns a harness that writes segments of version 1.
+    pub fn for_version_1(seed: u64, config: TreeConfig) -> Self {
         let (env, backend) = (Env::for_test(seed), MemoryBackend::new(seed));
-        let context = create_context(&env, &backend, DiskCache::disabled(), config);
+        let context =
+            create_context(&env, &backend, DiskCache::disabled(), METADATA_CACHE_BYTES, config);
         Self {
             tree: Tree::open(context.clone(), NAMESPACE, TreeManifest::default()),
             allocator: Arc::new(Allocator(env)),
@@ -89,6 +101,7 @@ impl Harness {
             context,
             last_batch: 0,
             retention: Retention::default(),
+            metadata_cache_bytes: METADATA_CACHE_BYTES,
         }
     }
 
@@ -96,7 +109,12 @@ impl Harness {
     fn reopen_with(&mut self, disk_cache: Arc<DiskCache>) {
         let manifest = TreeManifest::decode(&self.tree.get_manifest().encode_to_vec()[..]).unwrap();
         let config = self.context.config.clone();
-        self.context = create_context(&self.context.env, &self.backend, disk_cache, config);
+        let (env, cache_bytes) = (&self.context.env, self.metadata_cache_bytes);
+        let context = create_context(env, &self.backend, disk_cache, cache_bytes, config);
+        if self.context.has_paged_filters() {
+            context.enable_paged_filters();
+        }
+        self.context = context;
         self.tree = Tree::open(self.context.clone(), NAMESPACE, manifest);
     }
 
@@ -290,9 +308,11 @@ fn create_context(
     env: &Env,
     backend: &MemoryBackend,
     disk_cache: Arc<DiskCache>,
+    metadata_cache_bytes: usize,
     config: TreeConfig,
 ) -> Arc<TreeContext> {
-    let (store, metadata_cache) = (backend.create_store(env), MetadataCache::new(env, 16 << 20));
+    let (store, metadata_cache) =
+        (backend.create_store(env), MetadataCache::new(env, metadata_cache_bytes));
     TreeContext::new(
         env.clone(),
         store,

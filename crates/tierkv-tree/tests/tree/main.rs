@@ -3,6 +3,7 @@
 mod caching;
 mod compaction;
 mod damage;
+mod filters;
 mod harness;
 mod model;
 mod outputs;

@@ -59,7 +59,8 @@ impl Simulation {
             step_segment_count: random.random_range(1..4),
             ..create_small_config()
         };
-        let harness = Harness::new(seed, config);
+        let create_harness = if seed % 5 == 4 { Harness::for_version_1 } else { Harness::new };
+        let harness = create_harness(seed, config);
         if seed.is_multiple_of(3) {
             let faults =
                 [Fault::FlipUpload { is_acknowledged: true }, Fault::LostAck, Fault::FlipDownload];

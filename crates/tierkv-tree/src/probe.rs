@@ -1,0 +1,148 @@
+//! What RAM alone says about a position: the part of a lookup that needs no I/O.
+
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+use tierkv_cache::{BloomProbe, Guard};
+use tierkv_format::segment::{Family, Partition};
+use tierkv_format::{Key, Position, SegmentId};
+
+use crate::run::{ListedSegment, Run};
+use crate::tree::Tree;
+
+/// What the metadata in RAM says about one position in one run.
+#[derive(Clone, Copy)]
+pub(crate) enum Probe<'a> {
+    Excluded,
+    /// The segment's filter passes the position.
+    Passed(&'a ListedSegment),
+    NeedsFilter(&'a ListedSegment),
+    NeedsRunIndex,
+}
+
+/// A probe that holds unless a Bloom filter, whose cache line is being prefetched, refutes it.
+type PendingProbe<'a, 'g> = (Probe<'a>, Option<BloomProbe<'g>>);
+
+#[inline]
+fn finish_probe<'a>((probe, bloom_probe): PendingProbe<'a, '_>) -> Probe<'a> {
+    if bloom_probe.is_none_or(BloomProbe::is_positive) { probe } else { Probe::Excluded }
+}
+
+impl Tree {
+    #[inline]
+    fn start_segment_probe<'a: 'g, 'g>(
+        &self,
+        guard: &'g Guard<'_>,
+        segment: &'a ListedSegment,
+        position: Position,
+    ) -> PendingProbe<'a, 'g> {
+        let (family, info) = (Family::from_position(position), &segment.info);
+        if let Some(filter) = segment.slot.get_filter(guard, family) {
+            return (Probe::Passed(segment), Some(filter.start_probe(position)));
+        }
+        let may_contain = if info.has_paged_filters() {
+            info.get_filter(family).is_none().then_some(false)
+        } else {
+            let key = self.source.get_partition_key(info, info.find_partition(position));
+            let partition = self.source.context.metadata_cache.get::<Partition>(guard, key);
+            partition.map(|partition| partition.may_contain(position))
+        };
+        match may_contain {
+            Some(true) => (Probe::Passed(segment), None),
+            Some(false) => (Probe::Excluded, None),
+            None => (Probe::NeedsFilter(segment), None),
+        }
+    }
+
+    #[inline]
+    fn start_probe<'a: 'g, 'g>(
+        &self,
+        guard: &'g Guard<'_>,
+        run: &'a Run,
+        position: Position,
+    ) -> PendingProbe<'a, 'g> {
+        match run.find_part(position).map(|part| part.find_listed_segment(position)) {
+            None | Some(Some(None)) => (Probe::Excluded, None),
+            Some(None) => (Probe::NeedsRunIndex, None),
+            Some(Some(Some(segment))) => self.start_segment_probe(guard, segment, position),
+        }
+    }
+
+    pub(crate) fn probe_segment<'a>(
+        &self,
+        segment: &'a ListedSegment,
+        position: Position,
+    ) -> Probe<'a> {
+        let guard = self.source.context.metadata_cache.pin();
+        finish_probe(self.start_segment_probe(&guard, segment, position))
+    }
+
+    /// Returns the runs that count for the family of `position`, newest first.
+    #[inline]
+    pub(crate) fn get_runs_for(&self, position: Position) -> &[Arc<Run>] {
+        if self.cleared_through_batch.is_none()
+            || Family::from_position(position) == Family::Request
+        {
+            return &self.runs;
+        }
+        &self.runs[..self.runs.iter().take_while(|run| !self.is_cleared(run)).count()]
+    }
+
+    /// Returns the first run from `first_index` on that RAM alone cannot exclude for `position`.
+    #[inline]
+    pub(crate) fn find_candidate_run(
+        &self,
+        first_index: usize,
+        position: Position,
+    ) -> Option<(usize, Probe<'_>)> {
+        let guard = self.source.context.metadata_cache.pin();
+        let runs = &self.get_runs_for(position)[first_index..];
+        // The cache misses of all runs overlap.
+        let mut probes = SmallVec::<[_; 16]>::new();
+        runs.iter().for_each(|run| probes.push(self.start_probe(&guard, run, position)));
+        (first_index..).zip(runs).zip(&probes).find_map(|((index, run), pending)| {
+            let probe = finish_probe(*pending);
+            let is_candidate = !matches!(probe, Probe::Excluded)
+                || (run.damage.iter().any(|range| range.affects(position))
+                    && run.first_position <= position);
+            is_candidate.then_some((index, probe))
+        })
+    }
+
+    /// Returns whether a filter in RAM says that a run newer than run `run_index` holds `position`.
+    pub(crate) fn is_probably_shadowed(&self, run_index: usize, position: Position) -> bool {
+        let guard = self.source.context.metadata_cache.pin();
+        let mut probes =
+            self.runs[..run_index].iter().map(|run| self.start_probe(&guard, run, position));
+        probes.any(|pending| matches!(finish_probe(pending), Probe::Passed(_)))
+    }
+
+    /// Returns the newest segment that may hold `position`, if RAM names one.
+    pub(crate) fn find_probable_segment(&self, position: Position) -> Option<SegmentId> {
+        match self.find_candidate_run(0, position)? {
+            (_, Probe::Passed(segment) | Probe::NeedsFilter(segment)) => Some(segment.info.id),
+            _ => None,
+        }
+    }
+
+    /// Returns true if the filters in RAM prove that no run holds `key`. False means unknown.
+    pub fn is_absent(&self, key: Key<'_>) -> bool {
+        self.find_candidate_run(0, key.position).is_none()
+    }
+
+    /// Returns true if a request ID that carries `id_time_ms` is later than all IDs that the runs
+    /// hold or have lost, so that it is absent. False means unknown.
+    #[inline]
+    pub fn is_request_id_fresh(&self, id_time_ms: u64) -> bool {
+        Some(id_time_ms) > self.latest_request_id_ms
+    }
+}
+
+/// Returns an upper bound of the times in the request IDs of `runs`.
+pub(crate) fn find_latest_request_id_ms(runs: &[Arc<Run>]) -> Option<u64> {
+    if runs.iter().any(|run| !run.damage.is_empty()) {
+        return Some(u64::MAX);
+    }
+    let parts = runs.iter().flat_map(|run| &run.parts);
+    parts.filter_map(|part| part.info.summary.get_request_id_limit_ms()).max()
+}
