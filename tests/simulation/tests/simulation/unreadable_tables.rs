@@ -37,7 +37,12 @@ async fn hide_segment_until_damage_is_recorded(world: Arc<World>) {
         sleep(SECOND / 4).await;
     }
     assert!(list_runs().len() <= 16 && !has_recorded_damage());
-    sleep(30 * SECOND).await;
+    // Only a merge records damage, and without writes the run count may be too low for one.
+    let end = tokio::time::Instant::now() + 30 * SECOND;
+    while tokio::time::Instant::now() + SECOND < end {
+        assert!(stage.write_at(0).await);
+        sleep(SECOND / 4).await;
+    }
     assert!(has_recorded_damage() && world.backend.read_object(&orphan).is_some());
 
     stage.set_store_faults(0, []);
