@@ -16,7 +16,7 @@ const LOW_TAG_BITS: u64 = 0x0001_0101_0101_0101;
 const MAX_OVERFLOW_COUNT: u64 = 0xff;
 
 /// The contents of an occupied slot. From bit 0: a 2-bit access frequency, the probation flag, an
-/// 8-byte aligned address up to bit 47, 8 bits of the entry's group, and its cache line count.
+/// 8-byte aligned address up to bit 47, 8 unused bits, and the entry's cache line count.
 #[derive(Clone, Copy)]
 pub(super) struct Slot(u64);
 
@@ -25,19 +25,15 @@ impl Slot {
     const PROBATION_FLAG: u64 = 4;
     const ADDRESS_MASK: u64 = (1 << 48) - 8;
 
-    pub fn new(address: usize, group: u8, prefetch_line_count: u8) -> Self {
+    pub fn new(address: usize, prefetch_line_count: u8) -> Self {
         let address = address as u64;
         assert!(address & !Self::ADDRESS_MASK == 0, "address {address:#x} does not fit a slot");
-        Self(address | u64::from(group) << 48 | u64::from(prefetch_line_count) << 56)
+        Self(address | u64::from(prefetch_line_count) << 56)
     }
 
     #[inline]
     pub fn get_address(self) -> usize {
         (self.0 & Self::ADDRESS_MASK) as usize
-    }
-
-    pub fn get_group(self) -> u8 {
-        (self.0 >> 48) as u8
     }
 
     #[inline]

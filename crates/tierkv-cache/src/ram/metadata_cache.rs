@@ -85,14 +85,6 @@ impl Entry for MetadataPointer {
         self.get().key.get_hash()
     }
 
-    fn get_group(self) -> u8 {
-        self.get().key.segment.random as u8
-    }
-
-    fn get_prefetch_bytes(self) -> usize {
-        size_of::<Metadata>()
-    }
-
     fn get_charged_bytes(self) -> usize {
         self.get().charged_bytes
     }
@@ -180,7 +172,7 @@ impl MetadataCache {
         };
         let keys: Vec<_> = self.index.lock().counts.range(range).map(|(key, _)| *key).collect();
         for key in keys.into_iter().filter(|key| is_removed(&key.segment)) {
-            self.table.replace(key.get_hash(), |entry| entry.get().key == key, || None);
+            self.table.remove(key.get_hash(), |entry| entry.get().key == key);
         }
     }
 

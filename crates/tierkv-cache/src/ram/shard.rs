@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use super::buckets::{Bucket, Buckets, CACHE_LINE_BYTES, Slot, SlotIndex, prefetch_line};
+use super::buckets::{Bucket, Buckets, Slot, SlotIndex, prefetch_line};
 
 const MIN_BUCKET_COUNT: usize = 2;
 const MAX_ENTRIES_PER_TWO_BUCKETS: usize = 9;
@@ -20,10 +20,6 @@ pub(super) trait Entry: Copy + Send + 'static {
     unsafe fn from_address(address: usize) -> Self;
     fn get_address(self) -> usize;
     fn get_hash(self) -> u64;
-    /// Returns 8 bits that let a purge skip most other entries without loading them.
-    fn get_group(self) -> u8;
-    /// Returns how many bytes from the entry's address a hit is likely to read.
-    fn get_prefetch_bytes(self) -> usize;
     /// Returns the heap memory that the entry retains.
     fn get_charged_bytes(self) -> usize;
     /// # Safety
@@ -78,10 +74,7 @@ fn allocate_buckets(bucket_count: usize) -> Vec<Bucket> {
 }
 
 fn create_slot(entry: impl Entry) -> Slot {
-    const MAX_PREFETCH_LINE_COUNT: usize = 10;
-    let span_bytes = entry.get_address() % CACHE_LINE_BYTES + entry.get_prefetch_bytes();
-    let line_count = span_bytes.div_ceil(CACHE_LINE_BYTES).min(MAX_PREFETCH_LINE_COUNT);
-    Slot::new(entry.get_address(), entry.get_group(), line_count as u8)
+    Slot::new(entry.get_address(), 0)
 }
 
 impl<E: Entry> Shard<E> {
@@ -164,14 +157,11 @@ impl<E: Entry> Shard<E> {
         self.evict_until_free(0);
     }
 
-    /// Removes the entries that satisfy both predicates.
-    pub fn purge(&mut self, is_purged_group: impl Fn(u8) -> bool, is_purged: impl Fn(E) -> bool) {
-        let purged_slots: Vec<_> = (self.get_buckets().iter_slots())
-            .filter(|(_, slot)| is_purged_group(slot.get_group()))
-            .filter(|(_, slot)| is_purged(Self::get_entry(*slot)))
-            .collect();
-        purged_slots.into_iter().for_each(|(index, slot)| self.unlink(index, slot));
-        self.shrink_if_sparse();
+    pub fn remove(&mut self, hash: u64, is_match: impl Fn(E) -> bool) {
+        if let Some((index, slot)) = self.find(hash, is_match) {
+            self.unlink(index, slot);
+            self.shrink_if_sparse();
+        }
     }
 
     /// Evicts entries until `byte_count` more bytes fit, or the shard is empty.

@@ -134,11 +134,8 @@ impl<E: Entry> Table<E> {
         });
     }
 
-    /// Removes the entries that satisfy both predicates, in time linear in the table's size.
-    pub fn purge(&self, is_purged_group: impl Fn(u8) -> bool, is_purged: impl Fn(E) -> bool) {
-        for index in 0..self.shards.len() {
-            self.update_shard(index, |shard| shard.purge(&is_purged_group, &is_purged));
-        }
+    pub fn remove(&self, hash: u64, is_match: impl Fn(E) -> bool) {
+        self.update_shard(self.get_shard_index(hash), |shard| shard.remove(hash, is_match));
     }
 
     pub fn set_capacity(&self, capacity_bytes: usize) {

@@ -136,7 +136,7 @@ fn create_slot(row: OwnedRow, batch: u64, frequency: u8, is_on_probation: bool) 
     let end_address = row.get_record().as_bytes().as_ptr_range().end.addr();
     let address = row.into_address(batch);
     let line_count = end_address.div_ceil(CACHE_LINE_BYTES) - address / CACHE_LINE_BYTES;
-    Slot::new(address, 0, line_count.min(MAX_PREFETCH_LINE_COUNT) as u8)
+    Slot::new(address, line_count.min(MAX_PREFETCH_LINE_COUNT) as u8)
         .with_state(frequency, is_on_probation)
 }
 
