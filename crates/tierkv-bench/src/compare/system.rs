@@ -99,7 +99,7 @@ impl Peer {
             command.args(["--save", "", "--io-threads", &thread_count]);
             if has_fsync {
                 command.args(["--appendonly", "yes", "--appendfsync", "always"]);
-                // A rewrite would share the server's core, and cost it over 80% of its capacity.
+                // A rewrite would share the server's core, and cost it most of its capacity.
                 command.args(["--auto-aof-rewrite-percentage", "0"]);
             }
             return command;
