@@ -24,7 +24,12 @@ fn create_seeds() -> [Bytes; 2] {
     let manifest = Manifest {
         owner: Some(NamedProcess::default()),
         witnesses: vec!["node".into()],
-        logs: vec![LogEntry { batch: 1, segment, embedded_copy: Some(bytes), digest: None }],
+        logs: vec![LogEntry {
+            batch: 1,
+            segment,
+            embedded_copy: Some(bytes),
+            ..LogEntry::default()
+        }],
         ..Manifest::default()
     };
     let record = ClusterRecord { namespace_count: 4, ..ClusterRecord::default() };

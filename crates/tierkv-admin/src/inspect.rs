@@ -5,8 +5,9 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
 use tierkv_format::key::get_position_slot;
+use tierkv_format::stream::StreamLogFooter;
 use tierkv_format::{
-    Manifest, NamespaceId, Record, RunIndex, SegmentId, SegmentInfo, decode_segment,
+    Manifest, NamespaceId, Record, RunIndex, SegmentId, SegmentInfo, StreamManifest, decode_segment,
 };
 use tierkv_store::Priority;
 
@@ -51,6 +52,20 @@ fn describe_segment(id: SegmentId, bytes: Bytes, includes_keys: bool) -> Result<
     Ok(description)
 }
 
+fn describe_stream_log(id: SegmentId, bytes: &Bytes, includes_keys: bool) -> Result<Value> {
+    let footer = StreamLogFooter::from_log(id, bytes).context("its directory is damaged")?;
+    let mut batches = Vec::new();
+    for entry in footer.directory.entries {
+        let segment = entry.extract_log(bytes)?.embedded_copy.unwrap_or_default();
+        let mut description = describe_segment(id, segment, includes_keys)
+            .unwrap_or_else(|error| json!({ "error": error.to_string() }));
+        (description["namespace"], description["batch"]) =
+            (json!(entry.namespace), json!(entry.batch));
+        batches.push(description);
+    }
+    Ok(json!({ "batches": batches }))
+}
+
 impl Admin {
     async fn summarize_namespace(&self, namespace: NamespaceId) -> Result<Value> {
         let pair = self.read_manifest_pair(namespace).await?;
@@ -64,6 +79,7 @@ impl Admin {
                 "epoch": manifest.epoch,
                 "owner": manifest.owner.as_ref().map(|owner| &owner.node_id),
                 "log_count": manifest.logs.len(),
+                "stream": manifest.get_open_attachment().map(|attachment| attachment.stream),
                 "run_count": runs.len(),
                 "table_count": parts().map(|part| u64::from(part.segment_count)).sum::<u64>(),
                 "table_bytes": parts().map(|part| part.byte_count).sum::<u64>(),
@@ -106,6 +122,12 @@ impl Admin {
         }
         let bytes = self.store.get_object(key, Priority::Compaction).await?.bytes;
         let describe = || match (SegmentId::parse_object_key(key), RunIndex::from_bytes(&bytes)) {
+            (None, _) if key.starts_with('s') => {
+                Ok(json!({ "stream_manifest": StreamManifest::from_bytes(&bytes)? }))
+            }
+            (Some(id), _) if id.get_stream().is_some() => {
+                describe_stream_log(id, &bytes, includes_keys)
+            }
             (None, _) => Ok(json!({ "manifest": Manifest::from_bytes(&bytes)? })),
             (Some(_), Ok(run_index)) => Ok(json!({ "run_index": run_index })),
             (Some(id), Err(_)) => describe_segment(id, bytes.clone(), includes_keys),

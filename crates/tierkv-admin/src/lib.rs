@@ -9,6 +9,7 @@ mod finding;
 mod inspect;
 mod manifests;
 mod repair;
+mod streams;
 mod verify;
 
 use anyhow::{Result, ensure};

@@ -11,7 +11,8 @@ use serde::Serialize;
 use tierkv_format::id::get_manifest_key;
 use tierkv_format::segment::decode_blocks;
 use tierkv_format::{
-    Manifest, NamespaceId, ObjectInfo, Position, RunIndex, SegmentId, SegmentInfo, SegmentKind,
+    LogEntry, Manifest, NamespaceId, ObjectInfo, Position, RunIndex, SegmentId, SegmentInfo,
+    SegmentKind,
 };
 use tierkv_store::{Priority, StoreError};
 
@@ -19,10 +20,12 @@ use crate::Admin;
 use crate::continuation::Continuation;
 use crate::finding::{Finding, ObjectKind, Problem, convert_to_slots, format_slots, join_ranges};
 use crate::manifests::ManifestPair;
+use crate::streams::{StreamChecker, StreamContent};
 
-const NAMESPACE_CONCURRENCY: usize = 4;
+pub(crate) const NAMESPACE_CONCURRENCY: usize = 4;
 /// For one namespace. Each download holds a whole segment in memory.
 const DOWNLOAD_CONCURRENCY: usize = 4;
+const STREAM_LOG_CONCURRENCY: usize = 16;
 /// A pass is repeated if a running owner replaced a missing object meanwhile.
 const MAX_PASS_COUNT: usize = 10;
 
@@ -104,18 +107,23 @@ type ObjectDamage = (Problem, Vec<RangeInclusive<Position>>);
 /// The state of one namespace's verification. Objects are immutable, so each is read once.
 pub(crate) struct Verification<'a> {
     admin: &'a Admin,
+    checker: &'a StreamChecker<'a>,
     namespace: NamespaceId,
     results: BTreeMap<SegmentId, Option<ObjectDamage>>,
     run_indexes: BTreeMap<SegmentId, RunIndex>,
     /// The objects that the manifests of the current pass name.
     named_ids: BTreeSet<SegmentId>,
+    /// The stream logs that follow their manifest, in the current pass.
+    following_logs: Vec<SegmentId>,
     byte_count: u64,
 }
 
 impl<'a> Verification<'a> {
-    pub fn new(admin: &'a Admin, namespace: NamespaceId) -> Self {
+    pub fn new(admin: &'a Admin, checker: &'a StreamChecker<'a>, namespace: NamespaceId) -> Self {
         Self {
             admin,
+            checker,
+            following_logs: Vec::new(),
             namespace,
             results: BTreeMap::new(),
             run_indexes: BTreeMap::new(),
@@ -180,10 +188,24 @@ impl<'a> Verification<'a> {
         Ok(())
     }
 
+    async fn check_stream_logs(&mut self, logs: impl Iterator<Item = &LogEntry>) -> Result<()> {
+        let is_new = |id: SegmentId| id.get_stream().is_some() && !self.results.contains_key(&id);
+        let logs: Vec<_> = logs.filter(|log| is_new(log.segment.id)).collect();
+        let checks = stream::iter(&logs).map(|log| self.checker.check_log(self.namespace, log));
+        let results: Vec<_> = checks.buffered(STREAM_LOG_CONCURRENCY).try_collect().await?;
+        for (log, damage) in logs.into_iter().zip(results) {
+            self.byte_count += log.segment.length;
+            self.results.insert(log.segment.id, damage);
+        }
+        Ok(())
+    }
+
     async fn list_objects(&mut self, manifest: &Manifest) -> Result<Vec<NamedObject>> {
         let mut objects = Vec::new();
         // The upload of a log with an embedded copy may never finish, and need not (E3).
-        for log in manifest.logs.iter().filter(|log| log.embedded_copy.is_none()) {
+        let logs = manifest.logs.iter().filter(|log| log.embedded_copy.is_none());
+        self.check_stream_logs(logs.clone()).await?;
+        for log in logs {
             objects.push(NamedObject::from_segment(log.segment.clone(), ObjectKind::LogSegment, 0));
         }
         for (run, part) in
@@ -289,6 +311,30 @@ impl<'a> Verification<'a> {
         Ok(findings)
     }
 
+    fn list_stream_findings(&self, manifest: &Manifest, streams: &StreamContent) -> Vec<Finding> {
+        let all_positions = self.admin.cluster_record.get_slot_map().get_positions(self.namespace);
+        let mut findings = Vec::new();
+        let mut add_finding = |object, kind, problem, stops_takeover: bool| {
+            let positions = stops_takeover.then(|| all_positions.clone());
+            findings.push(self.create_finding(object, kind, problem, positions));
+        };
+        for (stream, pair) in &streams.lost_manifests {
+            let is_open = manifest.get_open_attachment().is_some_and(|open| open.stream == *stream);
+            for (index, problem) in pair.list_lost() {
+                add_finding(stream.get_manifest_key(index), ObjectKind::Manifest, problem, is_open);
+            }
+        }
+        if streams.is_ahead {
+            let object = get_manifest_key(self.namespace, manifest.sequence);
+            add_finding(object, ObjectKind::Manifest, Problem::RolledBack, true);
+        }
+        if let Some(id) = streams.tail.as_ref().and_then(|tail| tail.unreadable_log) {
+            let object = self.get_object_key(id, ObjectKind::LogSegment);
+            add_finding(object, ObjectKind::LogSegment, Problem::Corrupt, true);
+        }
+        findings
+    }
+
     async fn check_pair(&mut self, pair: &ManifestPair) -> Result<Vec<Finding>> {
         let all_positions = self.admin.cluster_record.get_slot_map().get_positions(self.namespace);
         let mut findings = Vec::new();
@@ -302,7 +348,14 @@ impl<'a> Verification<'a> {
             ));
         }
         for (age, manifest) in pair.list_intact().into_iter().enumerate() {
-            for finding in self.check_manifest(manifest).await? {
+            let mut manifest = Manifest::clone(manifest);
+            if age == 0 {
+                let streams = self.checker.read_content(&manifest).await?;
+                findings.extend(self.list_stream_findings(&manifest, &streams));
+                manifest = streams.extend_manifest(&manifest);
+                self.following_logs = streams.tail.unwrap_or_default().following_logs;
+            }
+            for finding in self.check_manifest(&manifest).await? {
                 if age == 0 {
                     findings.push(finding);
                 } else if findings.iter().all(|known| known.object != finding.object) {
@@ -357,6 +410,8 @@ impl<'a> Verification<'a> {
         let (object_count, byte_count) = (self.results.len() as u64 + 2, self.byte_count);
         let mut report = VerifyReport { object_count, byte_count, findings, ..Default::default() };
         self.check_continuation(&mut report).await?;
+        let get_key = |id: &SegmentId| self.get_object_key(*id, ObjectKind::LogSegment);
+        report.following_logs.extend(self.following_logs.iter().map(get_key));
         let is_named = |key: &&String| {
             SegmentId::parse_object_key(key).is_some_and(|id| self.named_ids.contains(&id))
         };
@@ -387,8 +442,9 @@ impl<'a> Verification<'a> {
 impl Admin {
     /// Checks `namespaces`, or all if it is empty. It is safe beside a running cluster.
     pub async fn verify(&self, namespaces: &[NamespaceId]) -> Result<VerifyReport> {
+        let checker = StreamChecker::new(self);
         let mut reports = stream::iter(self.select_namespaces(namespaces)?)
-            .map(|namespace| Verification::new(self, namespace).run())
+            .map(|namespace| Verification::new(self, &checker, namespace).run())
             .buffered(NAMESPACE_CONCURRENCY);
         let lost_cluster_records = self.list_lost_records().await?;
         let mut total = VerifyReport { lost_cluster_records, ..Default::default() };
@@ -397,7 +453,11 @@ impl Admin {
             total.object_count += report.object_count;
             total.byte_count += report.byte_count;
             total.unreferenced_objects += report.unreferenced_objects;
-            total.following_logs.extend(report.following_logs);
+            for key in report.following_logs {
+                if !total.following_logs.contains(&key) {
+                    total.following_logs.push(key);
+                }
+            }
             total.findings.extend(report.findings);
         }
         total.affected_slots =

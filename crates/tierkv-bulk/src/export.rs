@@ -12,10 +12,10 @@ use parquet::basic::Compression;
 use parquet::file::metadata::KeyValue;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use tierkv_cache::{DiskCache, MetadataCache};
-use tierkv_engine::{StoredSnapshot, read_cluster_record};
+use tierkv_engine::{LogReader, StoredSnapshot, read_cluster_record};
 use tierkv_format::NamespaceId;
 use tierkv_runtime::{Env, MemoryPool, Placement};
-use tierkv_store::Store;
+use tierkv_store::{Priority, Store};
 use tierkv_tree::{TreeConfig, TreeContext};
 use tokio::time::Instant;
 
@@ -50,12 +50,15 @@ pub async fn export_cluster(env: Env, store: Store, output_directory: &Path) -> 
         MemoryPool::new(1 << 30),
         TreeConfig::default(),
     );
+    let reader = Arc::new(LogReader::for_many_namespaces(&context.store, Priority::Commit));
     let progress = ProgressBar::new(namespace_count.into());
     let start_export = |namespace| {
         let (context, output_directory) = (context.clone(), output_directory.to_owned());
+        let reader = reader.clone();
         env.spawn(Placement::Background, async move {
             let name = format!("namespace-{namespace:05}.parquet");
-            let file = export_namespace(context, namespace, &output_directory.join(&name)).await?;
+            let file = export_namespace(context, &reader, namespace, &output_directory.join(&name))
+                .await?;
             anyhow::Ok((name, file))
         })
     };
@@ -76,13 +79,14 @@ pub async fn export_cluster(env: Env, store: Store, output_directory: &Path) -> 
 /// Starts again from a new head after an error, since compaction may have deleted an object.
 async fn export_namespace(
     context: Arc<TreeContext>,
+    reader: &LogReader,
     namespace: NamespaceId,
     path: &Path,
 ) -> Result<ExportedFile> {
-    let mut result = write_snapshot(&context, namespace, path).await;
+    let mut result = write_snapshot(&context, reader, namespace, path).await;
     for _ in 1..MAX_ATTEMPT_COUNT {
         if result.is_err() {
-            result = write_snapshot(&context, namespace, path).await;
+            result = write_snapshot(&context, reader, namespace, path).await;
         }
     }
     result.with_context(|| format!("cannot export namespace {namespace} (if an object is missing, raise the nodes' gc_grace above the time that one namespace takes)"))
@@ -90,10 +94,11 @@ async fn export_namespace(
 
 async fn write_snapshot(
     context: &Arc<TreeContext>,
+    reader: &LogReader,
     namespace: NamespaceId,
     path: &Path,
 ) -> Result<ExportedFile> {
-    let snapshot = StoredSnapshot::open(context.clone(), namespace).await?;
+    let snapshot = StoredSnapshot::open_with_reader(context.clone(), namespace, reader).await?;
     let properties = WriterProperties::builder()
         .set_compression(Compression::SNAPPY)
         .set_statistics_enabled(EnabledStatistics::None)

@@ -206,7 +206,12 @@ impl Manager {
         let head = self.node.read_checked_head(self.namespace).await?;
         if let Some(owner) = &head.manifest.owner {
             let key = hash_node_id(&owner.node_id);
-            gossip::learn_owner(&self.node, self.namespace, head.manifest.sequence, key);
+            gossip::learn_owner(
+                &self.node,
+                self.namespace,
+                head.manifest.get_commit_sequence(),
+                key,
+            );
         }
         Ok(head)
     }
@@ -241,7 +246,8 @@ impl Manager {
         }
         let _permit = node.acquisitions.acquire().await;
         // If a peer knows a later manifest, the next head read finds it or reports a rollback.
-        if state.sequence.load(Ordering::SeqCst) > head.manifest.sequence
+        let known_sequence = state.sequence.load(Ordering::SeqCst);
+        if node.engine.read_commit_sequence(&head.manifest, known_sequence).await? < known_sequence
             || !node.is_target(namespace)
         {
             return Err(AcquireError::Deferred);
@@ -305,7 +311,9 @@ impl Manager {
     fn redirect_if_owner_is_running(&self, head: &Head) {
         let manifest = &head.manifest;
         let is_running = self.served_epoch.is_some_and(|epoch| manifest.epoch == epoch + 1)
-            || self.blocked_sequence.is_some_and(|sequence| manifest.sequence > sequence);
+            || self
+                .blocked_sequence
+                .is_some_and(|sequence| manifest.get_commit_sequence() > sequence);
         let owner = manifest
             .owner
             .as_ref()

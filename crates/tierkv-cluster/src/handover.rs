@@ -29,6 +29,8 @@ const EVACUATION_SETTLE_TIME: Duration = Duration::from_millis(100);
 const EVACUATION_WARM_UP_TIMEOUT: Duration = Duration::from_secs(2);
 const HANDOVER_ATTEMPTS: Attempts = Attempts::new(120, 250);
 const OWNER_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// After this long a namespace is released with batches in its stream, which the node then replaces.
+const RELEASE_FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
 /// After this long the namespace is fenced, and its queued writes are indeterminate.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -159,6 +161,7 @@ pub(crate) async fn hand_over(node: Arc<Node>, namespace: NamespaceId, requester
 /// Holds new requests, lets started pipelines finish, and releases the namespace.
 pub(crate) async fn release_namespace(node: &Node, owned: &OwnedNamespace) {
     let namespace = owned.namespace.get_id();
+    let _ = timeout(RELEASE_FLUSH_TIMEOUT, owned.namespace.prepare_release()).await;
     if node.routes.update(namespace, |_| owned.is_moving.swap(true, Ordering::SeqCst)) {
         return owned.namespace.wait_until_fenced().await;
     }

@@ -1,4 +1,4 @@
-//! The rollback guard's state on the cache disk: the highest manifest number seen for each namespace,
+//! The rollback guard's state on the cache disk: the highest commit sequence seen for each namespace,
 //! as an owner, as a witness or through gossip. `Node::read_checked_head` refuses an older head.
 
 use std::sync::Arc;

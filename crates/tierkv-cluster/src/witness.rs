@@ -26,7 +26,7 @@ pub(crate) enum HeadError {
 pub(crate) struct WitnessState {
     pub epoch: AtomicU64,
     pub clock_ms: AtomicU64,
-    /// The highest manifest number that is known to have been published.
+    /// The highest commit sequence number that is known to have been published.
     pub sequence: AtomicU64,
     has_read_head: AtomicBool,
     /// This process may have confirmed `epoch`.
@@ -137,12 +137,12 @@ impl Node {
             let object = get_manifest_key(namespace, manifest.sequence);
             return Err(EngineError::Foreign { object }.into());
         }
-        if manifest.sequence < known_sequence {
+        let head_sequence = self.engine.read_commit_sequence(manifest, known_sequence).await?;
+        if head_sequence < known_sequence {
             self.counters.rollbacks_refused_total.increment();
-            let head_sequence = manifest.sequence;
             return Err(HeadError::RolledBack { head_sequence, known_sequence });
         }
-        state.sequence.fetch_max(manifest.sequence, SeqCst);
+        state.sequence.fetch_max(manifest.get_commit_sequence(), SeqCst);
         if is_bug_planted("head_read_overwrites_epoch") {
             state.epoch.store(manifest.epoch, SeqCst);
         }

@@ -21,12 +21,14 @@ pub enum CommitMode {
 #[derive(Clone, Debug)]
 pub struct EngineConfig {
     pub commit_mode: CommitMode,
-    /// The minimum time between the starts of two commits of a namespace, unless a batch is full.
+    /// The minimum time between the starts of two commits of a stream or namespace, unless a log is full.
     pub commit_interval: Duration,
     /// Sends this many copies of each commit request at once, and uses the first reply. Above 1 it
     /// lowers write latency and multiplies PUT cost, so the default is 1 with adaptive hedging.
     /// Raise it where write latency is worth the cost; see `journal/commit-path.md`.
     pub commit_copies: usize,
+    /// A node with fewer namespaces commits each directly. For one, a stream would only add requests.
+    pub min_stream_namespace_count: usize,
     /// The memory of unpublished writes, over all namespaces.
     pub write_queue_bytes: usize,
     /// The memory of published writes that are not in a sorted run, over all namespaces.
@@ -65,6 +67,7 @@ impl Default for EngineConfig {
             commit_mode: CommitMode::Embedded,
             commit_interval: Duration::from_millis(100),
             commit_copies: 1,
+            min_stream_namespace_count: 2,
             write_queue_bytes: 1_000_000_000,
             memtable_memory_bytes: 768 << 20,
             read_memory_bytes: 256 << 20,

@@ -21,6 +21,7 @@ use crate::manifest::{Head, read_head};
 use crate::namespace::Namespace;
 use crate::settings::{ClusterSettings, CurrentRevision};
 use crate::statistics::{Counters, EngineStatistics};
+use crate::stream::StreamRegistry;
 
 pub struct Engine {
     pub(crate) env: Env,
@@ -35,6 +36,9 @@ pub struct Engine {
     pub(crate) compaction_permits: Semaphore,
     pub(crate) counters: Counters,
     pub(crate) backpressure: Backpressure,
+    pub(crate) streams: StreamRegistry,
+    /// Periodic orphan scans run one at a time.
+    pub(crate) orphan_scan_permit: Semaphore,
     /// The namespaces that are not fenced.
     pub(crate) namespaces: Mutex<BTreeMap<NamespaceId, Weak<Namespace>>>,
     cluster_record: ClusterRecord,
@@ -65,6 +69,8 @@ impl Engine {
             config,
             counters: Counters::default(),
             backpressure: Backpressure::default(),
+            streams: StreamRegistry::default(),
+            orphan_scan_permit: Semaphore::new(1),
             namespaces: Mutex::default(),
             cluster_record,
         })

@@ -89,6 +89,11 @@ pub enum EngineError {
          from an old copy; see `tierkv repair`"
     )]
     LaterOwnerLog { object: String },
+    #[error(
+        "{object} is newer than the namespace's manifest allows; the manifest objects were restored \
+         from an old copy; see `tierkv repair`"
+    )]
+    StreamIsAhead { object: String },
     #[error("{object} belongs to another cluster or namespace")]
     Foreign { object: String },
     #[error("the store holds no cluster; run `tierkv init` first")]

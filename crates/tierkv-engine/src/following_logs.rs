@@ -10,14 +10,16 @@ use futures::{StreamExt, stream};
 use tierkv_format::id::get_log_prefix;
 use tierkv_format::segment::{LogMetadata, PositionDigest};
 use tierkv_format::{
-    LogEntry, Manifest, NamespaceId, Record, SegmentId, SegmentInfo, SegmentKind, decode_segment,
+    LogEntry, Manifest, NamespaceId, Record, SegmentId, SegmentInfo, SegmentKind, StreamManifest,
+    decode_segment,
 };
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_store::{Download, ListedName, Priority, Store};
 use tierkv_tree::LogContent;
 
 use crate::error::EngineError;
-use crate::manifest::read_head;
+use crate::log_reader::LogReader;
+use crate::manifest::{read_head, read_pair_head};
 
 /// An owner has at most this many unpublished uploads.
 const DOWNLOAD_CONCURRENCY: usize = 16;
@@ -48,6 +50,15 @@ pub async fn list_following_logs(
     Ok(store.list_confirmed(&prefix, Priority::Commit, parse_name).await?)
 }
 
+/// Fails if a later owner than that of `manifest` has uploaded a log segment that follows it.
+async fn check_later_owner_logs(store: &Store, manifest: &Manifest) -> Result<(), EngineError> {
+    let mut ids = list_following_logs(store, manifest).await?.into_iter().map(|(_, id)| id);
+    match ids.find(|id| id.epoch > manifest.get_owner_epoch()) {
+        Some(id) => Err(EngineError::for_later_owner_log(manifest.namespace as NamespaceId, id)),
+        None => Ok(()),
+    }
+}
+
 /// The consecutive batches that continue a manifest.
 #[derive(Default)]
 pub struct FollowingLogs {
@@ -69,6 +80,10 @@ impl FollowingLogs {
             .partition(|(_, id)| id.epoch > manifest.get_owner_epoch());
         let later_owner_log = later_logs.first().map(|(_, id)| *id);
         let mut following = Self { later_owner_log, ..Self::default() };
+        // An owner acknowledges no log of its own while either manifest has an open attachment.
+        if manifest.get_open_attachment().is_some() {
+            return Ok(following);
+        }
         let batches = candidates.chunk_by(|left, right| left.0 == right.0);
         let reads: Vec<_> = batches.map(|uploads| read_batch(store, namespace, uploads)).collect();
         let mut reads = stream::iter(reads).buffered(DOWNLOAD_CONCURRENCY);
@@ -137,17 +152,39 @@ async fn read_upload(
         return Err(EngineError::UnreadableFollowingLog { object: key });
     }
     let digest = Some(PositionDigest::new(decoded.records.iter().map(Record::get_position)));
-    let entry = LogEntry { batch, segment, embedded_copy: None, digest };
+    let entry = LogEntry { batch, segment, digest, ..LogEntry::default() };
     Ok(Some((LogContent { entry, records: decoded.records, damaged: Vec::new() }, metadata)))
 }
 
 /// Returns the head, extended by the logs that its next owner must adopt.
 pub async fn read_head_with_following_logs(
-    store: &Store,
+    reader: &LogReader,
     namespace: NamespaceId,
 ) -> Result<Manifest, EngineError> {
+    let store = reader.get_store();
     let mut head = read_head(store, namespace).await?.manifest;
     for _ in 0..MAX_HEAD_READ_COUNT {
+        if let Some(attachment) = head.get_open_attachment() {
+            let stream = read_pair_head::<StreamManifest>(store, attachment.stream).await?;
+            let read_tail = async {
+                check_later_owner_logs(store, &head).await?;
+                reader.read_stream_tail(&head, &stream.manifest).await?.check_completeness()
+            };
+            let error = match read_tail.await {
+                Ok(tail) => {
+                    let mut manifest = Manifest::clone(&head);
+                    tail.append_to(&mut manifest);
+                    return Ok(manifest);
+                }
+                Err(error) => error,
+            };
+            // A flush or a takeover since the head was read causes the same errors as a rollback.
+            let latest = read_head(store, namespace).await?.manifest;
+            if std::mem::replace(&mut head, latest) == head {
+                return Err(error);
+            }
+            continue;
+        }
         let following = FollowingLogs::read(store, &head).await;
         let latest = read_head(store, namespace).await?.manifest;
         if latest == head {
@@ -159,7 +196,7 @@ pub async fn read_head_with_following_logs(
             return Ok(manifest);
         }
         // A running owner has just published every batch that was acknowledged before this call.
-        if latest.owner_epoch.is_none() {
+        if latest.owner_epoch.is_none() && latest.get_open_attachment().is_none() {
             return Ok(Manifest::clone(&latest));
         }
         head = latest;

@@ -4,13 +4,15 @@
 //! A [`Namespace`] does not know whether it still owns its data. Its caller confirms ownership (R1)
 //! before it replies with anything that the namespace read.
 //!
-//! Lock order: the write state, then the row state, then the collector.
+//! Lock order: publication, then the write state, then the row state, then the collector.
 
 mod backoff;
 mod backpressure;
 mod clock;
 mod commit;
+mod commit_port;
 mod config;
+mod download_window;
 mod engine;
 mod error;
 mod expiring_keys;
@@ -18,9 +20,8 @@ mod expiry;
 mod following_logs;
 mod ledger;
 mod log;
-mod log_chain;
+mod log_reader;
 mod log_replay;
-mod log_uploader;
 mod maintenance;
 mod manifest;
 mod namespace;
@@ -30,8 +31,10 @@ mod recovery;
 mod rows;
 mod scan;
 mod settings;
+mod shared_reads;
 mod snapshot;
 mod statistics;
+mod stream;
 mod takeover;
 mod write;
 
@@ -43,11 +46,12 @@ pub use error::{EngineError, ReadError, TreeError, WriteError};
 pub use expiry::TransactionTime;
 pub use following_logs::{FollowingLogs, list_following_logs};
 pub use ledger::{ErasureState, Source, SourceError};
+pub use log_reader::LogReader;
 pub use log_replay::{LogReread, read_logs, reread_source_logs};
 pub use maintenance::PeerPurger;
 pub use manifest::{
-    Head, ManifestObject, initialize_cluster, read_cluster_record, read_head, read_manifest_object,
-    update_cluster_record,
+    Head, ManifestObject, PairedManifest, initialize_cluster, read_cluster_record, read_head,
+    read_manifest_object, read_pair_head, update_cluster_record,
 };
 pub use namespace::Namespace;
 pub use read::Read;
@@ -56,6 +60,7 @@ pub use scan::{ScanResult, StoredSnapshot};
 pub use settings::ClusterSettings;
 pub use snapshot::{LoadedRead, Snapshot};
 pub use statistics::{EngineStatistics, NamespaceStatistics};
+pub use stream::StreamTail;
 pub use takeover::{Activation, Claim};
 pub use write::{
     Admission, Evaluated, ImportedFields, Outcome, Progress, RowFilter, Ticket, Transaction, Watch,

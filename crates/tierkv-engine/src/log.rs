@@ -1,75 +1,104 @@
-//! Encoding and uploading a log segment.
+//! Encoding and uploading logs.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tierkv_format::segment::LogMetadata;
 use tierkv_format::{
-    NamespaceId, RecordRef, SegmentBuilder, SegmentId, SegmentInfo, SegmentKind, SegmentOptions,
+    FormatError, NamespaceId, Record, RecordRef, SegmentBuilder, SegmentId, SegmentInfo,
+    SegmentKind, SegmentOptions, decode_segment,
 };
 use tierkv_runtime::instrument::record_probe;
+use tierkv_runtime::yield_if_due;
 use tierkv_store::{HedgePolicy, Priority, StoreError};
 
 use crate::backoff::Backoff;
 use crate::engine::Engine;
 
+pub(crate) const MAX_UPLOAD_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A larger log is sent again only if its request seems to hang.
+const MAX_HEDGED_BYTES: usize = 1 << 20;
+const LARGE_LOG_HEDGE: HedgePolicy = HedgePolicy { delay: Duration::from_secs(1), max_count: 1 };
+
 /// An encoded log segment that may not be in the store yet.
-#[derive(Clone)]
 pub(crate) struct LogSegment {
     pub info: SegmentInfo,
     pub bytes: Bytes,
-    pub metadata: Arc<LogMetadata>,
 }
 
 impl LogSegment {
-    pub fn encode<'a>(
-        id: SegmentId,
-        records: impl Iterator<Item = RecordRef<'a>> + Clone,
-        metadata: Arc<LogMetadata>,
-    ) -> Self {
-        let byte_count: usize = records.clone().map(|record| record.as_bytes().len()).sum();
+    pub async fn encode(id: SegmentId, records: &[RecordRef<'_>], metadata: &LogMetadata) -> Self {
+        let byte_count: usize = records.iter().map(|record| record.as_bytes().len()).sum();
         let capacity_bytes = byte_count + byte_count / 256 + metadata.get_byte_count() + 256;
         let mut builder =
             SegmentBuilder::new(id, SegmentOptions { capacity_bytes, ..SegmentOptions::LOG });
-        records.for_each(|record| builder.add(record));
-        let (bytes, info) = builder.finish_log(&metadata);
-        Self { info, bytes, metadata }
+        for record in records {
+            builder.add(*record);
+            yield_if_due(record.as_bytes().len()).await;
+        }
+        let (bytes, info) = builder.finish_log(metadata);
+        Self { info, bytes }
+    }
+
+    /// Returns a segment with the same content and the ID `id`, which every checksum covers.
+    pub async fn copy_with_id(&self, id: SegmentId) -> Result<Self, FormatError> {
+        let decoded = decode_segment(&self.info, self.bytes.clone())?;
+        if !decoded.damaged.is_empty() {
+            return Err(FormatError::ChecksumMismatch("the copy of a log segment"));
+        }
+        // Release 0.1.0 wrote no metadata, so the batch may start with a FLUSHALL.
+        let metadata = LogMetadata::from_segment(&self.info, &self.bytes)
+            .unwrap_or(LogMetadata { required_batch: u64::MAX, ..LogMetadata::default() });
+        let records: Vec<_> = decoded.records.iter().map(Record::view).collect();
+        Ok(Self::encode(id, &records, &metadata).await)
     }
 
     /// Uploads the segment until its stored bytes are proven (W1), under a new ID from
-    /// `allocate_id` after each damaged upload. Returns the description of the proven object.
+    /// `allocate_id` after each damaged upload.
     pub async fn upload(
-        mut self,
+        &mut self,
         engine: &Engine,
         namespace: NamespaceId,
         allocate_id: impl Fn() -> SegmentId,
-    ) -> SegmentInfo {
-        let mut backoff = Backoff::new(Duration::from_secs(1));
+    ) {
+        let mut backoff = Backoff::new(MAX_UPLOAD_RETRY_DELAY);
         loop {
             let key = self.info.id.get_object_key(namespace, SegmentKind::Log);
-            let result = match engine.get_commit_copy_count() as u32 - 1 {
-                0 => engine.store.create(&key, self.bytes.clone(), Priority::Commit).await,
-                max_count => {
-                    let policy = HedgePolicy { delay: Duration::ZERO, max_count };
-                    engine.store.create_with_hedges(&key, self.bytes.clone(), policy).await
-                }
-            };
-            match result {
-                Ok(()) => return self.info,
-                Err(StoreError::Damaged { .. }) => {
-                    record_probe("engine.log_uploaded_again");
-                    let decoded = tierkv_format::decode_segment(&self.info, self.bytes)
-                        .expect("this process encoded the segment");
-                    self = Self::encode(
-                        allocate_id(),
-                        decoded.records.iter().map(|record| record.view()),
-                        self.metadata.clone(),
-                    );
-                }
-                Err(error) => tracing::debug!(namespace, %error, "the log upload failed"),
+            if upload_log(engine, &key, &self.bytes, &mut backoff).await {
+                return;
             }
-            backoff.wait(&engine.env).await;
+            *self =
+                self.copy_with_id(allocate_id()).await.expect("this process encoded the segment");
         }
+    }
+}
+
+/// Retries until the object `key` exists. Returns false if it does not hold `bytes`.
+pub(crate) async fn upload_log(
+    engine: &Engine,
+    key: &str,
+    bytes: &Bytes,
+    backoff: &mut Backoff,
+) -> bool {
+    loop {
+        let policy = match engine.get_commit_copy_count() as u32 - 1 {
+            _ if bytes.len() > MAX_HEDGED_BYTES => Some(LARGE_LOG_HEDGE),
+            0 => None,
+            max_count => Some(HedgePolicy { delay: Duration::ZERO, max_count }),
+        };
+        let result = match policy {
+            None => engine.store.create(key, bytes.clone(), Priority::Commit).await,
+            Some(policy) => engine.store.create_with_hedges(key, bytes.clone(), policy).await,
+        };
+        match result {
+            Ok(()) => return true,
+            Err(StoreError::Damaged { .. }) => {
+                record_probe("engine.log_uploaded_again");
+                backoff.wait(&engine.env).await;
+                return false;
+            }
+            Err(error) => tracing::debug!(%error, "the log upload failed"),
+        }
+        backoff.wait(&engine.env).await;
     }
 }

@@ -14,11 +14,11 @@ use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_store::Priority;
 use tierkv_tree::Tree;
 use tokio::sync::{Notify, oneshot, watch};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::clock::{NamespaceClock, TimeBounds};
-use crate::commit::{Change, ChangeRequest};
+use crate::commit::{Change, ChangeRequest, CommitState};
 use crate::engine::Engine;
 use crate::error::{EngineError, ReadError};
 use crate::expiry::ExpiryIndex;
@@ -65,14 +65,13 @@ pub struct Namespace {
     pub(crate) writer: CachePadded<Mutex<Writer>>,
     pub(crate) ledger: Arc<Ledger>,
     pub(crate) progress: Arc<Progress>,
-    pub(crate) collector: Mutex<Collector>,
+    pub(crate) collector: Collector,
     pub(crate) published: watch::Sender<Published>,
     /// Each requester waits for its change, which bounds the length.
     pub(crate) changes: Mutex<Vec<ChangeRequest>>,
     /// Incremented to request a swap.
     pub(crate) barrier_count: AtomicU64,
-    /// The commit task starts a flush if the memtable holds this batch or an earlier one.
-    pub(crate) requested_flush_batch: AtomicU64,
+    pub(crate) commit_state: CommitState,
     /// No swap starts before this time.
     commit_pause_end: Mutex<Instant>,
     pub(crate) commit_wakeup: Notify,
@@ -100,9 +99,9 @@ impl Namespace {
             clock_request_ms: 0.into(),
             expiry_index: ExpiryIndex::new(engine.get_cluster_record().namespace_count),
             published_clock_ms: manifest.clock_ms.into(),
-            published_sequence: manifest.sequence.into(),
+            published_sequence: manifest.get_commit_sequence().into(),
             feature_bits: head.get_common_features().to_bits().into(),
-            collector: Mutex::new(Collector::new(&manifest, tree)),
+            collector: Collector::new(tree),
             writer: Mutex::new(Writer::new(&engine, rows, manifest.last_batch + 1, ledger.clone()))
                 .into(),
             ledger,
@@ -110,7 +109,7 @@ impl Namespace {
             published: watch::Sender::new(Published::new(&head, 0)),
             changes: Mutex::default(),
             barrier_count: 0.into(),
-            requested_flush_batch: 0.into(),
+            commit_state: CommitState::default(),
             commit_pause_end: Mutex::new(Instant::now()),
             commit_wakeup: Notify::new(),
             fenced: CancellationToken::new(),
@@ -186,6 +185,7 @@ impl Namespace {
         self.published_clock_ms.load(Ordering::SeqCst)
     }
 
+    /// Returns the last published [`Manifest::get_commit_sequence`], which counts stream batches too.
     #[inline]
     pub fn get_published_sequence(&self) -> u64 {
         self.published_sequence.load(Ordering::SeqCst)
@@ -202,17 +202,26 @@ impl Namespace {
 
     /// Announces a swap. The sequence number is announced first, by [`Self::set_published_head`].
     pub(crate) fn set_published(&self, published: Published) {
-        self.published_clock_ms.store(published.manifest.clock_ms, Ordering::SeqCst);
-        // Until a later swap gives them a time, deletions apply to every source.
-        if let Some(now_ms) = self.clock.get_deletion_time_ms() {
-            self.ledger.record_visible_batches(published.manifest.last_batch, now_ms);
-        }
+        self.record_commit(self.progress.get_visible_batch(), published.manifest.clock_ms);
         self.published.send_replace(published);
+    }
+
+    /// Records that the batches through `visible_batch` are visible, and that `clock_ms` is published.
+    pub(crate) fn record_commit(&self, visible_batch: u64, clock_ms: u64) {
+        self.published_clock_ms.fetch_max(clock_ms, Ordering::SeqCst);
+        // Until a later commit gives them a time, deletions apply to every source.
+        if let Some(now_ms) = self.clock.get_deletion_time_ms() {
+            self.ledger.record_visible_batches(visible_batch, now_ms);
+        }
         self.writer.lock().record_commit(self.get_time_ms());
     }
 
+    pub(crate) fn advance_published_sequence(&self) {
+        self.published_sequence.fetch_add(1, Ordering::SeqCst);
+    }
+
     pub(crate) fn set_published_head(&self, head: &Head) {
-        self.published_sequence.store(head.manifest.sequence, Ordering::SeqCst);
+        self.advance_published_sequence();
         self.feature_bits.fetch_or(head.get_common_features().to_bits(), Ordering::SeqCst);
     }
 
@@ -274,14 +283,15 @@ impl Namespace {
     /// Starts no swap for `duration`. An owner that swaps continuously wins every race with a claim (T1).
     pub fn pause_commits(&self, duration: Duration) {
         *self.commit_pause_end.lock() = Instant::now() + duration;
+        self.engine.streams.set_pause_end(Instant::now() + duration);
     }
 
-    pub(crate) async fn wait_for_commit_pause(&self) {
-        let get_pause_end =
-            || Some(*self.commit_pause_end.lock()).filter(|end| *end > Instant::now());
-        while let Some(pause_end) = get_pause_end() {
-            sleep_until(pause_end).await;
-        }
+    pub(crate) fn get_commit_pause_end(&self) -> Instant {
+        *self.commit_pause_end.lock()
+    }
+
+    pub(crate) fn is_fenced(&self) -> bool {
+        !self.is_serving() && self.fenced.is_cancelled()
     }
 
     pub async fn wait_until_fenced(&self) {
@@ -376,6 +386,7 @@ impl Namespace {
         }
         self.commit_wakeup.notify_one();
         self.wait_for_queued_writes().await?;
+        self.leave_streams().await?;
         self.is_serving.store(false, Ordering::SeqCst);
         self.publish_change(Change::Release).await
     }

@@ -3,20 +3,27 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tierkv_format::{Manifest, NamespaceId, SegmentId, SegmentKind};
+use futures::future::join;
+use futures::{StreamExt, TryStreamExt, stream};
+use tierkv_format::{LogEntry, Manifest, NamespaceId, SegmentId, SegmentKind};
 use tierkv_runtime::Env;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_store::Store;
 use tierkv_tree::{LogContent, SegmentAllocator, Tree};
+use tokio::time::timeout;
 
 use crate::engine::Engine;
 use crate::error::EngineError;
 use crate::following_logs::FollowingLogs;
+use crate::log::LogSegment;
+use crate::log_reader::LogReader;
 use crate::log_replay::{LogReread, reread_source_logs};
-use crate::manifest::{Head, read_head, swap_manifest};
+use crate::manifest::{Head, read_head, read_pair_head, swap_manifest};
 
 /// A takeover waits this long for provisional runs to be rebuilt. The owner then keeps trying.
 const REBUILD_TIMEOUT: Duration = Duration::from_millis(500);
+const SEAL_TIMEOUT: Duration = Duration::from_secs(20);
+const UPLOAD_CONCURRENCY: usize = 32;
 
 /// Allocates the IDs of an epoch that has no garbage collector yet.
 pub struct EpochAllocator {
@@ -48,8 +55,95 @@ pub(crate) async fn find_adopted_logs(
         result => return result,
     };
     // A successor writes logs of its own, and deletes those of earlier owners.
-    let is_head = read_head(&store, namespace).await?.manifest == claim;
-    Err(if is_head { error } else { EngineError::Fenced })
+    Err(attribute_error(&store, &claim, error).await)
+}
+
+/// Returns `error` if `claim` is still the head, and otherwise `Fenced`.
+async fn attribute_error(store: &Store, claim: &Manifest, error: EngineError) -> EngineError {
+    match read_head(store, claim.namespace as NamespaceId).await {
+        Ok(head) if *head.manifest == *claim => error,
+        Ok(_) => EngineError::Fenced,
+        Err(error) => error,
+    }
+}
+
+/// Seals the stream of the open attachment of `claim`, if there is one. Returns `claim` with that
+/// attachment ended, and with an entry for each of its batches.
+pub(crate) async fn end_claimed_attachment(
+    engine: &Engine,
+    reader: &LogReader,
+    claim: &Manifest,
+) -> Result<Manifest, EngineError> {
+    let mut manifest = claim.clone();
+    let Some(attachment) = claim.get_open_attachment() else { return Ok(manifest) };
+    let recent = reader.read_recent_head(attachment.stream).await?.manifest;
+    let read_tail = async {
+        let stream = match is_bug_planted("takeover_without_seal") {
+            true => read_pair_head(&engine.store, attachment.stream).await?.manifest,
+            false => timeout(SEAL_TIMEOUT, reader.seal_stream(engine, attachment.stream))
+                .await
+                .map_err(|_| EngineError::Timeout("sealing the commit stream"))??,
+        };
+        reader.read_stream_tail(claim, &stream).await?.check_completeness()
+    };
+    // The reader keeps the directories, so they are downloaded while the seal is published.
+    let tail = match join(read_tail, reader.read_named_tail(claim, &recent)).await.0 {
+        Ok(tail) => tail,
+        // A successor flushes the batches, after which their logs are deleted.
+        Err(
+            error
+            @ (EngineError::StreamIsAhead { .. } | EngineError::UnreadableFollowingLog { .. }),
+        ) => {
+            return Err(attribute_error(&engine.store, claim, error).await);
+        }
+        Err(error) => return Err(error),
+    };
+    if !tail.following_logs.is_empty() {
+        record_probe("engine.following_stream_log_adopted");
+        engine.counters.adopted_logs.add(tail.following_logs.len() as u64);
+    }
+    record_probe("engine.stream_tail_read");
+    tail.append_to(&mut manifest);
+    Ok(manifest)
+}
+
+/// Uploads each embedded batch of `logs` under a new name, because its own upload may never finish
+/// (E3). Returns the IDs that they had.
+pub(crate) async fn upload_embedded_copies(
+    engine: &Engine,
+    claim: &Manifest,
+    logs: &mut [LogEntry],
+) -> Result<Vec<SegmentId>, EngineError> {
+    let mut uploads = Vec::new();
+    for log in logs {
+        if let Some(bytes) =
+            log.embedded_copy.take().filter(|_| !is_bug_planted("embed_no_rewrite"))
+        {
+            let copy = LogSegment { info: log.segment.clone(), bytes };
+            uploads.push(upload_copy(engine, claim, log, copy));
+        }
+    }
+    stream::iter(uploads).buffered(UPLOAD_CONCURRENCY).try_collect().await
+}
+
+async fn upload_copy(
+    engine: &Engine,
+    claim: &Manifest,
+    log: &mut LogEntry,
+    copy: LogSegment,
+) -> Result<SegmentId, EngineError> {
+    record_probe("engine.embedded_copy_adopted");
+    let (namespace, batch) = (claim.namespace as NamespaceId, log.batch);
+    // If this process crashes, a log of its epoch that follows the claim would suggest a lost activation.
+    let epoch = if batch > claim.last_batch { claim.get_owner_epoch() } else { claim.epoch };
+    let allocate_id = || SegmentId::for_log(epoch, batch, engine.env.next_u64());
+    let mut segment = copy.copy_with_id(allocate_id()).await.map_err(|cause| {
+        let object = copy.info.id.get_object_key(namespace, SegmentKind::Log);
+        EngineError::Unreadable { object, cause }
+    })?;
+    segment.upload(engine, namespace, allocate_id).await;
+    (log.segment, log.location) = (segment.info, None);
+    Ok(copy.info.id)
 }
 
 /// Returns the version of `tree` in which each provisional run has all that its logs now yield.
@@ -78,7 +172,7 @@ pub(crate) async fn retry_inherited_logs(engine: &Engine, head: Head) -> Result<
     let tree = Tree::open(engine.tree_context.clone(), namespace, proposal.tree.clone());
     let allocator = Arc::new(EpochAllocator { env: engine.env.clone(), epoch: proposal.epoch });
     let rebuild = rebuild_provisional_runs(&engine.store, namespace, allocator, tree.clone());
-    match tokio::time::timeout(REBUILD_TIMEOUT, rebuild).await {
+    match timeout(REBUILD_TIMEOUT, rebuild).await {
         Ok(Ok(rebuilt)) if !Arc::ptr_eq(&rebuilt, &tree) => {
             proposal.tree = rebuilt.get_manifest();
             swap_manifest(engine, &head, proposal).await

@@ -3,14 +3,17 @@
 use std::sync::Arc;
 
 use tierkv_format::key::is_request;
-use tierkv_format::{Manifest, NamespaceId, Position, Record};
+use tierkv_format::{Manifest, NamespaceId, Position, Record, StreamManifest};
+use tierkv_store::Priority;
 use tierkv_tree::{Tree, TreeContext};
 use tokio::time::Instant;
 
 use crate::clock::TimeBounds;
 use crate::error::{EngineError, ReadError};
 use crate::following_logs::read_head_with_following_logs;
+use crate::log_reader::LogReader;
 use crate::log_replay::read_logged_records;
+use crate::manifest::read_pair_head;
 use crate::namespace::Namespace;
 use crate::rows::DirtyPage;
 use crate::snapshot::{Snapshot, get_live_record};
@@ -76,20 +79,47 @@ impl StoredSnapshot {
         context: Arc<TreeContext>,
         namespace: NamespaceId,
     ) -> Result<Self, EngineError> {
-        // The time precedes the head, so data that a later write extends does not count as expired.
-        let validated_ms = context.store.read_validated_time_ms().await?;
-        let manifest = read_head_with_following_logs(&context.store, namespace).await?;
-        Self::from_manifest(context, &manifest, validated_ms).await
+        let reader = LogReader::for_one_namespace(&context.store, Priority::Commit);
+        Self::open_with_reader(context, namespace, &reader).await
     }
 
-    /// Opens the state that `manifest` names. `validated_ms` must precede the read of `manifest`.
+    /// Snapshots that share `reader` download each stream log once.
+    pub async fn open_with_reader(
+        context: Arc<TreeContext>,
+        namespace: NamespaceId,
+        reader: &LogReader,
+    ) -> Result<Self, EngineError> {
+        // The time precedes the head, so data that a later write extends does not count as expired.
+        let validated_ms = context.store.read_validated_time_ms().await?;
+        let manifest = read_head_with_following_logs(reader, namespace).await?;
+        Self::read_logs(context, reader, &manifest, validated_ms).await
+    }
+
+    /// Opens the state that `manifest` and its stream name. `validated_ms` must precede the read of
+    /// `manifest`.
     pub async fn from_manifest(
         context: Arc<TreeContext>,
         manifest: &Manifest,
         validated_ms: u64,
     ) -> Result<Self, EngineError> {
+        let reader = LogReader::for_one_namespace(&context.store, Priority::Commit);
+        let mut manifest = manifest.clone();
+        if let Some(attachment) = manifest.get_open_attachment() {
+            let stream =
+                read_pair_head::<StreamManifest>(&context.store, attachment.stream).await?;
+            reader.read_named_tail(&manifest, &stream.manifest).await?.append_to(&mut manifest);
+        }
+        Self::read_logs(context, &reader, &manifest, validated_ms).await
+    }
+
+    async fn read_logs(
+        context: Arc<TreeContext>,
+        reader: &LogReader,
+        manifest: &Manifest,
+        validated_ms: u64,
+    ) -> Result<Self, EngineError> {
         let namespace = manifest.namespace as NamespaceId;
-        let logged_records = read_logged_records(&context.store, manifest).await?;
+        let logged_records = read_logged_records(reader, manifest).await?;
         let now_ms = manifest.clock_ms.max(validated_ms);
         Ok(Self {
             tree: Tree::open(context, namespace, manifest.tree.clone()),

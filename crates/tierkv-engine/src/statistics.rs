@@ -24,6 +24,7 @@ impl Counter {
 #[derive(Default)]
 pub(crate) struct Counters {
     pub swaps: Counter,
+    pub stream_swaps: Counter,
     pub batches: Counter,
     pub log_bytes: Counter,
     pub adopted_logs: Counter,
@@ -44,6 +45,8 @@ pub struct EngineStatistics {
     pub queue_limit_bytes: u64,
     pub memtable_bytes: u64,
     pub swaps_total: u64,
+    /// The part of `swaps_total` that changed the manifest of a commit stream.
+    pub stream_swaps_total: u64,
     pub batches_total: u64,
     pub log_bytes_total: u64,
     /// Log segments of a former owner that no manifest named, and that a takeover published.
@@ -70,6 +73,7 @@ impl EngineStatistics {
             queue_limit_bytes: engine.queue_memory.get_limit_bytes() as u64,
             memtable_bytes: engine.memtable_memory.get_used_bytes() as u64,
             swaps_total: counters.swaps.get(),
+            stream_swaps_total: counters.stream_swaps.get(),
             batches_total: counters.batches.get(),
             log_bytes_total: counters.log_bytes.get(),
             adopted_logs_total: counters.adopted_logs.get(),
@@ -149,7 +153,8 @@ impl Namespace {
             unsent_bytes,
             queue_age_ms: oldest_queued_ms
                 .map_or(0, |time_ms| self.get_time_ms().saturating_sub(time_ms)),
-            log_segment_count: manifest.logs.len() as u64,
+            log_segment_count: manifest.logs.len() as u64
+                + self.progress.get_visible_batch().saturating_sub(manifest.last_batch),
             run_count: manifest.tree.runs.len() as u64,
             table_segment_count: parts().map(|part| u64::from(part.segment_count)).sum(),
             table_bytes: parts().map(|part| part.byte_count).sum(),
@@ -158,7 +163,7 @@ impl Namespace {
             damaged_range_count: run_damage.count() as u64,
             suspected_object_count,
             blocked_run_count,
-            retired_object_count: self.collector.lock().get_retired_object_count() as u64,
+            retired_object_count: self.collector.get_retired_object_count() as u64,
             erasure_lag_ms: self.get_time_ms().saturating_sub(manifest.erased_before_ms),
         }
     }

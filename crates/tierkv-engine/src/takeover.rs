@@ -4,34 +4,34 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join;
-use tierkv_format::segment::LogMetadata;
-use tierkv_format::{
-    LogEntry, Manifest, NamedProcess, NamespaceId, Record, SegmentId, SegmentKind,
-};
+use tierkv_format::{Manifest, NamedProcess, NamespaceId};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_runtime::{Placement, Task};
-use tierkv_store::Priority;
 use tierkv_tree::{LogContent, Tree};
 use tokio::time::timeout;
 
 use crate::engine::Engine;
 use crate::error::EngineError;
 use crate::following_logs::FollowingLogs;
-use crate::log::LogSegment;
-use crate::log_replay::read_logs;
 use crate::maintenance::PeerPurger;
 use crate::manifest::{Head, swap_manifest};
 use crate::namespace::Namespace;
-use crate::recovery::{find_adopted_logs, flush_unreadable_logs, retry_inherited_logs};
+use crate::recovery::{
+    end_claimed_attachment, find_adopted_logs, flush_unreadable_logs, retry_inherited_logs,
+    upload_embedded_copies,
+};
 use crate::rows::RowState;
 
 const STEP_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// A published claim: no earlier owner can publish any more, but one may still serve reads.
+type Replay = Task<Result<Vec<LogContent>, EngineError>>;
+
+/// A published claim. An earlier owner may still serve reads, and commit until its stream is sealed.
 pub struct Claim {
     engine: Arc<Engine>,
     head: Head,
-    replay: Task<Result<Vec<LogContent>, EngineError>>,
+    /// Yields the claim with its open attachment ended, and the read of the logs that this names.
+    recovery: Task<Result<(Manifest, Replay), EngineError>>,
     adoption: Task<Result<FollowingLogs, EngineError>>,
 }
 
@@ -47,7 +47,29 @@ pub struct Activation {
 impl Engine {
     /// Publishes a copy of `head` with the next epoch (T1). Fails with `Fenced` if `head` is superseded.
     pub async fn claim(self: &Arc<Self>, head: Head) -> Result<Claim, EngineError> {
-        self.check_cluster_id(&head)?;
+        let reader = self.get_log_reader();
+        let prefetch_stream_head = async {
+            if let Some(attachment) = head.manifest.get_open_attachment() {
+                let _ = reader.read_recent_head(attachment.stream).await;
+            }
+            Ok(())
+        };
+        let (head, ()) = try_join(self.publish_claim(&head), prefetch_stream_head).await?;
+        // Until now the former owner could delete the logs.
+        let (engine, claim) = (self.clone(), head.manifest.clone());
+        let find_logs = find_adopted_logs(self.store.clone(), claim.clone());
+        let adoption = self.env.spawn(Placement::Control, find_logs);
+        let recovery = self.env.spawn(Placement::Control, async move {
+            let manifest = end_claimed_attachment(&engine, &reader, &claim).await?;
+            let (namespace, logs) = (manifest.namespace as NamespaceId, manifest.logs.clone());
+            let replay = async move { reader.read_logs(namespace, &logs).await };
+            Ok((manifest, engine.env.spawn(Placement::Control, replay)))
+        });
+        Ok(Claim { engine: self.clone(), head, recovery, adoption })
+    }
+
+    pub(crate) async fn publish_claim(&self, head: &Head) -> Result<Head, EngineError> {
+        self.check_cluster_id(head)?;
         let mut proposal = Manifest {
             epoch: head.manifest.epoch + 1,
             owner_epoch: Some(head.manifest.get_owner_epoch()),
@@ -56,21 +78,13 @@ impl Engine {
         if is_bug_planted("embed_no_carry") {
             proposal.logs.iter_mut().for_each(|log| log.embedded_copy = None);
         }
-        let head = run_step("the claim", swap_manifest(self, &head, proposal)).await?;
+        let head = run_step("the claim", swap_manifest(self, head, proposal)).await?;
         if let Some(former) = self.get_namespace(head.manifest.namespace as NamespaceId)
             && former.get_epoch() < head.manifest.epoch
         {
             former.fence();
         }
-        // Until now the former owner could delete these logs.
-        let (store, manifest) = (self.store.clone(), head.manifest.clone());
-        let adoption =
-            self.env.spawn(Placement::Control, find_adopted_logs(store.clone(), manifest.clone()));
-        let replay = self.env.spawn(Placement::Control, async move {
-            read_logs(&store, manifest.namespace as NamespaceId, &manifest.logs, Priority::Commit)
-                .await
-        });
-        Ok(Claim { engine: self.clone(), head, replay, adoption })
+        Ok(head)
     }
 }
 
@@ -82,11 +96,13 @@ impl Claim {
 
     /// Publishes this process as the owner (T3), and starts the namespace's tasks.
     pub async fn activate(self, activation: Activation) -> Result<Arc<Namespace>, EngineError> {
-        let Self { engine, head: claim, replay, adoption } = self;
+        let Self { engine, head: claim, recovery, adoption } = self;
+        // Downloads have no time limit while they make progress, so a slow link only delays a takeover.
+        let (recovered, replay) = recovery.await?;
         let id = claim.manifest.namespace as NamespaceId;
         let clock_ms = activation
             .clock_ms
-            .max(claim.manifest.clock_ms)
+            .max(recovered.clock_ms)
             .max(engine.time_source.validate_time(engine.get_settings().max_clock_skew).now_ms);
         let mut proposal = Manifest {
             owner: Some(activation.owner),
@@ -101,20 +117,10 @@ impl Claim {
             } else {
                 clock_ms
             },
-            ..Manifest::clone(&claim.manifest)
+            ..recovered
         };
         proposal.set_witnesses(activation.witnesses);
-        let upload_copies = async {
-            let mut replaced_logs = Vec::new();
-            for log in proposal.logs.iter_mut().filter(|log| log.embedded_copy.is_some()) {
-                if !is_bug_planted("embed_no_rewrite") {
-                    replaced_logs.push(log.segment.id);
-                    upload_embedded_copy(&engine, id, claim.manifest.epoch, log).await?;
-                }
-                log.embedded_copy = None;
-            }
-            Ok(replaced_logs)
-        };
+        let upload_copies = upload_embedded_copies(&engine, &claim.manifest, &mut proposal.logs);
         let (replaced_logs, adopted) =
             run_step("the adoption of logs", try_join(upload_copies, adoption)).await?;
         adopted.append_to(&mut proposal);
@@ -124,7 +130,7 @@ impl Claim {
             }
             swap_manifest(&engine, &claim, proposal).await
         };
-        let (head, mut logs) = run_step("the activation", try_join(publish, replay)).await?;
+        let (head, mut logs) = try_join(run_step("the activation", publish), replay).await?;
         if !adopted.logs.is_empty() {
             record_probe("engine.following_log_adopted");
             engine.counters.adopted_logs.add(adopted.logs.len() as u64);
@@ -154,34 +160,4 @@ async fn run_step<T>(
     step: impl Future<Output = Result<T, EngineError>>,
 ) -> Result<T, EngineError> {
     timeout(STEP_TIMEOUT, step).await.map_err(|_| EngineError::Timeout(name))?
-}
-
-/// Uploads an embedded batch under a new name, because its own upload may never finish (E3).
-async fn upload_embedded_copy(
-    engine: &Engine,
-    namespace: NamespaceId,
-    epoch: u64,
-    log: &mut LogEntry,
-) -> Result<(), EngineError> {
-    record_probe("engine.embedded_copy_adopted");
-    let read = read_logs(&engine.store, namespace, std::slice::from_ref(log), Priority::Commit);
-    let LogContent { records, damaged, .. } = read.await?.remove(0);
-    let copy = log.embedded_copy.as_deref().unwrap_or_default();
-    // Release 0.1.0 wrote no metadata, so the batch may start with a FLUSHALL.
-    let metadata = LogMetadata::from_segment(&log.segment, copy)
-        .unwrap_or(LogMetadata { required_batch: log.batch, ..LogMetadata::default() });
-    if !damaged.is_empty() {
-        let cause = tierkv_format::FormatError::ChecksumMismatch("the embedded copy");
-        return Err(EngineError::Unreadable {
-            object: log.segment.id.get_object_key(namespace, SegmentKind::Log),
-            cause,
-        });
-    }
-    let batch = log.batch;
-    let allocate_id = || SegmentId::for_log(epoch, batch, engine.env.next_u64());
-    log.segment =
-        LogSegment::encode(allocate_id(), records.iter().map(Record::view), metadata.into())
-            .upload(engine, namespace, allocate_id)
-            .await;
-    Ok(())
 }

@@ -9,6 +9,8 @@ use crate::error::FormatError;
 pub enum Feature {
     /// The cluster record holds the settings on which promises depend.
     ClusterSettings = 0,
+    /// A manifest lists attachments to commit streams, which hold its newest batches.
+    CommitStreams = 1,
     /// Table segments have version 2, with filter pages.
     PagedFilters = 2,
     /// Deletes add ledger records, and the manifest holds the ledger's floor.
@@ -19,7 +21,7 @@ impl Feature {
     /// The features that `init` and `upgrade` enable.
     pub const STABLE: &[Self] = &[Self::ClusterSettings, Self::PagedFilters, Self::DeletionLedger];
     /// The features that this release reads, but that only tests enable.
-    pub const UNSTABLE: &[Self] = &[];
+    pub const UNSTABLE: &[Self] = &[Self::CommitStreams];
 }
 
 /// The empty set is format version 1, and any other set is version 2.

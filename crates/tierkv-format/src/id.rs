@@ -8,17 +8,65 @@ use crate::key::NamespaceId;
 pub const CLUSTER_RECORD_KEY: &str = "cluster";
 pub const CLUSTER_RECORD_COPY_KEY: &str = "cluster-copy";
 
+/// The start of the key of every stream log, and of no stream manifest.
+pub const STREAM_LOG_PREFIX: &str = "w";
+
 /// The number of key prefixes over which a namespace spreads its table objects.
 const TABLE_PREFIX_COUNT: u64 = 16;
 
 /// The name of an immutable object. It is never reused.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, prost::Message)]
 pub struct SegmentId {
-    /// The ownership epoch of the writer.
+    /// The ownership epoch of the writer. For a stream log and its segments, the [`StreamId`].
     #[prost(uint64, tag = "1")]
     pub epoch: u64,
     #[prost(fixed64, tag = "2")]
     pub random: u64,
+}
+
+/// Set in every stream ID, and in no ownership epoch.
+const STREAM_BIT: u64 = 1 << 63;
+
+/// The name of a commit stream. It is never reused.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, prost::Message)]
+pub struct StreamId {
+    #[prost(fixed64, tag = "1")]
+    value: u64,
+}
+
+impl StreamId {
+    pub fn new(random: u64) -> Self {
+        Self { value: random | STREAM_BIT }
+    }
+
+    pub fn get_log_id(self, number: u32, attempt: u32) -> SegmentId {
+        SegmentId { epoch: self.value, random: u64::from(number) << 32 | u64::from(attempt) }
+    }
+
+    pub fn get_log_prefix(self) -> String {
+        format!("{STREAM_LOG_PREFIX}{self}/log/")
+    }
+
+    pub fn get_log_key(self, log: SegmentId) -> String {
+        format!("{}{log}", self.get_log_prefix())
+    }
+
+    /// Returns the key of the object that holds the manifest with number `sequence`.
+    pub fn get_manifest_key(self, sequence: u64) -> String {
+        format!("s{self}/manifest/{}", sequence % 2)
+    }
+}
+
+impl fmt::Display for StreamId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016x}", self.value)
+    }
+}
+
+impl serde::Serialize for StreamId {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
 }
 
 /// The directory of an immutable object. Run indexes and heat summaries are table objects.
@@ -35,10 +83,21 @@ impl SegmentId {
         Self { epoch, random: batch << 32 | random >> 32 }
     }
 
+    /// Returns the stream, if this is the ID of a stream log.
+    pub fn get_stream(self) -> Option<StreamId> {
+        (self.epoch & STREAM_BIT != 0).then_some(StreamId { value: self.epoch })
+    }
+
+    /// Returns the number of a stream log, or the low bits of the batch of another log segment.
+    pub fn get_log_number(self) -> u32 {
+        (self.random >> 32) as u32
+    }
+
     pub fn get_object_key(self, namespace: NamespaceId, kind: SegmentKind) -> String {
-        match kind {
-            SegmentKind::Log => format!("{}{self}", get_log_prefix(namespace)),
-            SegmentKind::Table => {
+        match (kind, self.get_stream()) {
+            (SegmentKind::Log, Some(stream)) => stream.get_log_key(self),
+            (SegmentKind::Log, None) => format!("{}{self}", get_log_prefix(namespace)),
+            (SegmentKind::Table, _) => {
                 format!("{}{self}", get_table_prefix(namespace, self.random % TABLE_PREFIX_COUNT))
             }
         }

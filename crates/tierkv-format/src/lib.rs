@@ -16,13 +16,14 @@ pub mod record;
 pub mod request;
 pub mod run_index;
 pub mod segment;
+pub mod stream;
 pub mod tree_manifest;
 
 pub use checksum::compute_checksum;
 pub use cluster_record::{ClusterRecord, StoredSettings};
 pub use error::FormatError;
 pub use features::{Feature, FeatureSet};
-pub use id::{SegmentId, SegmentKind};
+pub use id::{SegmentId, SegmentKind, StreamId};
 pub use key::{Key, KeyHasher, NamespaceId, OwnedKey, Position, SLOT_COUNT, SlotMap, get_slot};
 pub use manifest::{LogEntry, Manifest, NamedProcess};
 pub use record::{Expiry, Record, RecordKind, RecordRef, Retention};
@@ -31,4 +32,5 @@ pub use run_index::{ObjectInfo, RunIndex};
 pub use segment::{
     Compression, DecodedSegment, SegmentBuilder, SegmentInfo, SegmentOptions, decode_segment,
 };
+pub use stream::{Attachment, StreamManifest};
 pub use tree_manifest::{DamageInfo, RunInfo, RunPart, TreeManifest};

@@ -8,7 +8,8 @@ use crate::error::FormatError;
 use crate::features::FeatureSet;
 use crate::ledger::LedgerInfo;
 use crate::segment::PositionDigest;
-use crate::{SegmentInfo, TreeManifest};
+use crate::stream::{Attachment, StreamLocation};
+use crate::{SegmentInfo, StreamId, TreeManifest};
 
 const MANIFEST: Envelope = Envelope { name: "manifest", magic: *b"TKVM", version: 2 };
 
@@ -40,6 +41,11 @@ pub struct LogEntry {
     #[prost(message, optional, tag = "25")]
     #[serde(skip)]
     pub digest: Option<PositionDigest>,
+    /// For a segment in a stream log. If such an entry has neither this nor a copy, the directory
+    /// was unreadable, and the batch is in the log that `segment` names or in a later one.
+    #[prost(message, optional, tag = "60")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub location: Option<StreamLocation>,
 }
 
 /// The merges that erasure has finished. Without it, an owner only repeats the last one.
@@ -51,6 +57,9 @@ pub struct ErasureProgress {
     /// No object that the manifest names holds data that died before this time.
     #[prost(uint64, tag = "2")]
     pub cleaned_before_ms: u64,
+    /// No later batch holds data that died before `cleaned_before_ms`.
+    #[prost(uint64, tag = "60")]
+    pub cleaned_through_batch: u64,
 }
 
 /// The published state of a namespace.
@@ -83,6 +92,7 @@ pub struct Manifest {
     /// The owner stopped serving before it published this, so a successor need not revoke it.
     #[prost(bool, tag = "8")]
     pub is_released: bool,
+    /// The stream of an open attachment holds the later batches.
     #[prost(uint64, tag = "9")]
     pub last_batch: u64,
     /// The namespace clock (R4).
@@ -110,6 +120,12 @@ pub struct Manifest {
     /// In a claim, the epoch of the last activation.
     #[prost(uint64, optional, tag = "25")]
     pub owner_epoch: Option<u64>,
+    /// Oldest first. Only the last can be open. An ended one stays until erasure has emptied its stream.
+    #[prost(message, repeated, tag = "60")]
+    pub attachments: Vec<Attachment>,
+    /// How many of the batches through `last_batch` were committed by streams.
+    #[prost(uint64, tag = "61")]
+    pub stream_batch_count: u64,
 }
 
 impl Manifest {
@@ -133,6 +149,48 @@ impl Manifest {
         let is_valid = parts.all(|part| part.summary.is_within_limits(part.byte_count))
             && manifest.tree.has_unique_run_ids();
         if is_valid { Ok(manifest) } else { Err(FormatError::Malformed(MANIFEST.name)) }
+    }
+
+    pub fn get_open_attachment(&self) -> Option<Attachment> {
+        self.attachments.last().copied().filter(|attachment| attachment.through_batch.is_none())
+    }
+
+    /// Returns the streams that may hold batches through `last_batch`, flushed or not.
+    pub fn list_streams(&self, last_batch: u64) -> Vec<StreamId> {
+        let attachments = self.attachments.iter().filter(|each| each.first_batch <= last_batch);
+        let mut streams: Vec<_> = attachments.map(|attachment| attachment.stream).collect();
+        streams.dedup();
+        streams
+    }
+
+    /// Returns a number that each swap and each batch of a stream increases by one.
+    pub fn get_commit_sequence(&self) -> u64 {
+        self.sequence.saturating_add(self.stream_batch_count)
+    }
+
+    /// Returns the last batch that is in the runs, with all earlier ones.
+    pub fn get_flushed_batch(&self) -> u64 {
+        self.logs.first().map_or(self.last_batch, |log| log.batch.saturating_sub(1))
+    }
+
+    /// Raises `last_batch` to `batch`, which the stream of the open attachment has committed.
+    pub fn advance_to_stream_batch(&mut self, batch: u64) {
+        self.stream_batch_count += batch.saturating_sub(self.last_batch);
+        self.last_batch = self.last_batch.max(batch);
+    }
+
+    /// Ends the open attachment, and names `logs`: its stream's batches after `last_batch`.
+    ///
+    /// # Panics
+    /// If no attachment is open, or if `logs` does not continue `last_batch` without a gap.
+    pub fn end_attachment(&mut self, logs: impl IntoIterator<Item = LogEntry>) {
+        for log in logs {
+            assert_eq!(log.batch, self.last_batch + 1, "{self:?} would skip or repeat a batch");
+            self.advance_to_stream_batch(log.batch);
+            self.logs.push(log);
+        }
+        let open = self.attachments.last_mut().filter(|last| last.through_batch.is_none());
+        open.expect("an attachment is open").through_batch = Some(self.last_batch);
     }
 
     /// Returns the epoch in which `owner` served.

@@ -27,7 +27,8 @@ fn build_segment() -> (Bytes, SegmentInfo) {
 fn create_manifest() -> Manifest {
     let (bytes, segment) = build_segment();
     let part = RunPart { inline_segments: vec![segment.clone()], ..RunPart::default() };
-    let logs = vec![LogEntry { digest: None, batch: 1, segment, embedded_copy: Some(bytes) }];
+    let logs =
+        vec![LogEntry { batch: 1, segment, embedded_copy: Some(bytes), ..Default::default() }];
     let mut manifest = Manifest { logs, ..Manifest::default() };
     manifest.tree.runs.push(RunInfo { parts: vec![part], ..RunInfo::default() });
     manifest

@@ -65,11 +65,13 @@ fn convert_denial<T: Default>(
     }
 }
 
-/// Returns whether `key` has the form of a namespace's object, such as `n00012/log/ID`.
+/// Returns whether `key` has the form of a namespace's or stream's object, such as `n00012/log/ID`.
 fn is_namespace_object(key: &str) -> bool {
     let components: Vec<&str> = key.split('/').collect();
+    let is_stream_id = |id: &str| id.len() == 16 && id.bytes().all(|byte| byte.is_ascii_hexdigit());
     matches!(components[..], [namespace, "manifest" | "log" | "table", _]
-        if namespace.len() == 6 && namespace.bytes().skip(1).all(|byte| byte.is_ascii_digit()))
+        if (namespace.len() == 6 && namespace.bytes().skip(1).all(|byte| byte.is_ascii_digit()))
+            || namespace.strip_prefix(['s', 'w']).is_some_and(is_stream_id))
 }
 
 impl S3Backend {

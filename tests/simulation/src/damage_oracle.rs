@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tierkv_format::key::get_slot_positions;
+use tierkv_format::stream::StreamLogFooter;
 use tierkv_format::{Manifest, NamespaceId, Position, RunIndex, SegmentId, SegmentInfo};
 
 use crate::request::{KeyKind, Request, get_key_name};
@@ -79,4 +80,21 @@ pub(crate) fn get_object_positions(key: &str, bytes: &Bytes) -> Option<RangeIncl
         return Some(segments.first()?.first_position..=segments.last()?.last_position);
     }
     Some(SegmentInfo::from_footer(SegmentId::parse_object_key(key)?, bytes).ok()?.get_positions())
+}
+
+/// Returns the positions that the stream logs among the damaged `objects` describe. The loss of both
+/// copies of a directory can affect any position.
+pub(crate) fn list_stream_log_positions<'a>(
+    objects: impl Iterator<Item = (&'a str, &'a Bytes)>,
+) -> Vec<RangeInclusive<Position>> {
+    let parse_footer =
+        |(key, bytes)| StreamLogFooter::from_log(SegmentId::parse_object_key(key)?, bytes);
+    let footers: Vec<_> = objects.filter_map(parse_footer).collect();
+    let mut copies = footers.iter().flat_map(|footer| &footer.earlier_directories);
+    if copies.any(|copy| footers.iter().any(|footer| footer.directory.log == copy.log)) {
+        return vec![0..=Position::MAX];
+    }
+    let entries = footers.iter().flat_map(|footer| &footer.directory.entries);
+    let logs = entries.filter_map(|entry| entry.decode_log(Default::default()).ok());
+    logs.map(|log| log.segment.get_positions()).collect()
 }

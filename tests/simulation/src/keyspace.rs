@@ -40,7 +40,10 @@ impl ClusterScan {
         let mut cursor = String::from("0");
         loop {
             let replies = client.send_commands(process, &[format!("SCAN {cursor}")]).await?;
-            let [(Reply::Array(page), _)] = &replies[..] else { return None };
+            let [(Reply::Array(page), _)] = &replies[..] else {
+                tracing::info!(process = process.id, cursor, ?replies, "SCAN failed");
+                return None;
+            };
             tracing::info!(process = process.id, cursor, ?page, "SCAN");
             let [Reply::Text(next), Reply::Array(names)] = &page[..] else {
                 client.world.failures.report(Check::Reply, format!("SCAN returned {page:?}"));

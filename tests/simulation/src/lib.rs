@@ -19,6 +19,7 @@ pub mod recovery;
 pub mod request;
 pub mod resp;
 pub mod scheduler;
+mod stream_monitor;
 mod trace;
 pub mod workload;
 pub mod world;

@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tierkv_format::{Manifest, NamespaceId, Position, RunIndex, SegmentId, SegmentKind};
+use tierkv_format::{Manifest, NamespaceId, Position, RunIndex, SegmentId, SegmentKind, StreamId};
 use tierkv_store::{Mutation, Objects};
 use tokio::time::Instant;
 
-use crate::damage_oracle::get_object_positions;
+use crate::damage_oracle::{get_object_positions, list_stream_log_positions};
 use crate::failure::{Check, FailureLog};
+use crate::stream_monitor::{StreamMonitor, parse_stream_prefix};
 
 type CheckResult = Result<(), (Check, String)>;
 
@@ -37,6 +38,7 @@ struct UploadRecord {
 #[derive(Default)]
 struct State {
     namespaces: BTreeMap<NamespaceId, History>,
+    streams: StreamMonitor,
     uploads: BTreeMap<String, UploadRecord>,
     /// Objects that a fault has corrupted or removed.
     damaged_keys: BTreeSet<String>,
@@ -98,9 +100,12 @@ impl BucketMonitor {
     /// Returns the positions of each object that a fault has damaged.
     pub fn list_damaged_ranges(&self) -> Vec<RangeInclusive<Position>> {
         let state = self.state.lock();
-        let get_positions =
-            |key: &String| get_object_positions(key, &state.uploads.get(key)?.bytes);
-        state.damaged_keys.iter().filter_map(get_positions).collect()
+        let objects = state
+            .damaged_keys
+            .iter()
+            .filter_map(|key| Some((key.as_str(), &state.uploads.get(key)?.bytes)));
+        let ranges = objects.clone().filter_map(|(key, bytes)| get_object_positions(key, bytes));
+        ranges.chain(list_stream_log_positions(objects)).collect()
     }
 
     /// Stops the checks, before a fault replaces or damages the manifests.
@@ -124,6 +129,23 @@ impl BucketMonitor {
         Some(replaced.to_bytes())
     }
 
+    /// Like [`Self::rewind_head`], unless a log of `stream` is damaged: one that follows the head stops
+    /// takeovers until an operator gives it up.
+    pub fn rewind_stream_head(&self, stream: StreamId, other_object: &Bytes) -> Option<Bytes> {
+        let mut state = self.state.lock();
+        if state.damaged_keys.iter().any(|key| key.starts_with(&stream.get_log_prefix())) {
+            return None;
+        }
+        state.streams.rewind_head(stream, other_object)
+    }
+
+    /// Returns each stream that has batches, with the sequence number of its head.
+    pub fn list_used_streams(&self) -> Vec<(StreamId, u64)> {
+        let state = self.state.lock();
+        let heads = state.streams.list_heads().filter(|head| !head.logs.is_empty());
+        heads.map(|head| (head.stream, head.sequence)).collect()
+    }
+
     pub fn list_heads(&self) -> Vec<Arc<Manifest>> {
         self.state.lock().namespaces.values().map(|history| history.head.clone()).collect()
     }
@@ -131,7 +153,8 @@ impl BucketMonitor {
     /// Returns the keys of the segments and run indexes that the heads need.
     pub fn list_live_keys(&self) -> Vec<String> {
         let state = self.state.lock();
-        state.namespaces.values().flat_map(|history| &history.head_keys).cloned().collect()
+        let keys = state.namespaces.values().flat_map(|history| &history.head_keys).cloned();
+        keys.chain(state.streams.list_live_keys()).collect()
     }
 
     /// Returns a hash of all mutations, with the stored bytes.
@@ -153,6 +176,10 @@ impl BucketMonitor {
                 state.check_manifest(namespace, key, &object.bytes, objects)
             }
             (Some(_), None) => Err((Check::ManifestOrder, format!("{key} was deleted"))),
+            (None, object) if parse_stream_prefix(key).is_some() => match object {
+                Some(object) => state.check_stream_manifest(key, &object.bytes, objects),
+                None => Err((Check::ManifestOrder, format!("{key} was deleted"))),
+            },
             (None, _) => state.check_segment(key, objects),
         };
         if let Err((check, message)) = result {
@@ -165,6 +192,21 @@ impl State {
     fn is_named(&self, key: &str) -> bool {
         (self.namespaces.values())
             .any(|history| history.head_keys.contains(key) || history.previous_keys.contains(key))
+            || self.streams.is_named(key)
+    }
+
+    fn check_stream_manifest(
+        &mut self,
+        key: &str,
+        bytes: &Bytes,
+        objects: &Objects,
+    ) -> CheckResult {
+        let list_manifests = |namespace| {
+            let History { head, predecessors: [previous, _], .. } = &self.namespaces[&namespace];
+            [head].into_iter().chain(previous).map(Arc::as_ref).collect()
+        };
+        let new_keys = self.streams.check_manifest(key, bytes, list_manifests)?;
+        new_keys.iter().try_for_each(|key| self.check_object(key, objects))
     }
 
     fn check_segment(&mut self, key: &str, objects: &Objects) -> CheckResult {

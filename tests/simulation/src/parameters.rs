@@ -167,15 +167,21 @@ impl Parameters {
         if seed.is_multiple_of(2) {
             parameters.node.store.damage_confirmation_time = Duration::ZERO;
         }
+        // Most nodes here own one namespace, which by default commits without a stream.
+        if !seed.is_multiple_of(3) {
+            parameters.node.engine.min_stream_namespace_count = 1;
+        }
         parameters.node.server.allow_flush = random.draw_flag(0.1);
 
         let median = random.draw_duration(4, 30);
         let scale = if is_long { 10 } else { 1 };
         // Busy clients fill batches and queues, and cost too much to be the rule.
         let is_busy = !is_long && random.draw_flag(0.03);
+        let namespace_factor = if seed % 7 == 1 { 3 } else { 1 };
         Self {
             zone_count: random.choose(&[1, 1, 2, 3]),
-            namespace_count: random.choose(if is_long { &[2, 5, 9] } else { &[1, 1, 1, 2, 2, 3] }),
+            namespace_count: random.choose(if is_long { &[2, 5, 9] } else { &[1, 1, 1, 2, 2, 3] })
+                * namespace_factor,
             worker_count: random.choose(&[1, 1, 2]),
             store_latency: Latency::LogNormal { put_median: median, other_median: median * 2 / 3 },
             has_crc64: random.draw_flag(0.8),

@@ -194,7 +194,11 @@ pub async fn check_manifest_damage(world: &Arc<World>) {
     let (mut client, mut random) = (Client::new(world), world.create_random());
     client.write_key(0, Operation::Write { value: world.take_timestamp_us() }).await;
     let slot = get_slot(get_key_name(&world.parameters, 0).as_bytes());
-    let key = get_manifest_key(world.record.get_slot_map().get_namespace(slot), random.draw(0..2));
+    let (namespace, index) = (world.record.get_slot_map().get_namespace(slot), random.draw(0..2));
+    let key = match world.monitor.list_heads()[usize::from(namespace)].get_open_attachment() {
+        Some(attachment) if random.draw_flag(0.5) => attachment.stream.get_manifest_key(index),
+        _ => get_manifest_key(namespace, index),
+    };
     let length = world.backend.read_object(&key).map_or(0, |object| object.bytes.len());
     world.monitor.disable();
     record_probe("fault.damaged_manifest");

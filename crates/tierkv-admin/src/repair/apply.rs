@@ -4,29 +4,31 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use tierkv_cache::{DiskCache, MetadataCache};
 use tierkv_engine::{EpochAllocator, read_logs, rebuild_provisional_runs};
-use tierkv_format::id::get_manifest_key;
 use tierkv_format::{Manifest, NamespaceId, SegmentId};
 use tierkv_runtime::MemoryPool;
-use tierkv_store::{Condition, Priority};
+use tierkv_store::Priority;
 use tierkv_tree::{FlushInput, Tree, TreeConfig, TreeContext};
 
 use super::{NamespacePlan, RepairOptions, RepairPlan};
 use crate::finding::{ObjectKind, Problem};
-use crate::manifests::{ManifestState, StoredManifest};
 use crate::{Admin, store_record_copies};
 
 const METADATA_CACHE_BYTES: usize = 64 << 20;
 const COMPACTION_MEMORY_BYTES: usize = 1 << 30;
-const MAX_WRITE_ATTEMPT_COUNT: usize = 10;
 
 impl Admin {
     /// Applies `plan`. The caller ensures that no node runs: the lost manifest may have named an
     /// owner or witnesses that the repaired one does not, and nobody would revoke them.
     pub async fn apply_repair(&self, plan: &RepairPlan) -> Result<()> {
         store_record_copies(&self.store, &self.cluster_record).await?;
+        for (stream, pair) in plan.lost_streams.iter().filter(|_| plan.options.accepts_lost_logs())
+        {
+            let result = self.rebuild_stream(*stream, pair).await;
+            result.with_context(|| format!("cannot repair stream {stream}"))?;
+        }
         for namespace_plan in plan.namespaces.iter().filter(|each| each.has_changes(&plan.options))
         {
             let result = self.repair_namespace(namespace_plan, &plan.options).await;
@@ -70,12 +72,7 @@ impl Admin {
         if options.accepts_rollback || options.drops_damaged {
             manifest.ledger.iter_mut().for_each(|ledger| ledger.floor_ms = None);
         }
-        for _ in 0..2 {
-            manifest.sequence += 1;
-            let replaced = &plan.stored.0[manifest.sequence as usize % 2];
-            self.write_manifest(namespace, &mut manifest, replaced).await?;
-        }
-        Ok(())
+        self.write_pair(namespace, manifest, &plan.stored).await
     }
 
     pub(super) fn open_tree(&self, namespace: NamespaceId, manifest: &Manifest) -> Arc<Tree> {
@@ -143,34 +140,5 @@ impl Admin {
         }
         manifest.tree = tree.get_manifest();
         Ok(())
-    }
-
-    /// Replaces `replaced`, and reads the object back until it holds one of this call's uploads.
-    async fn write_manifest(
-        &self,
-        namespace: NamespaceId,
-        manifest: &mut Manifest,
-        replaced: &StoredManifest,
-    ) -> Result<()> {
-        let key = get_manifest_key(namespace, manifest.sequence);
-        let (mut etag, mut nonces) = (replaced.etag.clone(), Vec::new());
-        for _ in 0..MAX_WRITE_ATTEMPT_COUNT {
-            manifest.nonce = self.env.next_u64();
-            nonces.push(manifest.nonce);
-            let condition = etag.map_or(Condition::IfAbsent, Condition::IfMatch);
-            self.store.put_once(&key, manifest.to_bytes(), condition).await;
-            let stored = self.read_stored_manifest(namespace, manifest.sequence).await?;
-            if stored.get_intact().is_some_and(|stored| nonces.contains(&stored.nonce)) {
-                return Ok(());
-            }
-            ensure!(
-                stored == *replaced || stored.state == ManifestState::Void,
-                "another process changed {key}"
-            );
-            etag = stored.etag;
-        }
-        bail!(
-            "{MAX_WRITE_ATTEMPT_COUNT} uploads of {key} failed; repeat the repair before starting a node"
-        )
     }
 }

@@ -7,20 +7,24 @@ mod apply;
 mod clock_reset;
 mod lost_manifest;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
 use tierkv_engine::{LogReread, reread_source_logs};
 use tierkv_format::id::get_manifest_key;
-use tierkv_format::{DamageInfo, Manifest, NamespaceId, SegmentId, SegmentKind};
+use tierkv_format::{
+    DamageInfo, Manifest, NamespaceId, SegmentId, SegmentKind, StreamId, StreamManifest,
+};
 
 use crate::Admin;
 use crate::continuation::Continuation;
 use crate::finding::{Finding, ObjectKind, Problem, convert_to_slots, format_slots};
 use crate::manifests::ManifestPair;
-use crate::verify::Verification;
+use crate::streams::{StreamChecker, StreamContent};
+use crate::verify::{NAMESPACE_CONCURRENCY, Verification};
 
 #[derive(Clone, Debug, Default)]
 pub struct RepairOptions {
@@ -36,12 +40,19 @@ pub struct RepairOptions {
     pub resets_clock: bool,
 }
 
+impl RepairOptions {
+    fn accepts_lost_logs(&self) -> bool {
+        self.trusts_logs || self.accepts_rollback
+    }
+}
+
 struct NamespacePlan {
     namespace: NamespaceId,
     /// The objects as they were planned for. The repair fails if they have changed.
     stored: ManifestPair,
-    /// The newest intact manifest.
+    /// The newest intact manifest, with the batches of its open attachment.
     base: Option<Arc<Manifest>>,
+    streams: StreamContent,
     continuation: Continuation,
     /// What a lost manifest may have changed.
     uncertain: Vec<DamageInfo>,
@@ -65,9 +76,7 @@ impl NamespacePlan {
     /// never happened, so rebuilding the manifest can show older values. Only the operator can rule
     /// that out.
     fn needs_trusted_logs(&self, options: &RepairOptions) -> bool {
-        self.base.is_some()
-            && self.has_lost_commit()
-            && !(options.trusts_logs || options.accepts_rollback)
+        self.base.is_some() && self.has_lost_commit() && !options.accepts_lost_logs()
     }
 
     /// Returns whether an object that may hold the last commit is unreadable.
@@ -76,7 +85,8 @@ impl NamespacePlan {
     }
 
     fn needs_accepted_rollback(&self, options: &RepairOptions) -> bool {
-        self.continuation.following.later_owner_log.is_some() && !options.accepts_rollback
+        (self.continuation.following.later_owner_log.is_some() || self.streams.is_ahead)
+            && !options.accepts_rollback
     }
 
     fn has_changes(&self, options: &RepairOptions) -> bool {
@@ -190,18 +200,21 @@ impl NamespacePlan {
 pub struct RepairPlan {
     options: RepairOptions,
     lost_cluster_records: Vec<&'static str>,
+    lost_streams: BTreeMap<StreamId, ManifestPair<StreamManifest>>,
     namespaces: Vec<NamespacePlan>,
 }
 
 impl RepairPlan {
     pub fn has_changes(&self) -> bool {
         !self.lost_cluster_records.is_empty()
+            || (!self.lost_streams.is_empty() && self.options.accepts_lost_logs())
             || self.namespaces.iter().any(|plan| plan.has_changes(&self.options))
     }
 
     /// Returns whether a namespace stays unavailable for lack of [`RepairOptions::trusts_logs`].
     pub fn needs_trusted_logs(&self) -> bool {
-        self.namespaces.iter().any(|plan| plan.needs_trusted_logs(&self.options))
+        (!self.lost_streams.is_empty() && !self.options.accepts_lost_logs())
+            || self.namespaces.iter().any(|plan| plan.needs_trusted_logs(&self.options))
     }
 
     /// Returns whether some keys will still return errors after the repair.
@@ -223,6 +236,20 @@ impl fmt::Display for RepairPlan {
                 "{key} is lost: restore it from the other copy of the cluster record"
             )?;
         }
+        for (stream, pair) in &self.lost_streams {
+            let outcome = match self.options.accepts_lost_logs() {
+                true => "rebuild it",
+                false => "takeovers and erasure that need it wait unless --trust-logs rebuilds it",
+            };
+            for (index, _) in pair.list_lost() {
+                writeln!(
+                    formatter,
+                    "{} is lost: {outcome}; if a log that only it named is lost too, the keys of that \
+                     and later commits show their PREVIOUS values",
+                    stream.get_manifest_key(index)
+                )?;
+            }
+        }
         for plan in &self.namespaces {
             for step in plan.describe_steps(&self.options) {
                 writeln!(formatter, "namespace {}: {step}", plan.namespace)?;
@@ -237,19 +264,28 @@ impl Admin {
         &self,
         namespace: NamespaceId,
         options: &RepairOptions,
+        checker: &StreamChecker<'_>,
     ) -> Result<NamespacePlan> {
-        let mut verification = Verification::new(self, namespace);
+        let mut verification = Verification::new(self, checker, namespace);
         let confirmation =
             verification.repeat_until_confirmed(async |verification, pair| {
                 match pair.get_newest() {
-                    Some(base) => verification.check_manifest(base).await,
+                    Some(newest) => {
+                        let base = checker.read_content(newest).await?.extend_manifest(newest);
+                        verification.check_manifest(&base).await
+                    }
                     None => Ok(Vec::new()),
                 }
             });
         let (stored, findings) = confirmation.await?;
+        let streams = match stored.get_newest() {
+            Some(newest) => checker.read_content(newest).await?,
+            None => StreamContent::default(),
+        };
         let mut plan = NamespacePlan {
             namespace,
-            base: stored.get_newest().cloned(),
+            base: stored.get_newest().map(|newest| streams.extend_manifest(newest).into()),
+            streams,
             continuation: self.read_continuation(namespace, &stored).await?,
             stored,
             uncertain: Vec::new(),
@@ -282,6 +318,15 @@ impl Admin {
         {
             plan.uncertain = self.find_uncertain_ranges(namespace, base).await?;
         }
+        if let Some(id) = plan.streams.tail.as_ref().and_then(|tail| tail.unreadable_log) {
+            plan.continuation.unreadable_log = Some(id.get_object_key(namespace, SegmentKind::Log));
+            let positions = self.cluster_record.get_slot_map().get_positions(namespace);
+            let range = DamageInfo {
+                is_uncertain: true,
+                ..DamageInfo::new(positions, id, SegmentKind::Log)
+            };
+            plan.uncertain.extend((!options.accepts_rollback).then_some(range));
+        }
         Ok(plan)
     }
 
@@ -291,12 +336,16 @@ impl Admin {
             !options.drops_damaged || !options.namespaces.is_empty(),
             "--drop-damaged deletes data, so it needs an explicit --namespace"
         );
-        let mut namespaces = Vec::new();
-        for namespace in self.select_namespaces(&options.namespaces)? {
-            namespaces.push(self.plan_namespace(namespace, &options).await?);
-        }
+        let checker = StreamChecker::new(self);
+        let plans = stream::iter(self.select_namespaces(&options.namespaces)?)
+            .map(|namespace| self.plan_namespace(namespace, &options, &checker));
+        let namespaces: Vec<NamespacePlan> =
+            plans.buffered(NAMESPACE_CONCURRENCY).try_collect().await?;
+        let lost_streams =
+            namespaces.iter().flat_map(|plan| plan.streams.lost_manifests.clone()).collect();
         Ok(RepairPlan {
             options,
+            lost_streams,
             lost_cluster_records: self.list_lost_records().await?,
             namespaces,
         })

@@ -38,15 +38,17 @@ impl PeerPurger for NoPeers {
 pub struct Bucket {
     env: Env,
     pub backend: MemoryBackend,
+    pub min_stream_namespace_count: usize,
 }
 
 impl Bucket {
     pub async fn create() -> Self {
         let bucket = Self::restore(&Snapshot::new(), 0);
         let store = bucket.backend.create_store(&bucket.env);
-        let record = initialize_cluster(&bucket.env, &store, 1, tierkv_format::FeatureSet::STABLE)
-            .await
-            .unwrap();
+        let record =
+            initialize_cluster(&bucket.env, &store, 1, tierkv_format::FeatureSet::SUPPORTED)
+                .await
+                .unwrap();
         tierkv_admin::store_record_copies(&store, &record).await.unwrap();
         bucket
     }
@@ -56,7 +58,7 @@ impl Bucket {
         let backend = MemoryBackend::new(seed);
         backend.set_latency(Latency::S3);
         snapshot.iter().for_each(|(key, bytes)| backend.write_object(key, bytes.clone()));
-        Self { env: Env::for_test(seed), backend }
+        Self { env: Env::for_test(seed), backend, min_stream_namespace_count: 2 }
     }
 
     /// Returns a bucket without an owner, whose keys have versions in runs and in logs.
@@ -115,6 +117,7 @@ impl Bucket {
         );
         let config = EngineConfig {
             memtable_bytes,
+            min_stream_namespace_count: self.min_stream_namespace_count,
             gc_grace: std::time::Duration::ZERO,
             max_merge_delay: std::time::Duration::ZERO,
             scrub_bytes_per_second: 0,

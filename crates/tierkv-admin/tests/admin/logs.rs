@@ -20,7 +20,7 @@ async fn create_crashed_bucket(seed: u64) -> (Bucket, Values, String, String) {
 }
 
 /// Checks every readable key, and returns the number of the others.
-async fn count_corrupt_keys(bucket: &Bucket, values: &Values) -> usize {
+pub async fn count_corrupt_keys(bucket: &Bucket, values: &Values) -> usize {
     let actual = bucket.read_values().await;
     for (actual, expected) in actual.iter().zip(values) {
         assert!(

@@ -6,3 +6,4 @@ mod inspect;
 mod logs;
 mod lost_manifest;
 mod lost_segment;
+mod streams;

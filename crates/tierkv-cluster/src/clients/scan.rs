@@ -112,7 +112,9 @@ impl ClientSupport<'_> {
             tokio::join!(biased; inspect_owner, node.store.read_validated_time_ms());
         let validated_ms = time.map_err(|error| error.to_string())?;
         let head = node.read_checked_head(namespace).await.map_err(|error| error.to_string())?;
-        if report.is_some_and(|report| report.sequence > head.manifest.sequence) {
+        let owner_sequence = report.map_or(0, |report| report.sequence);
+        let sequence = node.engine.read_commit_sequence(&head.manifest, owner_sequence).await;
+        if sequence.map_err(|error| error.to_string())? < owner_sequence {
             return Err("the manifest is older than the one that the owner has published".into());
         }
         let context = node.engine.get_tree_context().clone();

@@ -123,6 +123,11 @@ impl Ledger {
         self.timeline.lock().record_visible_batches(last_batch, now_ms);
     }
 
+    /// Returns a time at which `batch` was visible, if one is known.
+    pub fn get_visible_ms(&self, batch: u64) -> Option<u64> {
+        self.timeline.lock().get_visible_ms(batch)
+    }
+
     /// Writes the floor and the time of the last FLUSHALL into `proposal`.
     pub fn update_proposal(&self, proposal: &mut Manifest) {
         if is_bug_planted("ledger_stamps_before_commit") {

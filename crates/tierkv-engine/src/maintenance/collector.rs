@@ -1,84 +1,49 @@
-//! Garbage collection (G1).
-//!
-//! Invariant: from the allocation of its ID, an object that any manifest can name is in an upload
-//! scope, in the published state, or in the retired queue, and it moves between them under one lock.
-//! Any other object of this or an earlier epoch is an orphan.
+//! Runs the evictions and deletions that the [`GarbagePlanner`] allows, and finds orphans.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tierkv_format::id::list_segment_prefixes;
-use tierkv_format::{Manifest, SegmentId, SegmentKind};
+use tierkv_format::{Feature, Manifest, SegmentId, SegmentKind};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_store::Priority;
 use tierkv_tree::{SegmentAllocator, Tree};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::deleter::Deleter;
+use super::garbage_planner::{GarbagePlanner, Retirement};
 use crate::error::EngineError;
 use crate::namespace::Namespace;
 
 const LISTING_CONCURRENCY: usize = 4;
-const ABANDONED_UPLOAD_CHECK_INTERVAL: Duration = Duration::from_secs(15);
-
-/// Objects that the published state stopped naming at one swap.
-struct Retirement {
-    /// The first manifest that does not name them; 0 for orphans.
-    sequence: u64,
-    /// The trees that the swap replaced. They pin these objects and those of all later entries.
-    replaced_trees: Vec<Weak<Tree>>,
-    /// The table objects that the caches may still hold.
-    cached_ids: Vec<SegmentId>,
-    object_keys: Vec<String>,
-    retired_at: Instant,
-}
+/// The time from an abandoned upload to the scan that finds it.
+const ABANDONED_UPLOAD_DELAY: Duration = Duration::from_secs(8);
+/// While a namespace publishes nothing, `orphan_scan_interval` grows by up to this factor.
+const IDLE_SCAN_FACTOR: u32 = 16;
 
 pub(crate) struct Collector {
-    uploading: BTreeSet<SegmentId>,
-    published_logs: Vec<SegmentId>,
-    published_tree: Arc<Tree>,
-    /// Oldest first.
-    retired: VecDeque<Retirement>,
-    /// Unpinned objects that the SSD cache may still hold. A failing disk does not stop deletions.
-    unevicted_ids: Vec<SegmentId>,
-    /// An upload was abandoned since the last orphan scan began.
-    has_abandoned_upload: bool,
-    /// The number of entries that have left `retired`.
-    finished_count: u64,
+    planner: Mutex<GarbagePlanner<Tree>>,
+    retirement_added: Notify,
+    upload_abandoned: Notify,
 }
 
 impl Collector {
-    pub fn new(manifest: &Manifest, published_tree: Arc<Tree>) -> Self {
-        let published_logs = list_logs(manifest);
+    /// The caller passes the published logs to [`Namespace::record_publication`] before any scan.
+    pub fn new(published_tree: Arc<Tree>) -> Self {
         Self {
-            uploading: BTreeSet::new(),
-            published_logs,
-            published_tree,
-            retired: VecDeque::new(),
-            unevicted_ids: Vec::new(),
-            has_abandoned_upload: false,
-            finished_count: 0,
+            planner: GarbagePlanner::new(published_tree).into(),
+            retirement_added: Notify::new(),
+            upload_abandoned: Notify::new(),
         }
     }
 
     pub fn get_retired_object_count(&self) -> usize {
-        self.retired.iter().map(|retirement| retirement.object_keys.len()).sum()
+        self.planner.lock().get_retired_object_count()
     }
-
-    /// Returns the oldest entries that no reader pins.
-    fn get_unpinned(&mut self) -> impl Iterator<Item = &mut Retirement> {
-        self.retired.iter_mut().take_while(|retirement| {
-            retirement.replaced_trees.iter().all(|tree| tree.strong_count() == 0)
-                || is_bug_planted("no_pin")
-        })
-    }
-}
-
-fn list_logs(manifest: &Manifest) -> Vec<SegmentId> {
-    manifest.logs.iter().map(|log| log.segment.id).collect()
 }
 
 /// Allocates segment IDs, and protects their objects until it is dropped.
@@ -113,7 +78,7 @@ impl UploadScope {
 
     fn protect(&self, id: SegmentId) -> SegmentId {
         if !is_bug_planted("gc_pending") {
-            self.namespace.collector.lock().uploading.insert(id);
+            self.namespace.collector.planner.lock().start_upload(id);
         }
         self.ids.lock().push(id);
         id
@@ -122,11 +87,12 @@ impl UploadScope {
 
 impl Drop for UploadScope {
     fn drop(&mut self) {
-        let mut collector = self.namespace.collector.lock();
-        collector.has_abandoned_upload |= *self.named_count.get_mut() < self.ids.get_mut().len();
-        for id in self.ids.get_mut() {
-            collector.uploading.remove(id);
+        let collector = &self.namespace.collector;
+        if *self.named_count.get_mut() < self.ids.get_mut().len() {
+            collector.upload_abandoned.notify_one();
         }
+        let mut planner = collector.planner.lock();
+        self.ids.get_mut().iter().for_each(|id| planner.end_upload(*id));
     }
 }
 
@@ -140,7 +106,9 @@ impl Namespace {
     }
 
     fn get_object_keys(&self, ids: &[SegmentId], kind: SegmentKind) -> Vec<String> {
-        ids.iter().map(|id| id.get_object_key(self.id, kind)).collect()
+        // A stream log is shared, and is deleted with its stream.
+        let own_ids = ids.iter().filter(|id| id.get_stream().is_none());
+        own_ids.map(|id| id.get_object_key(self.id, kind)).collect()
     }
 
     /// Records that `manifest` and its `tree` are published and visible, and what they removed.
@@ -155,17 +123,17 @@ impl Namespace {
         self.engine.counters.replaced_table_objects.add(removed_tables.len() as u64);
         let mut object_keys = self.get_object_keys(&removed_tables, SegmentKind::Table);
         object_keys.extend(self.get_object_keys(removed_logs, SegmentKind::Log));
-        let mut collector = self.collector.lock();
-        collector.published_logs = list_logs(manifest);
-        collector.published_tree = tree;
+        let mut planner = self.collector.planner.lock();
+        planner.set_published(tree, manifest.logs.iter().map(|log| log.segment.id).collect());
         if !replaced_trees.is_empty() || !object_keys.is_empty() {
-            collector.retired.push_back(Retirement {
+            planner.add_retirement(Retirement {
                 sequence: manifest.sequence,
                 replaced_trees: replaced_trees.iter().map(Arc::downgrade).collect(),
                 cached_ids: removed_tables,
                 object_keys,
                 retired_at: Instant::now(),
             });
+            self.collector.retirement_added.notify_one();
         }
     }
 
@@ -181,88 +149,60 @@ impl Namespace {
     pub(super) async fn run_deletions(self: Arc<Self>) {
         let deleter = Deleter::default();
         loop {
+            while !self.collector.planner.lock().has_work() {
+                self.collector.retirement_added.notified().await;
+            }
             sleep(self.get_deletion_interval()).await;
             self.retry_until_done("deletion", || self.delete_retired_objects(&deleter)).await;
         }
     }
 
     async fn evict_retired_objects(&self) {
-        let context = &self.engine.tree_context;
-        let (new_ids, ids) = {
-            let mut collector = self.collector.lock();
-            let new_ids: Vec<_> = collector
-                .get_unpinned()
-                .flat_map(|entry| std::mem::take(&mut entry.cached_ids))
-                .collect();
-            collector.unevicted_ids.extend(&new_ids);
-            (new_ids, collector.unevicted_ids.clone())
-        };
+        let (context, planner) = (&self.engine.tree_context, &self.collector.planner);
+        let new_ids = planner.lock().plan_evictions();
         if !new_ids.is_empty() {
             context.metadata_cache.remove_segments(self.id, &new_ids);
         }
+        let ids = planner.lock().get_unevicted_ids().to_vec();
         if !ids.is_empty() && context.disk_cache.remove_segments(self.id, &ids).await.is_ok() {
-            self.collector.lock().unevicted_ids.clear();
+            planner.lock().record_evictions();
         }
     }
 
     /// Returns whether the SSD cache failed to remove a deleted object.
     pub(super) fn has_unevicted_objects(&self) -> bool {
-        !self.collector.lock().unevicted_ids.is_empty()
+        !self.collector.planner.lock().get_unevicted_ids().is_empty()
     }
 
-    /// Panics if the published state names one of `object_keys`.
+    /// Panics if the published tree names one of `object_keys`.
     fn assert_unnamed(&self, object_keys: &[String]) {
         let ids: BTreeSet<_> =
             object_keys.iter().filter_map(|key| SegmentId::parse_object_key(key)).collect();
         if ids.is_empty() {
             return;
         }
-        let (tree, logs) = {
-            let collector = self.collector.lock();
-            (collector.published_tree.clone(), collector.published_logs.clone())
-        };
-        let named_id = tree.list_known_objects().chain(logs).find(|id| ids.contains(id));
+        let tree = self.collector.planner.lock().get_published_tree();
+        let named_id = tree.list_known_objects().find(|id| ids.contains(id));
         assert_eq!(named_id, None, "namespace {} would delete an object that it names", self.id);
     }
 
     async fn delete_retired_objects(&self, deleter: &Deleter) -> Result<(), EngineError> {
         self.evict_retired_objects().await;
         let (sequence, grace) = (self.get_published().sequence, self.engine.get_gc_grace());
-        let (mut entry_count, mut object_keys) = (0, Vec::new());
-        for entry in self.collector.lock().get_unpinned() {
-            if entry.sequence >= sequence
-                || entry.retired_at.elapsed() < grace
-                || !entry.cached_ids.is_empty()
-            {
-                break;
-            }
-            entry_count += 1;
-            object_keys.extend_from_slice(&entry.object_keys);
-        }
+        let mut plan =
+            self.collector.planner.lock().plan_deletions(sequence, grace, Instant::now());
+        let object_keys = std::mem::take(&mut plan.object_keys);
         self.assert_unnamed(&object_keys);
         let (deleted, result) = deleter.delete_objects(&self.engine.store, object_keys).await;
         self.engine.counters.deleted_objects.add(deleted.len() as u64);
-        let mut collector = self.collector.lock();
-        for entry in collector.retired.range_mut(..entry_count) {
-            entry.object_keys.retain(|key| !deleted.contains(key));
-        }
-        let finished_count = collector
-            .retired
-            .range(..entry_count)
-            .take_while(|entry| entry.object_keys.is_empty())
-            .count();
-        collector.retired.drain(..finished_count);
-        collector.finished_count += finished_count as u64;
+        self.collector.planner.lock().record_deletions(&plan, &deleted);
         Ok(result?)
     }
 
     /// Waits until everything that is retired now is deleted.
     pub(super) async fn wait_for_deletions(&self) {
-        let target_count = {
-            let collector = self.collector.lock();
-            collector.finished_count + collector.retired.len() as u64
-        };
-        while self.collector.lock().finished_count < target_count {
+        let (target_count, _) = self.collector.planner.lock().count_retirements();
+        while self.collector.planner.lock().count_retirements().1 < target_count {
             sleep(self.get_deletion_interval()).await;
         }
     }
@@ -270,20 +210,40 @@ impl Namespace {
     pub(super) async fn run_orphan_scans(self: Arc<Self>) {
         // The first scan finds what the former owner left. Later ones find uploads that the store
         // applies late, so the interval starts short, grows, and starts again after a failed upload.
-        let config = &self.engine.config;
-        let first_interval = Duration::from_secs(4).min(config.orphan_scan_interval);
-        let mut interval = first_interval;
+        let usual_interval = self.engine.config.orphan_scan_interval;
+        let first_interval = Duration::from_secs(4).min(usual_interval);
+        // Each scan sends 17 requests, so a node with many namespaces skips the early ones.
+        sleep(first_interval / 2).await;
+        let namespace_count = self.engine.namespaces.lock().len().max(1) as u32;
+        let mut interval =
+            (first_interval * namespace_count).min(usual_interval) - first_interval / 2;
         loop {
-            let scan_time = Instant::now() + self.engine.env.apply_jitter(interval);
-            while Instant::now() < scan_time {
-                sleep_until(scan_time.min(Instant::now() + ABANDONED_UPLOAD_CHECK_INTERVAL)).await;
-                if std::mem::take(&mut self.collector.lock().has_abandoned_upload) {
-                    interval = first_interval;
-                    break;
-                }
+            let sequence = self.get_published().sequence;
+            let abandonment = self.collector.upload_abandoned.notified();
+            if timeout(self.engine.env.apply_jitter(interval), abandonment).await.is_ok() {
+                sleep(ABANDONED_UPLOAD_DELAY.min(interval)).await;
+                interval = first_interval;
             }
-            self.retry_until_done("orphan scan", || self.retire_orphans()).await;
-            interval = (interval * 4).min(config.orphan_scan_interval);
+            let scan = || async {
+                let _permit = self.engine.orphan_scan_permit.acquire().await;
+                self.retire_orphans().await
+            };
+            self.retry_until_done("orphan scan", scan).await;
+            let factor =
+                if self.get_published().sequence == sequence { IDLE_SCAN_FACTOR } else { 1 };
+            interval = (interval * 4).min(usual_interval * factor);
+        }
+    }
+
+    /// One namespace runs this for the whole cluster.
+    pub(super) async fn run_stream_scans(self: Arc<Self>) {
+        loop {
+            sleep(self.engine.env.apply_jitter(self.engine.config.orphan_scan_interval)).await;
+            if self.has_feature(Feature::CommitStreams)
+                && let Err(error) = self.engine.collect_listed_streams().await
+            {
+                self.report_error("stream scan", &error, 1);
+            }
         }
     }
 
@@ -304,12 +264,8 @@ impl Namespace {
         }
         // The snapshot follows the listing, so it covers every listed object that can be named.
         let (tree, mut known) = {
-            let collector = self.collector.lock();
-            let retired_keys = collector.retired.iter().flat_map(|entry| &entry.object_keys);
-            let mut known: BTreeSet<_> =
-                retired_keys.filter_map(|key| SegmentId::parse_object_key(key)).collect();
-            known.extend(collector.uploading.iter().chain(&collector.published_logs));
-            (collector.published_tree.clone(), known)
+            let planner = self.collector.planner.lock();
+            (planner.get_published_tree(), planner.list_known_objects())
         };
         // Fencing drops the upload scopes of unresolved swaps, which may have been published.
         if !self.is_serving() {
@@ -337,7 +293,8 @@ impl Namespace {
                 object_keys,
                 retired_at: Instant::now(),
             };
-            self.collector.lock().retired.push_back(retirement);
+            self.collector.planner.lock().add_retirement(retirement);
+            self.collector.retirement_added.notify_one();
         }
         Ok(orphan_count)
     }

@@ -10,7 +10,7 @@ use tierkv_store::{Store, StoreError};
 const RETRY_REQUEST_COUNT: usize = 8;
 
 #[derive(Default)]
-pub(super) struct Deleter {
+pub(crate) struct Deleter {
     failed_keys: Mutex<BTreeSet<String>>,
 }
 

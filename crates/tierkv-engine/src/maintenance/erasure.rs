@@ -13,7 +13,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use tierkv_format::key::get_table_hash;
 use tierkv_format::manifest::ErasureProgress;
-use tierkv_format::{Manifest, NamespaceId};
+use tierkv_format::{Manifest, NamespaceId, StreamId};
 use tierkv_runtime::Placement;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::sync::{mpsc, oneshot};
@@ -40,6 +40,15 @@ fn get_check_interval(settings: &ClusterSettings) -> Duration {
 fn get_unconfirmed_ms(manifest: &Manifest) -> Option<u64> {
     let cleaned_before_ms = manifest.erasure_progress?.cleaned_before_ms;
     (cleaned_before_ms > manifest.erased_before_ms).then_some(cleaned_before_ms)
+}
+
+/// Returns the streams that may hold data which the last merge discarded. An attachment that ended
+/// without a batch counts too, because a log with a write that never applied may have been uploaded.
+fn list_erased_streams(manifest: &Manifest) -> Vec<StreamId> {
+    let last_batch = manifest.erasure_progress.unwrap_or_default().cleaned_through_batch;
+    let mut streams = manifest.list_streams(last_batch + 1);
+    streams.retain(|_| !is_bug_planted("erasure_ignores_streams"));
+    streams
 }
 
 impl Namespace {
@@ -82,6 +91,7 @@ impl Namespace {
         let retention = self.get_retention();
         let withdrawal_count = self.get_tree()?.get_withdrawal_count();
         self.flush_memtable().await?;
+        let flushed_batch = self.get_published().get_flushed_batch();
         let mut erasure_ms = retention.reply_cutoff_ms;
         if self.get_tree()?.needs_erasure(retention) {
             let (sender, receiver) = oneshot::channel();
@@ -97,6 +107,7 @@ impl Namespace {
         let tree = self.get_tree()?;
         if tree.get_damage().is_empty() && tree.get_withdrawal_count() == withdrawal_count {
             progress.cleaned_before_ms = progress.cleaned_before_ms.max(erasure_ms);
+            progress.cleaned_through_batch = flushed_batch;
         }
         Ok(progress)
     }
@@ -116,7 +127,7 @@ impl Namespace {
         if let Some(target_ms) =
             get_target_ms().filter(|_| is_bug_planted("successor_skips_erasure_confirmation"))
         {
-            let _ = self.publish_change(Change::ErasedBefore(target_ms)).await;
+            let _ = self.publish_change(Change::ErasedBefore(target_ms, Vec::new())).await;
         }
         while self
             .wait_until_published(|published| get_unconfirmed_ms(&published.manifest).is_some())
@@ -124,7 +135,8 @@ impl Namespace {
             .is_ok()
             && let Some(target_ms) = get_target_ms()
         {
-            self.remove_local_copies().await;
+            let streams = list_erased_streams(&self.get_published());
+            self.remove_local_copies(&streams).await;
             while get_target_ms() == Some(target_ms) {
                 if !self.engine.store.is_bucket_versioned()
                     && !self.has_unevicted_objects()
@@ -133,9 +145,10 @@ impl Namespace {
                     // Every former owner is fenced now, because it has purged its caches. An upload
                     // that it had already sent can still apply.
                     self.engine.sleep_by_settings(ClusterSettings::get_max_upload_delay).await;
-                    self.delete_unnamed_objects().await;
+                    self.delete_unnamed_objects(&streams).await;
                     record_probe("engine.erasure_completed");
-                    let _ = self.publish_change(Change::ErasedBefore(target_ms)).await;
+                    let _ =
+                        self.publish_change(Change::ErasedBefore(target_ms, streams.clone())).await;
                 }
                 self.engine.sleep_by_settings(get_check_interval).await;
             }
@@ -143,12 +156,12 @@ impl Namespace {
     }
 
     /// Returns once the store and this node's caches hold nothing that a finished merge replaced.
-    async fn remove_local_copies(&self) {
+    async fn remove_local_copies(&self, streams: &[StreamId]) {
         let purge_store = async {
             // With the swap that published the merge, this replaces both manifest objects, and with
             // them any embedded batch.
             self.retry_until_done("erasure", || self.publish_barrier()).await;
-            self.delete_unnamed_objects().await;
+            self.delete_unnamed_objects(streams).await;
         };
         let purge_caches = || self.retry_until_done("erasure", || self.purge_local_caches());
         futures::future::join(purge_store, purge_caches()).await;
@@ -156,7 +169,13 @@ impl Namespace {
         purge_caches().await;
     }
 
-    async fn delete_unnamed_objects(&self) {
+    async fn delete_unnamed_objects(&self, streams: &[StreamId]) {
+        let collections = streams.iter().map(|stream| self.engine.collect_stream(*stream));
+        let collections = futures::future::join_all(Vec::from_iter(collections));
+        futures::future::join(self.delete_orphans(), collections).await;
+    }
+
+    async fn delete_orphans(&self) {
         let scan = || self.retry_until_done("erasure", || self.retire_orphans());
         scan().await;
         // One listing can omit or misspell an orphan, so a further one must show no other.

@@ -1,11 +1,8 @@
 //! Turning the dirty rows into a sorted run.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use futures::FutureExt;
-use tierkv_format::Manifest;
 use tierkv_runtime::Placement;
 use tierkv_tree::FlushInput;
 
@@ -13,16 +10,12 @@ use crate::commit::Change;
 use crate::error::EngineError;
 use crate::namespace::Namespace;
 
-/// Rows are flushed after this long without a commit, so that a takeover has less to replay.
-const IDLE_FLUSH_DELAY: Duration = Duration::from_secs(60);
-
 impl Namespace {
     /// Returns whether commits must wait for a flush, which is then due or running.
     pub(crate) fn is_memtable_full(&self) -> bool {
         let (config, pool) = (&self.engine.config, &self.engine.memtable_memory);
-        let (log_count, size) = (self.get_published().logs.len(), self.rows.measure_unflushed());
-        log_count >= config.flush_log_count * 3
-            || size.log_bytes >= config.memtable_bytes
+        let size = self.rows.measure_unflushed();
+        size.log_bytes >= config.memtable_bytes
             || (size.batch_count > 0 && pool.get_used_bytes() >= pool.get_limit_bytes())
     }
 
@@ -42,11 +35,8 @@ impl Namespace {
                 || is_memory_low())
     }
 
-    /// Only the commit task calls it, between swaps, so the logs of `manifest` are all visible.
-    pub(crate) fn start_flush_if_due(self: &Arc<Self>, manifest: &Manifest) {
-        let Some(first_batch) = manifest.logs.first().map(|log| log.batch) else { return };
-        let is_requested = manifest.logs.len() >= self.engine.config.flush_log_count
-            || first_batch <= self.requested_flush_batch.load(Ordering::SeqCst);
+    /// `first_batch`, the oldest unflushed one, is visible. No batch is published during the call.
+    pub(crate) fn start_flush_if_due(self: &Arc<Self>, first_batch: u64, is_requested: bool) {
         if self.is_flush_due(is_requested) {
             let last_batch = self.rows.begin_flush(0);
             let flush = self.clone().run_flush(first_batch, last_batch);
@@ -116,23 +106,7 @@ impl Namespace {
     /// Waits until every write that has been evaluated is in a sorted run.
     pub async fn flush_memtable(&self) -> Result<(), EngineError> {
         let batch = self.wait_for_queued_writes().await?;
-        self.requested_flush_batch.fetch_max(batch, Ordering::SeqCst);
-        self.commit_wakeup.notify_one();
-        self.wait_until_published(|published| {
-            let manifest = &published.manifest;
-            manifest.last_batch >= batch
-                && manifest.logs.first().is_none_or(|log| log.batch > batch)
-        })
-        .await
-    }
-
-    pub(super) async fn run_idle_flushes(self: Arc<Self>) {
-        loop {
-            let last_batch = self.get_published().last_batch;
-            tokio::time::sleep(IDLE_FLUSH_DELAY).await;
-            if self.get_published().last_batch == last_batch {
-                let _ = self.flush_memtable().await;
-            }
-        }
+        self.request_flush(batch);
+        self.wait_until_published(|published| published.manifest.get_flushed_batch() >= batch).await
     }
 }

@@ -6,6 +6,8 @@ mod damage;
 mod deleter;
 mod erasure;
 mod flush;
+mod garbage_planner;
+mod idle_flush;
 mod log_recovery;
 mod merge_delay;
 mod upkeep;
@@ -14,6 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) use collector::{Collector, UploadScope};
+pub(crate) use deleter::Deleter;
 pub use erasure::PeerPurger;
 use futures::FutureExt;
 use tierkv_runtime::Placement;
@@ -39,6 +42,21 @@ impl Namespace {
         self.spawn_task(Placement::Control, self.clone().run_erasure_confirmations(purger));
         self.spawn_task(Placement::Control, self.clone().start_ledger().map(drop));
         self.start_upkeep();
+        if self.id == 0 {
+            self.spawn_task(Placement::Control, self.clone().run_stream_scans());
+        }
+        let manifest = self.get_published();
+        if manifest.logs.iter().any(|log| log.segment.id.get_stream().is_some()) {
+            self.request_flush(manifest.last_batch);
+        }
+        for stream in manifest.list_streams(u64::MAX) {
+            let engine = self.engine.clone();
+            self.spawn_task(Placement::Control, async move {
+                // The other namespaces of the stream need that long for their takeovers and flushes.
+                tokio::time::sleep(engine.get_gc_grace().min(Duration::from_secs(5))).await;
+                engine.collect_stream(stream).await;
+            });
+        }
     }
 
     async fn publish_edit(
@@ -62,7 +80,8 @@ impl Namespace {
         let mut attempt_count = 0;
         loop {
             attempt_count += 1;
-            match attempt().await {
+            // An idle task does not keep the memory of an attempt.
+            match Box::pin(attempt()).await {
                 Ok(output) => return output,
                 Err(error) => self.report_error(operation, &error, attempt_count),
             }

@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tierkv_format::envelope::Envelope;
-use tierkv_format::id::get_manifest_key;
 use tierkv_format::{FeatureSet, FormatError, Manifest, NamespaceId};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_store::{Download, Priority, Store};
 
+use super::paired::PairedManifest;
 use crate::error::EngineError;
 
 /// A busy owner can change an object between any two reads of it.
@@ -53,23 +53,23 @@ pub(crate) async fn read_enveloped<T>(
 
 /// One of the two manifest objects.
 #[derive(Clone)]
-pub struct ManifestObject {
+pub struct ManifestObject<M = Manifest> {
     /// `None` if the object is void: a damaged upload.
-    pub manifest: Option<Arc<Manifest>>,
+    pub manifest: Option<Arc<M>>,
     pub etag: String,
 }
 
 /// Reads the manifest object with index 0 or 1. A missing or corrupt object is an error.
-pub async fn read_manifest_object(
+pub async fn read_manifest_object<M: PairedManifest>(
     store: &Store,
-    namespace: NamespaceId,
+    id: M::Id,
     index: u64,
-) -> Result<ManifestObject, EngineError> {
-    let object = get_manifest_key(namespace, index);
-    match read_enveloped(store, &object, Manifest::from_bytes).await? {
+) -> Result<ManifestObject<M>, EngineError> {
+    let object = M::get_object_key(id, index);
+    match read_enveloped(store, &object, M::from_bytes).await? {
         None => Err(EngineError::Missing { object }),
         Some(Enveloped { content: Some(manifest), .. })
-            if manifest.namespace != u32::from(namespace) || manifest.sequence % 2 != index % 2 =>
+            if manifest.get_id() != Some(id) || manifest.get_sequence() % 2 != index % 2 =>
         {
             Err(EngineError::Foreign { object })
         }
@@ -81,12 +81,12 @@ pub async fn read_manifest_object(
 
 /// A snapshot of both manifest objects.
 #[derive(Clone)]
-pub struct Head {
+pub struct Head<M = Manifest> {
     /// The intact manifest with the higher sequence number.
-    pub manifest: Arc<Manifest>,
+    pub manifest: Arc<M>,
     pub etag: String,
     /// The object that the next swap overwrites.
-    pub other: ManifestObject,
+    pub other: ManifestObject<M>,
 }
 
 impl Head {
@@ -95,10 +95,12 @@ impl Head {
         let other = self.other.manifest.as_ref().map(|manifest| manifest.get_features());
         self.manifest.get_features().intersection(other.unwrap_or_default())
     }
+}
 
-    fn from_snapshot(first: &ManifestObject, second: &ManifestObject) -> Option<Self> {
+impl<M: PairedManifest> Head<M> {
+    fn from_snapshot(first: &ManifestObject<M>, second: &ManifestObject<M>) -> Option<Self> {
         let get_sequence =
-            |object: &ManifestObject| object.manifest.as_ref().map(|manifest| manifest.sequence);
+            |object: &ManifestObject<M>| object.manifest.as_deref().map(M::get_sequence);
         let (head, other) = if get_sequence(first) > get_sequence(second) {
             (first, second)
         } else {
@@ -112,17 +114,24 @@ impl Head {
     }
 }
 
-/// Reads the two objects alternately until one returns the same intact manifest twice in a row (H2).
 pub async fn read_head(store: &Store, namespace: NamespaceId) -> Result<Head, EngineError> {
-    let mut previous = read_manifest_object(store, namespace, 0).await?;
-    let mut between = read_manifest_object(store, namespace, 1).await?;
+    read_pair_head(store, namespace).await
+}
+
+/// Reads the two objects alternately until one returns the same intact manifest twice in a row (H2).
+pub async fn read_pair_head<M: PairedManifest>(
+    store: &Store,
+    id: M::Id,
+) -> Result<Head<M>, EngineError> {
+    let mut previous = read_manifest_object::<M>(store, id, 0).await?;
+    let mut between = read_manifest_object::<M>(store, id, 1).await?;
     if is_bug_planted("no_third_read")
         && let Some(head) = Head::from_snapshot(&previous, &between)
     {
         return Ok(head);
     }
     for index in 2..MAX_HEAD_READ_COUNT as u64 {
-        let latest = read_manifest_object(store, namespace, index).await?;
+        let latest = read_manifest_object::<M>(store, id, index).await?;
         if latest.manifest.is_some()
             && latest.manifest == previous.manifest
             && let Some(head) = Head::from_snapshot(&latest, &between)

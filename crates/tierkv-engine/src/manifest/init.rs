@@ -13,7 +13,7 @@ use crate::backoff::Backoff;
 use crate::error::EngineError;
 
 const MAX_CREATE_ATTEMPT_COUNT: usize = 10;
-const CREATE_CONCURRENCY: usize = 32;
+const CREATE_CONCURRENCY: usize = 128;
 
 /// Creates a cluster, or returns the existing one. It completes an interrupted or concurrent call,
 /// and never overwrites an intact object.
@@ -112,7 +112,7 @@ async fn create_manifest(
 }
 
 /// Creates the object unless it is intact, and returns what the store holds.
-async fn create_enveloped<T>(
+pub(crate) async fn create_enveloped<T>(
     env: &Env,
     store: &Store,
     key: &str,
@@ -120,7 +120,7 @@ async fn create_enveloped<T>(
     decode: fn(&Bytes) -> Result<T, FormatError>,
 ) -> Result<T, EngineError> {
     let mut backoff = Backoff::new(std::time::Duration::from_secs(1));
-    let mut last_error = EngineError::Timeout("creating the cluster");
+    let mut last_error = EngineError::Timeout("creating an object");
     for _ in 0..MAX_CREATE_ATTEMPT_COUNT {
         let condition = match read_enveloped(store, key, decode).await? {
             Some(Enveloped { content: Some(content), .. }) => return Ok(content),

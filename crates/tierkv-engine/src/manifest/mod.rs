@@ -1,11 +1,14 @@
-//! The two manifest objects of a namespace: creating them, reading the head, and swapping.
+//! The two manifest objects of a namespace or stream: creating them, reading the head, and swapping.
 
 mod cluster_record;
 mod head;
 mod init;
+mod paired;
 mod swap;
 
 pub use cluster_record::{read_cluster_record, update_cluster_record};
-pub use head::{Head, ManifestObject, read_head, read_manifest_object};
+pub use head::{Head, ManifestObject, read_head, read_manifest_object, read_pair_head};
+pub(crate) use init::create_enveloped;
 pub use init::initialize_cluster;
-pub(crate) use swap::swap_manifest;
+pub use paired::PairedManifest;
+pub(crate) use swap::{swap_manifest, swap_pair};

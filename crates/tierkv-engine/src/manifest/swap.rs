@@ -6,13 +6,13 @@ use std::time::Duration;
 use futures::future::{Fuse, FusedFuture};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use tierkv_format::id::get_manifest_key;
-use tierkv_format::{Manifest, NamespaceId};
+use tierkv_format::Manifest;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_store::{Condition, PutOutcome};
 use tokio::time::sleep;
 
-use super::head::{Head, ManifestObject, read_head};
+use super::head::{Head, ManifestObject, read_pair_head};
+use super::paired::PairedManifest;
 use crate::backoff::Backoff;
 use crate::engine::Engine;
 use crate::error::EngineError;
@@ -26,11 +26,21 @@ pub(crate) async fn swap_manifest(
     parent: &Head,
     mut proposal: Manifest,
 ) -> Result<Head, EngineError> {
-    proposal.sequence = parent.manifest.sequence + 1;
     engine.adopt_features(parent.manifest.get_features());
     proposal.feature_bits = engine.get_features().to_bits();
-    assert_valid_successor(&parent.manifest, &proposal);
-    let mut swap = Swap { engine, parent, proposal, nonces: Vec::new() };
+    swap_pair(engine, parent, proposal).await.map_err(|_| EngineError::Fenced)
+}
+
+/// Like [`swap_manifest`] for any pair of objects. The error is the head that another process wrote.
+pub(crate) async fn swap_pair<M: PairedManifest>(
+    engine: &Engine,
+    parent: &Head<M>,
+    mut proposal: M,
+) -> Result<Head<M>, Head<M>> {
+    proposal.set_version(parent.manifest.get_sequence() + 1, 0);
+    parent.manifest.assert_valid_successor(&proposal);
+    let id = parent.manifest.get_id().expect("reading a head checks its ID");
+    let mut swap = Swap { engine, id, parent, proposal, nonces: Vec::new() };
     let mut replaced = parent.other.clone();
     let mut backoff = Backoff::new(Duration::from_secs(1));
     loop {
@@ -40,62 +50,44 @@ pub(crate) async fn swap_manifest(
                 record_probe("engine.swap_retried");
                 replaced = head.other;
             }
-            Ok(_) => {
+            Ok(head) => {
                 record_probe("engine.swap_fenced");
-                return Err(EngineError::Fenced);
+                return Err(head);
             }
             Err(error) => {
-                tracing::debug!(namespace = swap.proposal.namespace, %error, "the swap is unresolved")
+                tracing::debug!(proposal = ?swap.proposal, %error, "the swap is unresolved")
             }
         }
         backoff.wait(&engine.env).await;
     }
 }
 
-/// # Panics
-/// If publishing `proposal` would undo a part of `parent`, or disorder the logs.
-fn assert_valid_successor(parent: &Manifest, proposal: &Manifest) {
-    let list_counters = |manifest: &Manifest| {
-        [
-            ("epoch", manifest.epoch),
-            ("owner_epoch", manifest.get_owner_epoch()),
-            ("last_batch", manifest.last_batch),
-            ("clock_ms", manifest.clock_ms),
-            ("request_floor_ms", manifest.request_floor_ms),
-            ("erased_before_ms", manifest.erased_before_ms),
-            ("cleared_through_batch", manifest.tree.cleared_through_batch.unwrap_or(0)),
-        ]
-    };
-    for ((name, old), (_, new)) in list_counters(parent).into_iter().zip(list_counters(proposal)) {
-        assert!(old <= new, "{proposal:?} lowers {name} from {old} to {new}");
-    }
-    let batches = proposal.logs.iter().map(|log| log.batch).chain([proposal.last_batch + 1]);
-    assert!(batches.is_sorted_by(|left, right| left < right), "{proposal:?} has unordered logs");
-}
-
-struct Swap<'a> {
+struct Swap<'a, M: PairedManifest> {
     engine: &'a Engine,
-    parent: &'a Head,
-    proposal: Manifest,
+    id: M::Id,
+    parent: &'a Head<M>,
+    proposal: M,
     /// The nonce of every request so far. Any of them may still apply.
     nonces: Vec<u64>,
 }
 
-impl<'a> Swap<'a> {
-    fn is_own_request(&self, manifest: &Manifest) -> bool {
-        manifest.sequence == self.proposal.sequence && self.nonces.contains(&manifest.nonce)
+impl<'a, M: PairedManifest> Swap<'a, M> {
+    fn is_own_request(&self, manifest: &M) -> bool {
+        manifest.get_sequence() == self.proposal.get_sequence()
+            && self.nonces.contains(&manifest.get_nonce())
     }
 
     /// Returns a request that yields the new head if its reply alone proves publication (M3).
     fn create_request(
         &mut self,
-        replaced: &ManifestObject,
-    ) -> impl Future<Output = Option<Head>> + use<'a> {
+        replaced: &ManifestObject<M>,
+    ) -> impl Future<Output = Option<Head<M>>> + use<'a, M> {
         if self.nonces.is_empty() || !is_bug_planted("no_nonce") {
             self.nonces.push(self.engine.env.next_u64());
         }
-        let manifest =
-            Manifest { nonce: self.nonces[self.nonces.len() - 1], ..self.proposal.clone() };
+        let (mut manifest, sequence) = (self.proposal.clone(), self.proposal.get_sequence());
+        manifest.set_version(sequence, self.nonces[self.nonces.len() - 1]);
+        let key = M::get_object_key(self.id, sequence);
         let condition = if is_bug_planted("no_if_match") {
             Condition::None
         } else {
@@ -106,7 +98,6 @@ impl<'a> Swap<'a> {
             replaced.manifest.is_some() || is_bug_planted("no_read_after_void");
         let (store, parent) = (&self.engine.store, self.parent);
         async move {
-            let key = get_manifest_key(manifest.namespace as NamespaceId, manifest.sequence);
             match store.put_once(&key, manifest.to_bytes(), condition).await {
                 PutOutcome::Stored { etag, is_proven }
                     if is_match_conclusive
@@ -124,7 +115,10 @@ impl<'a> Swap<'a> {
     }
 
     /// Sends the proposal, with hedges, and returns a head that was current after a request ended.
-    async fn send_requests(&mut self, replaced: &ManifestObject) -> Result<Head, EngineError> {
+    async fn send_requests(
+        &mut self,
+        replaced: &ManifestObject<M>,
+    ) -> Result<Head<M>, EngineError> {
         let store = &self.engine.store;
         let mut requests = FuturesUnordered::new();
         for _ in 0..self.engine.get_commit_copy_count() {
@@ -142,7 +136,7 @@ impl<'a> Swap<'a> {
                     // waiting for it while reading the head.
                     None if head_read.is_terminated() => {
                         record_probe("engine.swap_reads_head");
-                        head_read.set(read_head(store, self.proposal.namespace as NamespaceId).fuse());
+                        head_read.set(read_pair_head::<M>(store, self.id).fuse());
                     }
                     None => {}
                 },
@@ -155,28 +149,5 @@ impl<'a> Swap<'a> {
                 }
             }
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use tierkv_format::LogEntry;
-
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "lowers last_batch from 2 to 0")]
-    fn lower_counter_is_refused() {
-        assert_valid_successor(
-            &Manifest { last_batch: 2, ..Manifest::default() },
-            &Manifest::default(),
-        );
-    }
-
-    #[test]
-    #[should_panic(expected = "unordered logs")]
-    fn log_after_the_last_batch_is_refused() {
-        let logs = vec![LogEntry { batch: 1, ..LogEntry::default() }];
-        assert_valid_successor(&Manifest::default(), &Manifest { logs, ..Manifest::default() });
     }
 }

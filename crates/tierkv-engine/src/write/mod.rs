@@ -15,7 +15,7 @@ mod watch;
 pub use admission::Admission;
 pub(crate) use batch::Batch;
 pub use deletions::{ImportedFields, RowFilter};
-pub(crate) use queue::{QueuedVersion, UnsentState};
+pub(crate) use queue::QueuedVersion;
 pub use submit::WriteRequest;
 pub(crate) use submit::Writer;
 pub use ticket::{Evaluated, Outcome, Progress, Ticket};

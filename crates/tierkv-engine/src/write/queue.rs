@@ -10,6 +10,7 @@ use tierkv_runtime::MemoryPool;
 
 use super::admission::Admission;
 use super::batch::Batch;
+use crate::commit_port::NextBatch;
 
 /// A key's last version in one batch.
 pub(crate) struct QueuedVersion {
@@ -141,9 +142,14 @@ impl Queue {
         self.sent.pop_front()
     }
 
-    /// Returns the number and the memory of the batches that are sent but not visible.
-    pub fn measure_sent_batches(&self) -> (usize, usize) {
-        (self.sent.len(), self.sent.iter().map(|batch| batch.get_memory_bytes()).sum())
+    pub fn get_next_batch(&self) -> Option<NextBatch> {
+        self.unsent.front().map(|batch| NextBatch {
+            number: batch.number,
+            byte_count: batch.get_memory_bytes(),
+            is_full: self.is_full(batch),
+            is_clearing: batch.is_clearing,
+            has_records: batch.get_key_count() > 0,
+        })
     }
 
     pub fn get_first_unsent_batch(&self) -> u64 {

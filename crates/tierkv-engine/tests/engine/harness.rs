@@ -1,4 +1,4 @@
-//! A bucket, and engines that own its only namespace.
+//! A bucket, and engines that own its namespaces.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -40,13 +40,17 @@ pub struct Cluster {
 
 impl Cluster {
     pub async fn create(seed: u64) -> Self {
+        Self::create_with_namespaces(seed, 1).await
+    }
+
+    pub async fn create_with_namespaces(seed: u64, namespace_count: u16) -> Self {
         let (env, backend) = (Env::for_test(seed), MemoryBackend::new(seed));
         backend.set_latency(Latency::S3);
         let record = initialize_cluster(
             &env,
             &backend.create_store(&env),
-            1,
-            tierkv_format::FeatureSet::STABLE,
+            namespace_count,
+            tierkv_format::FeatureSet::SUPPORTED,
         )
         .await
         .unwrap();
@@ -69,6 +73,12 @@ impl Cluster {
 
     /// Starts a node with empty caches, which takes the namespace over without telling its owner.
     pub async fn try_take_over(&self) -> Result<Node, EngineError> {
+        let (engine, client) = self.create_engine();
+        self.activate_namespace(&engine, &client, 0).await
+    }
+
+    /// Returns an engine with empty caches, and its connection to the bucket.
+    pub fn create_engine(&self) -> (Arc<Engine>, MemoryBackend) {
         let (env, client) = (&self.env, self.backend.create_client());
         let store = Store::new(env.clone(), Arc::new(client.clone()), self.store_config.clone());
         let context = TreeContext::new(
@@ -85,7 +95,17 @@ impl Cluster {
             self.record.clone(),
             self.config.clone(),
         );
-        let claim = engine.claim(read_head(&store, 0).await?).await?;
+        (engine, client)
+    }
+
+    pub async fn activate_namespace(
+        &self,
+        engine: &Arc<Engine>,
+        client: &MemoryBackend,
+        id: NamespaceId,
+    ) -> Result<Node, EngineError> {
+        let (engine, client) = (engine.clone(), client.clone());
+        let claim = engine.claim(read_head(engine.get_store(), id).await?).await?;
         let activation = Activation {
             owner: NamedProcess::default(),
             witnesses: Vec::new(),

@@ -1,4 +1,4 @@
-//! Tests of one namespace on an in-memory store, in simulated time.
+//! Tests of namespaces on an in-memory store, in simulated time.
 
 mod commit;
 mod compaction;
@@ -10,6 +10,7 @@ mod ledger;
 mod model;
 mod reads;
 mod requests;
+mod streams;
 mod takeover;
 mod threads;
 mod unreadable_logs;

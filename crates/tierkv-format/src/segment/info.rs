@@ -191,6 +191,21 @@ pub struct SegmentInfo {
 }
 
 impl SegmentInfo {
+    /// Describes a segment of which only the possible `positions` are known. No bytes match it, and
+    /// it decodes as damaged in all of them.
+    pub fn for_unknown_content(id: SegmentId, positions: RangeInclusive<Position>) -> Self {
+        let (first_position, last_position) = positions.into_inner();
+        Self {
+            id,
+            version: SEGMENT_VERSION,
+            length: 1,
+            data_length: 1,
+            first_position,
+            last_position,
+            ..Self::default()
+        }
+    }
+
     pub fn check_version(&self) -> Result<(), FormatError> {
         match self.version {
             SEGMENT_VERSION | PAGED_SEGMENT_VERSION => Ok(()),

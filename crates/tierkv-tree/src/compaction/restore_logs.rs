@@ -8,10 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use tierkv_format::segment::{BlockRecords, DamageFilter, PositionDigest, decode_blocks};
+use tierkv_format::stream::StreamLogFooter;
 use tierkv_format::{
-    DamageInfo, Key, OwnedKey, Position, Record, RecordKind, RecordRef, SegmentId, SegmentInfo,
-    SegmentKind,
+    DamageInfo, Key, NamespaceId, OwnedKey, Position, Record, RecordKind, RecordRef, SegmentId,
+    SegmentInfo, SegmentKind,
 };
 use tierkv_runtime::instrument::record_probe;
 use tierkv_store::{Download, Object, Priority};
@@ -24,8 +26,15 @@ use crate::source::Access;
 use crate::tree::Tree;
 use crate::writer::{RunSize, RunWriter, Uploader};
 
-/// The records of recorded logs that passed their checksums, each in record order.
-pub(super) struct IntactLogs(BTreeMap<SegmentId, Vec<Record>>);
+struct IntactLog {
+    /// The low 32 bits of the batch number.
+    batch: u32,
+    /// In record order.
+    records: Vec<Record>,
+}
+
+/// The recorded logs that passed their checksums.
+pub(super) struct IntactLogs(BTreeMap<SegmentId, IntactLog>);
 
 impl IntactLogs {
     /// Downloads the logs that `run` of `tree` records, and keeps those whose ranges can be ended.
@@ -34,7 +43,7 @@ impl IntactLogs {
         let is_candidate = |info: &DamageInfo| run.is_recorded_log(info);
         let mut logs = BTreeMap::new();
         for id in BTreeSet::from_iter(infos().filter(is_candidate).map(|info| info.object)) {
-            logs.extend(read_log(tree, id).await?.map(|records| (id, records)));
+            logs.extend(read_log(tree, id).await?.map(|log| (id, log)));
         }
         // Other damage that overlaps a range may hide versions on either side of the log's.
         loop {
@@ -59,7 +68,7 @@ impl IntactLogs {
     fn find_record(&self, ranges: &[DamagedRange], key: Key<'_>) -> Option<(&Record, bool)> {
         ranges.iter().filter(|range| range.affects(key.position)).enumerate().find_map(
             |(age, range)| {
-                let records = &self.0[&range.info.object];
+                let records = &self.0[&range.info.object].records;
                 let index = records.binary_search_by(|record| record.get_key().cmp(&key)).ok()?;
                 Some((&records[index], age == 0))
             },
@@ -77,16 +86,16 @@ impl IntactLogs {
         };
         let (mut ranges, mut damage): (Vec<_>, Vec<_>) =
             run.damage.iter().cloned().partition(is_ended);
-        // Release 0.1.0 listed the logs of one flush oldest first. An ID has its batch's low 32 bits.
+        // Release 0.1.0 listed the logs of one flush oldest first.
         ranges.sort_by_key(|range| {
-            (run.last_batch as u32).wrapping_sub((range.info.object.random >> 32) as u32)
+            (run.last_batch as u32).wrapping_sub(self.0[&range.info.object].batch)
         });
 
         let mut restored: BTreeMap<OwnedKey, Record> = BTreeMap::new();
         for range in ranges.iter().rev() {
             // Without its filter a range affects more keys, which is safe.
             catch_damage(range.load_filter(source, Access::COMPACTION).await)?;
-            let records = self.0[&range.info.object].iter();
+            let records = self.0[&range.info.object].records.iter();
             let records =
                 records.filter(|record| range.info.contains_position(record.get_position()));
             restored
@@ -162,18 +171,20 @@ impl IntactLogs {
 ///
 /// After the loss of a manifest, release 0.1.0 recorded single keys and wider ranges under the IDs of
 /// intact logs, without [`DamageInfo::is_uncertain`]. Those do not end at the limits of blocks.
-async fn read_log(tree: &Tree, id: SegmentId) -> Result<Option<Vec<Record>>, ReadError> {
+async fn read_log(tree: &Tree, id: SegmentId) -> Result<Option<IntactLog>, ReadError> {
     let source = &tree.source;
     let key = source.get_object_key(id, SegmentKind::Log);
-    let mut info = None;
+    let mut log = None;
     let verify = |object: &Object| {
-        info = SegmentInfo::from_intact_object(id, &object.bytes);
-        info.is_some()
+        log = extract_intact_log(id, source.namespace, &object.bytes);
+        log.is_some()
     };
     let download =
         source.context.store.get_verified_object(&key, Priority::Compaction, verify).await?;
-    let (Download::Intact(object), Some(info)) = (download, info) else { return Ok(None) };
-    let decoded = decode_blocks(id, &info.get_data_extent(), &object.bytes)
+    let (Download::Intact(_), Some((batch, info, bytes))) = (download, log) else {
+        return Ok(None);
+    };
+    let decoded = decode_blocks(id, &info.get_data_extent(), &bytes)
         .map_err(|error| ReadError::from_format(key, error))?;
 
     let (mut starts, mut ends) = (vec![info.first_position], vec![info.last_position]);
@@ -190,7 +201,24 @@ async fn read_log(tree: &Tree, id: SegmentId) -> Result<Option<Vec<Record>>, Rea
         starts.contains(range.start()) && ends.contains(range.end())
     };
     Ok((decoded.damaged.is_empty() && join_ranges(tree, id).iter().all(is_whole))
-        .then_some(records))
+        .then_some(IntactLog { batch, records }))
+}
+
+/// Returns the low bits of the batch number, the description and the bytes of the segment of
+/// `namespace` in `object`, the log with `id`.
+fn extract_intact_log(
+    id: SegmentId,
+    namespace: NamespaceId,
+    object: &Bytes,
+) -> Option<(u32, SegmentInfo, Bytes)> {
+    if id.get_stream().is_none() {
+        let info = SegmentInfo::from_intact_object(id, object)?;
+        return Some((id.get_log_number(), info, object.clone()));
+    }
+    let footer = StreamLogFooter::from_log(id, object)?;
+    let log = footer.directory.find_entry(namespace)?.extract_log(object).ok()?;
+    let bytes = log.embedded_copy.filter(|bytes| log.segment.is_intact(bytes))?;
+    Some((log.batch as u32, log.segment, bytes))
 }
 
 /// Returns the recorded ranges of `object`, joining those that an unfinished merge has divided.

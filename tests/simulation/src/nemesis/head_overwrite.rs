@@ -22,19 +22,32 @@ impl Injection {
         world.wait_until("delayed writes", || world.backend.get_pending_write_count() == 0).await;
         let namespace = self.random.draw(0..world.parameters.namespace_count);
         let sequence = world.monitor.list_heads()[usize::from(namespace)].sequence;
-        let read_object = |sequence| {
-            let object = world.backend.read_object(&get_manifest_key(namespace, sequence));
-            object.expect("a manifest object is never deleted").bytes
+        let read_object = |key: &str| {
+            world.backend.read_object(key).expect("a manifest object is never deleted").bytes
         };
-        if let Some(earlier_version) =
-            world.monitor.rewind_head(namespace, &read_object(sequence + 1))
-        {
+        let streams = world.monitor.list_used_streams();
+        let (key, earlier_version) = if !streams.is_empty() && self.random.draw_flag(0.5) {
+            let (stream, sequence) = self.random.choose(&streams);
+            let other_object = read_object(&stream.get_manifest_key(sequence + 1));
+            (
+                stream.get_manifest_key(sequence),
+                world.monitor.rewind_stream_head(stream, &other_object),
+            )
+        } else {
+            let other_object = read_object(&get_manifest_key(namespace, sequence + 1));
+            (
+                get_manifest_key(namespace, sequence),
+                world.monitor.rewind_head(namespace, &other_object),
+            )
+        };
+        if let Some(earlier_version) = earlier_version {
             record_probe("fault.overwritten_head");
-            let mut damaged = read_object(sequence).to_vec();
+            tracing::info!(key, "overwritten");
+            let mut damaged = read_object(&key).to_vec();
             let offset = self.random.draw(0..damaged.len());
             damaged[offset] ^= 1;
             let bytes = self.random.choose(&[Vec::new(), damaged, earlier_version.to_vec()]);
-            world.backend.write_object(&get_manifest_key(namespace, sequence), bytes);
+            world.backend.write_object(&key, bytes);
         }
         indexes.for_each(|index| drop(world.start_node(index)));
         self.active.lock().busy_nodes.clear();

@@ -15,6 +15,7 @@ mod planted_bugs;
 mod public_bugs;
 mod seeds;
 mod stage;
+mod streams;
 mod swaps;
 mod takeovers;
 mod unreadable_tables;

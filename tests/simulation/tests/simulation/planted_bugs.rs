@@ -44,6 +44,7 @@ define_tests! {
     ack_before_publish: History, [Crash];
     complete_after_eviction: History, [];
     discard_following_logs: History, [OverwrittenHead];
+    discard_following_stream_logs: History, [OverwrittenHead];
     drop_any_tombstone: History, [];
     early_confirmation: History, [PauseAndIsolate];
     early_duplicate_reply: History, [Crash, StoreOutage];
@@ -52,6 +53,7 @@ define_tests! {
     embed_no_carry: Reachability, [Crash, StoreErrors];
     embed_no_rewrite: Reachability, [DamagedUploads];
     evaluate_committed_only: History, [];
+    flushed_after_one_manifest: Reachability, [];
     gc_pending: Reachability, [AmbiguousWrites, DelayedReplies];
     gc_unpublished: Reachability, [];
     lookup_accepts_any_manifest: History, [Isolate];
@@ -72,6 +74,10 @@ define_tests! {
     serve_before_activation: Progress, [];
     skip_unreadable: History, [DamagedSegment];
     stale_cache_fill: History, [StoreErrors, TaskStalls];
+    stream_collected_while_used: Reachability, [Crash];
+    stream_log_deleted_after_one_swap: Reachability, [];
+    takeover_without_seal: ManifestOrder, [Pause, PauseAndIsolate];
+    unproven_stream_log_named: Reachability, [Crash, StoreErrors, DamagedUploads];
 }
 
 /// Appends the Rust files under `directory` to the product's text or to the tests' text.

@@ -194,7 +194,13 @@ fn download_that_undoes_the_damage_of_an_upload_is_not_an_intact_manifest() {
             world
                 .backend
                 .set_faults([create_rule(Fault::FlipDownload, Method::Get, "").with_count(1)]);
-            assert!(read_manifest_object(&store, 0, 1).await.unwrap().manifest.is_none());
+            assert!(
+                read_manifest_object::<tierkv_format::Manifest>(&store, 0, 1)
+                    .await
+                    .unwrap()
+                    .manifest
+                    .is_none()
+            );
         }
     });
     expect_success("flipped twice", &report);

@@ -1,0 +1,129 @@
+//! Runs the uploads that a [`Sequencer`] plans, and returns its swaps to the caller.
+
+use std::collections::VecDeque;
+
+use futures::stream::FuturesOrdered;
+use futures::{FutureExt, StreamExt};
+use tierkv_format::NamespaceId;
+use tierkv_runtime::instrument::record_probe;
+use tierkv_runtime::{Task, TaskClass};
+use tokio::time::{Instant, sleep_until};
+
+use super::sequencer::{Action, Demand, LogPlan, Sequencer};
+use crate::engine::Engine;
+
+/// Batches that are stored as one object.
+pub(crate) trait Log: Send + 'static {
+    fn encode(&mut self) -> impl Future<Output = ()> + Send;
+    /// Uploads the encoded log until its stored bytes are proven, under a new name after each
+    /// damaged upload.
+    fn upload(&mut self) -> impl Future<Output = ()> + Send;
+}
+
+/// The namespaces of one [`Sequencer`].
+pub(crate) trait LogSource {
+    type Log: Log;
+
+    fn get_engine(&self) -> &Engine;
+    /// Updates the members of `sequencer`. Returns `None` once nothing more will be published.
+    fn collect_demand(&mut self, sequencer: &mut Sequencer, now: Instant) -> Option<Demand>;
+    /// Marks `batches` as sent. Returns `None` if the calling task is being cancelled.
+    fn take_log(&mut self, batches: &[(NamespaceId, u64)]) -> Option<Self::Log>;
+    /// Waits until the demand may have changed. The future is safe to cancel.
+    fn wait_for_change(&self) -> impl Future<Output = ()> + Send;
+}
+
+/// The logs that the next swap must name.
+pub(crate) struct SwapInput<L> {
+    pub logs: Vec<L>,
+    /// There is one log, which is encoded. The caller uploads it beside a swap that embeds it.
+    pub is_embedded: bool,
+}
+
+pub(crate) struct Driver<S: LogSource> {
+    pub source: S,
+    pub sequencer: Sequencer,
+    uploads: FuturesOrdered<Task<S::Log>>,
+    /// The logs before `uploads` that no swap has taken.
+    proven_logs: VecDeque<S::Log>,
+}
+
+impl<S: LogSource> Driver<S> {
+    pub fn new(source: S) -> Self {
+        let sequencer = Sequencer::new(&source.get_engine().config, Instant::now());
+        Self { source, sequencer, uploads: FuturesOrdered::new(), proven_logs: VecDeque::new() }
+    }
+
+    /// Cancels the running uploads.
+    pub fn into_source(self) -> S {
+        self.source
+    }
+
+    /// Uploads logs until a swap is due, or returns `None` once the source has ended. The caller
+    /// passes the swap to [`Self::upload_during`], and then calls [`Sequencer::record_swap`].
+    pub async fn wait_for_swap(&mut self) -> Option<SwapInput<S::Log>> {
+        loop {
+            while let Some(Some(log)) = self.uploads.next().now_or_never() {
+                self.record_upload(log);
+            }
+            let now = Instant::now();
+            let demand = self.source.collect_demand(&mut self.sequencer, now)?;
+            match self.sequencer.plan_action(&demand, now) {
+                Action::Upload(plan) => {
+                    if self.sequencer.get_sent_count() > 1 {
+                        record_probe("engine.full_batch_sent_early");
+                    }
+                    let mut log = self.take_log(plan).await;
+                    let upload = async move {
+                        log.encode().await;
+                        log.upload().await;
+                        log
+                    };
+                    let task = self.source.get_engine().env.spawn(TaskClass::Control, upload);
+                    self.uploads.push_back(task);
+                }
+                Action::SwapWithCopy(plan) => {
+                    let mut log = self.take_log(plan).await;
+                    log.encode().await;
+                    return Some(SwapInput { logs: vec![log], is_embedded: true });
+                }
+                Action::Swap { log_count } => {
+                    let logs = self.proven_logs.drain(..log_count).collect();
+                    return Some(SwapInput { logs, is_embedded: false });
+                }
+                Action::Wait(deadline) => tokio::select! {
+                    biased;
+                    Some(log) = self.uploads.next() => self.record_upload(log),
+                    () = self.source.wait_for_change() => {}
+                    () = sleep_until(deadline.unwrap_or(now)), if deadline.is_some() => {}
+                },
+            }
+        }
+    }
+
+    /// Keeps uploading full logs until `swap` ends.
+    pub async fn upload_during<T>(&mut self, swap: impl Future<Output = T>) -> T {
+        let upload_logs = async {
+            assert!(self.wait_for_swap().await.is_none(), "two swaps would run at once");
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            output = swap => output,
+            output = upload_logs => output,
+        }
+    }
+
+    async fn take_log(&mut self, plan: LogPlan) -> S::Log {
+        self.source.get_engine().counters.write_delay_ms.add(plan.added_delay.as_millis() as u64);
+        match self.source.take_log(&plan.batches) {
+            Some(log) => log,
+            None => std::future::pending().await,
+        }
+    }
+
+    fn record_upload(&mut self, log: S::Log) {
+        self.sequencer.record_upload();
+        self.proven_logs.push_back(log);
+    }
+}

@@ -1,0 +1,96 @@
+//! A batch that is stored as a log segment of its own namespace.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tierkv_format::LogEntry;
+use tierkv_format::segment::{LogMetadata, PositionDigest};
+use tierkv_runtime::Reservation;
+
+use super::driver::Log;
+use super::log_chain::PendingDigests;
+use crate::log::LogSegment;
+use crate::maintenance::UploadScope;
+use crate::namespace::Namespace;
+use crate::write::Batch;
+
+pub(super) struct OwnLog {
+    namespace: Arc<Namespace>,
+    pub batch: Arc<Batch>,
+    metadata: LogMetadata,
+    pending_digests: Arc<Mutex<PendingDigests>>,
+    /// `None` before encoding, and if the batch has no record.
+    encoded: Option<(LogSegment, PositionDigest, Reservation)>,
+    /// Protects the segment from garbage collection until a published manifest names it.
+    pub uploads: Arc<UploadScope>,
+}
+
+impl OwnLog {
+    pub fn new(
+        namespace: &Arc<Namespace>,
+        batch: Arc<Batch>,
+        required_batch: u64,
+        pending_digests: Arc<Mutex<PendingDigests>>,
+    ) -> Self {
+        let clock_ms = namespace.get_time_ms();
+        Self {
+            namespace: namespace.clone(),
+            batch,
+            metadata: LogMetadata { required_batch, clock_ms, ..LogMetadata::default() },
+            pending_digests,
+            encoded: None,
+            uploads: namespace.create_upload_scope(),
+        }
+    }
+
+    pub fn get_segment(&self) -> Option<&LogSegment> {
+        self.encoded.as_ref().map(|(segment, ..)| segment)
+    }
+
+    /// Makes `proposal` name this batch.
+    pub fn append_to(&self, proposal: &mut tierkv_format::Manifest, is_embedded: bool) {
+        proposal.last_batch += 1;
+        assert_eq!(self.batch.number, proposal.last_batch, "batch numbers must be consecutive");
+        let Some((segment, digest, _)) = &self.encoded else { return };
+        for log in &mut proposal.logs {
+            log.digest.take_if(|_| self.metadata.earlier_digests.contains_key(&log.batch));
+        }
+        proposal.logs.push(LogEntry {
+            batch: self.batch.number,
+            segment: segment.info.clone(),
+            embedded_copy: is_embedded.then(|| segment.bytes.clone()),
+            digest: Some(digest.clone()),
+            location: None,
+        });
+    }
+}
+
+impl Log for OwnLog {
+    async fn encode(&mut self) {
+        let (engine, records) = (&self.namespace.engine, self.batch.sort_records());
+        if records.is_empty() {
+            return;
+        }
+        let digest = PositionDigest::new(records.iter().map(|record| record.get_position()));
+        {
+            let published = self.namespace.get_published();
+            let mut pending_digests = self.pending_digests.lock();
+            pending_digests.remove_flushed(&published);
+            pending_digests.add_digest(self.batch.number, digest.clone(), &mut self.metadata);
+        }
+        let id = self.uploads.allocate_log(self.batch.number);
+        let segment = LogSegment::encode(id, &records, &self.metadata).await;
+        engine.counters.batches.add(1);
+        engine.counters.log_bytes.add(segment.info.length);
+        // The encoded segment is a second copy of the records.
+        let reservation = engine.queue_memory.force_reserve(segment.bytes.len());
+        self.encoded = Some((segment, digest, reservation));
+    }
+
+    async fn upload(&mut self) {
+        if let Some((segment, ..)) = &mut self.encoded {
+            let allocate_id = || self.uploads.allocate_log(self.batch.number);
+            segment.upload(&self.namespace.engine, self.namespace.id, allocate_id).await;
+        }
+    }
+}

@@ -1,0 +1,225 @@
+//! Downloads log segments, which are objects of their own or parts of stream logs.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use tierkv_format::stream::{StreamLocation, StreamLogFooter, StreamLogInfo, slice_segment};
+use tierkv_format::{LogEntry, NamespaceId, SegmentId, SegmentKind, StreamId, StreamManifest};
+use tierkv_store::{Download, Object, Priority, Store, StoreError};
+use tokio::sync::Semaphore;
+
+use crate::engine::Engine;
+use crate::error::EngineError;
+use crate::log::LogSegment;
+use crate::manifest::{Head, read_pair_head};
+use crate::shared_reads::SharedReads;
+use crate::stream::FollowingStreamLogs;
+
+const MAX_DOWNLOAD_COUNT: usize = 256;
+/// Up to this length, one request for a whole stream log is cheaper than two for parts of it.
+const MAX_SMALL_LOG_BYTES: u64 = 32 << 10;
+/// A stream log with more segments belongs to a small cluster, where a successor takes many of them.
+const MAX_SPARSE_SEGMENT_COUNT: u32 = 32;
+/// A reader forgets its downloads once they exceed this.
+const MAX_CACHED_BYTES: u64 = 384 << 20;
+
+/// A download of a whole stream log.
+#[derive(Clone)]
+struct WholeLog {
+    /// Empty after repeated 404s.
+    bytes: Bytes,
+    footer: Option<Arc<StreamLogFooter>>,
+    is_intact: bool,
+}
+
+/// It keeps the intact stream logs that it has read, so it must be dropped soon after its use.
+pub struct LogReader {
+    store: Store,
+    priority: Priority,
+    has_many_namespaces: bool,
+    download_permits: Semaphore,
+    cached_bytes: AtomicU64,
+    whole_logs: SharedReads<SegmentId, WholeLog>,
+    footers: SharedReads<SegmentId, Option<Arc<StreamLogFooter>>>,
+    heads: SharedReads<StreamId, Head<StreamManifest>>,
+    seals: SharedReads<StreamId, Arc<StreamManifest>>,
+    following_logs: SharedReads<StreamId, Arc<FollowingStreamLogs>>,
+}
+
+impl LogReader {
+    pub fn for_one_namespace(store: &Store, priority: Priority) -> Self {
+        Self {
+            store: store.clone(),
+            priority,
+            has_many_namespaces: false,
+            download_permits: Semaphore::new(MAX_DOWNLOAD_COUNT),
+            cached_bytes: 0.into(),
+            whole_logs: SharedReads::default(),
+            footers: SharedReads::default(),
+            heads: SharedReads::default(),
+            seals: SharedReads::default(),
+            following_logs: SharedReads::default(),
+        }
+    }
+
+    /// Returns a reader that prefers downloading a stream log once to reading many parts of it.
+    pub fn for_many_namespaces(store: &Store, priority: Priority) -> Self {
+        Self { has_many_namespaces: true, ..Self::for_one_namespace(store, priority) }
+    }
+
+    pub(crate) fn get_store(&self) -> &Store {
+        &self.store
+    }
+
+    /// Returns a head that `stream` has had since this reader was created.
+    pub(crate) async fn read_recent_head(
+        &self,
+        stream: StreamId,
+    ) -> Result<Head<StreamManifest>, EngineError> {
+        self.heads.get_or_read(stream, |_| true, || read_pair_head(&self.store, stream)).await
+    }
+
+    /// Seals `stream` unless it is sealed, and returns a manifest that is.
+    pub(crate) async fn seal_stream(
+        &self,
+        engine: &Engine,
+        stream: StreamId,
+    ) -> Result<Arc<StreamManifest>, EngineError> {
+        let seal = || async {
+            Ok(engine.seal_stream(self.read_recent_head(stream).await?).await.manifest)
+        };
+        self.seals.get_or_read(stream, |_| true, seal).await
+    }
+
+    pub(crate) async fn read_following_logs(
+        &self,
+        stream: &StreamManifest,
+    ) -> Result<Arc<FollowingStreamLogs>, EngineError> {
+        let read = || async { FollowingStreamLogs::read(&self.store, stream).await.map(Arc::new) };
+        if !stream.is_sealed {
+            return read().await;
+        }
+        // Every acknowledged log was stored before the seal, so any later listing has them all.
+        self.following_logs
+            .get_or_read(stream.stream, |logs| logs.unreadable_log.is_none(), read)
+            .await
+    }
+
+    fn is_read_whole(&self, log: StreamLogInfo) -> bool {
+        log.length <= MAX_SMALL_LOG_BYTES
+            || (self.has_many_namespaces && log.segment_count > MAX_SPARSE_SEGMENT_COUNT)
+    }
+
+    /// Returns `None` if the footer of stream log `id` is unreadable.
+    pub(crate) async fn read_footer(
+        &self,
+        id: SegmentId,
+        log: StreamLogInfo,
+    ) -> Result<Option<Arc<StreamLogFooter>>, EngineError> {
+        if self.is_read_whole(log) {
+            return Ok(self.read_whole_log(id, log).await?.footer);
+        }
+        let read = || async move {
+            let decode =
+                |bytes: &[u8]| StreamLogFooter::from_range(id, &Bytes::copy_from_slice(bytes));
+            let key = id.get_object_key(0, SegmentKind::Log);
+            let bytes = self
+                .download_range(key, log.get_directory_range(), |bytes| decode(bytes).is_some());
+            let (bytes, _) = bytes.await?;
+            self.record_cached_bytes(bytes.len());
+            Ok(StreamLogFooter::from_range(id, &bytes).map(Arc::new))
+        };
+        self.footers.get_or_read(id, Option::is_some, read).await
+    }
+
+    async fn read_whole_log(
+        &self,
+        id: SegmentId,
+        log: StreamLogInfo,
+    ) -> Result<WholeLog, EngineError> {
+        let read = || async move {
+            let key = id.get_object_key(0, SegmentKind::Log);
+            let download =
+                self.download_range(key, 0..log.length, |bytes| log.is_intact(id, bytes));
+            let (bytes, is_intact) = download.await?;
+            self.record_cached_bytes(bytes.len());
+            Ok(WholeLog {
+                footer: StreamLogFooter::from_log(id, &bytes).map(Arc::new),
+                bytes,
+                is_intact,
+            })
+        };
+        self.whole_logs.get_or_read(id, |log| log.is_intact, read).await
+    }
+
+    fn record_cached_bytes(&self, byte_count: usize) {
+        if self.cached_bytes.fetch_add(byte_count as u64, Ordering::Relaxed) > MAX_CACHED_BYTES {
+            self.cached_bytes.store(0, Ordering::Relaxed);
+            self.whole_logs.clear_results();
+            self.footers.clear_results();
+        }
+    }
+
+    /// Returns the segment of `log`, whose bytes may be damaged or absent.
+    pub(crate) async fn read_segment(
+        &self,
+        namespace: NamespaceId,
+        log: &LogEntry,
+    ) -> Result<LogSegment, EngineError> {
+        let is_located = |log: &LogEntry| log.location.is_some() || log.embedded_copy.is_some();
+        let mut located = None;
+        if let Some(stream) = log.segment.id.get_stream().filter(|_| !is_located(log)) {
+            let stream = self.read_recent_head(stream).await?.manifest;
+            let (batches, first_log) = (log.batch..=log.batch, log.segment.id.get_log_number());
+            located = Box::pin(self.locate_batches(&stream, namespace, batches, first_log))
+                .await?
+                .logs
+                .pop();
+        }
+        let log = located.as_ref().unwrap_or(log);
+        let (info, id) = (&log.segment, log.segment.id);
+        let download = |offset: u64| {
+            let key = id.get_object_key(namespace, SegmentKind::Log);
+            let range = offset..offset.saturating_add(info.length);
+            Box::pin(self.download_range(key, range, |bytes| info.is_intact(bytes)))
+        };
+        let bytes = match (&log.embedded_copy, log.location) {
+            (Some(bytes), _) => bytes.clone(),
+            (None, Some(StreamLocation { log, offset })) if self.is_read_whole(log) => {
+                // A copy keeps the replayed records from holding the other namespaces' segments.
+                let bytes = self.read_whole_log(id, log).await?.bytes;
+                Bytes::copy_from_slice(&slice_segment(&bytes, offset, info.length))
+            }
+            (None, Some(location)) => download(location.offset).await?.0,
+            (None, None) if id.get_stream().is_some() => Bytes::new(),
+            (None, None) => download(0).await?.0,
+        };
+        Ok(LogSegment { info: info.clone(), bytes })
+    }
+
+    /// Returns `range` of the object `key`, and whether `verify` accepts it. The bytes are empty after
+    /// repeated 404s. An unavailable store is an error.
+    async fn download_range(
+        &self,
+        key: String,
+        range: Range<u64>,
+        verify: impl Fn(&[u8]) -> bool,
+    ) -> Result<(Bytes, bool), EngineError> {
+        let _permit = self.download_permits.acquire().await;
+        match self.store.get_range(&key, range.clone(), self.priority, None, &verify).await {
+            Err(StoreError::NotFound { .. }) => return Ok((Bytes::new(), false)),
+            // Only a read of the whole object returns damaged bytes, of which some blocks are intact.
+            Err(StoreError::Corrupt { .. }) => {}
+            result => return Ok((result?, true)),
+        }
+        let slice = |bytes: &Bytes| slice_segment(bytes, range.start, range.end - range.start);
+        let is_intact = |object: &Object| verify(&slice(&object.bytes));
+        Ok(match self.store.get_verified_object(&key, self.priority, is_intact).await? {
+            Download::Intact(object) => (slice(&object.bytes), true),
+            Download::Invalid(object) => (slice(&object.bytes), false),
+            Download::NotFound => (Bytes::new(), false),
+        })
+    }
+}
