@@ -87,10 +87,9 @@ impl SlotMapHistory {
         self.version
     }
 
-    /// Records that a node is about to enter the map again. If it is this node, clients may still
-    /// have maps that only its previous process saw.
-    pub fn record_return(&mut self, now: Instant) {
-        self.recent_return = Some((self.get_oldest_client_version(now), now));
+    /// Records that clients may still have maps that only this node's previous process saw.
+    pub fn record_restart(&mut self, now: Instant) {
+        self.recent_return = Some((self.first_version, now));
     }
 
     /// Returns the oldest version whose nodes a client that connects at `now` is sure to know.
@@ -113,12 +112,7 @@ impl SlotMapHistory {
         let next_version = SlotMapVersion(self.version.0 + 1);
         let listed_nodes: BTreeSet<_> =
             self.namespaces.iter().filter_map(|history| Some(history.current?.node)).collect();
-        let has_returned = |new: &Assignment| {
-            !listed_nodes.contains(&new.node) && self.entry_versions.contains_key(&new.node)
-        };
-        if assignments.iter().any(has_returned) {
-            self.record_return(now);
-        }
+        let (oldest_version, mut has_returned) = (self.get_oldest_client_version(now), false);
         for (history, new) in self.namespaces.iter_mut().zip(assignments) {
             let old = history.current.replace(*new);
             let has_restarted =
@@ -130,10 +124,16 @@ impl SlotMapHistory {
                 self.version = next_version;
                 history.former_nodes.extend(old.map(|old| (old.node, next_version)));
                 (history.change_time, history.has_changed_while_cut_off) = (Some(now), is_cut_off);
-                if !listed_nodes.contains(&new.node) {
-                    self.entry_versions.insert(new.node, next_version);
-                }
             }
+            // Other nodes may have removed a restarted node from their maps, even if this one did not.
+            if has_restarted || !listed_nodes.contains(&new.node) {
+                self.version = next_version;
+                let previous_entry = self.entry_versions.insert(new.node, next_version);
+                has_returned |= previous_entry.is_some_and(|version| version < next_version);
+            }
+        }
+        if has_returned {
+            self.recent_return = Some((oldest_version, now));
         }
     }
 
@@ -221,12 +221,17 @@ mod tests {
     fn new_connection_may_lack_a_node_shortly_after_a_return_or_restart() {
         let mut returned = SlotMapHistory::new(1, 0, 3);
         let mut restarted = SlotMapHistory::new(1, 0, 3);
-        restarted.record_return(Instant::now());
+        restarted.record_restart(Instant::now());
         record_nodes(&mut restarted, [1, 2, 3]);
         for nodes in [[1, 2, 3], [1, 2, 2], [1, 2, 3]] {
             record_nodes(&mut returned, nodes);
         }
-        for history in [returned, restarted] {
+        let mut peer_restarted = SlotMapHistory::new(1, 0, 1);
+        for process_id in [1, 2] {
+            let assignment = Assignment { node: 2, process_id, has_owner_failed: false };
+            peer_restarted.record_map(&[assignment], false, Instant::now());
+        }
+        for history in [returned, restarted, peer_restarted] {
             let may_lack_an_owner = [Duration::ZERO, MAX_SLOT_MAP_AGE].map(|delay| {
                 history.may_lack_an_owner(history.get_oldest_client_version(Instant::now() + delay))
             });

@@ -39,7 +39,7 @@ pub(crate) struct ClientState {
 
 impl ClientState {
     pub fn record_restart(&self) {
-        self.history.lock().record_return(tokio::time::Instant::now());
+        self.history.lock().record_restart(tokio::time::Instant::now());
     }
 
     pub fn new(local: &Member, namespace_count: u16) -> Self {
