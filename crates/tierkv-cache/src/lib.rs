@@ -13,5 +13,7 @@ pub use ram::{
     SharedRow, Usage, prefetch_line,
 };
 pub use ssd::{
-    DiskCache, DiskCacheConfig, DiskStatistics, MAX_HEAT, RowLookup, SegmentHeat, SegmentState,
+    AccessKind, COLD_HEAT, DEAD_HEAT, DiskCache, DiskCacheConfig, DiskStatistics, DiskUsage,
+    FillSource, MAX_HEAT, READ_HEAT, RowLookup, SegmentFill, SegmentHeat, SegmentState, SpaceUsage,
+    UNREAD_HEAT, UNUSED_HEAT,
 };

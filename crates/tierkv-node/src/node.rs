@@ -121,6 +121,7 @@ impl Node {
         let disk_cache_config = DiskCacheConfig {
             store_location: config.store_location,
             row_cache: Some(row_cache.clone()),
+            write_buffer_bytes: (config.compaction_memory_bytes / 2).min(512 << 20),
             ..DiskCacheConfig::new(config.disk_cache_bytes, record.cluster_id)
         };
         let tree_context = TreeContext::new(
@@ -150,6 +151,7 @@ impl Node {
     pub async fn shut_down(&self) {
         self.cluster.shut_down().await;
         self.server.drain().await;
+        self.engine.get_tree_context().disk_cache.shut_down().await;
     }
 }
 

@@ -78,6 +78,7 @@ pub struct TreeContext {
     has_disk_cache: bool,
     has_paged_filters: AtomicBool,
     pub(crate) filter_load_permits: Arc<tokio::sync::Semaphore>,
+    pub(crate) deferred_heat_memory: MemoryPool,
     /// Has one receiver for each owner's warm-up step that is running.
     pub(crate) owner_warm_ups: tokio::sync::watch::Sender<()>,
 }
@@ -93,6 +94,7 @@ impl TreeContext {
     ) -> Arc<Self> {
         Arc::new(Self {
             has_disk_cache: disk_cache.get_statistics().capacity_bytes > 0,
+            deferred_heat_memory: MemoryPool::new(compaction_memory.get_limit_bytes() / 8),
             env,
             store,
             metadata_cache,

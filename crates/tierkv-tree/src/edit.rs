@@ -107,6 +107,9 @@ impl Tree {
         );
         tree.latest_request_id_ms = find_latest_request_id_ms(&tree.runs);
         tree.update_filter_demand();
+        tree.continue_inheritance(
+            edit.changes.iter().any(|change| matches!(change, Change::AddRun(_))),
+        );
         Ok(Arc::new(tree))
     }
 

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tierkv_cache::{MAX_HEAT, SegmentHeat};
+use tierkv_cache::{COLD_HEAT, MAX_HEAT, SegmentHeat};
 use tierkv_format::heat_summary::{HeatInfo, HeatSection, HeatSummary};
 use tierkv_format::{Position, SegmentId};
 use tierkv_runtime::Placement;
@@ -208,7 +208,7 @@ impl Tree {
         section_ends.dedup();
 
         let mut summary = HeatSummary::default();
-        let mut row_counts = vec![0; MAX_HEAT.into()];
+        let mut row_counts = vec![0; (COLD_HEAT..=MAX_HEAT).len()];
         let mut first_position = *positions.start();
         for last_position in section_ends {
             let mut section_rows = Vec::new();
@@ -227,8 +227,9 @@ impl Tree {
                 let count = rows.partition_point(|(position, _)| *position <= last_position);
                 section_rows.extend(rows.drain(..count));
             }
+            section_rows.retain(|(_, heat)| *heat >= COLD_HEAT);
             let heat = SegmentHeat::from_rows(section_rows);
-            heat.iter_rows().for_each(|(_, heat)| row_counts[usize::from(heat) - 1] += 1);
+            heat.iter_rows().for_each(|(_, heat)| row_counts[usize::from(heat - COLD_HEAT)] += 1);
             if !heat.is_empty() {
                 summary.sections.push(HeatSection {
                     first_position,

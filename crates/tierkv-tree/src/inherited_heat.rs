@@ -1,45 +1,273 @@
 //! Moves a row's heat from its previous version to the one that a flush writes.
 //!
-//! Otherwise the old version would stay on the SSD and the new one would be evicted as unread. See
-//! `journal/ssd-cache.md`.
+//! Otherwise the old version would stay on the SSD and the new one would be evicted as unread. What a
+//! flush cannot finish at once is finished after it, on the latest tree. See `journal/ssd-cache.md`.
 
+use std::collections::VecDeque;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use tierkv_format::Record;
-use tokio::time::{Instant, timeout};
+use parking_lot::Mutex;
+use tierkv_cache::{COLD_HEAT, DEAD_HEAT, UNREAD_HEAT, UNUSED_HEAT};
+use tierkv_format::{Position, Record, SegmentId};
+use tierkv_runtime::instrument::record_probe;
+use tierkv_runtime::{Reservation, TaskClass, yield_if_due};
+use tokio::time::{Instant, sleep, timeout_at};
 
+use crate::merged_heat::Mark;
 use crate::tree::Tree;
 
-/// The heat with which the SSD cache admits a newly written row.
-const NEW_ROW_HEAT: u8 = 1;
-const CONCURRENT_READ_COUNT: usize = 4;
-const MAX_DURATION: Duration = Duration::from_secs(5);
-/// The reads take at most this fraction of the time since the previous flush's ended, so that they
-/// do not limit the write rate.
+const CONCURRENT_SEGMENT_COUNT: usize = 8;
+/// A flush spends a quarter of the time since the previous one on its marks, within these limits.
+const MIN_DURATION: Duration = Duration::from_millis(100);
+const MAX_DURATION: Duration = Duration::from_secs(1);
 const DURATION_DIVISOR: u32 = 4;
+/// Deferred rows are visited in batches of this size, each on the then latest tree.
+const BATCH_ROW_COUNT: usize = 16 << 10;
+const BATCH_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// Deferred rows are given up after this many batches in a row have finished none.
+const MAX_FAILURE_COUNT: usize = 240;
+
+/// A cached version of a row.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Version {
+    run_id: u64,
+    segment: SegmentId,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Newest {
+    /// The flush has not written it yet.
+    Unwritten,
+    /// The first version that the cache holds.
+    NotFound,
+    Found(Version),
+}
+
+/// The search for the older versions of one written row.
+struct Search {
+    position: Position,
+    newest: Newest,
+    /// The highest heat that was taken from an older version.
+    old_heat: Option<u8>,
+    has_failed: bool,
+}
+
+impl Search {
+    /// Before a flush, all but the first older version are dead or are the work of a deferred search.
+    fn is_active(&self) -> bool {
+        !self.has_failed && (self.newest != Newest::Unwritten || self.old_heat.is_none())
+    }
+
+    /// Returns the mark for `version`, whose heat is `heat`.
+    fn visit_version(&mut self, version: Version, heat: u8) -> Option<Mark> {
+        let newer_run_id = match self.newest {
+            Newest::NotFound => {
+                self.newest = Newest::Found(version);
+                return None;
+            }
+            Newest::Found(newest) if newest == version => return None,
+            Newest::Found(newest) => Some(newest.run_id),
+            Newest::Unwritten => None,
+        };
+        self.old_heat = self.old_heat.max(Some(heat));
+        Some(Mark::Replaced { newer_run_id })
+    }
+}
+
+type Batch = (Vec<Search>, Reservation);
+
+/// The searches that flushes have deferred.
+#[derive(Default)]
+pub(crate) struct DeferredHeat {
+    last_flush_end: Option<Instant>,
+    /// Their run is in no tree yet.
+    unapplied: Vec<Batch>,
+    queue: VecDeque<Batch>,
+    /// The latest version of the tree, which the task that empties `queue` holds.
+    latest_tree: Weak<Mutex<Tree>>,
+}
 
 impl Tree {
-    /// Returns the heat of each of `records`, with one SSD read each if the cache is nearly full.
+    /// Returns the heat of each of `records`, and marks their previous versions as dead.
     pub(crate) async fn inherit_heat(&self, records: &[Record]) -> Vec<u8> {
-        let (source, mut heats) = (&self.source, vec![NEW_ROW_HEAT; records.len()]);
-        let disk_cache = &source.context.disk_cache;
-        let duration = MAX_DURATION.min(source.last_flush_time.lock().elapsed() / DURATION_DIVISOR);
-        if disk_cache.is_nearly_full() {
-            let reads = stream::iter(records.iter().zip(&mut heats)).for_each_concurrent(
-                CONCURRENT_READ_COUNT,
-                |(record, heat)| async move {
-                    tokio::task::consume_budget().await;
-                    if let Some(id) = self.find_probable_segment(record.get_position()) {
-                        let old_heat = disk_cache.take_heat(source.namespace, id, record.get_key());
-                        *heat = NEW_ROW_HEAT.max(old_heat.await);
-                    }
-                },
-            );
-            // The remaining rows keep `NEW_ROW_HEAT`.
-            let _ = timeout(duration, reads).await;
+        let (context, deferred) = (&self.source.context, &self.source.deferred_heat);
+        if !context.has_disk_cache() {
+            return vec![UNREAD_HEAT; records.len()];
         }
-        *source.last_flush_time.lock() = Instant::now();
+        let idle_duration =
+            deferred.lock().last_flush_end.map_or(Duration::MAX, |end| end.elapsed());
+        let duration = (idle_duration / DURATION_DIVISOR).clamp(MIN_DURATION, MAX_DURATION);
+        let deadline = Instant::now() + duration;
+        let (mut heats, mut searches) =
+            (Vec::with_capacity(records.len()), Vec::with_capacity(records.len()));
+        for position in records.iter().map(Record::get_position) {
+            // Only a retry reads a request record.
+            heats.push(if position & 1 == 1 { UNUSED_HEAT } else { UNREAD_HEAT });
+            if position & 1 == 0 {
+                searches.push(Search {
+                    position,
+                    newest: Newest::Unwritten,
+                    old_heat: None,
+                    has_failed: false,
+                });
+            }
+            yield_if_due(0).await;
+        }
+        self.search_older_versions(&mut searches, deadline).await;
+
+        let mut failed_searches = Vec::new();
+        for (heat, search) in heats.iter_mut().filter(|heat| **heat == UNREAD_HEAT).zip(searches) {
+            *heat = match search.old_heat {
+                // An earlier attempt of this flush has taken the heat.
+                Some(DEAD_HEAT) => COLD_HEAT,
+                Some(old_heat) => old_heat.max(UNREAD_HEAT),
+                None if search.has_failed => {
+                    failed_searches.push(search);
+                    COLD_HEAT
+                }
+                None => UNREAD_HEAT,
+            };
+            if failed_searches.len() == BATCH_ROW_COUNT {
+                self.defer_searches(std::mem::take(&mut failed_searches));
+            }
+            yield_if_due(0).await;
+        }
+        self.defer_searches(failed_searches);
+        deferred.lock().last_flush_end = Some(Instant::now());
         heats
+    }
+
+    /// Without memory, the old versions keep their heat until a compaction passes it on.
+    fn defer_searches(&self, searches: Vec<Search>) {
+        let byte_count = searches.capacity() * size_of::<Search>();
+        if !searches.is_empty()
+            && let Some(memory) = self.source.context.deferred_heat_memory.try_reserve(byte_count)
+        {
+            record_probe("tree.heat_deferred");
+            self.source.deferred_heat.lock().unapplied.push((searches, memory));
+        }
+    }
+
+    /// Makes this the version on which deferred searches run. `has_new_run` says that it has the run
+    /// of the latest flush.
+    pub(crate) fn continue_inheritance(&self, has_new_run: bool) {
+        let deferred = &mut *self.source.deferred_heat.lock();
+        if has_new_run {
+            deferred.queue.extend(deferred.unapplied.drain(..));
+        }
+        if let Some(latest_tree) = deferred.latest_tree.upgrade() {
+            *latest_tree.lock() = self.clone();
+        } else if !deferred.queue.is_empty() {
+            let latest_tree = Arc::new(Mutex::new(self.clone()));
+            deferred.latest_tree = Arc::downgrade(&latest_tree);
+            self.source
+                .context
+                .env
+                .spawn_detached(TaskClass::Background, run_deferred_searches(latest_tree));
+        }
+    }
+
+    async fn search_older_versions(&self, searches: &mut [Search], deadline: Instant) {
+        for run in self.runs.iter().take_while(|run| !self.is_cleared(run)) {
+            let mut candidates = Vec::new();
+            for search in searches.iter_mut() {
+                if search.is_active()
+                    && let Some(segment) = self.find_probable_segment(run, search.position)
+                {
+                    candidates.push((Version { run_id: run.id, segment }, search));
+                }
+                yield_if_due(0).await;
+            }
+            self.mark_versions(candidates, deadline, Search::visit_version).await;
+        }
+    }
+
+    /// Gives the newest versions, which their flush wrote as cold, the heat of the older ones.
+    async fn finish_searches(&self, searches: &mut [Search]) {
+        let deadline = Instant::now() + BATCH_TIMEOUT;
+        for search in searches.iter_mut() {
+            (search.newest, search.has_failed) = (Newest::NotFound, false);
+        }
+        self.search_older_versions(searches, deadline).await;
+        let mut candidates = Vec::new();
+        for search in searches {
+            if let (Newest::Found(version), false) = (search.newest, search.has_failed) {
+                candidates.push((version, search));
+            }
+        }
+        candidates.sort_by_key(|(version, _)| *version);
+        let inherit =
+            |search: &mut Search, _, _| Some(Mark::Inherited(search.old_heat.unwrap_or(DEAD_HEAT)));
+        self.mark_versions(candidates, deadline, inherit).await;
+    }
+
+    /// Applies the result of `choose_mark` to each of `candidates` that the cache holds. They are
+    /// grouped by segment, and sorted within each.
+    async fn mark_versions(
+        &self,
+        mut candidates: Vec<(Version, &mut Search)>,
+        deadline: Instant,
+        choose_mark: fn(&mut Search, Version, u8) -> Option<Mark>,
+    ) {
+        let (source, mut visits) = (&self.source, Vec::new());
+        for group in candidates.chunk_by_mut(|(left, _), (right, _)| left == right) {
+            visits.push(async move {
+                let positions: Vec<_> = group.iter().map(|(_, search)| search.position).collect();
+                let (disk_cache, version) = (&source.context.disk_cache, group[0].0);
+                let mut update = |index: usize, heat| {
+                    let Some(mark) = choose_mark(group[index].1, version, heat) else {
+                        return heat;
+                    };
+                    source.running_merges.record_mark(version.run_id, positions[index], mark);
+                    mark.apply(heat)
+                };
+                let is_finished = Instant::now() < deadline && !disk_cache.is_slow() && {
+                    let visit = disk_cache.update_heats(
+                        source.namespace,
+                        version.segment,
+                        &positions,
+                        &mut update,
+                    );
+                    matches!(timeout_at(deadline, visit).await, Ok(Ok(())))
+                };
+                if !is_finished {
+                    group.iter_mut().for_each(|(_, search)| search.has_failed = true);
+                }
+            });
+        }
+        stream::iter(visits).buffer_unordered(CONCURRENT_SEGMENT_COUNT).collect::<()>().await;
+    }
+}
+
+/// `latest_tree` is a copy, so it keeps no object from being deleted.
+async fn run_deferred_searches(latest_tree: Arc<Mutex<Tree>>) {
+    let (source, mut failure_count) = (latest_tree.lock().source.clone(), 0);
+    loop {
+        let (mut searches, memory) = {
+            let mut deferred = source.deferred_heat.lock();
+            if failure_count == MAX_FAILURE_COUNT {
+                deferred.queue.clear();
+            }
+            let Some(batch) = deferred.queue.pop_front() else {
+                deferred.latest_tree = Weak::new();
+                return;
+            };
+            batch
+        };
+        let (tree, search_count) = (latest_tree.lock().clone(), searches.len());
+        if !source.context.disk_cache.is_slow() {
+            tree.finish_searches(&mut searches).await;
+        }
+        searches.retain(|search| search.has_failed);
+        failure_count = if searches.len() < search_count { 0 } else { failure_count + 1 };
+        if !searches.is_empty() {
+            source.deferred_heat.lock().queue.push_back((searches, memory));
+        }
+        if failure_count > 0 {
+            sleep(RETRY_DELAY).await;
+        }
     }
 }

@@ -21,6 +21,7 @@ mod heat;
 mod inherited_heat;
 mod lookup;
 mod merge;
+mod merged_heat;
 mod output_check;
 mod probe;
 mod provisional;

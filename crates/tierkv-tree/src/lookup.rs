@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::{Either, join_all, select};
-use tierkv_cache::RowLookup;
+use tierkv_cache::{AccessKind, RowLookup};
 use tierkv_format::segment::{BlockRecords, Family, decode_block, is_frame_intact};
 use tierkv_format::{Key, Position, Record, RecordKind, SegmentInfo};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
@@ -19,10 +19,26 @@ use crate::tree::Tree;
 impl Tree {
     /// Returns the newest record of `key`, which may be a tombstone or expired, in an allocation of
     /// its own.
-    pub async fn get(&self, key: Key<'_>, deadline: Instant) -> Result<Option<Record>, ReadError> {
+    pub fn get(
+        &self,
+        key: Key<'_>,
+        deadline: Instant,
+    ) -> impl Future<Output = Result<Option<Record>, ReadError>> {
+        self.look_up(key, Access::for_read(deadline))
+    }
+
+    /// Like [`Self::get`], for a write or a prefetch. The SSD cache does not count it as a read.
+    pub fn load(
+        &self,
+        key: Key<'_>,
+        deadline: Instant,
+    ) -> impl Future<Output = Result<Option<Record>, ReadError>> {
+        self.look_up(key, Access { kind: AccessKind::Load, ..Access::for_read(deadline) })
+    }
+
+    async fn look_up(&self, key: Key<'_>, access: Access) -> Result<Option<Record>, ReadError> {
         self.source.save_schedule.record_use();
         self.register_filter_demand();
-        let access = Access::for_read(deadline);
         let runs = self.get_runs_for(key.position);
         let (mut next_index, mut prefetch) = (0, None);
         while let Some((index, probe)) = self.find_candidate_run(next_index, key.position) {
@@ -154,7 +170,7 @@ impl Tree {
             return Ok(None);
         }
         // The SSD needs no filter.
-        if let Some(record) = self.get_from_disk(&segment.info, key).await? {
+        if let Some(record) = self.get_from_disk(&segment.info, key, access).await? {
             return Ok(record);
         }
         may_contain?;
@@ -168,7 +184,7 @@ impl Tree {
         key: Key<'_>,
         access: Access,
     ) -> Result<Option<Record>, ReadError> {
-        if let Some(record) = self.get_from_disk(&segment.info, key).await? {
+        if let Some(record) = self.get_from_disk(&segment.info, key, access).await? {
             return Ok(record);
         }
         if !Box::pin(self.check_filter(segment, key.position, access)).await? {
@@ -200,8 +216,10 @@ impl Tree {
         &self,
         segment: &SegmentInfo,
         key: Key<'_>,
+        access: Access,
     ) -> Result<Option<Option<Record>>, ReadError> {
-        match self.source.context.disk_cache.get_row(self.source.namespace, segment.id, key).await {
+        let disk_cache = &self.source.context.disk_cache;
+        match disk_cache.get_row_for(self.source.namespace, segment.id, key, access.kind).await {
             RowLookup::Hit(record) => Ok(Some(Some(record))),
             RowLookup::Absent => Ok(Some(None)),
             RowLookup::Miss => Ok(None),
@@ -236,7 +254,7 @@ impl Tree {
             }
             has_position |= record.get_position() == key.position;
             if has_position && record.get_key() == key {
-                disk_cache.insert_row(source.namespace, id, record);
+                disk_cache.insert_row_for(source.namespace, id, record, access.kind);
                 return Ok(Some(record.to_record()));
             }
         }

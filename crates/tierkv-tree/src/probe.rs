@@ -117,10 +117,11 @@ impl Tree {
         probes.any(|pending| matches!(finish_probe(pending), Probe::Passed(_)))
     }
 
-    /// Returns the newest segment that may hold `position`, if RAM names one.
-    pub(crate) fn find_probable_segment(&self, position: Position) -> Option<SegmentId> {
-        match self.find_candidate_run(0, position)? {
-            (_, Probe::Passed(segment) | Probe::NeedsFilter(segment)) => Some(segment.info.id),
+    /// Returns the segment of `run` that may hold `position`, if RAM names one.
+    pub(crate) fn find_probable_segment(&self, run: &Run, position: Position) -> Option<SegmentId> {
+        let guard = self.source.context.metadata_cache.pin();
+        match finish_probe(self.start_probe(&guard, run, position)) {
+            Probe::Passed(segment) | Probe::NeedsFilter(segment) => Some(segment.info.id),
             _ => None,
         }
     }

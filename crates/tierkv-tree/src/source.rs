@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tierkv_cache::{FilterDemand, MetadataKey};
+use tierkv_cache::{AccessKind, FilterDemand, MetadataKey};
 use tierkv_format::segment::{Partition, is_frame_intact};
 use tierkv_format::{FormatError, NamespaceId, ObjectInfo, SegmentId, SegmentInfo, SegmentKind};
 use tierkv_runtime::instrument::record_probe;
@@ -17,6 +17,8 @@ use tokio::time::Instant;
 use crate::context::TreeContext;
 use crate::error::ReadError;
 use crate::heat::SaveSchedule;
+use crate::inherited_heat::DeferredHeat;
+use crate::merged_heat::RunningMerges;
 use crate::suspects::Suspects;
 use crate::warm_up::WarmUpProgress;
 
@@ -26,15 +28,25 @@ pub(crate) struct Access {
     pub priority: Priority,
     pub deadline: Option<Instant>,
     pub fills_caches: bool,
+    pub kind: AccessKind,
 }
 
 impl Access {
-    pub const COMPACTION: Self =
-        Self { priority: Priority::Compaction, deadline: None, fills_caches: false };
+    pub const COMPACTION: Self = Self {
+        priority: Priority::Compaction,
+        deadline: None,
+        fills_caches: false,
+        kind: AccessKind::Load,
+    };
     pub const WARM_UP: Self = Self { priority: Priority::Warmup, ..Self::COMPACTION };
 
     pub fn for_read(deadline: Instant) -> Self {
-        Self { priority: Priority::Read, deadline: Some(deadline), fills_caches: true }
+        Self {
+            priority: Priority::Read,
+            deadline: Some(deadline),
+            fills_caches: true,
+            kind: AccessKind::Read,
+        }
     }
 }
 
@@ -50,7 +62,8 @@ pub(crate) struct Source {
     pub is_unpinned: AtomicBool,
     pub save_schedule: SaveSchedule,
     pub warm_up: Mutex<WarmUpProgress>,
-    pub last_flush_time: Mutex<Instant>,
+    pub deferred_heat: Mutex<DeferredHeat>,
+    pub running_merges: RunningMerges,
 }
 
 impl Source {
@@ -65,7 +78,8 @@ impl Source {
             is_unpinned: AtomicBool::new(false),
             save_schedule: SaveSchedule::default(),
             warm_up: Mutex::default(),
-            last_flush_time: Instant::now().into(),
+            deferred_heat: Mutex::default(),
+            running_merges: RunningMerges::default(),
         }
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
-use tierkv_cache::MAX_HEAT;
+use tierkv_cache::{COLD_HEAT, MAX_HEAT, READ_HEAT, UNREAD_HEAT};
 use tierkv_format::key::get_table_hash;
 use tierkv_format::segment::BlockRecords;
 use tierkv_format::{Position, SegmentId, SegmentInfo};
@@ -25,8 +25,6 @@ const STEP_DURATION: Duration = Duration::from_secs(5);
 const METADATA_CONCURRENCY: usize = 64;
 /// The total size of the segments whose rows are loaded at once, if the memory pool allows it.
 const CONCURRENT_SEGMENT_BYTES: usize = 384 << 20;
-/// The heat of a row that was read since eviction last passed it.
-const READ_ROW_HEAT: u8 = 2;
 /// A smaller share of a heat level does not repay the blocks that must be read for it.
 const MIN_SHARE: f64 = 0.2;
 /// The SSD's metadata at `MARKER_OFFSET - h` says that a segment's rows of heat `h` were loaded.
@@ -171,7 +169,7 @@ impl WarmUp {
             .for_each(|target| target.is_recent = target.run_index < recent_run_count);
 
         // An owner's rows that are being read displace idle rows, even in a full cache.
-        let required_heat = if is_owner { READ_ROW_HEAT } else { MAX_HEAT };
+        let required_heat = if is_owner { READ_HEAT } else { MAX_HEAT };
         let selection = Selection::new(&tree, budget_bytes, required_heat);
         let step_end = is_owner.then(|| Instant::now() + STEP_DURATION);
         let has_lost_rows = is_owner
@@ -286,7 +284,7 @@ impl WarmUp {
         let mut rows = Vec::new();
         for record in BlockRecords::new(&blocks) {
             let position = record.get_position();
-            let mut heat = saved_heat.get(position).max(is_recent.into());
+            let mut heat = saved_heat.get(position).max(if is_recent { UNREAD_HEAT } else { 0 });
             if heat >= min_heat.max(1) && tree.is_probably_shadowed(run_index, position) {
                 heat = 0;
             }
@@ -375,12 +373,12 @@ impl Selection {
         let record_count = tree.get_shape().record_count as f64;
         let mut remaining_count = budget_bytes as f64 / total_bytes as f64 * record_count;
         let mut selection = Self { min_heat: MAX_HEAT, share: 1.0 };
-        for heat in (1..=MAX_HEAT).rev() {
+        for heat in (COLD_HEAT..=MAX_HEAT).rev() {
             let counts = tree
                 .heat
                 .infos
                 .iter()
-                .filter_map(|info| info.row_counts.get(usize::from(heat) - 1));
+                .filter_map(|info| info.row_counts.get(usize::from(heat - COLD_HEAT)));
             let count: f64 = counts.map(|count| *count as f64).sum();
             let share = if heat >= required_heat {
                 1.0

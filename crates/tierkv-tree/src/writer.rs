@@ -106,7 +106,7 @@ impl Uploader {
                 .await
                 .map_err(|error| self.reject_output(error))?;
             if is_stored {
-                self.source.cache_segment(&segment, &bytes, &blocks, heats).await?;
+                self.source.cache_segment(&segment, &bytes, &blocks, heats, self.priority).await?;
                 return Ok(Arc::new(segment));
             }
             // The checksums cover the ID.

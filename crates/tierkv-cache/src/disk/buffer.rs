@@ -10,23 +10,26 @@ use super::PAGE_BYTES;
 struct Page([u8; PAGE_BYTES]);
 
 /// Enough for the reads that one thread has in flight.
-const MAX_SPARE_PAGE_COUNT: usize = 256;
+const MAX_SPARE_BUFFER_COUNT: usize = 128;
+
+type Pages = Box<[MaybeUninit<Page>]>;
 
 thread_local! {
-    /// Dropped one-page allocations. An aligned allocation takes the allocator's slow path.
-    static SPARE_PAGES: RefCell<Vec<Box<[MaybeUninit<Page>]>>> = const { RefCell::new(Vec::new()) };
+    /// Dropped allocations of one and of two pages. An aligned allocation takes the allocator's slow path.
+    static SPARE_PAGES: RefCell<[Vec<Pages>; 2]> = const { RefCell::new([Vec::new(), Vec::new()]) };
 }
 
 /// A page-aligned allocation, of which a prefix is initialized.
 pub struct PageBuffer {
-    pages: Box<[MaybeUninit<Page>]>,
+    pages: Pages,
     length: usize,
 }
 
 impl PageBuffer {
     /// Returns an empty buffer with room for `page_count` pages.
-    pub(super) fn with_capacity(page_count: usize) -> Self {
-        let spare = (page_count == 1).then(|| SPARE_PAGES.with_borrow_mut(Vec::pop)).flatten();
+    pub fn with_capacity(page_count: usize) -> Self {
+        let spare =
+            SPARE_PAGES.with_borrow_mut(|lists| lists.get_mut(page_count.wrapping_sub(1))?.pop());
         Self { pages: spare.unwrap_or_else(|| Box::new_uninit_slice(page_count)), length: 0 }
     }
 
@@ -38,6 +41,12 @@ impl PageBuffer {
         padding.fill(MaybeUninit::new(0));
         buffer.length = size_of_val(&*buffer.pages);
         buffer
+    }
+
+    /// Panics if `bytes` exceed the spare capacity.
+    pub fn extend_from_slice(&mut self, bytes: &[u8]) {
+        self.get_spare_capacity()[..bytes.len()].write_copy_of_slice(bytes);
+        self.length += bytes.len();
     }
 
     pub(super) fn get_spare_capacity(&mut self) -> &mut [MaybeUninit<u8>] {
@@ -69,9 +78,10 @@ impl Drop for PageBuffer {
     fn drop(&mut self) {
         // The list is already destroyed if the thread is exiting.
         let _ = SPARE_PAGES.try_with(|spare_pages| {
-            let mut spare_pages = spare_pages.borrow_mut();
-            if self.pages.len() == 1 && spare_pages.len() < MAX_SPARE_PAGE_COUNT {
-                spare_pages.push(std::mem::take(&mut self.pages));
+            if let Some(list) = spare_pages.borrow_mut().get_mut(self.pages.len().wrapping_sub(1))
+                && list.len() < MAX_SPARE_BUFFER_COUNT
+            {
+                list.push(std::mem::take(&mut self.pages));
             }
         });
     }

@@ -25,11 +25,14 @@ const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
 /// How a [`LocalDisk`] reads.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum ReadMethod {
-    /// io_uring on single-threaded runtimes if the host allows it, and `Pread` elsewhere.
+    /// io_uring if the host allows it, and otherwise `Aio`.
     #[default]
     IoUring,
-    /// `pread` on a thread pool. It gains nothing and costs more CPU time per read, so choose it
-    /// only where policy forbids attempts to use io_uring. See `journal/disk-reads.md`.
+    /// Linux native AIO if the host allows it, and otherwise `Pread`. Choose it where policy forbids
+    /// attempts to use io_uring. See `journal/disk-reads.md`.
+    Aio,
+    /// `pread` on a thread pool, which costs several times the CPU time. Multi-threaded runtimes
+    /// always use it.
     Pread,
 }
 
@@ -179,9 +182,12 @@ impl Disk for LocalDisk {
         let path = self.path.join(name);
         let Ok(permit) = self.descriptor_permits.clone().try_acquire_owned() else {
             self.limit_warning.call_once(|| {
-                tracing::warn!("some SSD reads are slow: raise the hard limit of open files");
+                tracing::info!(
+                    "some cache files are opened for each read: raise the hard limit of open files"
+                );
             });
-            return Ok(Arc::new(run_blocking(move || ReopenedFile::new(path)).await?));
+            let read_method = self.read_method;
+            return Ok(Arc::new(run_blocking(move || ReopenedFile::new(path, read_method)).await?));
         };
         let file = run_blocking(move || open_direct(&path, false)).await?;
         Ok(Arc::new(OpenFile::new(file, self.read_method, self.reclaimer.clone(), Some(permit))))

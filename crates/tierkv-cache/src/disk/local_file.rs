@@ -9,15 +9,23 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use rustix::fs::OFlags;
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use super::reclaimer::Reclaimer;
-use super::{DiskFile, PAGE_BYTES, PageBuffer, ReadMethod};
+use super::{DiskFile, PAGE_BYTES, PageBuffer, PageRead, ReadMethod, ReadPermit};
+
+/// Keeps a hung disk from taking all 512 threads of the blocking pool, which also resolves host names.
+static POOL_THREADS: Semaphore = Semaphore::const_new(192);
 
 pub(super) async fn run_blocking<T: Send + 'static>(
     operation: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> io::Result<T> {
-    tokio::task::spawn_blocking(operation).await?
+    let permit = POOL_THREADS.acquire().await;
+    let task = tokio::task::spawn_blocking(move || {
+        let _permit = permit;
+        operation()
+    });
+    task.await?
 }
 
 pub(super) fn create_private_options() -> OpenOptions {
@@ -36,9 +44,8 @@ pub(super) fn open_direct(path: &Path, is_new: bool) -> io::Result<File> {
     Ok(file)
 }
 
-fn read_pages(file: &File, first_page: u64, page_count: usize) -> io::Result<PageBuffer> {
+fn read_pages(file: &File, offset: u64, page_count: usize) -> io::Result<PageBuffer> {
     let mut buffer = PageBuffer::with_capacity(page_count);
-    let offset = first_page * PAGE_BYTES as u64;
     let byte_count = rustix::io::pread(file, buffer.get_spare_capacity(), offset)?.0.len();
     // SAFETY: `pread` initialized `byte_count` bytes.
     unsafe { buffer.advance(byte_count) };
@@ -47,6 +54,44 @@ fn read_pages(file: &File, first_page: u64, page_count: usize) -> io::Result<Pag
 
 fn write_pages(file: &File, first_page: u64, pages: &[u8]) -> io::Result<()> {
     file.write_all_at(pages, first_page * PAGE_BYTES as u64)
+}
+
+/// A request for pages.
+pub(super) struct Read {
+    pub file: Arc<File>,
+    pub offset: u64,
+    pub page_count: usize,
+    pub reply: oneshot::Sender<io::Result<PageBuffer>>,
+    permit: ReadPermit,
+}
+
+impl Read {
+    fn start(
+        file: Arc<File>,
+        offset: u64,
+        page_count: usize,
+        permit: ReadPermit,
+        #[cfg_attr(not(target_os = "linux"), expect(unused))] method: ReadMethod,
+    ) -> PageRead {
+        let (reply, result) = oneshot::channel();
+        let read = Self { file, offset, page_count, reply, permit };
+        #[cfg(target_os = "linux")]
+        let Err(read) = super::driver::queue_read(read, method) else {
+            return PageRead::Queued(result);
+        };
+        read.start_on_pool();
+        PageRead::Queued(result)
+    }
+
+    pub fn start_on_pool(self) {
+        tokio::spawn(run_blocking(move || {
+            if !self.reply.is_closed() {
+                let _ = self.reply.send(read_pages(&self.file, self.offset, self.page_count));
+            }
+            drop(self.permit);
+            Ok(())
+        }));
+    }
 }
 
 /// A file that keeps its descriptor.
@@ -78,15 +123,9 @@ impl Drop for OpenFile {
 
 #[async_trait]
 impl DiskFile for OpenFile {
-    async fn read_pages(&self, first_page: u64, page_count: usize) -> io::Result<PageBuffer> {
-        #[cfg(target_os = "linux")]
-        if self.read_method == ReadMethod::IoUring
-            && let Some(result) = super::ring::read_pages(&self.file, first_page, page_count).await
-        {
-            return result;
-        }
-        let file = Arc::clone(&self.file);
-        run_blocking(move || read_pages(&file, first_page, page_count)).await
+    fn start_read(&self, first_page: u64, page_count: usize, permit: ReadPermit) -> PageRead {
+        let offset = first_page * PAGE_BYTES as u64;
+        Read::start(Arc::clone(&self.file), offset, page_count, permit, self.read_method)
     }
 
     async fn write_pages(&self, first_page: u64, pages: PageBuffer) -> io::Result<()> {
@@ -100,15 +139,32 @@ impl DiskFile for OpenFile {
     }
 }
 
-/// A file past the limit of open files, which is opened for each operation on a pool thread.
+/// A file past the limit of open files, which is opened for each operation.
+#[derive(Clone)]
 pub(super) struct ReopenedFile {
     path: Arc<Path>,
     inode: u64,
+    read_method: ReadMethod,
 }
 
 impl ReopenedFile {
-    pub fn new(path: PathBuf) -> io::Result<Self> {
-        Ok(Self { inode: path.symlink_metadata()?.ino(), path: path.into() })
+    pub fn new(path: PathBuf, read_method: ReadMethod) -> io::Result<Self> {
+        Ok(Self { inode: path.symlink_metadata()?.ino(), path: path.into(), read_method })
+    }
+
+    /// Opens the file for reading if the kernel has its path cached, so that the call cannot block.
+    #[cfg(target_os = "linux")]
+    fn open_cached(&self) -> Option<File> {
+        use rustix::fs::{CWD, Mode, ResolveFlags, openat2};
+        let flags = OFlags::DIRECT | OFlags::NOATIME | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        let file =
+            File::from(openat2(CWD, &*self.path, flags, Mode::empty(), ResolveFlags::CACHED).ok()?);
+        (file.metadata().ok()?.ino() == self.inode).then_some(file)
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    fn open_cached(&self) -> Option<File> {
+        None
     }
 
     async fn run<T: Send + 'static>(
@@ -129,8 +185,17 @@ impl ReopenedFile {
 
 #[async_trait]
 impl DiskFile for ReopenedFile {
-    async fn read_pages(&self, first_page: u64, page_count: usize) -> io::Result<PageBuffer> {
-        self.run(move |file| read_pages(file, first_page, page_count)).await
+    fn start_read(&self, first_page: u64, page_count: usize, permit: ReadPermit) -> PageRead {
+        let offset = first_page * PAGE_BYTES as u64;
+        if let Some(file) = self.open_cached() {
+            return Read::start(file.into(), offset, page_count, permit, self.read_method);
+        }
+        let read = move |file: &File| {
+            let _permit = permit;
+            read_pages(file, offset, page_count)
+        };
+        let file = self.clone();
+        PageRead::Boxed(Box::pin(async move { file.run(read).await }))
     }
 
     async fn write_pages(&self, first_page: u64, pages: PageBuffer) -> io::Result<()> {

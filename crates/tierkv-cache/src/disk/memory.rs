@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tierkv_runtime::{Random, SeededRandom};
 use tokio::time::Instant;
 
-use super::{Disk, DiskFile, DiskLock, PAGE_BYTES, PageBuffer};
+use super::{Disk, DiskFile, DiskLock, PAGE_BYTES, PageBuffer, PageRead, ReadPermit};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct DiskFaults {
@@ -19,6 +19,8 @@ pub struct DiskFaults {
     pub latency: Duration,
     /// The least time between two operations: the inverse of the disk's operation rate.
     pub service_time: Duration,
+    /// The further delay of a write, for each of its pages.
+    pub page_write_time: Duration,
     /// The probability that an operation fails and has no effect. Use 1 for a dead disk.
     pub error_probability: f64,
     /// The probability that a read returns one flipped bit.
@@ -188,14 +190,14 @@ impl Disk for MemoryDisk {
     }
 }
 
+#[derive(Clone)]
 struct MemoryFile {
     disk: Arc<Shared>,
     content: Content,
 }
 
-#[async_trait]
-impl DiskFile for MemoryFile {
-    async fn read_pages(&self, first_page: u64, page_count: usize) -> io::Result<PageBuffer> {
+impl MemoryFile {
+    async fn copy_pages(self, first_page: u64, page_count: usize) -> io::Result<PageBuffer> {
         let faults = self.disk.begin_operation().await?;
         let content = self.content.lock();
         let tail = content.get(first_page as usize * PAGE_BYTES..).unwrap_or_default();
@@ -207,9 +209,23 @@ impl DiskFile for MemoryFile {
         }
         Ok(PageBuffer::from_padded(bytes))
     }
+}
+
+#[async_trait]
+impl DiskFile for MemoryFile {
+    fn start_read(&self, first_page: u64, page_count: usize, permit: ReadPermit) -> PageRead {
+        let read = self.clone().copy_pages(first_page, page_count);
+        PageRead::Boxed(Box::pin(async move {
+            let _permit = permit;
+            read.await
+        }))
+    }
 
     async fn write_pages(&self, first_page: u64, pages: PageBuffer) -> io::Result<()> {
         let faults = self.disk.begin_operation().await?;
+        if !faults.page_write_time.is_zero() {
+            tokio::time::sleep(faults.page_write_time * (pages.len() / PAGE_BYTES) as u32).await;
+        }
         let start = first_page as usize * PAGE_BYTES;
         let growth = (start + pages.len()).saturating_sub(self.content.lock().len());
         let is_full = |capacity| self.disk.get_used_bytes() + growth as u64 > capacity;

@@ -1,6 +1,10 @@
 //! One flat directory of files that are read and written in whole pages.
 
+#[cfg(target_os = "linux")]
+mod aio;
 mod buffer;
+#[cfg(target_os = "linux")]
+mod driver;
 mod local;
 mod local_file;
 mod memory;
@@ -13,12 +17,17 @@ mod tests;
 use std::any::Any;
 use std::io;
 use std::io::ErrorKind::{NotADirectory, NotFound};
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 
 use async_trait::async_trait;
 pub use buffer::PageBuffer;
+use futures::FutureExt;
+use futures::future::BoxFuture;
 pub use local::{LocalDisk, ReadMethod, identify_location};
 pub use memory::{DiskFaults, DiskSnapshot, MemoryDisk};
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 pub const PAGE_BYTES: usize = 4096;
 
@@ -49,10 +58,36 @@ pub trait Disk: Send + Sync {
 /// An open file. After its name is removed or replaced, it either keeps its content or fails.
 #[async_trait]
 pub trait DiskFile: Send + Sync {
-    /// Returns fewer bytes than requested only at the end of the file.
-    async fn read_pages(&self, first_page: u64, page_count: usize) -> io::Result<PageBuffer>;
+    /// Starts a read, which returns fewer bytes than requested only at the end of the file. It holds
+    /// `permit` while it occupies the device, even if the caller stops waiting.
+    fn start_read(&self, first_page: u64, page_count: usize, permit: ReadPermit) -> PageRead;
+    fn read_pages(&self, first_page: u64, page_count: usize) -> PageRead {
+        self.start_read(first_page, page_count, None)
+    }
     async fn write_pages(&self, first_page: u64, pages: PageBuffer) -> io::Result<()>;
     async fn sync(&self) -> io::Result<()>;
+}
+
+pub type ReadPermit = Option<OwnedSemaphorePermit>;
+
+/// A read in progress.
+pub enum PageRead {
+    Queued(oneshot::Receiver<io::Result<PageBuffer>>),
+    Boxed(BoxFuture<'static, io::Result<PageBuffer>>),
+}
+
+impl Future for PageRead {
+    type Output = io::Result<PageBuffer>;
+
+    #[inline]
+    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        match self.get_mut() {
+            Self::Queued(reply) => {
+                reply.poll_unpin(context).map(|result| result.map_err(io::Error::other)?)
+            }
+            Self::Boxed(read) => read.poll_unpin(context),
+        }
+    }
 }
 
 /// Treats a missing file or directory as empty.

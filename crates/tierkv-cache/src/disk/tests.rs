@@ -36,7 +36,7 @@ async fn check_file_behaviour(disk: Arc<dyn Disk>) {
 #[tokio::test]
 async fn all_disks_behave_alike() {
     check_file_behaviour(MemoryDisk::new(1)).await;
-    for read_method in [ReadMethod::IoUring, ReadMethod::Pread] {
+    for read_method in [ReadMethod::IoUring, ReadMethod::Aio, ReadMethod::Pread] {
         let directory = tempfile::tempdir().unwrap();
         check_file_behaviour(LocalDisk::new(directory.path(), read_method)).await;
     }

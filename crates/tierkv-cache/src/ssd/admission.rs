@@ -10,16 +10,20 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use super::health::ReadCounts;
+
 /// Fewer concurrent lookups are in the device, not in a queue.
 const QUEUEING_LOOKUP_COUNT: usize = 256;
 /// The period over which the completion rate is measured. A shorter burst is never refused.
 const WINDOW_DURATION: Duration = Duration::from_millis(100);
+/// A window with this many slow reads says nothing about the rate of the disk.
+const MIN_STALLED_READ_COUNT: u64 = 32;
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(200);
 
 /// The measurement of a queue that has not emptied.
 struct Window {
     start: Instant,
-    start_read_count: u64,
+    start_counts: ReadCounts,
     lookup_limit: usize,
     is_refusing: bool,
 }
@@ -49,11 +53,10 @@ impl Admission {
         self.lookup_count.load(Relaxed)
     }
 
-    /// `read_count` is the total of completed disk reads.
     #[inline]
-    pub fn try_admit(&self, read_count: u64) -> Option<Permit<'_>> {
+    pub fn try_admit(&self, get_counts: impl FnOnce() -> ReadCounts) -> Option<Permit<'_>> {
         if self.is_queueing() {
-            if self.is_overloaded(read_count) {
+            if self.is_overloaded(get_counts()) {
                 return None;
             }
         } else if self.has_window.load(Relaxed) {
@@ -65,21 +68,26 @@ impl Admission {
         Some(Permit(self))
     }
 
-    fn is_overloaded(&self, read_count: u64) -> bool {
+    fn is_overloaded(&self, counts: ReadCounts) -> bool {
         let (mut window, now) = (self.window.lock(), Instant::now());
         self.has_window.store(true, Relaxed);
         let window = window.get_or_insert(Window {
             start: now,
-            start_read_count: read_count,
+            start_counts: counts,
             lookup_limit: usize::MAX,
             is_refusing: false,
         });
         let elapsed = now - window.start;
         if elapsed >= WINDOW_DURATION {
-            let completed_count = read_count.saturating_sub(window.start_read_count) as f64;
-            window.lookup_limit =
-                (completed_count * MAX_QUEUE_DELAY.div_duration_f64(elapsed)) as usize;
-            (window.start, window.start_read_count) = (now, read_count);
+            let timely_count = counts.timely_count.saturating_sub(window.start_counts.timely_count);
+            // The queue of a stalled disk ends in hits or in a bypass, and neither fails a read.
+            let has_stalled = counts.is_slow_since(window.start_counts)
+                || counts.slow_count >= window.start_counts.slow_count + MIN_STALLED_READ_COUNT;
+            window.lookup_limit = match has_stalled {
+                true => usize::MAX,
+                false => (timely_count as f64 * MAX_QUEUE_DELAY.div_duration_f64(elapsed)) as usize,
+            };
+            (window.start, window.start_counts) = (now, counts);
         }
         // Refusing in long runs fails whole fetches, instead of one key of every fetch.
         let limit = if window.is_refusing { window.lookup_limit / 2 } else { window.lookup_limit };

@@ -5,17 +5,19 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
+use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use parking_lot::RwLock;
 use tierkv_format::{NamespaceId, SegmentId};
-use tierkv_runtime::MemoryPool;
 use tierkv_runtime::instrument::record_probe;
+use tierkv_runtime::yield_if_due;
 use tokio::sync::OnceCell;
 
 use super::device::Device;
 use super::segment::{FILE_SUFFIX, Segment, SegmentKey, TEMPORARY_SUFFIX};
+use super::usage::Totals;
 use crate::disk::ignore_not_found;
 
 /// Hours of compaction, while a late insert is at most a read timeout late.
@@ -33,8 +35,6 @@ struct NamespaceState {
 struct State {
     segments: BTreeMap<SegmentKey, Arc<Segment>>,
     namespaces: BTreeMap<NamespaceId, NamespaceState>,
-    /// Counts the bytes of each namespace's files.
-    namespace_spaces: BTreeMap<NamespaceId, MemoryPool>,
     removed: BTreeSet<SegmentKey>,
     removal_order: VecDeque<SegmentKey>,
 }
@@ -47,18 +47,39 @@ impl State {
         };
         !self.removed.contains(&key) && self.namespaces.get(&key.namespace).is_none_or(is_live)
     }
+
+    fn is_standby(&self, namespace: NamespaceId) -> bool {
+        self.namespaces.get(&namespace).is_some_and(|state| state.owned_epoch.is_none())
+    }
+
+    fn has_role(&self, key: SegmentKey, is_standby: Option<bool>) -> bool {
+        is_standby.is_none_or(|is_standby| self.is_standby(key.namespace) == is_standby)
+    }
+
+    fn iter_namespace(&self, namespace: NamespaceId) -> impl Iterator<Item = &Arc<Segment>> {
+        let segments = self.segments.range(SegmentKey { namespace, id: SegmentId::default() }..);
+        segments.take_while(move |(key, _)| key.namespace == namespace).map(|(_, segment)| segment)
+    }
 }
 
 pub(super) struct Catalog {
     /// Identifies the cluster and its store.
     origin: u64,
+    totals: Arc<Totals>,
+    is_directory_usable: bool,
     state: RwLock<State>,
     listing: OnceCell<()>,
 }
 
 impl Catalog {
-    pub fn new(origin: u64) -> Self {
-        Self { origin, state: RwLock::default(), listing: OnceCell::new() }
+    pub fn new(origin: u64, totals: Arc<Totals>, is_directory_usable: bool) -> Self {
+        Self {
+            origin,
+            totals,
+            is_directory_usable,
+            state: RwLock::default(),
+            listing: OnceCell::new(),
+        }
     }
 
     /// Registers the files of earlier processes, and deletes those of other clusters. It runs once,
@@ -71,15 +92,16 @@ impl Catalog {
                 if !name.ends_with(FILE_SUFFIX) && !name.ends_with(TEMPORARY_SUFFIX) {
                     continue;
                 }
-                if !device.directory.is_usable() {
+                if !self.is_directory_usable {
                     return Err(io::Error::other(
                         "the cache directory has files but is not locked",
                     ));
                 }
                 match SegmentKey::parse_file_name(self.origin, &name) {
                     Some(key) => {
-                        let segment = self.add_segment(&mut self.state.write(), device, key);
-                        segment.set_file_bytes(device, length as usize);
+                        let segment = self.add_segment(&mut self.state.write(), key);
+                        segment.set_listed_bytes(length as usize);
+                        yield_if_due(size_of::<Segment>()).await;
                     }
                     None => {
                         record_probe("cache.stray_file_deleted");
@@ -92,23 +114,22 @@ impl Catalog {
         self.listing.get_or_try_init(list).await.copied()
     }
 
-    fn add_segment(&self, state: &mut State, device: &Device, key: SegmentKey) -> Arc<Segment> {
-        let space = state.namespace_spaces.entry(key.namespace);
-        let space = space.or_insert_with(|| MemoryPool::new(usize::MAX)).clone();
-        let create =
-            || Segment::new(device, self.origin, key, space, !self.listing.initialized()).into();
+    fn add_segment(&self, state: &mut State, key: SegmentKey) -> Arc<Segment> {
+        let create = || {
+            Segment::new(self.origin, key, self.totals.clone(), !self.listing.initialized()).into()
+        };
         state.segments.entry(key).or_insert_with(create).clone()
     }
 
     /// Returns the segment if anything of it may be cached.
-    pub fn find_segment(&self, device: &Device, key: SegmentKey) -> Option<Arc<Segment>> {
+    pub fn find_segment(&self, key: SegmentKey) -> Option<Arc<Segment>> {
         let is_listed = self.listing.initialized();
         let segment = self.state.read().segments.get(&key).cloned();
-        segment.or_else(|| (!is_listed).then(|| self.admit_segment(device, key)).flatten())
+        segment.or_else(|| (!is_listed).then(|| self.admit_segment(key)).flatten())
     }
 
     /// Returns the segment, and adds it if needed, unless it must not be cached.
-    pub fn admit_segment(&self, device: &Device, key: SegmentKey) -> Option<Arc<Segment>> {
+    pub fn admit_segment(&self, key: SegmentKey) -> Option<Arc<Segment>> {
         {
             let state = self.state.read();
             if let Some(segment) = state.segments.get(&key).filter(|_| state.is_admitted(key)) {
@@ -120,76 +141,88 @@ impl Catalog {
             record_probe("cache.late_insert_refused");
             return None;
         }
-        device.directory.is_usable().then(|| self.add_segment(&mut state, device, key))
+        self.is_directory_usable.then(|| self.add_segment(&mut state, key))
     }
 
-    /// Returns all segments in key order, each with whether it is standby data.
-    pub fn list_segments(&self) -> Vec<(Arc<Segment>, bool)> {
+    /// Returns those of `keys` that are in the catalog. `is_standby` restricts them to one role.
+    pub fn get_segments(
+        &self,
+        keys: impl Iterator<Item = SegmentKey>,
+        is_standby: Option<bool>,
+    ) -> Vec<Arc<Segment>> {
         let state = self.state.read();
-        let pair = |segment: &Arc<Segment>| {
-            (segment.clone(), Self::has_standby_role(&state, segment.key.namespace))
-        };
-        state.segments.values().map(pair).collect()
+        let keys = keys.filter(|key| state.has_role(*key, is_standby));
+        keys.filter_map(|key| state.segments.get(&key).cloned()).collect()
+    }
+
+    /// Returns up to `count` segments that follow `last_key`. `is_standby` restricts them to one role.
+    pub fn list_segments_after(
+        &self,
+        last_key: Option<SegmentKey>,
+        count: usize,
+        is_standby: Option<bool>,
+    ) -> Vec<Arc<Segment>> {
+        let (state, mut segments) = (self.state.read(), Vec::new());
+        let mut entries = state.segments.range((last_key.map_or(Unbounded, Excluded), Unbounded));
+        while segments.len() < count
+            && let Some((key, segment)) = entries.next()
+        {
+            if state.has_role(*key, is_standby) {
+                segments.push(segment.clone());
+            } else if let Some(namespace) = key.namespace.checked_add(1) {
+                let next_key = SegmentKey { namespace, id: SegmentId::default() };
+                entries = state.segments.range((Included(next_key), Unbounded));
+            }
+        }
+        segments
     }
 
     pub fn has_namespace(&self, namespace: NamespaceId) -> bool {
-        let first_key = SegmentKey { namespace, id: SegmentId::default() };
         let state = self.state.read();
         // An owner or a standby may have a download in flight, which inserts the first segment.
         state.namespaces.contains_key(&namespace)
-            || state
-                .segments
-                .range(first_key..)
-                .next()
-                .is_some_and(|(key, _)| key.namespace == namespace)
-    }
-
-    fn has_standby_role(state: &State, namespace: NamespaceId) -> bool {
-        state.namespaces.get(&namespace).is_some_and(|state| state.owned_epoch.is_none())
-    }
-
-    pub fn get_standby_bytes(&self) -> usize {
-        let state = self.state.read();
-        let spaces = state.namespace_spaces.iter();
-        let standby_spaces =
-            spaces.filter(|(namespace, _)| Self::has_standby_role(&state, **namespace));
-        standby_spaces.map(|(_, space)| space.get_used_bytes()).sum()
+            || state.iter_namespace(namespace).next().is_some()
     }
 
     pub fn is_standby(&self, namespace: NamespaceId) -> bool {
-        Self::has_standby_role(&self.state.read(), namespace)
+        self.state.read().is_standby(namespace)
+    }
+
+    pub fn is_admitted(&self, key: SegmentKey) -> bool {
+        self.state.read().is_admitted(key)
+    }
+
+    /// Returns whether the disk may hold bytes of segment `key`.
+    pub fn may_have_file(&self, key: SegmentKey) -> bool {
+        !self.listing.initialized() || self.state.read().segments.contains_key(&key)
+    }
+
+    fn update_namespace(&self, namespace: NamespaceId, update: impl FnOnce(&mut NamespaceState)) {
+        let mut state = self.state.write();
+        update(state.namespaces.entry(namespace).or_default());
+        self.totals.set_standby(namespace, state.is_standby(namespace));
     }
 
     pub fn set_owned_epoch(&self, namespace: NamespaceId, epoch: Option<u64>) {
-        let mut state = self.state.write();
-        let namespace = state.namespaces.entry(namespace).or_default();
-        namespace.owned_epoch = epoch;
-        // The new owner's manifest may name segments that were written after the last purge.
-        namespace.live.take_if(|_| epoch.is_some());
+        self.update_namespace(namespace, |namespace| {
+            namespace.owned_epoch = epoch;
+            // The new owner's manifest may name segments that were written after the last purge.
+            namespace.live.take_if(|_| epoch.is_some());
+        });
     }
 
-    pub async fn remove_segments(
-        &self,
-        device: &Device,
-        namespace: NamespaceId,
-        ids: &[SegmentId],
-    ) -> io::Result<()> {
-        let keys = || ids.iter().map(|id| SegmentKey { namespace, id: *id });
-        {
-            let state = &mut *self.state.write();
-            state.removal_order.extend(keys().filter(|key| state.removed.insert(*key)));
-            let excess_count = state.removal_order.len().saturating_sub(MAX_REMEMBERED_REMOVALS);
-            state
-                .removal_order
-                .drain(..excess_count)
-                .for_each(|key| _ = state.removed.remove(&key));
-        }
+    /// Refuses later inserts for `keys`.
+    pub fn refuse_segments(&self, keys: &[SegmentKey]) {
+        let state = &mut *self.state.write();
+        state.removal_order.extend(keys.iter().filter(|key| state.removed.insert(**key)));
+        let excess_count = state.removal_order.len().saturating_sub(MAX_REMEMBERED_REMOVALS);
+        state.removal_order.drain(..excess_count).for_each(|key| _ = state.removed.remove(&key));
+    }
+
+    pub async fn remove_segments(&self, device: &Device, keys: &[SegmentKey]) -> io::Result<()> {
+        self.refuse_segments(keys);
         self.list_directory(device).await?;
-        let segments = {
-            let state = self.state.read();
-            keys().filter_map(|key| state.segments.get(&key).cloned()).collect()
-        };
-        self.delete_segments(device, segments).await
+        self.delete_segments(device, self.get_segments(keys.iter().copied(), None)).await
     }
 
     pub async fn retain_segments(
@@ -198,15 +231,16 @@ impl Catalog {
         namespace: NamespaceId,
         live: &BTreeSet<SegmentId>,
     ) -> io::Result<()> {
-        self.state.write().namespaces.entry(namespace).or_default().live = Some(live.clone());
+        let live = live.clone();
+        self.update_namespace(namespace, |namespace| namespace.live = Some(live));
         self.list_directory(device).await?;
         let segments = {
             let state = self.state.read();
-            let segments = state.segments.values().filter(|segment| {
-                segment.key.namespace == namespace
-                    && (segment.is_removed() || !state.is_admitted(segment.key))
-            });
-            segments.cloned().collect()
+            let segments = state.iter_namespace(namespace);
+            segments
+                .filter(|segment| segment.is_removed() || !state.is_admitted(segment.key))
+                .cloned()
+                .collect()
         };
         self.delete_segments(device, segments).await
     }

@@ -1,108 +1,82 @@
-//! The disk as the cache uses it: with timeouts, a circuit breaker, a space budget and counters.
+//! The disk as the cache uses it: with timeouts, priority for lookups, a capacity and counters.
 
 use std::io::{self, ErrorKind};
-use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tierkv_runtime::Env;
 use tierkv_runtime::instrument::record_probe;
-use tierkv_runtime::{MemoryPool, Reservation};
 use tokio::time::{Instant, timeout};
 
 use super::admission::Admission;
+use super::read_queue::{QueueKind, ReadQueue};
+use super::statistics::Counts;
+use super::usage::Totals;
 use crate::directory::CacheDirectory;
-use crate::disk::{Disk, DiskFile, PageBuffer};
+use crate::disk::{Disk, DiskFile, PAGE_BYTES, PageBuffer};
 
-/// Leaves most of a read's deadline for the object store.
-const LOOKUP_TIMEOUT: Duration = Duration::from_millis(500);
-/// A lookup in a queue that moves waits for this many timeouts, and then counts as overload.
-const QUEUED_TIMEOUT_COUNT: usize = 3;
+/// The size of sequential reads and writes: short enough not to delay lookups behind them.
+pub(super) const CHUNK_PAGE_COUNT: usize = 64;
+pub(super) const CHUNK_BYTES: usize = CHUNK_PAGE_COUNT * PAGE_BYTES;
 const MAINTENANCE_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long the disk is bypassed after a timeout during which no transfer completed.
-const BYPASS_DURATION: Duration = Duration::from_secs(3);
-/// While the disk is bypassed, one lookup in this interval tests whether it has recovered.
-const PROBE_INTERVAL: Duration = Duration::from_millis(100);
-const PROBE_TIMEOUT: Duration = Duration::from_millis(50);
-/// With this many lookups in flight, a maintenance transfer first pauses for `MAINTENANCE_PAUSE`.
-const BUSY_LOOKUP_COUNT: usize = 32;
+/// With this many lookups in flight, the transfer of a chunk first pauses for `MAINTENANCE_PAUSE`.
+const BUSY_LOOKUP_COUNT: usize = 96;
 const MAINTENANCE_PAUSE: Duration = Duration::from_millis(1);
 const MAX_TURN_WAIT: Duration = Duration::from_millis(50);
 /// How long the capacity stays lowered after the file system ran out of space.
 const FULL_DISK_DURATION: Duration = Duration::from_secs(600);
+/// How long nothing waits for a disk that was found to write slowly.
+const SLOW_WRITE_DURATION: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
-#[derive(Default)]
-pub(super) struct Count(AtomicU64);
-
-impl Count {
-    #[inline]
-    pub fn add(&self, amount: usize) {
-        self.0.fetch_add(amount as u64, Relaxed);
-    }
-
-    pub fn get(&self) -> u64 {
-        self.0.load(Relaxed)
-    }
+/// Who waits for a read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum ReadClass {
+    /// A client.
+    Lookup,
+    /// A flush or a compaction, which continues without the result if the disk is slow.
+    Background,
+    /// Only the cache's own tasks.
+    Maintenance,
 }
 
 #[derive(Default)]
-pub(super) struct Counts {
-    pub hits: Count,
-    pub absences: Count,
-    pub misses: Count,
-    pub overloads: Count,
-    pub metadata_hits: Count,
-    pub metadata_misses: Count,
-    pub reads: Count,
-    pub read_bytes: Count,
-    pub written_bytes: Count,
-    pub rewrites: Count,
-    pub evicted_bytes: Count,
-    pub dropped_inserts: Count,
-    pub checksum_failures: Count,
-    pub errors: Count,
-}
-
-#[derive(Default)]
-struct Health {
-    bypass_end: Option<Instant>,
-    last_probe: Option<Instant>,
+struct Faults {
     last_warning: Option<Instant>,
     /// The time of the last `StorageFull` error, and the capacity to use after it.
     lowered_capacity: Option<(Instant, usize)>,
-}
-
-pub(super) enum LookupError {
-    /// The disk failed or does not respond.
-    Failed,
-    /// The disk works, but its queue is too long.
-    Overloaded,
+    last_slow_write: Option<Instant>,
 }
 
 pub(super) struct Device {
     pub directory: Arc<CacheDirectory>,
-    pub counts: Counts,
+    pub counts: Arc<Counts>,
     pub admission: Admission,
-    /// The bytes of all files, and of those about to be written.
-    space: MemoryPool,
-    is_bypassed: AtomicBool,
-    health: Mutex<Health>,
+    pub read_queue: Arc<ReadQueue>,
+    capacity_bytes: usize,
+    totals: Arc<Totals>,
+    faults: Mutex<Faults>,
     /// Held by the one maintenance transfer that runs beside lookups.
     maintenance_turn: tokio::sync::Mutex<()>,
 }
 
 impl Device {
-    pub fn new(directory: Arc<CacheDirectory>, capacity_bytes: usize) -> Self {
+    pub fn new(
+        env: Env,
+        directory: Arc<CacheDirectory>,
+        capacity_bytes: usize,
+        totals: Arc<Totals>,
+    ) -> Self {
+        let counts = Arc::<Counts>::default();
         Self {
             directory,
-            counts: Counts::default(),
+            read_queue: ReadQueue::new(env, counts.clone()),
+            counts,
             admission: Admission::default(),
-            space: MemoryPool::new(capacity_bytes),
-            is_bypassed: false.into(),
-            health: Mutex::default(),
+            capacity_bytes,
+            totals,
+            faults: Mutex::default(),
             maintenance_turn: tokio::sync::Mutex::default(),
         }
     }
@@ -112,117 +86,73 @@ impl Device {
     }
 
     pub fn get_capacity_bytes(&self) -> usize {
-        match self.health.lock().lowered_capacity {
+        match self.faults.lock().lowered_capacity {
             Some((time, capacity_bytes)) if time.elapsed() < FULL_DISK_DURATION => capacity_bytes,
-            _ => self.space.get_limit_bytes(),
+            _ => self.capacity_bytes,
         }
     }
 
-    pub fn get_used_bytes(&self) -> usize {
-        self.space.get_used_bytes()
+    /// Returns whether reads bypass the disk, or its writes were slow lately.
+    pub fn is_slow(&self) -> bool {
+        let last_slow_write = self.faults.lock().last_slow_write;
+        last_slow_write.is_some_and(|time| time.elapsed() < SLOW_WRITE_DURATION)
+            || self.read_queue.is_bypassed()
     }
 
-    pub fn reserve_space(&self, byte_count: usize) -> Reservation {
-        self.space.force_reserve(byte_count)
-    }
-
-    /// Runs all disk operations of one lookup, under one timeout. The caller pins `lookup`, which
-    /// would otherwise be stored twice.
-    pub async fn run_lookup<T>(
-        &self,
-        mut lookup: Pin<&mut impl Future<Output = io::Result<T>>>,
-    ) -> Result<T, LookupError> {
-        let is_probe = self.is_bypassed();
-        if is_probe {
-            let mut health = self.health.lock();
-            if health.last_probe.is_some_and(|time| time.elapsed() < PROBE_INTERVAL) {
-                return Err(LookupError::Failed);
-            }
-            health.last_probe = Some(Instant::now());
+    pub fn record_slow_writes(&self) {
+        record_probe("cache.slow_writes");
+        let previous_time = self.faults.lock().last_slow_write.replace(Instant::now());
+        if previous_time.is_none_or(|time| time.elapsed() > WARNING_INTERVAL) {
+            tracing::warn!("the cache disk writes too slowly; some new rows are not cached");
         }
-        for _ in 0..QUEUED_TIMEOUT_COUNT {
-            let progress = self.get_progress();
-            let duration = if is_probe { PROBE_TIMEOUT } else { LOOKUP_TIMEOUT };
-            let error = match timeout(duration, &mut lookup).await {
-                Ok(Ok(answer)) => {
-                    if is_probe && self.get_progress() != progress {
-                        self.is_bypassed.store(false, Relaxed);
-                    }
-                    return Ok(answer);
-                }
-                Ok(Err(error)) => error,
-                Err(_) if self.get_progress() != progress && self.admission.is_queueing() => {
-                    continue;
-                }
-                Err(_) => self.handle_timeout(progress),
-            };
-            self.record_error(&error);
-            return Err(LookupError::Failed);
-        }
-        Err(LookupError::Overloaded)
     }
 
-    /// Runs one disk operation that no client waits for. While lookups are in flight, such
-    /// operations run one at a time, because a lookup queues behind every transfer in the device.
+    /// Runs one disk operation that no client waits for.
     pub async fn run<T>(&self, operation: impl Future<Output = io::Result<T>>) -> io::Result<T> {
-        let _turn = match self.admission.get_lookup_count() {
-            0 => None,
-            // A slow operation, such as a sync, must not hold up all the others.
-            _ => timeout(MAX_TURN_WAIT, self.maintenance_turn.lock()).await.ok(),
-        };
-        if self.is_bypassed() {
+        if self.read_queue.is_bypassed() {
             return Err(io::Error::new(ErrorKind::TimedOut, "the cache disk is not responding"));
         }
+        let result = timeout(MAINTENANCE_TIMEOUT, operation).await.unwrap_or_else(|elapsed| {
+            self.record_slow_writes();
+            Err(elapsed.into())
+        });
+        self.counts.maintenance_operations.add(1);
+        result.inspect_err(|error| self.record_error(error))
+    }
+
+    /// While lookups are in flight, transfers run one at a time, because a lookup queues behind every
+    /// transfer in the device.
+    async fn run_transfer<T>(
+        &self,
+        byte_count: usize,
+        transfer: impl Future<Output = io::Result<T>>,
+    ) -> io::Result<T> {
+        if byte_count < CHUNK_BYTES / 4 || self.admission.get_lookup_count() == 0 {
+            return self.run(transfer).await;
+        }
+        // A slow transfer must not hold up all the others.
+        let _turn = timeout(MAX_TURN_WAIT, self.maintenance_turn.lock()).await;
         if self.admission.get_lookup_count() >= BUSY_LOOKUP_COUNT {
             tokio::time::sleep(MAINTENANCE_PAUSE).await;
         }
-        let progress = self.get_progress();
-        let result = timeout(MAINTENANCE_TIMEOUT, operation).await;
-        result
-            .unwrap_or_else(|_| Err(self.handle_timeout(progress)))
-            .inspect_err(|error| self.record_error(error))
-    }
-
-    /// Returns a number that changes whenever a transfer completes.
-    fn get_progress(&self) -> u64 {
-        self.counts.reads.get() + self.counts.written_bytes.get()
-    }
-
-    fn is_bypassed(&self) -> bool {
-        if !self.is_bypassed.load(Relaxed) {
-            return false;
-        }
-        let health = self.health.lock();
-        let is_bypassed = health.bypass_end.is_some_and(|end| Instant::now() < end);
-        self.is_bypassed.fetch_and(is_bypassed, Relaxed) && is_bypassed
-    }
-
-    fn handle_timeout(&self, start_progress: u64) -> io::Error {
-        if self.get_progress() == start_progress {
-            record_probe("cache.disk_bypassed");
-            let mut health = self.health.lock();
-            health.bypass_end = Some(Instant::now() + BYPASS_DURATION);
-            health.last_probe = Some(Instant::now());
-            self.is_bypassed.store(true, Relaxed);
-        }
-        ErrorKind::TimedOut.into()
+        self.run(transfer).await
     }
 
     fn record_error(&self, error: &io::Error) {
         self.counts.errors.add(1);
-        let mut health = self.health.lock();
+        let mut faults = self.faults.lock();
         let is_due =
             |time: Option<Instant>| time.is_none_or(|time| time.elapsed() > WARNING_INTERVAL);
         if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
-            && is_due(health.lowered_capacity.map(|(time, _)| time))
+            && is_due(faults.lowered_capacity.map(|(time, _)| time))
         {
             // Without free space for new rows, the cached set could never change again.
             record_probe("cache.disk_full");
-            let used_bytes = self.get_used_bytes().min(self.space.get_limit_bytes());
-            health.lowered_capacity = Some((Instant::now(), used_bytes / 8 * 7));
+            let used_bytes = self.totals.get_usage(0).get_used_bytes().min(self.capacity_bytes);
+            faults.lowered_capacity = Some((Instant::now(), used_bytes / 8 * 7));
         }
-        if is_due(health.last_warning) {
-            health.last_warning = Some(Instant::now());
+        if is_due(faults.last_warning) {
+            faults.last_warning = Some(Instant::now());
             tracing::warn!(%error, "a cache disk operation failed; reads use the object store");
         }
     }
@@ -232,14 +162,27 @@ impl Device {
         self.counts.checksum_failures.add(1);
     }
 
-    /// Reads without a timeout, inside [`Self::run`] or [`Self::run_lookup`].
+    #[inline]
     pub async fn read_pages(
         &self,
-        file: &dyn DiskFile,
+        file: Arc<dyn DiskFile>,
         first_page: u64,
         page_count: usize,
+        class: ReadClass,
     ) -> io::Result<PageBuffer> {
-        let pages = file.read_pages(first_page, page_count).await?;
+        let pages = if class == ReadClass::Maintenance {
+            let read = async { file.read_pages(first_page, page_count).await };
+            Box::pin(self.run_transfer(page_count * PAGE_BYTES, read)).await?
+        } else {
+            let kind =
+                if class == ReadClass::Lookup { QueueKind::Lookup } else { QueueKind::Background };
+            let result = self.read_queue.read_pages(file, first_page, page_count, kind).await;
+            result.inspect_err(|error| {
+                if !matches!(error.kind(), ErrorKind::TimedOut | ErrorKind::ResourceBusy) {
+                    self.record_error(error);
+                }
+            })?
+        };
         self.counts.reads.add(1);
         self.counts.read_bytes.add(pages.len());
         Ok(pages)
@@ -252,7 +195,7 @@ impl Device {
         pages: PageBuffer,
     ) -> io::Result<()> {
         let byte_count = pages.len();
-        self.run(file.write_pages(first_page, pages)).await?;
+        self.run_transfer(byte_count, file.write_pages(first_page, pages)).await?;
         self.counts.written_bytes.add(byte_count);
         Ok(())
     }

@@ -1,9 +1,11 @@
 //! The byte layout of a cache file. See `docs/formats/disk-cache.md`.
 
-use bytes::{Buf, BufMut};
+use bytes::{Buf, BufMut, Bytes};
+use prost::encoding::{decode_varint, encode_varint};
 use tierkv_format::{Position, SegmentId, compute_checksum};
 
 use super::item::Item;
+use super::level::{LevelBytes, PackedLevels};
 use super::page_index::PageIndex;
 use crate::disk::PAGE_BYTES;
 
@@ -33,6 +35,9 @@ pub(super) struct FileHeader {
     pub nonce: u64,
     #[prost(message, required, tag = "3")]
     pub directory: FrameLocation,
+    /// The space after the directory that holds the frame with the [`SavedLevels`].
+    #[prost(uint32, tag = "4")]
+    pub level_slot_bytes: u32,
 }
 
 #[derive(prost::Message)]
@@ -46,8 +51,6 @@ pub(super) struct FileDirectory {
     /// Little-endian 16-bit values.
     #[prost(bytes, tag = "4")]
     pub page_prefixes: Vec<u8>,
-    #[prost(fixed64, repeated, tag = "5")]
-    pub counter_words: Vec<u64>,
     /// Keyed by the block's offset in its segment.
     #[prost(btree_map = "uint64, message", tag = "6")]
     pub metadata: std::collections::BTreeMap<u64, FrameLocation>,
@@ -56,27 +59,79 @@ pub(super) struct FileDirectory {
     pub positions: Option<FrameLocation>,
 }
 
-/// The positions of an extract's items, so that their heat is known without reading the rows.
+#[derive(prost::Message)]
+pub(super) struct SavedLevels {
+    #[prost(fixed64, repeated, tag = "1")]
+    pub words: Vec<u64>,
+    #[prost(fixed32, tag = "2")]
+    pub level_count: u32,
+    /// The bytes of the extract's items at each level.
+    #[prost(fixed64, repeated, tag = "3")]
+    pub extract_level_bytes: Vec<u64>,
+}
+
+impl SavedLevels {
+    pub fn new(levels: PackedLevels, level_count: usize, extract_bytes: LevelBytes) -> Self {
+        let extract_level_bytes = extract_bytes.to_unsigned().map(|bytes| bytes as u64).into();
+        Self { words: levels.0, level_count: level_count as u32, extract_level_bytes }
+    }
+}
+
+/// The positions of an extract's items, so that their levels are found without reading the rows.
 #[derive(prost::Message)]
 pub(super) struct PositionList {
-    /// For each item, the distance from the previous item's position.
-    #[prost(uint64, repeated, tag = "1")]
-    pub gaps: Vec<u64>,
+    /// A varint for each item: the distance from the previous item's position.
+    #[prost(bytes = "bytes", tag = "1")]
+    pub gaps: Bytes,
     /// The ordinals of the items that are not rows, in order.
     #[prost(uint64, repeated, tag = "2")]
     pub absence_ordinals: Vec<u64>,
+    /// A varint for each item: its length. It may be empty.
+    #[prost(bytes = "bytes", tag = "3")]
+    pub lengths: Bytes,
+}
+
+pub(super) struct ListedRow {
+    pub ordinal: usize,
+    pub position: Position,
+    pub item_bytes: usize,
 }
 
 impl PositionList {
-    /// Returns the ordinal and the position of each row.
-    pub fn iter_rows(&self) -> impl Iterator<Item = (usize, Position)> {
-        let positions = self.gaps.iter().scan(0, |position: &mut Position, gap| {
-            *position = position.wrapping_add(*gap);
-            Some(*position)
+    pub fn iter_rows(&self) -> impl Iterator<Item = ListedRow> + Send {
+        let (mut gaps, mut lengths, mut position) = (&self.gaps[..], &self.lengths[..], 0u64);
+        let items = (0..).map_while(move |ordinal| {
+            position = position.wrapping_add(decode_varint(&mut gaps).ok()?);
+            let length = (!lengths.is_empty()).then(|| decode_varint(&mut lengths).ok()).flatten();
+            Some(ListedRow { ordinal, position, item_bytes: length.unwrap_or(0) as u32 as usize })
         });
-        let is_row =
-            |ordinal: usize| self.absence_ordinals.binary_search(&(ordinal as u64)).is_err();
-        positions.enumerate().filter(move |(ordinal, _)| is_row(*ordinal))
+        let mut absences = self.absence_ordinals.iter().peekable();
+        items.filter(move |item| absences.next_if_eq(&&(item.ordinal as u64)).is_none())
+    }
+}
+
+#[derive(Default)]
+pub(super) struct PositionListBuilder {
+    gaps: Vec<u8>,
+    absence_ordinals: Vec<u64>,
+    lengths: Vec<u8>,
+    last_position: Position,
+}
+
+impl PositionListBuilder {
+    #[inline]
+    pub fn add_item(&mut self, ordinal: usize, item: Item<'_>) {
+        if let Item::Absent(_) = item {
+            self.absence_ordinals.push(ordinal as u64);
+        }
+        encode_varint(item.get_position().wrapping_sub(self.last_position), &mut self.gaps);
+        encode_varint(item.get_encoded_length() as u64, &mut self.lengths);
+        self.last_position = item.get_position();
+    }
+
+    pub fn finish(self) -> PositionList {
+        let Self { gaps, absence_ordinals, lengths, .. } = self;
+        PositionList { gaps: gaps.into(), absence_ordinals, lengths: lengths.into() }
     }
 }
 
@@ -138,34 +193,37 @@ pub(super) struct PageEncoder {
     /// The position of the item that holds each page's first payload byte.
     page_positions: Vec<Position>,
     item_count: u32,
-    item_bytes: Vec<u8>,
 }
 
 impl PageEncoder {
     pub fn new(checksummer: Checksummer) -> Self {
-        let (output, item_bytes) = (Vec::new(), Vec::new());
-        Self { checksummer, output, page_positions: Vec::new(), item_count: 0, item_bytes }
+        Self { checksummer, output: Vec::new(), page_positions: Vec::new(), item_count: 0 }
     }
 
+    #[inline]
     pub fn add_item(&mut self, item: Item<'_>) {
-        self.item_bytes.clear();
-        item.encode(&mut self.item_bytes);
-        let mut rest = &self.item_bytes[..];
-        while !rest.is_empty() {
-            if self.output.len().is_multiple_of(PAGE_BYTES) {
-                let is_continuation = rest.len() < self.item_bytes.len();
-                let continued_bytes = if is_continuation { rest.len() } else { 0 };
-                self.page_positions.push(item.get_position());
-                self.output.put_u64_le(0);
-                self.output.put_u16_le(continued_bytes.min(PAGE_PAYLOAD_BYTES) as u16);
-                self.output.put_u32_le(self.item_count + u32::from(is_continuation));
+        let mut remaining_bytes = item.get_encoded_length();
+        item.encode(|mut piece| {
+            while !piece.is_empty() {
+                if self.output.len().is_multiple_of(PAGE_BYTES) {
+                    let is_continuation = remaining_bytes < item.get_encoded_length();
+                    let continued_bytes = if is_continuation { remaining_bytes } else { 0 };
+                    self.page_positions.push(item.get_position());
+                    self.output.put_u64_le(0);
+                    self.output.put_u16_le(continued_bytes.min(PAGE_PAYLOAD_BYTES) as u16);
+                    self.output.put_u32_le(self.item_count + u32::from(is_continuation));
+                }
+                let free_bytes = PAGE_BYTES - self.output.len() % PAGE_BYTES;
+                let (chunk, remainder) = piece.split_at(free_bytes.min(piece.len()));
+                self.output.extend_from_slice(chunk);
+                (piece, remaining_bytes) = (remainder, remaining_bytes - chunk.len());
             }
-            let free_bytes = PAGE_BYTES - self.output.len() % PAGE_BYTES;
-            let (chunk, remainder) = rest.split_at(free_bytes.min(rest.len()));
-            self.output.put_slice(chunk);
-            rest = remainder;
-        }
+        });
         self.item_count += 1;
+    }
+
+    pub fn get_item_count(&self) -> usize {
+        self.item_count as usize
     }
 
     pub fn get_buffered_bytes(&self) -> usize {

@@ -1,140 +1,197 @@
-//! Frees space by rewriting files without their cold items. See `journal/ssd-cache.md`.
-//!
-//! A read increments an item's 2-bit counter, and an item whose counter is zero is cold. Files that
-//! are mostly cold, such as the output of a backfill, are rewritten first and age nothing else.
-//! Otherwise a CLOCK hand visits the files: it drops their cold items and, if those were few,
-//! decrements the other counters.
+//! Frees space by rewriting files without the rows that the policy chooses.
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::future::join_all;
 use tierkv_runtime::instrument::record_probe;
+use tokio::sync::{Mutex, Notify};
+use tokio::time::{Instant, sleep};
 
-use super::counters::MAX_COUNTER;
-use super::log::LogIndex;
+use super::level::LevelSet;
+use super::policy::Target;
 use super::rewrite::Changes;
-use super::segment::{Segment, SegmentKey};
-use super::writer::Shared;
+use super::segment::Segment;
+use super::storage::Storage;
+use super::usage::{DiskUsage, SpaceReservation};
+use super::victims::{Victim, VictimFinder};
 
-/// The hand rewrites a file only if that frees this share of it, which bounds write amplification.
-const MIN_COLD_PERCENT: usize = 10;
-/// The hand ages a file only below this cold share, so that rows read once displace only each other.
-const AGING_COLD_PERCENT: usize = 25;
-/// Mostly cold files may hold this share of the capacity, to give new rows time to be read.
-const PROBATION_PERCENT: usize = 10;
+const CONCURRENT_REWRITE_COUNT: usize = 4;
 /// One rewrite frees at most this fraction of the capacity beyond what is needed.
-const EVICTION_SLACK_DIVISOR: usize = 32;
+const EVICTION_SLACK_DIVISOR: usize = 64;
+/// Whole files are deleted after this many steps that drop nothing, as when all rows are hot in RAM.
+const MAX_FAILED_STEP_COUNT: usize = 32;
+/// How long a write waits for the deletion of retired files, and how often it checks.
+const DELETION_TIMEOUT: Duration = Duration::from_secs(5);
+const DELETION_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-impl Shared {
-    fn get_standby_limit_bytes(&self) -> usize {
-        (self.device.get_capacity_bytes() as f64 * self.standby_fraction) as usize
+pub(super) struct Evictor {
+    storage: Arc<Storage>,
+    /// For the owned and for the standby files. The lock serializes the steps of eviction.
+    finders: Mutex<[VictimFinder; 2]>,
+    usage_changed: Notify,
+}
+
+impl Evictor {
+    pub fn new(storage: Arc<Storage>) -> Self {
+        Self { storage, finders: Mutex::default(), usage_changed: Notify::new() }
     }
 
-    pub fn get_free_standby_bytes(&self) -> usize {
-        self.get_standby_limit_bytes().saturating_sub(self.catalog.get_standby_bytes())
+    /// Keeps some space free, so that writes seldom wait.
+    pub async fn run(self: Arc<Self>) {
+        loop {
+            // The device has counted and logged any error, and the next write tries again.
+            let _ = self.evict_down_to(DiskUsage::get_eviction_limit).await;
+            self.usage_changed.notified().await;
+        }
     }
 
-    /// Evicts until `byte_count` more bytes fit, and returns whether they do.
-    /// The caller holds no segment's write lock.
-    pub async fn make_room(&self, byte_count: usize) -> bool {
-        let device = &self.device;
+    /// Waits until `byte_count` more bytes fit. The caller holds no segment's write lock.
+    pub async fn reserve_space(&self, byte_count: usize) -> io::Result<SpaceReservation<'_>> {
+        self.storage.list_directory().await?;
+        if byte_count > self.storage.device.get_capacity_bytes() {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        let reservation = self.storage.totals.reserve_space(byte_count);
+        self.usage_changed.notify_one();
+        let mut deadline = None;
+        loop {
+            self.evict_down_to(|usage| usage.capacity_bytes).await?;
+            let usage = self.storage.get_usage();
+            if usage.get_used_bytes() <= usage.capacity_bytes {
+                return Ok(reservation);
+            }
+            if Instant::now() >= *deadline.get_or_insert(Instant::now() + DELETION_TIMEOUT) {
+                return Err(io::ErrorKind::TimedOut.into());
+            }
+            sleep(DELETION_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Retired files count as free, so rows that a compaction holds twice displace nothing more.
+    async fn evict_down_to(&self, get_limit: fn(&DiskUsage) -> usize) -> io::Result<()> {
+        let storage = &self.storage;
         let get_excess_bytes =
-            || (device.get_used_bytes() + byte_count).saturating_sub(device.get_capacity_bytes());
-        if get_excess_bytes() == 0 {
-            return true;
+            |usage: &DiskUsage| usage.get_live_bytes().saturating_sub(get_limit(usage));
+        storage.list_directory().await?;
+        let mut failed_step_count = 0;
+        if let Ok(_finders) = self.finders.try_lock() {
+            self.apply_due_agings();
         }
-        let mut clock_hand = self.clock_hand.lock().await;
-        let mut fruitless_step_count = 0;
-        while let excess_bytes @ 1.. = get_excess_bytes() {
-            let candidates = self.list_candidates();
-            if candidates.is_empty() {
-                return false;
+        while get_excess_bytes(&storage.get_usage()) > 0 {
+            let mut finders = self.finders.lock().await;
+            let usage = storage.get_usage();
+            // Reading the files of a much larger cache would take longer than it is worth.
+            let keeps_rows = usage.get_live_bytes() - usage.reserved_bytes
+                <= 2 * usage.capacity_bytes
+                && failed_step_count < MAX_FAILED_STEP_COUNT;
+            if keeps_rows {
+                storage.open_all_files().await?;
             }
-            let capacity_bytes = device.get_capacity_bytes();
-            let mut mostly_cold = self.find_mostly_cold(&candidates);
-            // The candidates are listed again once a step has freed space.
-            for _ in 0..=candidates.len() {
-                // Revolutions make every item cold, unless reads keep all of them hot.
-                let is_stalled =
-                    fruitless_step_count > candidates.len() * (MAX_COUNTER as usize + 2);
-                let eviction_bytes = (!is_stalled && excess_bytes <= capacity_bytes)
-                    .then_some(excess_bytes + capacity_bytes / EVICTION_SLACK_DIVISOR);
-                let segment = mostly_cold
-                    .take()
-                    .unwrap_or_else(|| advance_hand(&mut clock_hand, &candidates));
-                let old_bytes = segment.get_file_bytes();
-                if self.evict_from(segment, eviction_bytes).await.is_err() {
-                    return false;
+            let usage = self.apply_due_agings();
+            let excess_bytes @ 1.. = get_excess_bytes(&usage) else { break };
+            let mut targets = if keeps_rows { usage.list_targets() } else { Vec::new() };
+            let aging = usage.choose_forced_aging().filter(|_| keeps_rows);
+            if aging.is_none() {
+                targets.extend([true, false].map(|is_standby| Target { is_standby, levels: None }));
+            }
+            let has_dropped = match self.find_victims(&mut finders, &usage, targets).await {
+                Some((levels, victims)) => {
+                    self.evict_victims(victims, levels, excess_bytes).await?
                 }
-                if segment.get_file_bytes() < old_bytes || get_excess_bytes() == 0 {
-                    break;
+                None => {
+                    storage.totals.apply_aging(aging.ok_or(io::ErrorKind::StorageFull)?);
+                    record_probe("cache.aging_forced");
+                    storage.device.counts.forced_agings.add(1);
+                    false
                 }
-                fruitless_step_count += 1;
+            };
+            failed_step_count = if has_dropped { 0 } else { failed_step_count + 1 };
+        }
+        Ok(())
+    }
+
+    /// Returns the usage afterwards. The caller holds the lock of `finders`.
+    fn apply_due_agings(&self) -> DiskUsage {
+        loop {
+            let usage = self.storage.get_usage();
+            match usage.choose_aging().filter(|_| self.storage.are_all_files_open()) {
+                Some(aging) => self.storage.totals.apply_aging(aging),
+                None => return usage,
             }
         }
-        true
     }
 
-    /// Returns the standby segments if they exceed their share, and otherwise the other segments.
-    fn list_candidates(&self) -> Vec<Arc<Segment>> {
-        let mut segments = self.catalog.list_segments();
-        segments.retain(|(segment, _)| segment.get_file_bytes() > 0 && !segment.is_removed());
-        let is_standby_evicted = self.catalog.get_standby_bytes() > self.get_standby_limit_bytes()
-            || segments.iter().all(|(_, is_standby)| *is_standby);
-        segments.retain(|(_, is_standby)| *is_standby == is_standby_evicted);
-        segments.into_iter().map(|(segment, _)| segment).collect()
-    }
-
-    /// Returns the oldest mostly cold file, if such files exceed their share.
-    fn find_mostly_cold<'a>(&self, candidates: &'a [Arc<Segment>]) -> Option<&'a Arc<Segment>> {
-        let mostly_cold: Vec<_> = (candidates.iter())
-            .filter_map(|segment| Some((segment, segment.get_file()?.estimate_cold_bytes())))
-            .filter(|(segment, cold_bytes)| 4 * cold_bytes > 3 * segment.get_file_bytes())
-            .collect();
-        let cold_bytes: usize = mostly_cold.iter().map(|(_, cold_bytes)| cold_bytes).sum();
-        let segments = mostly_cold.into_iter().map(|(segment, _)| segment);
-        (100 * cold_bytes > PROBATION_PERCENT * self.device.get_capacity_bytes())
-            .then(|| segments.min_by_key(|segment| segment.get_write_sequence()))?
-    }
-
-    /// Drops up to `eviction_bytes` of cold items, or the whole file if that is `None`.
-    async fn evict_from(&self, segment: &Segment, eviction_bytes: Option<usize>) -> io::Result<()> {
-        let device = &self.device;
-        let Some(guard) = segment.lock_for_write().await else { return Ok(()) };
-        let load = async {
-            let Some(file) = segment.load_file(device).await? else { return Ok(None) };
-            file.load_log(device).await?;
-            Ok(Some(file))
-        };
-        // A file with metadata and no items is kept, because a missing filter costs many GETs.
-        let file = device.run(load).await.ok().flatten().filter(|file| !file.is_empty());
-        if let Some((file, eviction_bytes)) = file.zip(eviction_bytes) {
-            let item_bytes =
-                file.get_extract_bytes() + file.measure_log(LogIndex::count_item_bytes);
-            let changes = Changes { eviction_bytes, ..Changes::default() };
-            let cold_percent = 100 * file.estimate_cold_bytes() / item_bytes.max(1);
-            if cold_percent < MIN_COLD_PERCENT
-                || self.rewrite_file(segment, &guard, changes).await.is_ok()
-            {
-                if cold_percent < AGING_COLD_PERCENT {
-                    segment.get_file().inspect(|file| file.age_counters());
+    /// Returns the levels and the files of the first of `targets` that has any.
+    async fn find_victims(
+        &self,
+        finders: &mut [VictimFinder; 2],
+        usage: &DiskUsage,
+        targets: Vec<Target>,
+    ) -> Option<(Option<LevelSet>, Vec<Victim>)> {
+        for Target { is_standby, levels } in targets {
+            let space = if is_standby { usage.standby } else { usage.owned };
+            let total_gain = levels.map_or(space.file_bytes, |levels| space.count_bytes(levels));
+            let average_gain = total_gain as f64 / space.file_bytes.max(1) as f64;
+            let measure_gain = |segment: &Segment| {
+                self.storage.device.counts.examined_files.add(1);
+                match levels {
+                    Some(levels) => segment.count_level_bytes(levels),
+                    None => segment.get_evictable_bytes(),
                 }
-                return Ok(());
+            };
+            let victims = finders[usize::from(is_standby)]
+                .find_victims(&self.storage.catalog, Some(is_standby), average_gain, measure_gain)
+                .await;
+            if !victims.is_empty() {
+                return Some((levels, victims));
+            }
+        }
+        None
+    }
+
+    /// Evicts from as many `victims` as `excess_bytes` need, and returns whether it dropped anything.
+    async fn evict_victims(
+        &self,
+        victims: Vec<Victim>,
+        levels: Option<LevelSet>,
+        mut excess_bytes: usize,
+    ) -> io::Result<bool> {
+        let slack_bytes = self.storage.device.get_capacity_bytes() / EVICTION_SLACK_DIVISOR;
+        let mut evictions = Vec::new();
+        for Victim { segment, gain, .. } in victims.iter().take(CONCURRENT_REWRITE_COUNT) {
+            if excess_bytes > 0 {
+                evictions.push(self.evict_from(segment, levels, excess_bytes + slack_bytes));
+                excess_bytes = excess_bytes.saturating_sub(*gain);
+            }
+        }
+        let mut results = join_all(evictions).await.into_iter();
+        results.try_fold(false, |has_dropped, result| Ok(has_dropped | result?))
+    }
+
+    /// Drops up to `eviction_bytes` of the items of `levels`, or with `None` the whole file.
+    async fn evict_from(
+        &self,
+        segment: &Segment,
+        levels: Option<LevelSet>,
+        eviction_bytes: usize,
+    ) -> io::Result<bool> {
+        let device = &self.storage.device;
+        let Some(guard) = segment.lock_for_write().await else { return Ok(true) };
+        if let Some(evicted_levels) = levels {
+            let old_bytes = segment.count_level_bytes(LevelSet::ALL);
+            let changes = Changes { eviction_bytes, evicted_levels, ..Changes::default() };
+            match self.storage.rewrite_file(segment, &guard, changes).await {
+                // A file with metadata and no items is kept, because a missing filter costs many GETs.
+                Ok(()) if segment.get_file().is_some_and(|file| file.is_empty()) => {}
+                Ok(()) => return Ok(segment.count_level_bytes(LevelSet::ALL) < old_bytes),
+                Err(error) if error.kind() == io::ErrorKind::TimedOut => return Err(error),
+                Err(_) => {}
             }
         }
         record_probe("cache.file_evicted");
-        device.counts.evicted_bytes.add(segment.get_file_bytes());
-        segment.delete_file(&guard, device).await
+        device.counts.evicted_bytes.add(segment.get_evictable_bytes());
+        segment.delete_file(&guard, device).await.map(|()| true)
     }
-}
-
-/// Moves `hand` to the next of `candidates`, which are sorted and not empty.
-fn advance_hand<'a>(
-    hand: &mut Option<SegmentKey>,
-    candidates: &'a [Arc<Segment>],
-) -> &'a Arc<Segment> {
-    let index = candidates.partition_point(|segment| Some(segment.key) <= *hand);
-    let segment = &candidates[index % candidates.len()];
-    *hand = Some(segment.key);
-    segment
 }

@@ -6,20 +6,18 @@ use bytes::Bytes;
 use tierkv_format::envelope::Envelope;
 use tierkv_format::{FormatError, Position};
 
-use super::counters::MAX_COUNTER;
-
-/// The heat of the most frequently read rows. Heat 1 is cached but not read lately; 0 is not cached.
-pub const MAX_HEAT: u8 = MAX_COUNTER + 1;
+use super::level::{COLD_HEAT, MAX_HEAT};
 
 const ENVELOPE: Envelope = Envelope { name: "heat summary", magic: *b"TKHS", version: 1 };
 /// A typical gap keeps this many bits, so that it takes two bytes with its counter.
 const GAP_BITS: u32 = 10;
+const GAP_SAMPLE_COUNT: usize = 1024;
 
 #[derive(prost::Message)]
 struct HeatMessage {
     #[prost(uint32, tag = "1")]
     shift: u32,
-    /// For each row, four times the gap from the previous shifted position, plus its heat less one.
+    /// For each row, four times the gap from the previous shifted position, plus its heat above cold.
     #[prost(uint64, repeated, tag = "2")]
     rows: Vec<u64>,
 }
@@ -68,25 +66,29 @@ impl SegmentHeat {
 
     /// Returns each row's position and heat, in order. After decoding, positions are rounded down.
     pub fn iter_rows(&self) -> impl Iterator<Item = (Position, u8)> {
-        self.iter_shifted_rows(0).map(|(position, heat)| (position << self.shift, heat))
+        self.iter_shifted_rows().map(|(position, heat)| (position << self.shift, heat))
     }
 
-    fn iter_shifted_rows(&self, extra_shift: u32) -> impl Iterator<Item = (u64, u8)> {
-        let positions = self.shifted_positions.iter().map(move |position| position >> extra_shift);
-        positions.zip(self.heats.iter().copied())
+    fn iter_shifted_rows(&self) -> impl Iterator<Item = (u64, u8)> {
+        self.shifted_positions.iter().copied().zip(self.heats.iter().copied())
     }
 
-    /// Encodes about two bytes per row. After decoding, about 0.1% of other positions match a row.
+    /// Encodes the rows of at least [`COLD_HEAT`], in about two bytes each. After decoding, about
+    /// 0.1% of other positions match a row.
     pub fn to_bytes(&self) -> Bytes {
-        let mut gaps: Vec<_> =
-            self.shifted_positions.windows(2).map(|pair| pair[1] - pair[0]).collect();
+        let rows: Vec<_> =
+            self.iter_shifted_rows().filter(|(_, heat)| *heat >= COLD_HEAT).collect();
+        let pairs = rows.windows(2).step_by(rows.len() / GAP_SAMPLE_COUNT + 1);
+        let mut gaps: Vec<_> = pairs.map(|pair| pair[1].0 - pair[0].0).collect();
         gaps.sort_unstable();
         let median_gap_bits = gaps.get(gaps.len() / 2).map_or(0, |gap| gap.ilog2());
         // At least two bits are dropped, to make room for the heat.
         let shift = (self.shift + median_gap_bits.saturating_sub(GAP_BITS)).max(2);
         let mut previous = 0;
-        let rows = self.iter_shifted_rows(shift - self.shift).map(|(position, heat)| {
-            (position - std::mem::replace(&mut previous, position)) << 2 | u64::from(heat - 1)
+        let rows = rows.into_iter().map(|(position, heat)| {
+            let position = position >> (shift - self.shift);
+            (position - std::mem::replace(&mut previous, position)) << 2
+                | u64::from(heat - COLD_HEAT)
         });
         ENVELOPE.encode(&HeatMessage { shift, rows: rows.collect() })
     }
@@ -99,7 +101,7 @@ impl SegmentHeat {
         let mut position = 0u64;
         let rows = message.rows.iter().map(|row| {
             position = position.saturating_add(row >> 2);
-            (position & u64::MAX >> message.shift, (row & 3) as u8 + 1)
+            (position & u64::MAX >> message.shift, (row & 3) as u8 + COLD_HEAT)
         });
         Ok(Self::from_shifted_rows(message.shift, rows.collect()))
     }

@@ -1,12 +1,12 @@
 //! The facts about a segment that the cache stores.
 
-use bytes::BufMut;
 use tierkv_format::{Key, Position, RecordRef};
 
 const ROW_TAG: u8 = 1;
 const ABSENT_TAG: u8 = 2;
 const METADATA_TAG: u8 = 3;
 pub(super) const ABSENT_ITEM_BYTES: usize = 1 + size_of::<Position>();
+pub(super) const METADATA_HEADER_BYTES: usize = 1 + size_of::<u64>();
 
 /// A fact about one position of a segment.
 #[derive(Clone, Copy)]
@@ -32,15 +32,17 @@ impl<'a> Item<'a> {
         }
     }
 
-    pub fn encode(self, output: &mut Vec<u8>) {
+    /// Passes the encoding to `write` in pieces.
+    #[inline]
+    pub fn encode(self, mut write: impl FnMut(&[u8])) {
         match self {
             Self::Row(record) => {
-                output.put_u8(ROW_TAG);
-                output.put_slice(record.as_bytes());
+                write(&[ROW_TAG]);
+                write(record.as_bytes());
             }
             Self::Absent(position) => {
-                output.put_u8(ABSENT_TAG);
-                output.put_u64_le(position);
+                write(&[ABSENT_TAG]);
+                write(&position.to_le_bytes());
             }
         }
     }

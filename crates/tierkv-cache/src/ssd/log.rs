@@ -4,41 +4,45 @@ use std::collections::BTreeMap;
 
 use tierkv_format::Position;
 
-use super::counters::MAX_COUNTER;
 use super::encoding::{Checksummer, FRAME_HEADER_BYTES, FrameLocation};
+use super::file_levels::FileLevels;
 use super::item::{ABSENT_ITEM_BYTES, Item, parse_metadata};
 
 #[derive(Clone, Copy)]
+#[repr(C, packed(4))]
+struct PackedEntry {
+    position: Position,
+    frame_index: u32,
+}
+
+/// An item of the log.
+#[derive(Clone, Copy)]
 pub(super) struct LogEntry {
     pub position: Position,
-    /// The frame's distance from the start of the log.
-    relative_offset: u32,
-    /// Four times the frame's length, plus the item's counter.
-    length_and_counter: u32,
+    /// The index of its level.
+    pub ordinal: usize,
+    pub location: FrameLocation,
 }
 
 impl LogEntry {
-    fn get_length(self) -> u32 {
-        self.length_and_counter >> 2
-    }
-
-    pub fn get_counter(self) -> u8 {
-        self.length_and_counter as u8 & MAX_COUNTER
+    pub fn get_item_bytes(self) -> usize {
+        self.location.length as usize - FRAME_HEADER_BYTES
     }
 
     /// Returns whether the item is [`Item::Absent`]; every row is longer.
     pub fn is_absence(self) -> bool {
-        self.get_length() as usize == FRAME_HEADER_BYTES + ABSENT_ITEM_BYTES
+        self.get_item_bytes() == ABSENT_ITEM_BYTES
     }
 }
 
 pub(super) struct LogIndex {
     start_offset: u64,
-    pub end_offset: u64,
+    /// The ordinal of the first frame.
+    first_ordinal: usize,
+    /// The distance of each frame's end from the start of the log.
+    frame_ends: Vec<u32>,
     /// Sorted by position.
-    entries: Vec<LogEntry>,
-    /// The total length of the entries whose counter is zero.
-    cold_bytes: usize,
+    entries: Vec<PackedEntry>,
     pub metadata: BTreeMap<u64, FrameLocation>,
 }
 
@@ -58,105 +62,85 @@ pub(super) fn parse_frames(
     })
 }
 
+/// Appends `value`, with little spare capacity.
+fn push_compactly<T>(values: &mut Vec<T>, value: T) {
+    if values.len() == values.capacity() {
+        values.reserve_exact(values.len() / 16 + 4);
+    }
+    values.push(value);
+}
+
 impl LogIndex {
-    pub fn new(start_offset: u64) -> Self {
-        let (entries, metadata) = Default::default();
-        Self { start_offset, end_offset: start_offset, entries, cold_bytes: 0, metadata }
+    pub fn new(start_offset: u64, first_ordinal: usize) -> Self {
+        let (frame_ends, entries, metadata) = Default::default();
+        Self { start_offset, first_ordinal, frame_ends, entries, metadata }
     }
 
-    /// Indexes frames that follow the current end of the log. Their items start cold.
-    pub fn add_frames<'a>(&mut self, frames: impl Iterator<Item = (FrameLocation, &'a [u8])>) {
-        for (location, body) in frames {
-            self.end_offset = location.offset + u64::from(location.length);
+    /// Indexes frames that follow the current end of the log, and adds them to `levels`. A new frame
+    /// comes with its level.
+    pub fn add_frames<'a>(
+        &mut self,
+        levels: &FileLevels,
+        frames: impl Iterator<Item = (FrameLocation, &'a [u8], Option<u8>)>,
+    ) {
+        for (location, body, level) in frames {
+            let (frame_index, mut item_bytes) = (self.frame_ends.len() as u32, 0);
+            let end = (location.offset - self.start_offset) as u32 + location.length;
+            push_compactly(&mut self.frame_ends, end);
             if let Some((offset, _)) = parse_metadata(body) {
                 self.metadata.insert(offset, location);
             } else if let Some((item, _)) = Item::parse(body) {
-                if self.entries.len() == self.entries.capacity() {
-                    self.entries.reserve_exact(self.entries.len() / 16 + 4);
-                }
-                self.cold_bytes += location.length as usize;
-                self.entries.push(LogEntry {
-                    position: item.get_position(),
-                    relative_offset: (location.offset - self.start_offset) as u32,
-                    length_and_counter: location.length << 2,
-                });
+                let entry = PackedEntry { position: item.get_position(), frame_index };
+                push_compactly(&mut self.entries, entry);
+                item_bytes = body.len();
             }
+            levels.add_frame(self.first_ordinal + frame_index as usize, item_bytes, level);
         }
         self.entries.sort_by_key(|entry| entry.position);
     }
 
-    pub fn get_entries(&self) -> &[LogEntry] {
-        &self.entries
+    fn unpack_entry(&self, PackedEntry { position, frame_index }: PackedEntry) -> LogEntry {
+        let index = frame_index as usize;
+        let start = index.checked_sub(1).map_or(0, |previous| self.frame_ends[previous]);
+        let (offset, length) =
+            (self.start_offset + u64::from(start), self.frame_ends[index] - start);
+        LogEntry {
+            position,
+            ordinal: self.first_ordinal + index,
+            location: FrameLocation { offset, length },
+        }
     }
 
-    fn find_indexes(&self, position: Position) -> std::ops::Range<usize> {
-        let start = self.entries.partition_point(|entry| entry.position < position);
-        let matches = self.entries[start..].iter().take_while(|entry| entry.position == position);
-        start..start + matches.count()
+    /// Returns the entries in position order.
+    pub fn iter_entries(&self) -> impl ExactSizeIterator<Item = LogEntry> {
+        self.entries.iter().map(|entry| self.unpack_entry(*entry))
     }
 
-    /// Returns the `match_index`th entry at `position`, and counts an access to it.
-    pub fn access_entry(&mut self, position: Position, match_index: usize) -> Option<LogEntry> {
-        let index = self.find_indexes(position).nth(match_index)?;
-        let entry = &mut self.entries[index];
-        self.cold_bytes -= if entry.get_counter() == 0 { entry.get_length() as usize } else { 0 };
-        entry.length_and_counter += u32::from(entry.get_counter() < MAX_COUNTER);
-        Some(*entry)
-    }
-
-    /// Sets the counter of the first row at `position` to zero, and returns its old value.
-    pub fn take_counter(&mut self, position: Position) -> Option<u8> {
-        let indexes = self.find_indexes(position);
-        let entry = self.entries[indexes].iter_mut().find(|entry| !entry.is_absence())?;
-        let counter = entry.get_counter();
-        self.cold_bytes += if counter > 0 { entry.get_length() as usize } else { 0 };
-        entry.length_and_counter -= u32::from(counter);
-        Some(counter)
+    #[inline]
+    pub fn find_entries(&self, position: Position) -> impl Iterator<Item = LogEntry> {
+        let start = self.entries.partition_point(|entry| { entry.position } < position);
+        let matches =
+            self.entries[start..].iter().take_while(move |entry| { entry.position } == position);
+        matches.map(|entry| self.unpack_entry(*entry))
     }
 
     /// Returns whether the log has an item with the position and length of `item`.
     pub fn has_similar_item(&self, item: Item<'_>) -> bool {
-        let length = (FRAME_HEADER_BYTES + item.get_encoded_length()) as u32;
-        let entries = &self.entries[self.find_indexes(item.get_position())];
-        entries.iter().any(|entry| entry.get_length() == length)
+        let mut entries = self.find_entries(item.get_position());
+        entries.any(|entry| entry.get_item_bytes() == item.get_encoded_length())
     }
 
     pub fn remove_entry(&mut self, removed: LogEntry) {
-        self.entries.retain(|entry| entry.relative_offset != removed.relative_offset);
-        self.count_cold_bytes();
-    }
-
-    pub fn get_location(&self, entry: LogEntry) -> FrameLocation {
-        let offset = self.start_offset + u64::from(entry.relative_offset);
-        FrameLocation { offset, length: entry.get_length() }
-    }
-
-    /// Decrements every counter that is not zero.
-    pub fn decrement_counters(&mut self) {
-        for entry in &mut self.entries {
-            entry.length_and_counter -= u32::from(entry.get_counter() > 0);
-        }
-        self.count_cold_bytes();
-    }
-
-    fn count_cold_bytes(&mut self) {
-        let cold_entries = self.entries.iter().filter(|entry| entry.get_counter() == 0);
-        self.cold_bytes = cold_entries.map(|entry| entry.get_length() as usize).sum();
-    }
-
-    pub fn count_item_bytes(&self) -> usize {
-        self.entries.iter().map(|entry| entry.get_length() as usize).sum()
-    }
-
-    pub fn get_cold_bytes(&self) -> usize {
-        self.cold_bytes
+        let frame_index = (removed.ordinal - self.first_ordinal) as u32;
+        self.entries.retain(|entry| entry.frame_index != frame_index);
     }
 
     pub fn get_byte_count(&self) -> usize {
-        (self.end_offset - self.start_offset) as usize
+        self.frame_ends.last().map_or(0, |end| *end as usize)
     }
 
     pub fn get_heap_bytes(&self) -> usize {
-        self.entries.capacity() * size_of::<LogEntry>()
+        self.entries.capacity() * size_of::<PackedEntry>()
+            + self.frame_ends.capacity() * size_of::<u32>()
     }
 }

@@ -4,44 +4,71 @@
 //! returns has passed a checksum bound to the cluster, the store, the segment and the file offset.
 
 mod admission;
+mod appender;
 mod catalog;
-mod counters;
 mod device;
 mod encoding;
 mod eviction;
 mod file;
+mod file_levels;
+mod health;
 mod heat;
 mod item;
+mod level;
 mod log;
+mod marks;
 mod page_index;
+mod pages;
+mod policy;
+mod read_queue;
+mod remover;
 mod rewrite;
 mod segment;
+mod selection;
 mod statistics;
+mod storage;
 #[cfg(test)]
 mod tests;
-mod writer;
+mod usage;
+mod victims;
+mod write_buffer;
 
 use std::collections::BTreeSet;
 use std::io;
-use std::ops::RangeInclusive;
-use std::pin::pin;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tierkv_format::{Key, NamespaceId, Position, Record, RecordRef, SegmentId};
 use tierkv_runtime::instrument::record_probe;
-use tierkv_runtime::{Env, Placement, Task};
+use tierkv_runtime::{Env, Task, TaskClass};
+use tokio::time::{Instant, sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use self::catalog::Catalog;
-use self::device::{Device, LookupError};
-pub use self::heat::{MAX_HEAT, SegmentHeat};
-use self::item::{Item, encode_metadata};
-use self::segment::{PendingKey, Segment, SegmentKey};
+use self::appender::Appender;
+use self::device::{Device, ReadClass};
+use self::eviction::Evictor;
+pub use self::heat::SegmentHeat;
+use self::item::{Item, METADATA_HEADER_BYTES, encode_metadata};
+pub use self::level::{
+    AccessKind, COLD_HEAT, DEAD_HEAT, MAX_HEAT, READ_HEAT, UNREAD_HEAT, UNUSED_HEAT,
+};
+use self::remover::Remover;
+use self::segment::{PendingKey, Segment, SegmentKey, UnwrittenGuard};
+use self::selection::Selection;
 pub use self::statistics::DiskStatistics;
-use self::writer::Shared;
+use self::storage::Storage;
+pub use self::usage::{DiskUsage, SpaceUsage};
+pub use self::write_buffer::FillSource;
+use self::write_buffer::WriteBuffer;
 use crate::directory::CacheDirectory;
 use crate::ram::RowCache;
+
+/// How long a compaction tries to read the levels of a file from a disk that has just stalled.
+const LEVEL_READ_TIMEOUT: Duration = Duration::from_secs(1);
+const LEVEL_READ_RETRY_DELAY: Duration = Duration::from_millis(20);
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub struct DiskCacheConfig {
@@ -52,8 +79,9 @@ pub struct DiskCacheConfig {
     pub cluster_id: u64,
     /// The bucket and prefix.
     pub store_location: String,
-    /// The share of a full cache that is reserved for namespaces that this node does not own.
-    pub standby_fraction: f64,
+    /// The RAM for the files of new segments that the disk has not written yet. The last file of a
+    /// flush and that of a compaction may exceed it.
+    pub write_buffer_bytes: usize,
     /// The RAM tier. Its hot rows are never read from the SSD, but must stay there.
     pub row_cache: Option<Arc<RowCache>>,
 }
@@ -61,7 +89,13 @@ pub struct DiskCacheConfig {
 impl DiskCacheConfig {
     pub fn new(capacity_bytes: u64, cluster_id: u64) -> Self {
         let store_location = String::new();
-        Self { capacity_bytes, cluster_id, store_location, standby_fraction: 0.1, row_cache: None }
+        Self {
+            capacity_bytes,
+            cluster_id,
+            store_location,
+            write_buffer_bytes: 256 << 20,
+            row_cache: None,
+        }
     }
 }
 
@@ -84,23 +118,66 @@ pub struct SegmentState {
     pub is_complete: bool,
 }
 
+struct Components {
+    storage: Arc<Storage>,
+    evictor: Arc<Evictor>,
+    appender: Arc<Appender>,
+    write_buffer: Arc<WriteBuffer>,
+    remover: Arc<Remover>,
+    _tasks: [Task<()>; 5],
+}
+
+/// The right to write the file of a new segment.
+pub struct SegmentFill<'a>(&'a WriteBuffer, UnwrittenGuard);
+
+impl SegmentFill<'_> {
+    /// Caches a selection of `rows`, which must be ALL rows of the segment, each with its heat, and the
+    /// metadata inserted since [`DiskCache::start_fill`]. They are visible on return, and are written
+    /// in the background. Returns false if it skipped rows because the disk is behind.
+    pub async fn write_rows<'a>(
+        self,
+        rows: impl Iterator<Item = (RecordRef<'a>, u8)>,
+        source: FillSource,
+    ) -> bool {
+        Box::pin(self.0.add_file(self.1, Selection::new(rows).await, source)).await
+    }
+}
+
 /// A bounded cache of segment rows and metadata blocks. Any failure of the disk is a miss.
-pub struct DiskCache(Option<(Arc<Shared>, Task<()>)>);
+pub struct DiskCache(Option<Components>);
 
 impl DiskCache {
-    /// Returns at once; the files of earlier processes are opened on first use.
+    /// Returns at once; the files of earlier processes are opened on first use, or in the background.
     pub fn open(env: &Env, directory: Arc<CacheDirectory>, config: DiskCacheConfig) -> Arc<Self> {
-        let capacity_bytes = if directory.is_usable() { config.capacity_bytes } else { 0 };
+        let capacity_bytes = if directory.is_usable() { config.capacity_bytes as usize } else { 0 };
         let origin = xxh3_64_with_seed(config.store_location.as_bytes(), config.cluster_id);
-        let shared = Arc::new(Shared::new(
+        let storage = Arc::new(Storage::new(
             env.clone(),
-            Device::new(directory, capacity_bytes as usize),
-            Catalog::new(origin),
+            directory,
+            capacity_bytes,
+            origin,
             config.row_cache,
-            config.standby_fraction,
         ));
-        let writer_task = env.spawn(Placement::Background, shared.clone().run_writer());
-        Arc::new(Self(Some((shared, writer_task))))
+        let evictor = Arc::new(Evictor::new(storage.clone()));
+        let appender = Arc::new(Appender::new(storage.clone(), evictor.clone()));
+        let write_buffer =
+            Arc::new(WriteBuffer::new(storage.clone(), evictor.clone(), config.write_buffer_bytes));
+        let remover = Arc::new(Remover::new(storage.clone()));
+        let _tasks = [
+            env.spawn(TaskClass::Background, storage.clone().run()),
+            env.spawn(TaskClass::Background, evictor.clone().run()),
+            env.spawn(TaskClass::Background, appender.clone().run()),
+            env.spawn(TaskClass::Background, write_buffer.clone().run()),
+            env.spawn(TaskClass::Background, remover.clone().run()),
+        ];
+        Arc::new(Self(Some(Components {
+            storage,
+            evictor,
+            appender,
+            write_buffer,
+            remover,
+            _tasks,
+        })))
     }
 
     /// Returns a cache without a directory, which stores nothing.
@@ -108,42 +185,58 @@ impl DiskCache {
         Arc::new(Self(None))
     }
 
-    fn get_shared(&self) -> Option<&Shared> {
-        self.0.as_ref().map(|(shared, _)| &**shared)
+    #[inline]
+    fn get_storage(&self) -> Option<&Storage> {
+        self.0.as_ref().map(|components| &*components.storage)
     }
 
+    #[inline]
     fn find_segment(
         &self,
         namespace: NamespaceId,
         id: SegmentId,
-    ) -> Option<(&Shared, Arc<Segment>)> {
-        let shared = self.get_shared()?;
-        Some((shared, shared.catalog.find_segment(&shared.device, SegmentKey { namespace, id })?))
+    ) -> Option<(&Device, Arc<Segment>)> {
+        let Storage { catalog, device, .. } = self.get_storage()?;
+        Some((device, catalog.find_segment(SegmentKey { namespace, id })?))
+    }
+
+    /// Looks up `key` for a client's read.
+    pub fn get_row(
+        &self,
+        namespace: NamespaceId,
+        id: SegmentId,
+        key: Key<'_>,
+    ) -> impl Future<Output = RowLookup> {
+        self.get_row_for(namespace, id, key, AccessKind::Read)
     }
 
     /// Looks up `key` in one segment, normally with one disk read on the calling thread.
-    pub async fn get_row(&self, namespace: NamespaceId, id: SegmentId, key: Key<'_>) -> RowLookup {
-        let Some(Shared { device, .. }) = self.get_shared() else { return RowLookup::Miss };
+    pub async fn get_row_for(
+        &self,
+        namespace: NamespaceId,
+        id: SegmentId,
+        key: Key<'_>,
+        access: AccessKind,
+    ) -> RowLookup {
+        let Some(Storage { device, .. }) = self.get_storage() else { return RowLookup::Miss };
         let answer = 'answer: {
             let Some((_, segment)) = self.find_segment(namespace, id) else {
                 break 'answer RowLookup::Miss;
             };
-            if let Some(answer) = segment.find_pending_row(key) {
+            if let Some(answer) = segment.find_pending_row(key, access) {
                 break 'answer answer;
             }
-            let Some(_permit) = device.admission.try_admit(device.counts.reads.get()) else {
+            let Some(_permit) = device.admission.try_admit(|| device.read_queue.get_read_counts())
+            else {
                 record_probe("cache.lookup_refused");
                 break 'answer RowLookup::Overloaded;
             };
-            let lookup = pin!(async {
-                match segment.load_file(device).await? {
-                    Some(file) => file.find_row(device, key).await,
-                    None => Ok(RowLookup::Miss),
-                }
-            });
-            device.run_lookup(lookup).await.unwrap_or_else(|error| match error {
-                LookupError::Failed => RowLookup::Miss,
-                LookupError::Overloaded => RowLookup::Overloaded,
+            let Ok(Some(file)) = segment.load_file(device, ReadClass::Lookup).await else {
+                break 'answer RowLookup::Miss;
+            };
+            file.find_row(device, key, access).await.unwrap_or_else(|error| match error.kind() {
+                io::ErrorKind::ResourceBusy => RowLookup::Overloaded,
+                _ => RowLookup::Miss,
             })
         };
         match answer {
@@ -162,59 +255,74 @@ impl DiskCache {
         id: SegmentId,
         offset: u64,
     ) -> Option<Bytes> {
-        let device = &self.get_shared()?.device;
         let find = async {
-            let (_, segment) = self.find_segment(namespace, id)?;
-            if let Some(block) = segment.find_pending_metadata(offset) {
-                return Some(block);
+            let (device, segment) = self.find_segment(namespace, id)?;
+            if let Some(body) = segment.find_pending_metadata(offset) {
+                return Some(body);
             }
-            let lookup = pin!(async {
-                let Some(file) = segment.load_file(device).await? else { return Ok(None) };
-                file.find_metadata(device, offset).await
-            });
-            device.run_lookup(lookup).await.ok()?
+            let file = segment.load_file(device, ReadClass::Lookup).await.ok()??;
+            file.find_metadata(device, offset, ReadClass::Lookup).await.ok()?
         };
-        let block = find.await;
-        let counts = &device.counts;
-        if block.is_some() { &counts.metadata_hits } else { &counts.metadata_misses }.add(1);
-        block
+        self.count_metadata_lookup(find.await.map(|body| body.slice(METADATA_HEADER_BYTES..)))
     }
 
-    /// Returns `range` of a metadata block with one small read. The caller must verify the bytes.
+    /// Returns `range` of the bytes that were passed to [`Self::insert_metadata`], with one small
+    /// read. They are NOT verified, so they must carry their own checksum.
     pub async fn get_metadata_range(
         &self,
         namespace: NamespaceId,
         id: SegmentId,
         offset: u64,
-        range: std::ops::Range<usize>,
+        range: Range<usize>,
     ) -> Option<Bytes> {
-        let (Shared { device, .. }, segment) = self.find_segment(namespace, id)?;
-        if let Some(block) = segment.find_pending_metadata(offset) {
-            return Some(block.slice_ref(block.get(range)?));
-        }
-        let lookup = pin!(async {
-            let Some(file) = segment.load_file(device).await? else { return Ok(None) };
-            file.find_metadata_range(device, offset, range).await
-        });
-        device.run_lookup(lookup).await.ok()?
+        let find = async {
+            let (device, segment) = self.find_segment(namespace, id)?;
+            if let Some(body) = segment.find_pending_metadata(offset) {
+                return body[METADATA_HEADER_BYTES..].get(range).map(Bytes::copy_from_slice);
+            }
+            let file = segment.load_file(device, ReadClass::Lookup).await.ok()??;
+            file.read_metadata_range(device, offset, range).await.ok()?
+        };
+        self.count_metadata_lookup(find.await)
     }
 
-    fn insert_item(&self, namespace: NamespaceId, id: SegmentId, item: Item<'_>) {
-        let Some(shared) = self.get_shared() else { return };
+    fn count_metadata_lookup(&self, block: Option<Bytes>) -> Option<Bytes> {
+        let counts = &self.get_storage()?.device.counts;
+        if block.is_some() { &counts.metadata_hits } else { &counts.metadata_misses }.add(1);
+        block
+    }
+
+    fn insert_item(&self, key: SegmentKey, item: Item<'_>, level: u8) {
+        let Some(Components { appender, .. }) = &self.0 else { return };
         let mut body = Vec::with_capacity(item.get_encoded_length());
-        item.encode(&mut body);
-        shared.insert(SegmentKey { namespace, id }, PendingKey::Item(item.get_position()), body);
+        item.encode(|piece| body.extend_from_slice(piece));
+        appender.insert(key, PendingKey::Item(item.get_position()), body, level);
+    }
+
+    /// Caches a row that was fetched for a client's read.
+    pub fn insert_row(&self, namespace: NamespaceId, id: SegmentId, record: RecordRef<'_>) {
+        self.insert_row_for(namespace, id, record, AccessKind::Read);
     }
 
     /// Caches a row that was fetched from the store. Like all inserts, it never waits, is visible
     /// at once, and is dropped if 32 MiB of inserts already wait for the disk.
-    pub fn insert_row(&self, namespace: NamespaceId, id: SegmentId, record: RecordRef<'_>) {
-        self.insert_item(namespace, id, Item::Row(record));
+    pub fn insert_row_for(
+        &self,
+        namespace: NamespaceId,
+        id: SegmentId,
+        record: RecordRef<'_>,
+        access: AccessKind,
+    ) {
+        self.insert_item(
+            SegmentKey { namespace, id },
+            Item::Row(record),
+            access.get_initial_level(),
+        );
     }
 
     /// Records that the segment has no record at all at `position`, for any key.
     pub fn insert_absent(&self, namespace: NamespaceId, id: SegmentId, position: Position) {
-        self.insert_item(namespace, id, Item::Absent(position));
+        self.insert_item(SegmentKey { namespace, id }, Item::Absent(position), COLD_HEAT);
     }
 
     /// Caches a metadata block. It outlives all rows of its segment.
@@ -225,31 +333,60 @@ impl DiskCache {
         offset: u64,
         block: &[u8],
     ) {
-        if let Some(shared) = self.get_shared() {
+        if let Some(Components { appender, .. }) = &self.0 {
             let body = encode_metadata(offset, block);
-            shared.insert(SegmentKey { namespace, id }, PendingKey::Metadata(offset), body);
+            appender.insert(
+                SegmentKey { namespace, id },
+                PendingKey::Metadata(offset),
+                body,
+                COLD_HEAT,
+            );
         }
     }
 
-    /// Writes all earlier inserts. A bulk loader calls it to avoid overflowing the insert buffer.
+    /// Writes all earlier inserts and fills. A bulk loader calls it to avoid overflowing the insert buffer.
     pub async fn flush(&self) {
-        if let Some((shared, _)) = &self.0 {
+        if let Some(Components { storage, appender, write_buffer, .. }) = &self.0 {
             // A cancelled caller must not abandon inserts that the flush has dequeued.
-            let (env, shared) = (&shared.env, shared.clone());
+            let (appender, write_buffer) = (appender.clone(), write_buffer.clone());
             let (sender, receiver) = tokio::sync::oneshot::channel();
-            env.spawn_detached(Placement::Background, async move {
-                shared.flush().await;
+            storage.env.spawn_detached(TaskClass::Background, async move {
+                // Files that time out stay queued.
+                let _ = write_buffer.write_files().await;
+                appender.flush().await;
                 let _ = sender.send(());
             });
             let _ = receiver.await;
         }
     }
 
+    /// Writes what is buffered and the changed levels, as far as that is possible in two seconds.
+    pub async fn shut_down(&self) {
+        let Some(storage) = self.get_storage().filter(|storage| !storage.device.is_slow()) else {
+            return;
+        };
+        let save = async {
+            self.flush().await;
+            storage.save_all_levels().await
+        };
+        // The rest restarts with the levels of its last periodic save.
+        let _ = timeout(SHUTDOWN_TIMEOUT, Box::pin(save)).await;
+    }
+
+    /// Starts the file of a segment that was just created. Returns `None` if it must not be cached.
+    pub fn start_fill(&self, namespace: NamespaceId, id: SegmentId) -> Option<SegmentFill<'_>> {
+        let Components { storage, write_buffer, .. } = self.0.as_ref()?;
+        if storage.device.get_capacity_bytes() == 0 {
+            return None;
+        }
+        let segment = storage.catalog.admit_segment(SegmentKey { namespace, id })?;
+        Some(SegmentFill(write_buffer, UnwrittenGuard::new(segment)?))
+    }
+
     /// Caches a selection of `rows`, which must be ALL rows of the segment, each with its heat.
     ///
-    /// All rows are kept while there is free space. Otherwise rows with heat 0 are omitted, and the
-    /// others displace cold data. Use heat 1 for a newly written row. Rows already cached remain.
-    /// It encodes on the calling thread.
+    /// Rows of at most [`UNUSED_HEAT`] take only free space, and the others displace colder data. Rows
+    /// already cached remain. It encodes on the calling thread, and waits for the disk.
     pub fn write_extract<'a>(
         &'a self,
         namespace: NamespaceId,
@@ -269,11 +406,29 @@ impl DiskCache {
         self.write_rows(SegmentKey { namespace, id }, rows.into_iter().collect(), false)
     }
 
-    async fn write_rows(&self, key: SegmentKey, rows: Vec<(RecordRef<'_>, u8)>, is_whole: bool) {
-        if let Some(shared) = self.get_shared() {
-            // The device has counted and logged any error, and the rows are merely not cached.
-            let _ = Box::pin(shared.write_rows(key, rows, is_whole)).await;
-        }
+    async fn write_rows(
+        &self,
+        key: SegmentKey,
+        mut rows: Vec<(RecordRef<'_>, u8)>,
+        is_whole: bool,
+    ) {
+        let Some(Components { storage, evictor, write_buffer, .. }) = &self.0 else { return };
+        rows.iter_mut().for_each(|(_, heat)| *heat = UNUSED_HEAT.max(*heat));
+        let write = async {
+            storage.list_directory().await?;
+            let segment = storage.catalog.admit_segment(key).filter(|segment| segment.is_written());
+            let Some(segment) = segment else { return Ok(()) };
+            let mut selection = Selection::new(rows.into_iter()).await;
+            selection.limit_to_space(storage, key.namespace, write_buffer.get_buffered_bytes());
+            let _space = evictor.reserve_space(selection.estimate_file_bytes()).await?;
+            let changes = selection.into_changes(storage.row_cache.as_deref(), is_whole).await;
+            match segment.lock_for_write().await.filter(|_| !changes.new_items.is_empty()) {
+                Some(guard) => storage.rewrite_file(&segment, &guard, changes).await,
+                None => Ok(()),
+            }
+        };
+        // The device has counted and logged any error, and the rows are merely not cached.
+        let _ = Box::pin(write).await;
     }
 
     /// Passes each cached row in `positions` to `visit`, in no order and possibly twice. Returns
@@ -285,7 +440,7 @@ impl DiskCache {
         positions: RangeInclusive<Position>,
         mut visit: impl FnMut(RecordRef<'_>),
     ) -> io::Result<bool> {
-        let Some((Shared { device, .. }, segment)) = self.find_segment(namespace, id) else {
+        let Some((device, segment)) = self.find_segment(namespace, id) else {
             return Ok(false);
         };
         let mut visit_item = |item: Item<'_>| match item {
@@ -294,11 +449,13 @@ impl DiskCache {
         };
         let mut bodies: Vec<_> = segment.list_pending().into_iter().map(|(_, body)| body).collect();
         let mut is_complete = false;
-        if let Some(file) = device.run(segment.load_file(device)).await? {
+        if let Some(file) = segment.load_file(device, ReadClass::Maintenance).await? {
             let pages = file.index.find_pages(*positions.start(), *positions.end());
             let visit_stored = |_, item: Item<'_>| visit_item(item);
-            is_complete = file.scan_items(device, pages, visit_stored).await? && file.is_complete;
-            let log_items = device.run(file.read_log_items(device)).await?;
+            is_complete =
+                file.scan_items(device, &mut file.create_decoder(), pages, visit_stored).await?
+                    && file.is_complete;
+            let log_items = file.read_log_items(device).await?;
             bodies.extend(log_items.into_iter().map(|(body, _)| body));
         }
         bodies.iter().filter_map(|body| Item::parse(body)).for_each(|(item, _)| visit_item(item));
@@ -320,54 +477,82 @@ impl DiskCache {
         (rows, is_complete)
     }
 
-    /// Returns the heat of the segment's cached rows. It reads at most 10 bytes for each.
-    pub async fn get_heat(&self, namespace: NamespaceId, id: SegmentId) -> SegmentHeat {
-        let Some((Shared { device, .. }, segment)) = self.find_segment(namespace, id) else {
-            return SegmentHeat::default();
+    /// Returns the position and the heat of each cached row, dead ones included, by position. It reads
+    /// at most 12 bytes for each, and fails soon if the disk is slow.
+    pub async fn list_heats(
+        &self,
+        namespace: NamespaceId,
+        id: SegmentId,
+    ) -> io::Result<Vec<(Position, u8)>> {
+        let Some((device, segment)) = self.find_segment(namespace, id) else {
+            return Ok(Vec::new());
         };
-        let mut rows = Vec::new();
-        for (_, body) in segment.list_pending() {
-            if let Some((Item::Row(record), _)) = Item::parse(&body) {
-                rows.push((record.get_position(), 0));
+        let deadline = Instant::now() + LEVEL_READ_TIMEOUT;
+        loop {
+            match Box::pin(marks::list_levels(device, &segment)).await {
+                Err(error)
+                    if error.kind() == io::ErrorKind::TimedOut
+                        && device.read_queue.may_recover_soon()
+                        && Instant::now() < deadline => {}
+                result => return result,
             }
+            sleep(LEVEL_READ_RETRY_DELAY).await;
         }
-        // After an error, the rows that were not reached count as not cached.
-        if let Ok(Some(file)) = device.run(segment.load_file(device)).await {
-            let collect = |position, counter| rows.push((position, counter));
-            let _ = file.visit_counters(device, collect).await;
+    }
+
+    /// Returns the heat of the segment's live cached rows, or none of them if the disk fails.
+    pub async fn get_heat(&self, namespace: NamespaceId, id: SegmentId) -> SegmentHeat {
+        SegmentHeat::from_rows(self.list_heats(namespace, id).await.unwrap_or_default())
+    }
+
+    /// Calls `update` with the index in the sorted `positions` and the heat of each cached row at one
+    /// of them, and stores the result. It takes at most one disk read for each. After an error, or if
+    /// the segment was removed, some rows were not visited.
+    pub async fn update_heats(
+        &self,
+        namespace: NamespaceId,
+        id: SegmentId,
+        positions: &[Position],
+        update: &mut (dyn FnMut(usize, u8) -> u8 + Send),
+    ) -> io::Result<()> {
+        if let Some((device, segment)) = self.find_segment(namespace, id) {
+            Box::pin(marks::update_levels(device, &segment, positions, update)).await?;
         }
-        SegmentHeat::from_rows(rows.into_iter().map(|(position, counter)| (position, counter + 1)))
+        match self.get_storage() {
+            Some(storage) if !storage.catalog.is_admitted(SegmentKey { namespace, id }) => {
+                Err(io::ErrorKind::NotFound.into())
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Returns `heat`, or the maximum for a row whose reads the RAM tier absorbs.
     pub fn apply_ram_heat(&self, position: Position, heat: u8) -> u8 {
-        let row_cache = self.get_shared().and_then(|shared| shared.row_cache.as_deref());
+        let row_cache = self.get_storage().and_then(|storage| storage.row_cache.as_deref());
         let is_hot = |cache: &RowCache| cache.is_hot(&cache.pin(), position);
         if heat < MAX_HEAT && row_cache.is_some_and(is_hot) { MAX_HEAT } else { heat }
     }
 
-    /// Returns the heat of the row with `key`, which a newer version replaces, and makes it cold.
-    /// It takes one disk read, and returns 0 while lookups are queued.
-    pub async fn take_heat(&self, namespace: NamespaceId, id: SegmentId, key: Key<'_>) -> u8 {
-        let Some((Shared { device, .. }, segment)) = self.find_segment(namespace, id) else {
-            return 0;
-        };
-        if device.admission.is_queueing() {
-            return 0;
-        }
-        let take_counter = pin!(async {
-            let Some(file) = segment.load_file(device).await? else { return Ok(None) };
-            file.take_counter(device, key).await
-        });
-        // Maintenance operations take turns, which is too slow for a flush and needless for one page.
-        device.run_lookup(take_counter).await.ok().flatten().map_or(0, |counter| counter + 1)
+    /// Returns whether reads bypass the disk, or its writes were slow lately.
+    pub fn is_slow(&self) -> bool {
+        self.get_storage().is_some_and(|storage| storage.device.is_slow())
     }
 
-    /// Returns whether heat decides, or will soon decide, which rows stay cached.
-    pub fn is_nearly_full(&self) -> bool {
-        self.get_shared().is_some_and(|Shared { device, .. }| {
-            device.get_used_bytes() > device.get_capacity_bytes() / 4 * 3
-        })
+    /// Returns the average latency of recent lookups, each counted as at most 50 ms.
+    pub fn get_read_latency(&self) -> Duration {
+        self.get_storage()
+            .map_or(Duration::ZERO, |storage| storage.device.read_queue.get_average_latency())
+    }
+
+    /// The files of earlier processes count by level once they are open.
+    pub fn get_usage(&self) -> DiskUsage {
+        self.get_storage().map(Storage::get_usage).unwrap_or_default()
+    }
+
+    pub fn get_namespace_usage(&self, namespace: NamespaceId) -> SpaceUsage {
+        self.get_storage()
+            .map(|storage| storage.totals.get_namespace_usage(namespace))
+            .unwrap_or_default()
     }
 
     /// Does no I/O. Until the first [`Self::flush`] returns, it may miss files of earlier processes.
@@ -378,27 +563,50 @@ impl DiskCache {
         })
     }
 
-    /// Returns how many bytes a warm-up of `namespace` can add without displacing hotter data:
-    /// the free space or, for a standby, the rest of the standby share if that is more.
+    /// Returns how many bytes of hot rows a warm-up of `namespace` can add without displacing a row
+    /// that this node has read.
     pub fn get_warmup_bytes(&self, namespace: NamespaceId) -> u64 {
-        self.get_shared().map_or(0, |shared| match shared.catalog.is_standby(namespace) {
-            true => shared.get_free_bytes().max(shared.get_free_standby_bytes()) as u64,
-            false => shared.get_free_bytes() as u64,
-        })
+        let is_standby =
+            self.get_storage().is_some_and(|storage| storage.catalog.is_standby(namespace));
+        self.get_usage().get_warmup_bytes(is_standby) as u64
+    }
+
+    /// Returns how many bytes of rows of [`UNUSED_HEAT`] the cache accepts.
+    pub fn get_free_bytes(&self) -> u64 {
+        self.get_usage().get_free_bytes() as u64
     }
 
     /// Returns whether any data of `namespace` may be cached, including by an earlier process, or
     /// may be inserted by a read that has already started.
     pub async fn has_namespace(&self, namespace: NamespaceId) -> bool {
-        let Some(Shared { catalog, device, .. }) = self.get_shared() else { return false };
+        let Some(Storage { catalog, device, .. }) = self.get_storage() else { return false };
         catalog.list_directory(device).await.is_err() || catalog.has_namespace(namespace)
     }
 
     /// Declares that this node owns `namespace` in `epoch`, or with `None` that it is a standby.
     pub fn set_owned_epoch(&self, namespace: NamespaceId, epoch: Option<u64>) {
-        if let Some(shared) = self.get_shared() {
-            shared.catalog.set_owned_epoch(namespace, epoch);
+        if let Some(storage) = self.get_storage() {
+            storage.catalog.set_owned_epoch(namespace, epoch);
         }
+    }
+
+    /// Declares that the published tree no longer names `ids`. Their files count as free space, serve
+    /// lookups for another moment, and are then deleted in the background.
+    pub fn retire_segments(&self, namespace: NamespaceId, ids: &[SegmentId]) {
+        if let Some(Components { remover, .. }) = &self.0 {
+            ids.iter().for_each(|id| remover.retire_segment(SegmentKey { namespace, id: *id }));
+        }
+    }
+
+    /// Like [`Self::remove_segments`], without waiting. It leaves in `ids` the segments whose files are
+    /// not durably deleted yet.
+    pub fn start_removal(&self, namespace: NamespaceId, ids: &mut Vec<SegmentId>) {
+        let Some(Storage { catalog, .. }) = self.get_storage().filter(|_| !ids.is_empty()) else {
+            return ids.clear();
+        };
+        catalog.refuse_segments(&create_keys(namespace, ids));
+        ids.retain(|id| catalog.may_have_file(SegmentKey { namespace, id: *id }));
+        self.retire_segments(namespace, ids);
     }
 
     /// Deletes the files of `ids` durably, and refuses later inserts for them.
@@ -408,8 +616,8 @@ impl DiskCache {
         namespace: NamespaceId,
         ids: &[SegmentId],
     ) -> io::Result<()> {
-        let Some(shared) = self.get_shared() else { return Ok(()) };
-        shared.catalog.remove_segments(&shared.device, namespace, ids).await
+        let Some(storage) = self.get_storage() else { return Ok(()) };
+        storage.catalog.remove_segments(&storage.device, &create_keys(namespace, ids)).await
     }
 
     /// Like [`Self::remove_segments`], for all segments that are neither in `live` nor of the owned
@@ -419,11 +627,21 @@ impl DiskCache {
         namespace: NamespaceId,
         live: &BTreeSet<SegmentId>,
     ) -> io::Result<()> {
-        let Some(shared) = self.get_shared() else { return Ok(()) };
-        shared.catalog.retain_segments(&shared.device, namespace, live).await
+        let Some(storage) = self.get_storage() else { return Ok(()) };
+        storage.catalog.retain_segments(&storage.device, namespace, live).await
     }
 
     pub fn get_statistics(&self) -> DiskStatistics {
-        self.get_shared().map(Shared::get_statistics).unwrap_or_default()
+        let Some(Components { storage, appender, write_buffer, .. }) = &self.0 else {
+            return DiskStatistics::default();
+        };
+        DiskStatistics::collect(
+            storage,
+            appender.get_pending_bytes() + write_buffer.get_buffered_bytes(),
+        )
     }
+}
+
+fn create_keys(namespace: NamespaceId, ids: &[SegmentId]) -> Vec<SegmentKey> {
+    ids.iter().map(|id| SegmentKey { namespace, id: *id }).collect()
 }

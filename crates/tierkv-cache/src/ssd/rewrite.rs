@@ -2,33 +2,47 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
 use std::task::Poll;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use prost::Message;
-use tierkv_format::Position;
+use tierkv_runtime::yield_if_due;
 
-use super::counters::{MAX_COUNTER, pack_counters};
-use super::device::Device;
+use super::device::{CHUNK_BYTES, Device, ReadClass};
 use super::encoding::{
-    Checksummer, FIRST_EXTRACT_PAGE, FORMAT_VERSION, FileDirectory, FileHeader, PageEncoder,
-    PositionList,
+    FIRST_EXTRACT_PAGE, FORMAT_VERSION, FileDirectory, FileHeader, PageEncoder,
+    PositionListBuilder, SavedLevels,
 };
-use super::file::{CHUNK_PAGE_COUNT, CacheFile, split_into_chunks};
-use super::item::{Item, encode_metadata};
-use crate::disk::{DiskFile, PAGE_BYTES, PageBuffer};
+use super::file::{CacheFile, FileIdentity, split_into_chunks};
+use super::item::{Item, parse_metadata};
+use super::level::{COLD_HEAT, DEAD_HEAT, LevelBytes, LevelSet, MAX_HEAT, PackedLevels};
+use super::pages::Pages;
+use super::storage::Storage;
+use crate::disk::{PAGE_BYTES, PageBuffer};
 use crate::ram::RowCache;
+
+/// The least room for the saved levels of the log's items. It holds 672.
+const MIN_LOG_LEVEL_BYTES: usize = 256;
 
 #[derive(Default)]
 pub(super) struct Changes<'a> {
-    /// Items to add, with their counters.
+    /// Items to add, sorted and distinct, with their levels.
     pub new_items: Vec<(Item<'a>, u8)>,
     /// Whether `new_items` are all rows of the segment.
     pub is_complete: bool,
-    /// How many bytes of items with a zero counter to drop.
+    /// Encoded metadata blocks to add.
+    pub new_metadata: Vec<Bytes>,
+    /// How many bytes of the items of `evicted_levels` to drop.
     pub eviction_bytes: usize,
+    pub evicted_levels: LevelSet,
+}
+
+/// Sorts `items`, and keeps the highest level of each key.
+pub(super) fn sort_items(items: &mut Vec<(Item<'_>, u8)>) {
+    items.sort_by_key(|(item, level)| (item.get_key(), std::cmp::Reverse(*level)));
+    items.dedup_by_key(|(item, _)| item.get_key());
 }
 
 /// Returns whether the RAM tier absorbs the reads that would reach `item`.
@@ -42,36 +56,42 @@ pub(super) fn is_hot_in_ram(row_cache: Option<&RowCache>, item: Item<'_>) -> boo
 struct FileWriter<'a> {
     device: &'a Device,
     row_cache: Option<&'a RowCache>,
-    handle: Arc<dyn DiskFile>,
+    pages: Pages,
     encoder: PageEncoder,
     /// The one write in flight, which overlaps the encoding of the next pages.
     write: Option<BoxFuture<'a, io::Result<()>>>,
-    counters: Vec<u8>,
-    positions: PositionList,
-    last_position: Position,
+    levels: PackedLevels,
+    level_bytes: LevelBytes,
+    positions: PositionListBuilder,
+    evicted_levels: LevelSet,
     remaining_eviction_bytes: usize,
     is_complete: bool,
 }
 
 impl FileWriter<'_> {
-    fn add_item(&mut self, item: Item<'_>, counter: u8) {
-        if self.remaining_eviction_bytes > 0 && counter == 0 {
-            if is_hot_in_ram(self.row_cache, item) {
-                return self.add_item(item, MAX_COUNTER);
+    /// Dead rows stay only in a complete file, which proves absences and can repair its segment.
+    fn add_item(&mut self, item: Item<'_>, mut level: u8) {
+        let length = item.get_encoded_length();
+        if (self.remaining_eviction_bytes > 0 && self.evicted_levels.contains(level))
+            || (level == DEAD_HEAT && !self.is_complete)
+        {
+            if level == DEAD_HEAT || !is_hot_in_ram(self.row_cache, item) {
+                self.remaining_eviction_bytes =
+                    self.remaining_eviction_bytes.saturating_sub(length);
+                self.device.counts.evicted_bytes.add(length);
+                if level >= COLD_HEAT {
+                    self.device.counts.evicted_read_bytes.add(length);
+                }
+                self.is_complete &= matches!(item, Item::Absent(_));
+                return;
             }
-            let length = item.get_encoded_length();
-            self.remaining_eviction_bytes = self.remaining_eviction_bytes.saturating_sub(length);
-            self.device.counts.evicted_bytes.add(length);
-            self.is_complete &= matches!(item, Item::Absent(_));
-        } else {
-            if let Item::Absent(_) = item {
-                self.positions.absence_ordinals.push(self.counters.len() as u64);
-            }
-            self.positions.gaps.push(item.get_position().wrapping_sub(self.last_position));
-            self.last_position = item.get_position();
-            self.encoder.add_item(item);
-            self.counters.push(counter);
+            level = MAX_HEAT;
         }
+        let ordinal = self.encoder.get_item_count();
+        self.positions.add_item(ordinal, item);
+        self.levels.set(ordinal, level);
+        self.level_bytes.0[usize::from(level)] += length as i64;
+        self.encoder.add_item(item);
     }
 
     async fn write_pages(&mut self, min_buffered_bytes: usize) -> io::Result<()> {
@@ -81,9 +101,8 @@ impl FileWriter<'_> {
         let (first_page, pages) =
             self.encoder.take_full_pages(|number, bytes| (number, PageBuffer::from_padded(bytes)));
         self.finish_write().await?;
-        let (device, handle) = (self.device, self.handle.clone());
-        let mut write =
-            async move { device.write_pages(&*handle, first_page, pages).await }.boxed();
+        let (device, output) = (self.device, self.pages.clone());
+        let mut write = async move { output.write(device, first_page, pages).await }.boxed();
         // The first poll starts the write.
         if let Poll::Ready(result) = futures::poll!(&mut write) {
             return result;
@@ -104,33 +123,35 @@ impl FileWriter<'_> {
         additions: &[(Item<'_>, u8)],
         is_complete_without_old_file: bool,
     ) -> io::Result<()> {
-        const CHUNK_BYTES: usize = CHUNK_PAGE_COUNT * PAGE_BYTES;
         let (device, mut rest) = (self.device, additions);
         if let Some(old_file) = old_file {
-            let mut decoder = old_file.create_decoder();
+            let (mut decoder, old_levels) =
+                (old_file.create_decoder(), old_file.levels.copy_levels());
             for pages in split_into_chunks(0..old_file.index.get_page_count()) {
                 let visit = |ordinal, old_item: Item<'_>| {
-                    let mut counter = old_file.counters.get(ordinal);
-                    while let [(item, new_counter), remainder @ ..] = rest
+                    let mut level = old_levels.get(ordinal).unwrap_or(COLD_HEAT);
+                    while let [(item, new_level), remainder @ ..] = rest
                         && item.get_key() <= old_item.get_key()
                     {
                         match item.get_key() == old_item.get_key() {
-                            true => counter = counter.max(*new_counter),
-                            false => self.add_item(*item, *new_counter),
+                            true => level = level.max(*new_level),
+                            false => self.add_item(*item, *new_level),
                         }
                         rest = remainder;
                     }
-                    self.add_item(old_item, counter);
+                    self.add_item(old_item, level);
                 };
-                let read = old_file.read_items(device, &mut decoder, pages, false, visit);
-                let is_intact = device.run(read).await?;
+                let is_intact = old_file.scan_items(device, &mut decoder, pages, visit).await?;
                 self.is_complete &= is_intact || is_complete_without_old_file;
                 self.write_pages(CHUNK_BYTES).await?;
             }
         }
-        for (item, counter) in rest {
-            self.add_item(*item, *counter);
-            self.write_pages(CHUNK_BYTES).await?;
+        for (item, level) in rest {
+            self.add_item(*item, *level);
+            if self.encoder.get_buffered_bytes() >= CHUNK_BYTES {
+                self.write_pages(CHUNK_BYTES).await?;
+            }
+            yield_if_due(item.get_encoded_length()).await;
         }
         self.encoder.pad_last_page();
         self.write_pages(1).await?;
@@ -138,74 +159,98 @@ impl FileWriter<'_> {
     }
 }
 
-/// Writes the new version to the empty file `handle`. The caller holds the segment's write lock.
+/// Writes the new version to the empty `pages`. No other task writes `old_file` meanwhile.
 pub(super) async fn write_file(
-    device: &Device,
-    row_cache: Option<&RowCache>,
-    handle: Arc<dyn DiskFile>,
-    (header_checksummer, nonce): (Checksummer, u64),
+    storage: &Storage,
+    pages: Pages,
+    identity: FileIdentity,
     old_file: Option<&CacheFile>,
     changes: Changes<'_>,
 ) -> io::Result<CacheFile> {
+    let (device, nonce) = (&storage.device, storage.env.next_u64());
     let log_items = match old_file {
-        Some(file) => device.run(file.read_log_items(device)).await?,
+        Some(file) => file.read_log_items(device).await?,
         None => Vec::new(),
     };
     let mut additions = changes.new_items;
-    additions.extend(
-        log_items.iter().filter_map(|(bytes, counter)| Some((Item::parse(bytes)?.0, *counter))),
-    );
-    if !additions.is_sorted_by(|(left, _), (right, _)| left.get_key() < right.get_key()) {
-        additions.sort_by_key(|(item, counter)| (item.get_key(), std::cmp::Reverse(*counter)));
-        additions.dedup_by_key(|(item, _)| item.get_key());
+    if !log_items.is_empty() {
+        additions.extend(
+            log_items.iter().filter_map(|(bytes, level)| Some((Item::parse(bytes)?.0, *level))),
+        );
+        sort_items(&mut additions);
     }
 
-    let checksummer = header_checksummer.with_nonce(nonce);
+    let checksummer = identity.header_checksummer.with_nonce(nonce);
     let mut writer = FileWriter {
         device,
-        row_cache,
-        handle: handle.clone(),
+        row_cache: storage.row_cache.as_deref(),
+        pages: pages.clone(),
         encoder: PageEncoder::new(checksummer),
         write: None,
-        counters: Vec::new(),
-        positions: PositionList::default(),
-        last_position: 0,
+        levels: PackedLevels::default(),
+        level_bytes: LevelBytes::default(),
+        positions: PositionListBuilder::default(),
+        evicted_levels: changes.evicted_levels,
         remaining_eviction_bytes: changes.eviction_bytes,
         is_complete: changes.is_complete || old_file.is_some_and(|file| file.is_complete),
     };
     writer.merge_items(old_file, &additions, changes.is_complete).await?;
 
-    let index = writer.encoder.build_index();
+    let (index, item_count) = (writer.encoder.build_index(), writer.encoder.get_item_count());
     let frames_page = FIRST_EXTRACT_PAGE + index.get_page_count() as u64;
     let frames_offset = frames_page * PAGE_BYTES as u64;
     let (mut frames, mut metadata) = (Vec::new(), BTreeMap::new());
-    if let Some(old_file) = old_file {
-        for offset in old_file.list_metadata_offsets() {
-            if let Some(block) = device.run(old_file.find_metadata(device, offset)).await? {
-                let body = encode_metadata(offset, &block);
-                metadata
-                    .insert(offset, checksummer.append_frame(&mut frames, frames_offset, &body));
-            }
-        }
+    let mut append_frame = |body: &[u8]| checksummer.append_frame(&mut frames, frames_offset, body);
+    for (offset, body) in collect_metadata(device, old_file, changes.new_metadata).await? {
+        metadata.insert(offset, append_frame(&body));
+        yield_if_due(body.len()).await;
     }
-    let positions = writer.positions.encode_to_vec();
     let directory = FileDirectory {
-        positions: Some(checksummer.append_frame(&mut frames, frames_offset, &positions)),
+        positions: Some(append_frame(&writer.positions.finish().encode_to_vec())),
         is_complete: writer.is_complete,
-        item_count: writer.counters.len() as u32,
+        item_count: item_count as u32,
         group_positions: index.group_positions.into(),
         page_prefixes: index.page_prefixes.iter().flat_map(|prefix| prefix.to_le_bytes()).collect(),
-        counter_words: pack_counters(&writer.counters),
         metadata,
     };
-    let location = checksummer.append_frame(&mut frames, frames_offset, &directory.encode_to_vec());
-    device.write_pages(&*handle, frames_page, PageBuffer::from_padded(&frames)).await?;
+    yield_if_due(item_count * size_of::<u64>()).await;
+    let directory_location = append_frame(&directory.encode_to_vec());
+    let levels = SavedLevels::new(writer.levels, item_count, writer.level_bytes);
+    let level_frame = append_frame(&levels.encode_to_vec());
+    let spare_bytes = MIN_LOG_LEVEL_BYTES.max(level_frame.length as usize / 4);
+    frames.resize((frames.len() + spare_bytes).next_multiple_of(PAGE_BYTES), 0);
+    pages.write_bytes(device, frames_page, &frames).await?;
 
-    let header = FileHeader { version: FORMAT_VERSION, nonce, directory: location };
+    let level_slot_bytes = (frames_offset + frames.len() as u64 - level_frame.offset) as u32;
+    let header = FileHeader {
+        version: FORMAT_VERSION,
+        nonce,
+        directory: directory_location,
+        level_slot_bytes,
+    };
     let mut header_frame = Vec::new();
-    header_checksummer.append_frame(&mut header_frame, 0, &header.encode_to_vec());
-    device.write_pages(&*handle, 0, PageBuffer::from_padded(&header_frame)).await?;
-    let file = CacheFile::new(handle, checksummer, &header, directory);
+    identity.header_checksummer.append_frame(&mut header_frame, 0, &header.encode_to_vec());
+    pages.write_bytes(device, 0, &header_frame).await?;
+    let file = CacheFile::new(pages, identity, &header, directory, Some(levels));
     let file = file.ok_or_else(|| io::Error::other("the old cache file's items are not sorted"))?;
     Ok(file.with_empty_log())
+}
+
+/// Returns `new_bodies` and the other intact metadata blocks of `old_file`, by their offsets.
+async fn collect_metadata(
+    device: &Device,
+    old_file: Option<&CacheFile>,
+    new_bodies: Vec<Bytes>,
+) -> io::Result<BTreeMap<u64, Bytes>> {
+    let add_offset = |body: Bytes| Some((parse_metadata(&body)?.0, body));
+    let mut bodies: BTreeMap<_, _> = new_bodies.into_iter().filter_map(add_offset).collect();
+    let Some(file) = old_file else { return Ok(bodies) };
+    for offset in file.list_metadata_offsets() {
+        if !bodies.contains_key(&offset)
+            && let Some(body) = file.find_metadata(device, offset, ReadClass::Maintenance).await?
+        {
+            bodies.insert(offset, body);
+        }
+    }
+    Ok(bodies)
 }

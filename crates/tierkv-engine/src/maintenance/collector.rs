@@ -121,6 +121,7 @@ impl Namespace {
         removed_logs: &[SegmentId],
     ) {
         self.engine.counters.replaced_table_objects.add(removed_tables.len() as u64);
+        self.engine.tree_context.disk_cache.retire_segments(self.id, &removed_tables);
         let mut object_keys = self.get_object_keys(&removed_tables, SegmentKind::Table);
         object_keys.extend(self.get_object_keys(removed_logs, SegmentKind::Log));
         let mut planner = self.collector.planner.lock();
@@ -157,20 +158,18 @@ impl Namespace {
         }
     }
 
-    async fn evict_retired_objects(&self) {
+    fn evict_retired_objects(&self) {
         let (context, planner) = (&self.engine.tree_context, &self.collector.planner);
         let new_ids = planner.lock().plan_evictions();
         if !new_ids.is_empty() {
             context.metadata_cache.remove_segments(self.id, &new_ids);
         }
-        let ids = planner.lock().get_unevicted_ids().to_vec();
-        if !ids.is_empty() && context.disk_cache.remove_segments(self.id, &ids).await.is_ok() {
-            planner.lock().record_evictions();
-        }
+        context.disk_cache.start_removal(self.id, planner.lock().get_unevicted_ids());
     }
 
-    /// Returns whether the SSD cache failed to remove a deleted object.
+    /// Returns whether the SSD cache has yet to remove a deleted object.
     pub(super) fn has_unevicted_objects(&self) -> bool {
+        self.evict_retired_objects();
         !self.collector.planner.lock().get_unevicted_ids().is_empty()
     }
 
@@ -187,7 +186,7 @@ impl Namespace {
     }
 
     async fn delete_retired_objects(&self, deleter: &Deleter) -> Result<(), EngineError> {
-        self.evict_retired_objects().await;
+        self.evict_retired_objects();
         let (sequence, grace) = (self.get_published().sequence, self.engine.get_gc_grace());
         let mut plan =
             self.collector.planner.lock().plan_deletions(sequence, grace, Instant::now());

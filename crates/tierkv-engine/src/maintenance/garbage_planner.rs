@@ -114,12 +114,9 @@ impl<T> GarbagePlanner<T> {
         ids
     }
 
-    pub(super) fn get_unevicted_ids(&self) -> &[SegmentId] {
-        &self.unevicted_ids
-    }
-
-    pub(super) fn record_evictions(&mut self) {
-        self.unevicted_ids.clear();
+    /// The caller removes those that the SSD cache has deleted.
+    pub(super) fn get_unevicted_ids(&mut self) -> &mut Vec<SegmentId> {
+        &mut self.unevicted_ids
     }
 
     /// `sequence` is that of the last published manifest.

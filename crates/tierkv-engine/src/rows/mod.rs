@@ -20,7 +20,6 @@ use tierkv_tree::{LogContent, Tree};
 use self::dirty::DirtyBatches;
 pub(crate) use self::dirty::UnflushedSize;
 use self::loader::Loader;
-pub(crate) use self::loader::read_from_tree;
 pub(crate) use self::view::{DirtyPage, Runs, Source};
 use crate::engine::Engine;
 use crate::error::{EngineError, ReadError};

@@ -21,7 +21,6 @@ use super::submit::{WriteRequest, Writer};
 use super::ticket::{Evaluation, Stage};
 use crate::error::{ReadError, TreeError, WriteError};
 use crate::namespace::Namespace;
-use crate::rows::read_from_tree;
 
 /// The memory of a waiting request and of its read, beyond `size_bytes`.
 const REQUEST_OVERHEAD_BYTES: usize = 2048;
@@ -169,7 +168,11 @@ impl Namespace {
         let (namespace, key, load_id) = (self.clone(), key.to_owned_key(), writer.next_load_id);
         let deadline = Instant::now() + self.engine.config.read_timeout;
         let task = self.engine.env.spawn(Placement::Current, async move {
-            let result = async { read_from_tree(&*tree?, key.view(), deadline).await }.await;
+            let load = async {
+                let record = tree?.load(key.view(), deadline).await?;
+                Ok(record.unwrap_or_else(|| Record::new_tombstone(key.view())))
+            };
+            let result = load.await;
             namespace.finish_load(&key, load_id, result);
         });
         LoadState::Loading { load_id, _task: task }

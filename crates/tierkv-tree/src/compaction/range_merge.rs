@@ -3,13 +3,13 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use tierkv_cache::SegmentHeat;
 use tierkv_format::{Position, Record, RecordKind, RecordRef, Retention, SegmentId, SegmentInfo};
 use tierkv_runtime::instrument::record_probe;
 
 use crate::damage::{DamagedRange, is_withdrawable};
 use crate::error::ReadError;
 use crate::merge::{DamagePolicy, Merger, Status};
+use crate::merged_heat::MergedHeat;
 use crate::reader::READ_AHEAD_COUNT;
 use crate::run::{Run, overlaps};
 use crate::source::Access;
@@ -75,8 +75,8 @@ impl RangeMerge<'_> {
             self.damage_policy,
         )
         .await?;
-        let mut heats: Vec<Option<(SegmentId, SegmentHeat)>> =
-            self.inputs.iter().map(|_| None).collect();
+        let input_ids = self.inputs.iter().map(|(run, _)| run.id).collect();
+        let mut heats = MergedHeat::new(source, input_ids, self.positions.clone());
         let mut has_discarded_keys = self.inputs.iter().any(|(_, is_cleared)| *is_cleared);
         while merger.advance().await? {
             let replacement = match merger.get_status() {
@@ -95,15 +95,7 @@ impl RangeMerge<'_> {
                 has_discarded_keys = true;
                 continue;
             }
-            // A key stays as hot as its hottest version.
-            let mut heat = 0;
-            for (index, id) in merger.list_versions() {
-                if heats[index].as_ref().is_none_or(|(heat_id, _)| *heat_id != id) {
-                    heats[index] =
-                        Some((id, source.context.disk_cache.get_heat(source.namespace, id).await));
-                }
-                heat = heat.max(heats[index].as_ref().map_or(0, |(_, heat)| heat.get(position)));
-            }
+            let heat = heats.get_heat(position, merger.list_versions()).await;
             writer.add(record, heat).await?;
         }
         let mut damage: Vec<DamagedRange> = merger.list_damage().cloned().collect();
@@ -128,7 +120,9 @@ impl RangeMerge<'_> {
             record_probe("tree.damage_recorded");
             tracing::error!(namespace = source.namespace, %error, "recording a damaged range");
         }
-        Ok(MergeOutput { segments: writer.finish().await?, damage, has_discarded_keys })
+        let segments = writer.finish().await?;
+        heats.replay_marks(&segments);
+        Ok(MergeOutput { segments, damage, has_discarded_keys })
     }
 
     /// G2. Within a damaged range, a tombstone is also the proof that its key is absent.

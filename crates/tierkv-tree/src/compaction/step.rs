@@ -116,6 +116,7 @@ async fn choose_last_position(
 ) -> Result<Position, ReadError> {
     let config = &source.context.config;
     let step_bytes = config.segment_bytes.saturating_mul(config.step_segment_count) as u64;
+    let step_bytes = step_bytes.min(source.get_max_duplicate_bytes());
     let mut segment_ends = Vec::new();
     for run in inputs {
         let mut byte_count = 0;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tierkv_cache::{MAX_HEAT, MemoryDisk};
+use tierkv_cache::{MAX_HEAT, MemoryDisk, UNREAD_HEAT};
 use tierkv_format::{Compression, Record};
 use tierkv_store::{Fault, FaultRule};
 use tierkv_tree::TreeConfig;
@@ -101,10 +101,10 @@ async fn rewritten_rows_keep_their_heat_and_their_old_versions_lose_it() {
     let new_id = harness.tree.list_segments().await.unwrap()[0].id;
     let heat = disk_cache.get_heat(NAMESPACE, new_id).await;
     let heats: Vec<_> = new_rows.iter().map(|row| heat.get(row.get_position())).collect();
-    assert_eq!(heats, [[MAX_HEAT; 100], [1; 100]].concat());
+    assert_eq!(heats, [[MAX_HEAT; 100], [UNREAD_HEAT; 100]].concat());
     for segment in old_segments {
         let heat = disk_cache.get_heat(NAMESPACE, segment.id).await;
-        assert!(heat.iter_rows().all(|(_, heat)| heat == 1));
+        assert!(heat.iter_rows().all(|(_, heat)| heat <= UNREAD_HEAT));
     }
 }
 

@@ -97,6 +97,7 @@ pub enum NetworkIo {
 #[derive(Clone, Copy, Debug, ValueEnum)]
 pub enum DiskIo {
     IoUring,
+    Aio,
     Pread,
 }
 

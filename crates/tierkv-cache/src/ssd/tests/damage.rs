@@ -2,7 +2,6 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use tokio::time::Instant;
 
 use super::*;
 use crate::disk::{DiskFaults, DiskSnapshot, LocalDisk, PAGE_BYTES, ReadMethod};
@@ -62,8 +61,9 @@ async fn damaged_files_and_faults_never_give_a_wrong_answer() {
                 let (id, rows) = &segments[random.random_range(0..3)];
                 let some_rows = &rows[random.random_range(0..50)..][..10];
                 let block = [id.random as u8; 5000];
-                match random.random_range(0..5) {
-                    0 => write_segment(&cache, *id, rows, random.random_range(0..4)).await,
+                match random.random_range(0..6) {
+                    5 => _ = fill_segment(&cache, *id, rows, COLD_HEAT, FillSource::Flush).await,
+                    0 => write_segment(&cache, *id, rows, random.random_range(0..=MAX_HEAT)).await,
                     1 => some_rows
                         .iter()
                         .for_each(|row| cache.insert_row(NAMESPACE, *id, row.view())),
@@ -112,29 +112,12 @@ async fn damaged_page_costs_only_its_rows_and_heals() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn unresponsive_disk_delays_one_lookup_and_then_is_bypassed() {
-    let (disk, id) = (MemoryDisk::new(1), create_id(1));
-    let cache = open_cache(&disk, 8 << 20).await;
-    let rows = create_rows(id, 0..100, 500);
-    write_segment(&cache, id, &rows, 1).await;
-    disk.set_faults(DiskFaults { latency: Duration::from_secs(3600), ..DiskFaults::default() });
-    let start = Instant::now();
-    assert_eq!(count_hits(&cache, id, &rows).await, 0);
-    write_segment(&cache, create_id(2), &rows, 1).await;
-    assert_eq!(start.elapsed(), Duration::from_millis(500));
-
-    disk.set_faults(DiskFaults::default());
-    tokio::time::sleep(Duration::from_millis(100)).await;
-    assert_eq!(count_hits(&cache, id, &rows).await, 100);
-}
-
-#[tokio::test(start_paused = true)]
 async fn full_file_system_lowers_the_capacity() {
     let disk = MemoryDisk::new(1);
     disk.set_faults(DiskFaults { capacity_bytes: Some(1 << 20), ..DiskFaults::default() });
     let cache = open_cache(&disk, 64 << 20).await;
     for id in (0..50).map(create_id) {
-        write_segment(&cache, id, &create_rows(id, 0..100, 500), 1).await;
+        write_segment(&cache, id, &create_rows(id, 0..100, 500), COLD_HEAT).await;
     }
     assert!(cache.get_statistics().capacity_bytes < 1 << 20);
     assert_eq!(

@@ -22,7 +22,7 @@ fn list_checksummed_ranges(
     let pages = (1..=page_count).map(|page| page * PAGE_BYTES..(page + 1) * PAGE_BYTES);
     ranges.extend(pages.map(|range| (range, checksummer)));
     let directory_end = header.directory.offset as usize + header.directory.length as usize;
-    for start in [(page_count + 1) * PAGE_BYTES, directory_end.next_multiple_of(PAGE_BYTES)] {
+    for start in [(page_count + 1) * PAGE_BYTES, directory_end + header.level_slot_bytes as usize] {
         ranges.extend(parse_frames(checksummer, start as u64, &file[start..]).map(|(frame, _)| {
             (frame.offset as usize..frame.offset as usize + frame.length as usize, checksummer)
         }));
@@ -43,8 +43,9 @@ async fn malformed_content_never_panics_and_the_file_stays_removable() {
     let (name, file) = disk.take_snapshot().pop_first().unwrap();
     let (_, segment) = cache.find_segment(NAMESPACE, id).unwrap();
     let page_count = segment.get_file().unwrap().index.get_page_count();
-    let ranges = list_checksummed_ranges(&file, segment.get_header_checksummer(), page_count);
-    assert_eq!(ranges.len(), 1 + page_count + 3 + 3);
+    let ranges =
+        list_checksummed_ranges(&file, segment.get_identity().header_checksummer, page_count);
+    assert_eq!(ranges.len(), 1 + page_count + 4 + 3);
     let positions: BTreeSet<_> = rows.iter().map(|row| row.get_position()).collect();
 
     let mut changed_count = 0;

@@ -38,6 +38,23 @@ async fn removal_wins_against_a_write_at_any_stage() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn removal_wins_against_a_buffered_file_at_any_stage() {
+    for delay_ms in 0..16 {
+        let (disk, id) = (MemoryDisk::new(1), create_id(1));
+        disk.set_faults(DiskFaults { latency: Duration::from_millis(1), ..DiskFaults::default() });
+        let cache = open_cache(&disk, 64 << 20).await;
+        let rows = create_rows(id, 0..600, 1000);
+        assert!(fill_segment(&cache, id, &rows, COLD_HEAT, FillSource::Flush).await);
+        tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+        cache.remove_segments(NAMESPACE, &[id]).await.unwrap();
+        assert!(!contains_segment(&disk, id));
+        assert_eq!(count_hits(&cache, id, &rows).await, 0);
+        cache.flush().await;
+        assert_eq!((disk.get_used_bytes(), cache.get_statistics().pending_bytes), (0, 0));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn retain_deletes_unopened_files_and_admits_only_live_or_owned_segments() {
     let disk = MemoryDisk::new(1);
     let [dead, live, late] = [1, 2, 3].map(create_id);

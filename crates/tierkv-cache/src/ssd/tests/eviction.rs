@@ -1,3 +1,4 @@
+use futures::FutureExt;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -5,12 +6,20 @@ use super::*;
 
 const CAPACITY_BYTES: u64 = 2 << 20;
 
+/// Omits the temporary file of a rewrite that is in progress.
+fn count_file_bytes(disk: &MemoryDisk) -> u64 {
+    let files = disk.list_files().now_or_never().unwrap().unwrap();
+    files.iter().filter(|(name, _)| name.ends_with(".rows")).map(|(_, length)| length).sum()
+}
+
 /// Writes five times the capacity of new rows, as a backfill does.
 async fn run_backfill(cache: &DiskCache, disk: &MemoryDisk) {
     for id in (1000..1100).map(create_id) {
-        write_segment(cache, id, &create_rows(id, 0..200, 500), 1).await;
+        fill_segment(cache, id, &create_rows(id, 0..200, 500), UNREAD_HEAT, FillSource::Flush)
+            .await;
+        cache.flush().await;
         cache.remove_segments(NAMESPACE, &[create_id(id.random - 40)]).await.unwrap();
-        assert!(disk.get_used_bytes() <= CAPACITY_BYTES);
+        assert!(count_file_bytes(disk) <= CAPACITY_BYTES);
     }
 }
 
@@ -33,8 +42,8 @@ async fn cache_stays_bounded_and_follows_a_moving_hot_set() {
             }
             if step % 100 == 0 {
                 cache.flush().await;
-                assert!(disk.get_used_bytes() <= CAPACITY_BYTES);
-                assert_eq!(cache.get_statistics().used_bytes as u64, disk.get_used_bytes());
+                assert!(count_file_bytes(&disk) <= CAPACITY_BYTES);
+                assert_eq!(cache.get_statistics().used_bytes as u64, count_file_bytes(&disk));
             }
         }
         assert!(late_hot_miss_count < 200, "{late_hot_miss_count} of 8750 hot reads missed");
@@ -78,28 +87,75 @@ async fn compaction_output_inherits_the_cached_rows() {
     let [input, output] = [1, 2].map(create_id);
     let rows = create_rows(input, 0..8000, 500);
     rows[..1000].iter().for_each(|row| cache.insert_row(NAMESPACE, input, row.view()));
+    cache.flush().await;
     let heat = cache.get_heat(NAMESPACE, input).await;
     let output_rows = rows.iter().map(|row| (row.view(), heat.get(row.get_position())));
     cache.write_extract(NAMESPACE, output, output_rows).await;
     assert_eq!(count_hits(&cache, output, &rows[..1000]).await, 1000);
-    assert_eq!(count_hits(&cache, output, &rows[1000..]).await, 0);
+    // The other rows take only free space.
+    assert!(count_hits(&cache, output, &rows[1000..]).await < 3000);
+    assert_eq!(cache.get_statistics().evicted_bytes_total, 0);
 }
 
 #[tokio::test(start_paused = true)]
-async fn standby_data_shrinks_to_its_share_and_no_further() {
+async fn standby_rows_survive_a_backfill_and_yield_to_rows_that_are_read() {
     const STANDBY: NamespaceId = 9;
     let disk = MemoryDisk::new(1);
     let cache = open_cache(&disk, CAPACITY_BYTES).await;
+    let get_standby_percent = || cache.get_statistics().standby_bytes as u64 * 100 / CAPACITY_BYTES;
     cache.set_owned_epoch(STANDBY, None);
-    for id in (0..30).map(create_id) {
+    for id in (0..12).map(create_id) {
         let rows = create_rows(id, 0..200, 500);
-        cache.write_extract(STANDBY, id, rows.iter().map(|row| (row.view(), 3))).await;
+        cache.write_extract(STANDBY, id, rows.iter().map(|row| (row.view(), MAX_HEAT))).await;
     }
-    assert!(cache.get_statistics().standby_bytes as u64 > CAPACITY_BYTES * 8 / 10);
-    assert!(cache.get_warmup_bytes(STANDBY) < 120_000);
+    let initial_percent = get_standby_percent();
+    assert!(initial_percent > 60, "{initial_percent}");
     run_backfill(&cache, &disk).await;
-    let standby_percent = cache.get_statistics().standby_bytes as u64 * 100 / CAPACITY_BYTES;
-    assert!((4..=10).contains(&standby_percent), "standby data has {standby_percent}%");
+    assert_eq!(get_standby_percent(), initial_percent);
+
+    let segments =
+        Vec::from_iter((100..114).map(create_id).map(|id| (id, create_rows(id, 0..200, 500))));
+    for (id, rows) in &segments {
+        write_segment(&cache, *id, rows, COLD_HEAT).await;
+    }
+    for (id, rows) in &segments {
+        assert_eq!(count_hits(&cache, *id, rows).await, rows.len());
+    }
+    assert!((5..25).contains(&get_standby_percent()), "{}", get_standby_percent());
+    assert_eq!(cache.get_warmup_bytes(STANDBY), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn eviction_examines_a_bounded_number_of_files() {
+    const FILE_COUNT: u64 = 3000;
+    let cache = open_cache(&MemoryDisk::new(1), FILE_COUNT * (16 << 10)).await;
+    let write_segments = async |ids: Range<u64>| {
+        for id in ids.map(create_id) {
+            write_segment(&cache, id, &create_rows(id, 0..2, 4000), UNREAD_HEAT).await;
+        }
+        cache.get_statistics()
+    };
+    let initial = write_segments(0..FILE_COUNT).await;
+    let last = write_segments(FILE_COUNT..FILE_COUNT + 100).await;
+    assert!(last.files > 2900 && last.evicted_bytes_total > 100 * 8000, "{last:?}");
+    assert!(last.examined_files_total - initial.examined_files_total < 100 * 400, "{last:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn replaced_files_displace_no_row_while_they_wait_for_their_removal() {
+    let disk = MemoryDisk::new(1);
+    let cache = open_cache(&disk, CAPACITY_BYTES).await;
+    let create_segment = |number| (create_id(number), create_rows(create_id(number), 0..200, 500));
+    // Each segment replaces the fourteenth before it, and fourteen take 80% of the cache.
+    for (id, rows) in (14..60).map(create_segment) {
+        fill_segment(&cache, id, &rows, COLD_HEAT, FillSource::Compaction).await;
+        cache.retire_segments(NAMESPACE, &[create_id(id.random - 14)]);
+        cache.flush().await;
+        assert!(count_file_bytes(&disk) <= CAPACITY_BYTES);
+    }
+    for (id, rows) in (46..60).map(create_segment) {
+        assert_eq!(count_hits(&cache, id, &rows).await, rows.len());
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -115,7 +171,7 @@ async fn metadata_outlives_rows_until_nothing_else_is_left() {
     for id in (100..200).map(create_id) {
         cache.insert_metadata(NAMESPACE, id, 0, &[0; 50_000]);
         cache.flush().await;
-        assert!(disk.get_used_bytes() <= CAPACITY_BYTES);
+        assert!(count_file_bytes(&disk) <= CAPACITY_BYTES);
     }
     assert_eq!(cache.get_statistics().dropped_inserts_total, 0);
 }

@@ -86,15 +86,15 @@ async fn heat_counts_reads_and_survives_serialization() {
     let (disk, id) = (MemoryDisk::new(1), create_id(1));
     let cache = open_cache(&disk, 64 << 20).await;
     let rows = create_rows(id, 0..5000, 20);
-    write_segment(&cache, id, &rows, 1).await;
+    write_segment(&cache, id, &rows, COLD_HEAT).await;
     for row_count in [1000, 100, 10, 10] {
         count_hits(&cache, id, &rows[..row_count]).await;
     }
     let initial_bytes = cache.get_statistics().read_bytes_total;
     let heat = cache.get_heat(NAMESPACE, id).await;
     assert!(cache.get_statistics().read_bytes_total - initial_bytes <= 5000 * 10);
-    assert_eq!([5, 50, 500, 4000].map(|index| heat.get(rows[index].get_position())), [4, 3, 2, 1]);
-    assert_eq!(heat.iter_rows().filter(|(_, heat)| *heat >= 3).count(), 100);
+    assert_eq!([5, 50, 500, 4000].map(|index| heat.get(rows[index].get_position())), [7, 6, 5, 4]);
+    assert_eq!(heat.iter_rows().filter(|(_, heat)| *heat >= 6).count(), 100);
 
     let bytes = heat.to_bytes();
     assert!(bytes.len() < 5000 * 9 / 4, "{} bytes", bytes.len());

@@ -2,8 +2,10 @@ mod damage;
 mod decoders;
 mod erasure;
 mod eviction;
+mod levels;
 mod lookups;
 mod overload;
+mod slow_disk;
 
 use std::ops::Range;
 
@@ -48,6 +50,17 @@ async fn open_cache(disk: &Arc<MemoryDisk>, capacity_bytes: u64) -> Arc<DiskCach
 
 async fn write_segment(cache: &DiskCache, id: SegmentId, rows: &[Record], heat: u8) {
     cache.write_extract(NAMESPACE, id, rows.iter().map(|row| (row.view(), heat))).await;
+}
+
+async fn fill_segment(
+    cache: &DiskCache,
+    id: SegmentId,
+    rows: &[Record],
+    heat: u8,
+    source: FillSource,
+) -> bool {
+    let Some(fill) = cache.start_fill(NAMESPACE, id) else { return false };
+    fill.write_rows(rows.iter().map(|row| (row.view(), heat)), source).await
 }
 
 /// Looks up rows that the segment has, checks every answer, and returns the number of hits.

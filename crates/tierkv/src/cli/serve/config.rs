@@ -171,6 +171,7 @@ impl ServeOptions {
         node.server.settings = settings;
         let read_method = match self.disk_io {
             DiskIo::IoUring => ReadMethod::IoUring,
+            DiskIo::Aio => ReadMethod::Aio,
             DiskIo::Pread => ReadMethod::Pread,
         };
         Ok(ServeConfig { node, network, peer_listen, budget, read_method })

@@ -1,0 +1,174 @@
+//! Buffers single rows and metadata blocks, appends them to the files' logs, and merges long logs.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use tierkv_runtime::MemoryPool;
+use tierkv_runtime::instrument::record_probe;
+use tokio::sync::Notify;
+
+use super::device::ReadClass;
+use super::eviction::Evictor;
+use super::file::MAX_LOG_BYTES;
+use super::item::Item;
+use super::log::LogIndex;
+use super::rewrite::Changes;
+use super::segment::{PendingKey, Segment, SegmentKey};
+use super::storage::Storage;
+use super::victims::VictimFinder;
+
+const MAX_PENDING_BYTES: usize = 32 << 20;
+/// The heap memory of a buffered insert beyond its bytes.
+const PENDING_OVERHEAD_BYTES: usize = 128;
+/// Lets inserts into one segment share a page write.
+const APPEND_DELAY: Duration = Duration::from_millis(100);
+const CONCURRENT_APPEND_COUNT: usize = 8;
+/// A log entry takes 16 bytes of RAM, so this allows 1 GB for 2 TB.
+const CAPACITY_BYTES_PER_LOG_ENTRY: usize = 32 << 10;
+const MIN_LOG_ENTRY_LIMIT: usize = 1024;
+/// A log is read whole after a restart, so it is merged at this size or a quarter of its extract's.
+const MIN_LOG_BYTE_LIMIT: usize = 1 << 20;
+
+pub(super) struct Appender {
+    storage: Arc<Storage>,
+    evictor: Arc<Evictor>,
+    memory: MemoryPool,
+    segments_with_pending: Mutex<BTreeMap<SegmentKey, Arc<Segment>>>,
+    work_added: Notify,
+    /// Finds logs to merge. Its lock serializes flushes.
+    log_finder: tokio::sync::Mutex<VictimFinder>,
+}
+
+impl Appender {
+    pub fn new(storage: Arc<Storage>, evictor: Arc<Evictor>) -> Self {
+        let memory =
+            MemoryPool::new(MAX_PENDING_BYTES.min(storage.device.get_capacity_bytes() / 2));
+        let (segments_with_pending, work_added, log_finder) = Default::default();
+        Self { storage, evictor, memory, segments_with_pending, work_added, log_finder }
+    }
+
+    pub fn get_pending_bytes(&self) -> usize {
+        self.memory.get_used_bytes()
+    }
+
+    pub async fn run(self: Arc<Self>) {
+        loop {
+            self.work_added.notified().await;
+            tokio::time::sleep(APPEND_DELAY).await;
+            self.flush().await;
+        }
+    }
+
+    /// Buffers a frame body, or drops it if the buffer is full.
+    pub fn insert(&self, key: SegmentKey, pending_key: PendingKey, body: Vec<u8>, level: u8) {
+        let memory = self.memory.try_reserve(body.len() + PENDING_OVERHEAD_BYTES);
+        let Some((memory, segment)) = memory.zip(self.storage.catalog.admit_segment(key)) else {
+            return self.storage.device.counts.dropped_inserts.add(1);
+        };
+        segment.add_pending(pending_key, body.into(), level, memory);
+        self.queue_segment(segment);
+    }
+
+    fn queue_segment(&self, segment: Arc<Segment>) {
+        self.segments_with_pending.lock().insert(segment.key, segment);
+        self.work_added.notify_one();
+    }
+
+    /// Writes the buffered inserts, and then enforces the limits of space and index memory.
+    pub async fn flush(&self) {
+        let mut log_finder = self.log_finder.lock().await;
+        let space = self.evictor.reserve_space(self.memory.get_used_bytes()).await;
+        let space_error = space.as_ref().err().map(io::Error::kind);
+        let segments = std::mem::take(&mut *self.segments_with_pending.lock());
+        stream::iter(segments.into_values())
+            .for_each_concurrent(CONCURRENT_APPEND_COUNT, |segment| {
+                self.flush_segment(segment, space_error)
+            })
+            .await;
+        drop(space);
+        // The device has counted and logged any error.
+        let _ = self.limit_log_entries(&mut log_finder).await;
+        let _ = self.evictor.reserve_space(0).await;
+    }
+
+    async fn flush_segment(&self, segment: Arc<Segment>, space_error: Option<io::ErrorKind>) {
+        let device = &self.storage.device;
+        if !segment.is_written() || device.read_queue.is_bypassed() {
+            return self.queue_segment(segment);
+        }
+        let pending = segment.list_pending();
+        let result = match space_error {
+            Some(kind) => Err(kind.into()),
+            None => self.append_to_log(&segment, &pending).await,
+        };
+        if result.is_err() {
+            device.counts.dropped_inserts.add(pending.len());
+        }
+        segment.remove_pending(&pending);
+    }
+
+    async fn append_to_log(
+        &self,
+        segment: &Segment,
+        pending: &[(PendingKey, Bytes)],
+    ) -> io::Result<()> {
+        let (storage, device) = (&self.storage, &self.storage.device);
+        let Some(guard) = segment.lock_for_write().await.filter(|_| !pending.is_empty()) else {
+            return Ok(());
+        };
+        let mut pending = pending.to_vec();
+        if segment.load_file(device, ReadClass::Maintenance).await?.is_none() {
+            let metadata =
+                pending.extract_if(.., |(key, _)| matches!(key, PendingKey::Metadata(_)));
+            let changes = Changes {
+                new_metadata: metadata.map(|(_, body)| body).collect(),
+                ..Changes::default()
+            };
+            storage.rewrite_file(segment, &guard, changes).await?;
+        }
+        let Some(file) = segment.get_file() else { return Ok(()) };
+        let log = file.load_log(device, ReadClass::Maintenance).await?;
+        // Concurrent misses of one row insert it more than once.
+        pending.retain(|(_, body)| {
+            Item::parse(body).is_none_or(|(item, _)| !log.lock().has_similar_item(item))
+        });
+        if pending.is_empty() || file.measure_log(LogIndex::get_byte_count) > MAX_LOG_BYTES / 2 {
+            return Ok(());
+        }
+        let (keys, bodies): (Vec<_>, Vec<_>) = pending.into_iter().unzip();
+        file.append_frames(device, &bodies, |index| segment.get_pending_level(keys[index])).await?;
+        segment.update_charge();
+        let byte_limit =
+            (file.get_extract_bytes() / 4).clamp(MIN_LOG_BYTE_LIMIT, MAX_LOG_BYTES / 4);
+        if file.measure_log(LogIndex::get_byte_count) > byte_limit {
+            storage.rewrite_file(segment, &guard, Changes::default()).await?;
+        }
+        Ok(())
+    }
+
+    /// Merges logs into their extracts, cheapest per entry first, until their indexes fit in RAM.
+    async fn limit_log_entries(&self, finder: &mut VictimFinder) -> io::Result<()> {
+        let storage = &self.storage;
+        let count_entries =
+            |segment: &Segment| segment.get_file().map_or(0, |file| file.get_log_entry_count());
+        while let usage = storage.get_usage()
+            && usage.log_entry_count
+                > (usage.capacity_bytes / CAPACITY_BYTES_PER_LOG_ENTRY).max(MIN_LOG_ENTRY_LIMIT)
+        {
+            let average_count = usage.log_entry_count as f64 / usage.get_live_bytes().max(1) as f64;
+            let victims =
+                finder.find_victims(&storage.catalog, None, average_count, count_entries).await;
+            let Some(victim) = victims.first() else { break };
+            record_probe("cache.log_merged");
+            if let Some(guard) = victim.segment.lock_for_write().await {
+                storage.rewrite_file(&victim.segment, &guard, Changes::default()).await?;
+            }
+        }
+        Ok(())
+    }
+}

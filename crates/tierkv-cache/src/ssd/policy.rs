@@ -1,0 +1,189 @@
+//! What to admit, age and evict, decided from the totals alone. See `journal/ssd-cache.md`.
+//!
+//! Dead and unused rows are garbage. It is dropped first, and that ages nothing. Only newly read rows
+//! age the rows that were read, so updates and backfills cannot displace them.
+
+use super::level::{
+    Aging, COLD_HEAT, DEAD_HEAT, LEVEL_COUNT, LevelSet, MAX_HEAT, UNREAD_HEAT, UNUSED_HEAT,
+};
+use super::usage::{DiskUsage, SpaceUsage};
+
+// All limits are in thousandths of the capacity.
+
+/// Eviction keeps this much free.
+const FREE_PERMILLE: usize = 10;
+/// Less garbage is not dropped by itself. At this share, each byte freed rewrites about 16.
+const MIN_GARBAGE_PERMILLE: usize = 30;
+/// With less garbage and fewer cold rows than this, eviction must age the other rows.
+const MIN_EVICTABLE_PERMILLE: usize = 20;
+/// This many dead rows are dropped without the unused rows beside them.
+const MIN_DEAD_PERMILLE: usize = 150;
+/// The least size of a generation of unread rows.
+const MIN_GENERATION_PERMILLE: usize = 15;
+/// Generations grow only as far as this much garbage remains, which keeps rewrites cheap.
+const SPARE_GARBAGE_PERMILLE: usize = 120;
+/// The newly read rows between two agings of read rows.
+const AGING_INTERVAL_PERMILLE: usize = 15;
+/// Read rows do not age while this many are cold, so that rows read once displace only each other.
+const MAX_COLD_PERMILLE: usize = 80;
+/// Standby rows yield before they and the retained rows of the owned namespaces exceed this.
+const MAX_RETAINED_PERMILLE: usize = 900;
+/// A standby keeps this much metadata even in a full cache.
+const STANDBY_METADATA_PERMILLE: usize = 40;
+/// Unused rows are admitted until the cache is this full, or this full apart from dead rows.
+const UNUSED_LIMIT_PERMILLE: usize = 950;
+const LIVE_UNUSED_LIMIT_PERMILLE: usize = 800;
+/// One write takes at most this much.
+const MAX_WRITE_PERMILLE: usize = 500;
+/// A rewrite of a standby's file drops at least this fraction of it, on average.
+const STANDBY_EVICTION_DIVISOR: usize = 8;
+
+/// What eviction drops.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Target {
+    pub is_standby: bool,
+    /// `None` for whole files, with their metadata.
+    pub levels: Option<LevelSet>,
+}
+
+impl SpaceUsage {
+    pub(super) fn count_bytes(&self, levels: LevelSet) -> usize {
+        levels.sum_bytes(&self.level_bytes)
+    }
+
+    pub fn get_garbage_bytes(&self) -> usize {
+        self.count_bytes(LevelSet::GARBAGE)
+    }
+
+    /// Returns the bytes of the rows that were read, with all metadata and overhead.
+    pub fn get_retained_bytes(&self) -> usize {
+        self.file_bytes.saturating_sub(self.count_bytes(LevelSet::up_to(UNREAD_HEAT)))
+    }
+}
+
+impl DiskUsage {
+    fn get_share(&self, permille: usize) -> usize {
+        (self.capacity_bytes as u128 * permille as u128 / 1000) as usize
+    }
+
+    /// Returns the size down to which background eviction shrinks the cache.
+    pub(super) fn get_eviction_limit(&self) -> usize {
+        self.capacity_bytes - self.get_share(FREE_PERMILLE)
+    }
+
+    /// Returns the space that is free, or holds garbage or unread rows of owned namespaces.
+    fn get_spare_bytes(&self) -> usize {
+        let standby_bytes =
+            self.standby.file_bytes.saturating_sub(self.standby.get_garbage_bytes());
+        self.get_eviction_limit().saturating_sub(self.owned.get_retained_bytes() + standby_bytes)
+    }
+
+    /// Returns the room for unused rows.
+    pub fn get_free_bytes(&self) -> usize {
+        let dead_bytes = self.owned.count_bytes(LevelSet::DEAD);
+        let limit_bytes = (self.get_share(LIVE_UNUSED_LIMIT_PERMILLE) + dead_bytes)
+            .max(self.get_share(UNUSED_LIMIT_PERMILLE));
+        limit_bytes.saturating_sub(self.get_live_bytes())
+    }
+
+    fn get_standby_limit(&self) -> usize {
+        let unread_bytes = self
+            .owned
+            .count_bytes(LevelSet::UNREAD)
+            .min(self.get_share(2 * MIN_GENERATION_PERMILLE));
+        (self.get_share(MAX_RETAINED_PERMILLE))
+            .saturating_sub(self.owned.get_retained_bytes() + unread_bytes)
+    }
+
+    /// Returns the room for hot rows that displace no row that the owner has read.
+    pub fn get_warmup_bytes(&self, is_standby: bool) -> usize {
+        let standby_bytes =
+            self.standby.file_bytes.saturating_sub(self.standby.get_garbage_bytes());
+        self.get_standby_limit().saturating_sub(if is_standby { standby_bytes } else { 0 })
+    }
+
+    /// Returns how many of the `offered_bytes` of each level a write may add. `buffered_bytes` of
+    /// earlier writes are not on the disk yet.
+    pub(super) fn choose_admitted_bytes(
+        &self,
+        offered_bytes: [usize; LEVEL_COUNT],
+        is_standby: bool,
+        buffered_bytes: usize,
+    ) -> [usize; LEVEL_COUNT] {
+        let max_bytes = if is_standby { self.get_warmup_bytes(true) } else { usize::MAX };
+        let free_bytes = self.get_free_bytes().saturating_sub(buffered_bytes).min(max_bytes);
+        if offered_bytes.iter().sum::<usize>() <= free_bytes {
+            return offered_bytes;
+        }
+        let unread_limit = (self.get_spare_bytes() / 2).max(self.get_share(MIN_GARBAGE_PERMILLE));
+        let (mut admitted_bytes, mut total_bytes) = ([0; LEVEL_COUNT], 0);
+        for level in (DEAD_HEAT + 1..=MAX_HEAT).rev() {
+            let limit_bytes = match level {
+                UNUSED_HEAT => 0,
+                COLD_HEAT.. => self.get_share(MAX_WRITE_PERMILLE),
+                _ => unread_limit,
+            };
+            let remaining_bytes =
+                limit_bytes.clamp(free_bytes, max_bytes).saturating_sub(total_bytes);
+            admitted_bytes[usize::from(level)] =
+                remaining_bytes.min(offered_bytes[usize::from(level)]);
+            total_bytes += admitted_bytes[usize::from(level)];
+        }
+        admitted_bytes
+    }
+
+    /// Returns the aging that is due.
+    pub(super) fn choose_aging(&self) -> Option<Aging> {
+        let get_bytes = |level: u8| self.owned.level_bytes[usize::from(level)];
+        let unread_limit = (self.get_spare_bytes())
+            .saturating_sub(self.get_share(SPARE_GARBAGE_PERMILLE) + self.reserved_bytes)
+            .max(self.get_share(2 * MIN_GENERATION_PERMILLE));
+        if get_bytes(UNREAD_HEAT) > unread_limit / 2
+            || self.owned.count_bytes(LevelSet::UNREAD)
+                > unread_limit + self.get_share(MIN_GENERATION_PERMILLE)
+        {
+            return Some(Aging::UnreadRows);
+        }
+        let is_due = self.newly_read_bytes > self.get_share(AGING_INTERVAL_PERMILLE)
+            && get_bytes(COLD_HEAT) < self.get_share(MAX_COLD_PERMILLE);
+        is_due.then_some(Aging::ReadRows)
+    }
+
+    /// Returns the aging that makes more rows evictable when no target has any.
+    pub(super) fn choose_forced_aging(&self) -> Option<Aging> {
+        let agings = [(LevelSet::UNREAD, Aging::UnreadRows), (LevelSet::READ, Aging::ReadRows)];
+        agings
+            .into_iter()
+            .find(|(levels, _)| self.owned.count_bytes(*levels) > 0)
+            .map(|(_, aging)| aging)
+    }
+
+    /// Returns what is worth dropping, the least valuable first.
+    pub(super) fn list_targets(&self) -> Vec<Target> {
+        let mut targets = Vec::from_iter(self.choose_standby_target());
+        let min_evictable_permille =
+            self.choose_forced_aging().map_or(0, |_| MIN_EVICTABLE_PERMILLE);
+        for (levels, min_permille) in [
+            (LevelSet::DEAD, MIN_DEAD_PERMILLE),
+            (LevelSet::GARBAGE, MIN_GARBAGE_PERMILLE),
+            (LevelSet::GARBAGE_AND_COLD, min_evictable_permille),
+        ] {
+            if self.owned.count_bytes(levels) > self.get_share(min_permille) {
+                targets.push(Target { is_standby: false, levels: Some(levels) });
+            }
+        }
+        targets
+    }
+
+    fn choose_standby_target(&self) -> Option<Target> {
+        let standby = &self.standby;
+        let is_excessive = standby.file_bytes > self.get_standby_limit();
+        let max_level = if is_excessive { MAX_HEAT } else { UNUSED_HEAT };
+        let levels = (UNUSED_HEAT..=max_level).map(LevelSet::up_to).find(|levels| {
+            standby.count_bytes(*levels) > standby.file_bytes / STANDBY_EVICTION_DIVISOR
+        });
+        let has_excess_metadata =
+            is_excessive && standby.file_bytes > self.get_share(STANDBY_METADATA_PERMILLE);
+        (levels.is_some() || has_excess_metadata).then_some(Target { is_standby: true, levels })
+    }
+}

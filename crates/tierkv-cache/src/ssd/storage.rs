@@ -1,0 +1,226 @@
+//! The cache's files as a whole: opening them after a restart, replacing them, and saving their levels.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tierkv_runtime::{Env, yield_if_due};
+use tokio::sync::OnceCell;
+use tokio::time::sleep;
+
+use super::catalog::Catalog;
+use super::device::{Device, ReadClass};
+use super::file::{CacheFile, split_into_chunks};
+use super::pages::Pages;
+use super::rewrite::{Changes, write_file};
+use super::segment::{FILE_SUFFIX, Segment, TEMPORARY_SUFFIX, WriteGuard};
+use super::usage::{DiskUsage, Totals};
+use crate::directory::CacheDirectory;
+use crate::disk::PAGE_BYTES;
+use crate::ram::RowCache;
+
+/// Leaves the disk to the first lookups after a restart. It is also the delay before a retry.
+const OPEN_DELAY: Duration = Duration::from_secs(1);
+const CONCURRENT_FILE_COUNT: usize = 16;
+const BATCH_FILE_COUNT: usize = 1024;
+const SAVE_INTERVAL: Duration = Duration::from_secs(30);
+
+pub(super) struct Storage {
+    pub env: Env,
+    pub device: Device,
+    pub catalog: Catalog,
+    pub totals: Arc<Totals>,
+    pub row_cache: Option<Arc<RowCache>>,
+    all_files_open: OnceCell<()>,
+}
+
+impl Storage {
+    pub fn new(
+        env: Env,
+        directory: Arc<CacheDirectory>,
+        capacity_bytes: usize,
+        origin: u64,
+        row_cache: Option<Arc<RowCache>>,
+    ) -> Self {
+        let totals = Arc::<Totals>::default();
+        Self {
+            catalog: Catalog::new(origin, totals.clone(), directory.is_usable()),
+            device: Device::new(env.clone(), directory, capacity_bytes, totals.clone()),
+            env,
+            totals,
+            row_cache,
+            all_files_open: OnceCell::new(),
+        }
+    }
+
+    pub fn get_usage(&self) -> DiskUsage {
+        self.totals.get_usage(self.device.get_capacity_bytes())
+    }
+
+    pub async fn list_directory(&self) -> io::Result<()> {
+        self.catalog.list_directory(&self.device).await
+    }
+
+    /// Opens the files of earlier processes, and then saves changed levels periodically.
+    pub async fn run(self: Arc<Self>) {
+        while !self.are_all_files_open() {
+            sleep(OPEN_DELAY).await;
+            // The device has counted and logged any error.
+            let _ = self.open_all_files().await;
+        }
+        loop {
+            sleep(SAVE_INTERVAL).await;
+            for key in self.totals.take_unsaved_segments() {
+                if let Some(segment) = self.catalog.find_segment(key)
+                    && self.save_levels(segment).await.is_err()
+                {
+                    self.totals.record_unsaved_levels(key);
+                }
+                yield_if_due(0).await;
+            }
+        }
+    }
+
+    pub fn are_all_files_open(&self) -> bool {
+        self.all_files_open.initialized()
+    }
+
+    /// Completes the totals by level, which eviction needs. It visits the files once per process.
+    pub async fn open_all_files(&self) -> io::Result<()> {
+        let open = || async {
+            self.list_directory().await?;
+            self.visit_segments(|segment| self.open_file(segment)).await
+        };
+        self.all_files_open.get_or_try_init(open).await.copied()
+    }
+
+    pub async fn save_all_levels(&self) -> io::Result<()> {
+        self.visit_segments(|segment| async {
+            let has_changes =
+                segment.get_file().is_some_and(|file| file.levels.has_unsaved_levels());
+            if has_changes && segment.is_written() {
+                self.save_levels(segment).await
+            } else {
+                Ok(())
+            }
+        })
+        .await
+    }
+
+    async fn visit_segments<F: Future<Output = io::Result<()>>>(
+        &self,
+        visit: impl Fn(Arc<Segment>) -> F,
+    ) -> io::Result<()> {
+        let mut last_key = None;
+        loop {
+            let segments = self.catalog.list_segments_after(last_key, BATCH_FILE_COUNT, None);
+            let Some(last) = segments.last() else { return Ok(()) };
+            last_key = Some(last.key);
+            let visits: Vec<F> = segments.into_iter().map(&visit).collect();
+            stream::iter(visits)
+                .buffer_unordered(CONCURRENT_FILE_COUNT)
+                .try_collect::<()>()
+                .await?;
+            yield_if_due(BATCH_FILE_COUNT * size_of::<Segment>()).await;
+        }
+    }
+
+    /// Deletes a file that is damaged or fails twice.
+    async fn open_file(&self, segment: Arc<Segment>) -> io::Result<()> {
+        let device = &self.device;
+        let load = || async {
+            let file = segment.load_file(device, ReadClass::Maintenance).await?;
+            let Some(file) = file else { return Ok(segment.get_evictable_bytes() == 0) };
+            file.load_log(device, ReadClass::Maintenance).await?;
+            segment.update_charge();
+            io::Result::Ok(true)
+        };
+        if load().await.unwrap_or(false) {
+            return Ok(());
+        }
+        let Some(guard) = segment.lock_for_write().await else { return Ok(()) };
+        match load().await {
+            Ok(true) => Ok(()),
+            Err(error) if error.kind() == io::ErrorKind::TimedOut => Err(error),
+            _ => segment.delete_file(&guard, device).await,
+        }
+    }
+
+    async fn save_levels(&self, segment: Arc<Segment>) -> io::Result<()> {
+        if !segment.is_written() {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
+        let Some(_guard) = segment.lock_for_write().await else { return Ok(()) };
+        let Some(file) = segment.get_file() else { return Ok(()) };
+        file.save_levels(&self.device).await
+    }
+
+    /// Replaces the segment's file atomically. On an error, the old file stays.
+    pub async fn rewrite_file(
+        &self,
+        segment: &Segment,
+        guard: &WriteGuard<'_>,
+        changes: Changes<'_>,
+    ) -> io::Result<()> {
+        let old_file = segment.load_file(&self.device, ReadClass::Maintenance).await?;
+        let _levels_guard = segment.lock_levels().await;
+        let write = |pages| async {
+            write_file(self, pages, segment.get_identity(), old_file.as_deref(), changes)
+                .await
+                .map(Arc::new)
+        };
+        Box::pin(self.create_file(segment, guard, write)).await
+    }
+
+    /// Copies `file`, whose pages are in RAM, to the disk.
+    pub async fn write_buffered_file(
+        &self,
+        segment: &Segment,
+        guard: &WriteGuard<'_>,
+        file: Arc<CacheFile>,
+    ) -> io::Result<()> {
+        let write = |pages: Pages| async move {
+            for chunk in split_into_chunks(0..file.get_file_bytes() / PAGE_BYTES) {
+                let (device, first_page) = (&self.device, chunk.start as u64);
+                let read =
+                    file.get_pages().read(device, first_page, chunk.len(), ReadClass::Maintenance);
+                pages.write(device, first_page, read.await?).await?;
+            }
+            Ok(file)
+        };
+        self.create_file(segment, guard, write).await
+    }
+
+    /// Lets `write` fill a temporary file, and makes the result the segment's file.
+    async fn create_file<F: Future<Output = io::Result<Arc<CacheFile>>>>(
+        &self,
+        segment: &Segment,
+        guard: &WriteGuard<'_>,
+        write: impl FnOnce(Pages) -> F,
+    ) -> io::Result<()> {
+        let (device, disk) = (&self.device, self.device.get_disk());
+        let temporary_name = segment.get_file_name(TEMPORARY_SUFFIX);
+        let create = async {
+            let file =
+                write(Pages::Disk(device.run(disk.create_file(&temporary_name)).await?)).await?;
+            let name = segment.get_file_name(FILE_SUFFIX);
+            device.run(disk.rename_file(&temporary_name, &name)).await?;
+            match device.run(disk.open_file(&name)).await {
+                Ok(handle) => {
+                    file.set_pages(Pages::Disk(handle));
+                    segment.install_file(guard, file);
+                }
+                Err(_) => segment.close_file(guard, file.get_file_bytes()),
+            }
+            device.counts.rewrites.add(1);
+            Ok(())
+        };
+        let result = create.await;
+        if result.is_err() {
+            // If this fails too, the next rewrite, removal or restart deletes the file.
+            let _ = device.run(disk.remove_file(&temporary_name)).await;
+        }
+        result
+    }
+}
