@@ -1,7 +1,7 @@
 //! The peer thread: it handles the messages to the peer address that no worker has answered.
 //!
 //! Heartbeats, confirmations and revocations are answered at once. Requests that wait for anything
-//! become tasks, and gossip goes to the control threads.
+//! become tasks, and gossip goes to a control task.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

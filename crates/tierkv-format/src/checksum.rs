@@ -15,14 +15,31 @@ pub fn compute_crc64(bytes: &[u8]) -> u64 {
 /// Returns the CRC-64/NVME of `bytes` and their location, so that valid bytes from another segment
 /// or offset fail verification.
 pub fn compute_checksum(segment: SegmentId, offset: u64, bytes: &[u8]) -> u64 {
-    let mut location = [0; 24];
-    location[..8].copy_from_slice(&segment.epoch.to_le_bytes());
-    location[8..16].copy_from_slice(&segment.random.to_le_bytes());
-    location[16..].copy_from_slice(&offset.to_le_bytes());
-    let mut digest = Digest::new(CrcAlgorithm::Crc64Nvme);
-    digest.update(&location);
-    digest.update(bytes);
-    if cfg!(fuzzing) { 0 } else { digest.finalize() }
+    let mut checksum = Checksum::new(segment, offset);
+    checksum.update(bytes);
+    checksum.finish()
+}
+
+/// Does the work of [`compute_checksum`] in steps.
+pub struct Checksum(Digest);
+
+impl Checksum {
+    #[inline]
+    pub fn new(segment: SegmentId, offset: u64) -> Self {
+        let mut digest = Digest::new(CrcAlgorithm::Crc64Nvme);
+        digest.update([segment.epoch, segment.random, offset].map(u64::to_le_bytes).as_flattened());
+        Self(digest)
+    }
+
+    #[inline]
+    pub fn update(&mut self, bytes: &[u8]) {
+        self.0.update(bytes);
+    }
+
+    #[inline]
+    pub fn finish(&self) -> u64 {
+        if cfg!(fuzzing) { 0 } else { self.0.finalize() }
+    }
 }
 
 #[cfg(test)]

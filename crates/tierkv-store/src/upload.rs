@@ -10,6 +10,7 @@ use crate::backend::{
     Backend, BackendError, Condition, ETag, Method, Object, ObjectMetadata, Upload,
 };
 use crate::config::{HedgePolicy, Priority};
+use crate::digest::is_md5_etag_in_slices;
 use crate::error::StoreError;
 use crate::executor::Call;
 use crate::store::Store;
@@ -150,15 +151,13 @@ impl Store {
         priority: Priority,
         is_intact: impl Fn(&[u8]) -> bool,
     ) -> Result<Download, StoreError> {
-        let mut is_etag_md5 = false;
-        let verify = |object: &Object| {
-            is_etag_md5 = object.is_etag_md5();
-            is_etag_md5 || is_intact(&object.bytes)
-        };
+        let verify = |object: &Object| is_intact(&object.bytes) || object.is_etag_md5();
         let mut download = self.get_verified_object(key, priority, verify).await?;
         // A damaged download can undo the damage of an upload. The ETag rules that out, or else a
         // second download.
-        if matches!(download, Download::Intact(_)) && !is_etag_md5 {
+        if let Download::Intact(object) = &download
+            && !is_md5_etag_in_slices(&object.etag, &object.bytes).await
+        {
             let verify = |object: &Object| is_intact(&object.bytes);
             download = self.get_verified_object(key, priority, verify).await?;
         }

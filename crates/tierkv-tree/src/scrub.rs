@@ -2,8 +2,10 @@
 
 use std::ops::RangeInclusive;
 
+use bytes::Bytes;
+use tierkv_format::checksum::Checksum;
 use tierkv_format::{ObjectInfo, Position, SegmentId};
-use tierkv_runtime::Placement;
+use tierkv_runtime::{Placement, yield_if_due};
 use tokio::time::Instant;
 
 use crate::error::{ReadError, catch_damage};
@@ -44,6 +46,15 @@ pub struct ScrubStep {
     pub damage: Option<DamagedObject>,
 }
 
+async fn has_checksum(object: &ObjectInfo, bytes: Bytes) -> bool {
+    let mut checksum = Checksum::new(object.id, 0);
+    for chunk in bytes.chunks(64 << 10) {
+        checksum.update(chunk);
+        yield_if_due(chunk.len()).await;
+    }
+    checksum.finish() == object.checksum
+}
+
 impl Tree {
     /// Verifies the stored bytes of the first object after `cursor`. If they are damaged,
     /// [`Self::plan_compaction`] next tries to republish the object from cached copies.
@@ -54,6 +65,12 @@ impl Tree {
         let source = self.source.clone();
         let verification = self.source.context.env.spawn(Placement::Background, async move {
             let _memory = source.context.reserve_memory(object.length as usize).await;
+            let bytes =
+                source.fetch(object.id, 0..object.length, Access::COMPACTION, |_| true).await?;
+            if has_checksum(&object, bytes).await {
+                return Ok(());
+            }
+            // The store layer tells a damaged download from a damaged object, but cannot yield.
             let verify = |bytes: &[u8]| object.is_intact(bytes);
             source.fetch(object.id, 0..object.length, Access::COMPACTION, verify).await.map(drop)
         });

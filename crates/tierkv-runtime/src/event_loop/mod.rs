@@ -62,7 +62,8 @@ fn start_thread(
     let (result_sender, result_receiver) = std::sync::mpsc::channel();
     std::thread::Builder::new().name(format!("tierkv-loop-{loop_index}")).spawn(move || {
         set_thread_class(ThreadClass::EventLoop);
-        match Builder::new_current_thread().enable_all().build_local(LocalOptions::default()) {
+        let mut builder = Builder::new_current_thread();
+        match builder.thread_name("tierkv-io").enable_all().build_local(LocalOptions::default()) {
             Err(error) => drop(result_sender.send(Err(error))),
             Ok(runtime) => runtime.block_on(async {
                 spawn_local(scheduler.attach_loop(loop_index));

@@ -44,7 +44,7 @@ async fn read_to_boundary<F: Future<Output = Result<ScanResult, ReadError>>>(
     Ok(page)
 }
 
-/// Reads and confirms one page. Decoding runs on a background thread, away from point reads. The
+/// Reads and confirms one page. Decoding runs in a background task, behind point reads. The
 /// error is a redirect if this node has lost the namespace.
 pub(super) async fn read_owned_page<T: Send + 'static>(
     worker: &Worker,
