@@ -61,9 +61,12 @@ class Deployment:
         node_count: int,
         node_arguments: Sequence[str] = (),
         cores: str | None = None,
+        namespace_count: int | None = None,
     ) -> None:
         self.options = options
         self.indexes = range(node_count)
+        self.namespace_count = namespace_count or 3 * node_count
+        self.memory_limit = "1GiB"
         self.node_arguments = node_arguments
         self.launcher = ["taskset", "-c", cores] if cores else []
         self.endpoint = f"http://127.0.0.1:{options.port}"
@@ -90,7 +93,7 @@ class Deployment:
                 self.options.binary,
                 "init",
                 *self.store_arguments,
-                f"--namespaces={3 * len(self.indexes)}",
+                f"--namespaces={self.namespace_count}",
             ]
             subprocess.run(initialize, env=ENVIRONMENT, check=True, stdout=subprocess.DEVNULL)
         except BaseException:
@@ -122,7 +125,7 @@ class Deployment:
             "listen": f"127.0.0.1:{self.get_port(index)}",
             "cache-dir": self.directory / f"node{index}",
             "threads": 1,
-            "memory-limit": "1GiB",
+            "memory-limit": self.memory_limit,
             "disk-cache": "64MiB",
         }
         arguments = [f"--{flag}={value}" for flag, value in settings.items()]
@@ -156,10 +159,13 @@ class Deployment:
         statistics = [self.get_status(index)["statistics"] for index in self.indexes]
         return {name: sum(node[name] for node in statistics) for name in statistics[0]}
 
-    def count_store_requests(self) -> dict[str, int]:
+    def get_store_statistics(self) -> Any:
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         with opener.open(f"{self.endpoint}/_sim/stats", timeout=10) as reply:
-            return dict(json.load(reply)["requests"])
+            return json.load(reply)
+
+    def count_store_requests(self) -> dict[str, int]:
+        return dict(self.get_store_statistics()["requests"])
 
     def measure_cpu_seconds(self, thread_name: str = "") -> float:
         """Returns the CPU time of all nodes' threads whose names start with `thread_name`."""

@@ -19,9 +19,10 @@ pub enum Feature {
 
 impl Feature {
     /// The features that `init` and `upgrade` enable.
-    pub const STABLE: &[Self] = &[Self::ClusterSettings, Self::PagedFilters, Self::DeletionLedger];
+    pub const STABLE: &[Self] =
+        &[Self::ClusterSettings, Self::CommitStreams, Self::PagedFilters, Self::DeletionLedger];
     /// The features that this release reads, but that only tests enable.
-    pub const UNSTABLE: &[Self] = &[Self::CommitStreams];
+    pub const UNSTABLE: &[Self] = &[];
 }
 
 /// The empty set is format version 1, and any other set is version 2.

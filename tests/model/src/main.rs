@@ -17,6 +17,7 @@ mod receipts;
 mod repair;
 mod requests;
 mod runs;
+mod streams;
 mod validated_time;
 
 use clap::Parser;

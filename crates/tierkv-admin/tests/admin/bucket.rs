@@ -45,10 +45,9 @@ impl Bucket {
     pub async fn create() -> Self {
         let bucket = Self::restore(&Snapshot::new(), 0);
         let store = bucket.backend.create_store(&bucket.env);
-        let record =
-            initialize_cluster(&bucket.env, &store, 1, tierkv_format::FeatureSet::SUPPORTED)
-                .await
-                .unwrap();
+        let record = initialize_cluster(&bucket.env, &store, 1, tierkv_format::FeatureSet::STABLE)
+            .await
+            .unwrap();
         tierkv_admin::store_record_copies(&store, &record).await.unwrap();
         bucket
     }

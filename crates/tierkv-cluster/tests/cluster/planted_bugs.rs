@@ -77,8 +77,9 @@ async fn read_needs_a_confirmation_that_starts_after_it() {
 
 #[tokio::test(start_paused = true)]
 async fn round_without_namespaces_reveals_a_revocation() {
-    check_rule("uncounted_revocation", async || {
+    let is_stale_after = async |delay| {
         let (cluster, namespace) = start_with_cached_value(4).await;
+        sleep(delay).await;
         cluster.execute(0, namespace, Request::Get).await;
         cluster.get_node(0).store_client.set_client_faults([FaultRule::new(Fault::Timeout)]);
         suspend_owner(&cluster);
@@ -87,6 +88,14 @@ async fn round_without_namespaces_reveals_a_revocation() {
         wait_until("the failover", || (1..4).any(|index| is_successor(&index))).await;
         cluster.execute((1..4).find(is_successor).unwrap(), namespace, Request::Delete).await;
         is_former_owner_stale(&cluster, namespace, &[1, 2, 3]).await
+    };
+    // A periodic round that lists the namespace hides the bug if it falls due during the pause.
+    check_rule("uncounted_revocation", async || {
+        let mut is_stale = false;
+        for step in 0..8 {
+            is_stale |= is_stale_after(SECOND * step / 8).await;
+        }
+        is_stale
     })
     .await;
 }

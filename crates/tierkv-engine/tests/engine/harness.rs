@@ -50,7 +50,7 @@ impl Cluster {
             &env,
             &backend.create_store(&env),
             namespace_count,
-            tierkv_format::FeatureSet::SUPPORTED,
+            tierkv_format::FeatureSet::STABLE,
         )
         .await
         .unwrap();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use tierkv_engine::initialize_cluster;
+use tierkv_engine::{EngineError, initialize_cluster, read_cluster_record};
 use tierkv_format::{ClusterRecord, FeatureSet, SLOT_COUNT};
 use tierkv_runtime::Env;
 use tierkv_s3::{S3Backend, check_store};
@@ -11,6 +11,9 @@ use tierkv_store::{Store, StoreConfig};
 
 use super::options::StoreOptions;
 use super::print_line;
+
+/// Divides evenly among many cluster sizes, and gives each of 160 nodes three.
+const DEFAULT_NAMESPACE_COUNT: u16 = 480;
 
 pub fn create_namespace_count_parser() -> clap::builder::RangedI64ValueParser<u16> {
     clap::value_parser!(u16).range(1..=SLOT_COUNT as i64)
@@ -20,9 +23,9 @@ pub fn create_namespace_count_parser() -> clap::builder::RangedI64ValueParser<u1
 pub struct InitArgs {
     #[command(flatten)]
     location: StoreOptions,
-    /// Number of namespaces, about three for each expected node. It cannot be changed later
+    /// Number of namespaces, at least three for each expected node. It cannot be changed later [default: 480]
     #[arg(long, value_name = "COUNT", value_parser = create_namespace_count_parser())]
-    namespaces: u16,
+    namespaces: Option<u16>,
 }
 
 /// Creates the cluster unless it exists, and completes an interrupted call.
@@ -41,7 +44,12 @@ pub async fn run_init(args: InitArgs) -> Result<()> {
     let backend = Arc::new(S3Backend::connect(args.location.create_s3_config()?).await?);
     let report = check_store(&env, &backend).await?;
     let store = Store::new(env.clone(), backend, StoreConfig::default());
-    let record = create_cluster(&env, &store, args.namespaces).await?;
+    let namespace_count = match (args.namespaces, read_cluster_record(&store).await) {
+        (Some(namespace_count), _) => namespace_count,
+        (None, Err(EngineError::NotInitialized)) => DEFAULT_NAMESPACE_COUNT,
+        (None, existing) => existing?.namespace_count,
+    };
+    let record = create_cluster(&env, &store, namespace_count).await?;
     for warning in report.warnings {
         eprintln!("warning: {warning}");
     }

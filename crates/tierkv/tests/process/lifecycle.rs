@@ -20,7 +20,14 @@ fn init_is_repeatable_and_never_overwrites() {
     run_to_success(&mut init("3"));
     assert!(run_to_error(&mut init("4")).contains("already exists with 3 namespaces"));
     assert!(run_to_error(&mut init("0")).contains("--namespaces"));
+    run_to_success(&mut store.create_command(&["init"]));
     assert!(store.read_all_objects() == objects);
+}
+
+#[test]
+fn init_needs_no_namespace_count() {
+    let store = ObjectStore::start(StoreKind::read_from_environment());
+    assert!(run_to_success(&mut store.create_command(&["init"])).contains("with 480 namespaces"));
 }
 
 #[test]

@@ -5,8 +5,8 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use tierkv_engine::read_head;
-use tierkv_format::Compression;
+use tierkv_engine::{read_head, read_pair_head};
+use tierkv_format::{Compression, StreamManifest};
 use tierkv_runtime::Env;
 use tierkv_tree::TreeConfig;
 
@@ -26,7 +26,7 @@ const WIDE_FIELD_COUNT: usize = 520;
 /// The commands of each stage of the bucket, and the lines of the expected file.
 #[derive(Default)]
 struct Plan {
-    /// An LZ4 run, a Zstandard run, an uncompressed run, log segments, and the embedded batches.
+    /// An LZ4 run, a Zstandard run, an uncompressed run, log segments, and stream logs.
     stages: [Vec<String>; 5],
     expected_lines: Vec<String>,
     /// After an hour, and after 30 days.
@@ -143,7 +143,11 @@ async fn check_structure(deployment: &Deployment, env: &Env) {
         assert!(parts().any(|part| !part.index_copies.is_empty()));
         assert!(parts().any(|part| !part.inline_segments.is_empty()));
         assert!(manifest.logs.iter().any(|log| log.embedded_copy.is_none()));
-        assert!(manifest.logs.iter().any(|log| log.embedded_copy.is_some()));
+        let stream = manifest.get_open_attachment().unwrap().stream;
+        let head = read_pair_head::<StreamManifest>(&backend.create_store(env), stream).await;
+        let stream = head.unwrap().manifest;
+        assert!(stream.find_entry(namespace).unwrap().last_batch > manifest.last_batch);
+        assert!(stream.logs.len() > 1 && stream.embedded_copy.is_some());
     }
     for key in backend.list_keys("/table/") {
         let bytes = backend.read_object(&key).unwrap().bytes;
@@ -167,12 +171,18 @@ async fn write_release(directory: &Path) {
         };
         let [node] = deployment.start_nodes().await;
         run_commands(&node, commands).await;
-        // The idle node flushes its memtables and deletes their log segments.
+        for namespace in node.cluster.list_owned_namespaces() {
+            namespace.flush_memtable().await.unwrap();
+        }
+        // The idle node deletes the flushed logs.
         tokio::time::sleep(Duration::from_secs(190)).await;
         node.cluster.shut_down().await;
     }
     let [node] = deployment.start_nodes().await;
-    for commands in &plan.stages[3..] {
+    // The first commit creates the stream, the second attaches to it, and the others are in it.
+    for commands in plan.stages[3..].iter().flat_map(|stage| stage.chunks(stage.len().div_ceil(2)))
+    {
+        tokio::time::sleep(Duration::from_secs(2)).await;
         run_commands(&node, commands).await;
     }
     for key in deployment.backend.list_keys("") {
@@ -181,8 +191,11 @@ async fn write_release(directory: &Path) {
         fs::write(path, deployment.backend.read_object(&key).unwrap().bytes).unwrap();
     }
     fs::write(directory.join(EXPECTED_FILE_NAME), plan.expected_lines.concat()).unwrap();
-    // Fencing keeps the idle swap from removing the embedded batches.
-    node.cluster.list_owned_namespaces().iter().for_each(|namespace| namespace.fence());
+    // The pause keeps the idle swap from removing the embedded batches.
+    node.cluster
+        .list_owned_namespaces()
+        .iter()
+        .for_each(|namespace| namespace.pause_commits(super::HOUR));
     check_structure(&deployment, &env).await;
 }
 
