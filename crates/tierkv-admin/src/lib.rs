@@ -6,6 +6,7 @@
 mod cluster_record;
 mod continuation;
 mod finding;
+mod initial_run;
 mod inspect;
 mod manifests;
 mod repair;

@@ -6,6 +6,7 @@
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::generated;
 use crate::options::{DataOptions, RowType};
 use crate::oracle::Violation;
 use crate::resp::{Frame, write_bulk, write_header};
@@ -48,20 +49,36 @@ pub enum KeySpace {
 pub struct KeyBuffer {
     bulk: Vec<u8>,
     name_offset: usize,
+    is_generated: bool,
 }
 
 impl KeyBuffer {
     pub fn new(prefix: &str) -> Self {
-        let name = format!("{prefix}r00000000");
+        Self::from_name(format!("{prefix}r00000000").as_bytes(), false)
+    }
+
+    pub fn for_options(options: &DataOptions) -> Self {
+        match options.generated {
+            true => Self::from_name(&generated::create_key(KeySpace::Row, 0).0, true),
+            false => Self::new(&options.key_prefix),
+        }
+    }
+
+    fn from_name(name: &[u8], is_generated: bool) -> Self {
         let mut bulk = Vec::new();
-        write_bulk(&mut bulk, name.as_bytes());
-        Self { name_offset: bulk.len() - 2 - name.len(), bulk }
+        write_bulk(&mut bulk, name);
+        Self { name_offset: bulk.len() - 2 - name.len(), bulk, is_generated }
     }
 
     /// Sets the key and returns its slot.
     #[inline]
     pub fn set_key(&mut self, space: KeySpace, index: u32) -> u16 {
         let end = self.bulk.len() - 2;
+        if self.is_generated {
+            let (name, slot) = generated::create_key(space, index);
+            self.bulk[self.name_offset..end].copy_from_slice(&name);
+            return slot;
+        }
         let digits: [u8; 8] = std::array::from_fn(|digit| {
             b"0123456789abcdef"[index as usize >> (28 - 4 * digit) & 15]
         });
@@ -91,6 +108,8 @@ pub struct Dataset {
 
 impl Dataset {
     pub fn new(options: DataOptions) -> Self {
+        // This computes the hash tags of generated keys, which must not delay a measured phase.
+        KeyBuffer::for_options(&options);
         let pool = create_pool(options.value_size.max);
         let mut field_names = Vec::new();
         for field in 0..options.get_field_count() {
@@ -180,6 +199,12 @@ impl Dataset {
         field_count: usize,
     ) -> Result<Option<Stamp>, Violation> {
         match (self.options.row_type, reply) {
+            (RowType::String, Frame::Bulk(value))
+                if self.options.generated
+                    && generated::is_initial_value(row, value, self.get_value_length(row)) =>
+            {
+                Ok(Some(Stamp::LOADED))
+            }
             (RowType::String, Frame::Bulk(_) | Frame::Null) => {
                 self.decode_values(row, std::iter::once(reply))
             }

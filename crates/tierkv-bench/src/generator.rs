@@ -80,7 +80,7 @@ impl Generator {
         let rows = self.iterate_owned_rows(self.dataset.options.get_first_cold_row());
         let mut rows: Vec<_> = rows.filter(|&row| self.oracle.was_written(row)).collect();
         // Concurrent reads of one slot share the server's block fetches, and reversed bits alternate between nodes.
-        let mut key = KeyBuffer::new(&self.dataset.options.key_prefix);
+        let mut key = KeyBuffer::for_options(&self.dataset.options);
         rows.sort_by_cached_key(|&row| key.set_key(KeySpace::Row, row).reverse_bits());
         self.run_sweep(Operation::ReadRow, observer, || rows.iter().copied())
     }

@@ -7,6 +7,7 @@ pub mod client;
 mod compare;
 mod dataset;
 mod earlier_writes;
+mod generated;
 mod generator;
 pub mod launch;
 mod mixed;

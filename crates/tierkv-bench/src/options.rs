@@ -114,6 +114,9 @@ pub struct DataOptions {
     /// Prefix of every key; existing keys with this prefix are overwritten
     #[arg(long, default_value = "bench:")]
     pub key_prefix: String,
+    /// Use the first rows that `tierkv generate` built, and random absent keys. Needs --row-type string
+    #[arg(long, conflicts_with = "key_prefix")]
+    pub generated: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Args)]
@@ -231,6 +234,10 @@ impl DataOptions {
         ensure!(
             min >= min_size,
             "--value-size {min} is below {min_size}: each value needs {MIN_VALUE_LENGTH} bytes"
+        );
+        ensure!(
+            !self.generated || self.row_type == RowType::String,
+            "--generated needs --row-type string"
         );
         ensure!(max <= 64 << 20, "--value-size {max} exceeds 64 MiB");
         ensure!(

@@ -223,7 +223,7 @@ impl<'a> Tracker<'a> {
     fn report_violation(&mut self, violation: Violation, request: Request, answer: &str) {
         let generator = self.generator;
         self.statistics.record_wrong_answer(|| {
-            let mut key = KeyBuffer::new(&generator.dataset.options.key_prefix);
+            let mut key = KeyBuffer::for_options(&generator.dataset.options);
             let slot = key.set_key(request.operation.get_key_space(), request.key_index);
             format!(
                 "{violation:?}: {:?} of {} (slot {slot}) at {:.3} s, with version {} of run {}, got {answer}",

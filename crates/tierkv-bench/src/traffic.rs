@@ -88,6 +88,9 @@ impl<'a> Traffic<'a> {
             } else {
                 Operation::ReadAbsent
             };
+            if data.generated && operation == Operation::ReadAbsent {
+                return (operation, self.random.random());
+            }
             let rank = self.row_sampler.sample_rank(&mut self.random);
             return (operation, self.get_row(rank, worker.now_ns));
         }

@@ -60,7 +60,7 @@ impl<'a> Worker<'a> {
             tracker: Tracker::new(generator, read_field_count),
             pool: Pool::new(poller.get_registry().try_clone()?, &generator.options),
             poller,
-            key: KeyBuffer::new(&generator.dataset.options.key_prefix),
+            key: KeyBuffer::for_options(&generator.dataset.options),
             topology_version: 0,
             phase_start,
             now_ns: 0,

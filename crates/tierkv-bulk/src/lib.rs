@@ -3,8 +3,12 @@
 mod durable_file;
 mod export;
 mod export_manifest;
+mod generate;
 mod import;
 mod snapshot_file;
+mod sorter;
 
 pub use export::export_cluster;
+pub use generate::{GenerateOptions, generate_runs};
 pub use import::{ImportOptions, ImportSummary, import_files};
+pub use sorter::{RecordSorter, SortedRecords};

@@ -16,10 +16,12 @@ mod object_file;
 mod operations;
 mod request;
 mod response;
+mod router;
 mod server;
 mod service;
 mod statistics;
 mod upload;
 
 pub use latency::LatencyProfile;
+pub use router::{RouterArgs, run_router};
 pub use server::{Args, Server, run};

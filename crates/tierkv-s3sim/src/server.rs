@@ -91,7 +91,9 @@ impl Server {
             io::Error::new(error.kind(), format!("cannot listen on {}: {error}", args.listen))
         })?;
         server.address = listener.local_addr()?;
-        handle.spawn(accept_connections(listener, service));
+        handle.spawn(accept_connections(listener, move |stream| {
+            serve_connection(stream, service.clone())
+        }));
         Ok(server)
     }
 
@@ -122,7 +124,7 @@ pub fn run(args: &Args) -> io::Result<()> {
     }
 }
 
-fn bind_listener(address: &str) -> io::Result<TcpListener> {
+pub(crate) fn bind_listener(address: &str) -> io::Result<TcpListener> {
     let address = std::net::ToSocketAddrs::to_socket_addrs(address)?.next();
     let address = address.ok_or(io::ErrorKind::AddrNotAvailable)?;
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
@@ -134,10 +136,13 @@ fn bind_listener(address: &str) -> io::Result<TcpListener> {
     socket.listen(LISTEN_BACKLOG)
 }
 
-async fn accept_connections(listener: TcpListener, service: Arc<Service>) {
+pub(crate) async fn accept_connections<F: Future<Output = ()> + Send + 'static>(
+    listener: TcpListener,
+    serve_stream: impl Fn(TcpStream) -> F,
+) {
     loop {
         match listener.accept().await {
-            Ok((stream, _)) => drop(tokio::spawn(serve_connection(stream, service.clone()))),
+            Ok((stream, _)) => drop(tokio::spawn(serve_stream(stream))),
             Err(error) => {
                 eprintln!("s3sim cannot accept a connection: {error}");
                 tokio::time::sleep(ACCEPT_RETRY_DELAY).await;

@@ -105,9 +105,9 @@ impl FilterPool {
     pub fn create_slot(self: &Arc<Self>, namespace: NamespaceId, id: SegmentId) -> Arc<FilterSlot> {
         let slot = self.get_slot(namespace, id);
         let mut state = self.state.lock();
-        state.unlisted.insert(slot.key, (Instant::now(), slot.clone()));
-        let abandoned =
-            state.unlisted.extract_if(.., |_, (time, _)| time.elapsed() > UNLISTED_TIMEOUT);
+        let now = Instant::now();
+        state.unlisted.insert(slot.key, (now + UNLISTED_TIMEOUT, slot.clone()));
+        let abandoned = state.unlisted.extract_if(.., |_, (deadline, _)| *deadline < now);
         let _abandoned: Vec<_> = abandoned.collect();
         drop(state);
         slot

@@ -5,6 +5,7 @@ mod bulk;
 mod client;
 mod cluster_settings;
 mod dev;
+mod generate;
 mod init;
 mod ledger_key;
 mod logging;
@@ -59,10 +60,14 @@ enum Command {
     Export(bulk::ExportArgs),
     /// Run the fraud-scoring job against a Redis-protocol server or cluster, and check every answer
     Bench(Box<tierkv_bench::Args>),
+    /// Build a checkable data set of any size into a new cluster, for `bench --generated`
+    Generate(generate::GenerateArgs),
     /// Check the promises on real processes under faults
     Check(Box<tierkv_check::Args>),
     /// Run the S3 stand-in
     S3sim(tierkv_s3sim::Args),
+    /// Join several S3 stand-ins into one store
+    S3simRouter(tierkv_s3sim::RouterArgs),
     /// Print a shell completion script
     Completions { shell: clap_complete::Shell },
 }
@@ -91,8 +96,10 @@ pub fn run_command(arguments: Vec<OsString>) -> Result<()> {
         Command::Import(args) => bulk::run_import(args),
         Command::Export(args) => block_on(bulk::run_export(args)),
         Command::Bench(args) => tierkv_bench::run(*args),
+        Command::Generate(args) => generate::run_generate(args),
         Command::Check(args) => tierkv_check::run(&args),
         Command::S3sim(args) => Ok(tierkv_s3sim::run(&args)?),
+        Command::S3simRouter(args) => Ok(tierkv_s3sim::run_router(args)?),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Command::command(), "tierkv", &mut script);
