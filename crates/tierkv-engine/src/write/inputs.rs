@@ -6,8 +6,9 @@ use bytes::BytesMut;
 use smallvec::SmallVec;
 use tierkv_cache::{Lookup, RowIndex};
 use tierkv_format::record::RecordHeader;
-use tierkv_format::{Expiry, Key, Record, RecordKind};
+use tierkv_format::{Expiry, Key, Record, RecordKind, RequestId};
 use tierkv_runtime::instrument::is_bug_planted;
+use tierkv_tree::Tree;
 
 use crate::error::ReadError;
 use crate::rows::{RowState, Source};
@@ -55,6 +56,13 @@ pub(super) struct InputReader {
     buffer: BytesMut,
 }
 
+/// A request ID with a later time than all in `tree` needs no filter.
+#[inline]
+fn is_absent_from_tree(tree: &Tree, key: Key<'_>, request_id: Option<&RequestId>) -> bool {
+    let id_time_ms = request_id.filter(|id| id.get_key() == key).and_then(|id| id.id_time_ms);
+    id_time_ms.is_some_and(|time_ms| tree.is_request_id_fresh(time_ms)) || tree.is_absent(key)
+}
+
 impl InputReader {
     pub fn new(rows: Arc<RowState>) -> Self {
         Self { index: rows.get_index().clone(), rows, buffer: BytesMut::new() }
@@ -72,14 +80,18 @@ impl InputReader {
 
     /// Returns the newest queued or visible record of `key`, or `None` if that needs I/O.
     #[inline]
-    pub fn get_input(&mut self, key: Key<'_>) -> Result<Option<Input>, ReadError> {
+    pub fn get_input(
+        &mut self,
+        key: Key<'_>,
+        request_id: Option<&RequestId>,
+    ) -> Result<Option<Input>, ReadError> {
         if is_bug_planted("evaluate_committed_only") {
             let source = self.rows.create_view(&[key], |_| Ok(None))?.sources.remove(0);
             let Source::Ram(record) = source else { return Ok(None) };
             return Ok(Some(Input { record, batch: 0 }));
         }
         Ok(match self.find_input(key) {
-            None if self.rows.get_tree()?.is_absent(key) => {
+            None if is_absent_from_tree(&*self.rows.get_tree()?, key, request_id) => {
                 Some(Input { record: create_tombstone(&mut self.buffer, key), batch: 0 })
             }
             input => input,

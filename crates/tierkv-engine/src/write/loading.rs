@@ -128,7 +128,7 @@ impl Namespace {
             admission = Admission::Continued;
         }
 
-        let slot_queue = self.start_loads(writer, slot, request.get_keys());
+        let slot_queue = self.start_loads(writer, &request, request.get_keys());
         let (sender, receiver) = oneshot::channel();
         slot_queue.requests.push_back(WaitingRequest { request, admission, sender, reservation });
         self.evaluate_loaded_requests(writer, slot);
@@ -138,13 +138,14 @@ impl Namespace {
     fn start_loads<'w, 'k>(
         self: &Arc<Self>,
         writer: &'w mut Writer,
-        slot: u16,
+        request: &WriteRequest,
         keys: impl Iterator<Item = Key<'k>>,
     ) -> &'w mut SlotQueue {
+        let slot = request.slot;
         let mut slot_queue = writer.slot_queues.remove(&slot).unwrap_or_default();
         for key in keys {
             let create_loaded_key = || LoadedKey {
-                state: self.start_load(writer, key),
+                state: self.start_load(writer, key, request),
                 use_count: 0,
                 reservation: self.engine.queue_memory.force_reserve(0),
             };
@@ -157,10 +158,15 @@ impl Namespace {
         writer.slot_queues.entry(slot).or_insert(slot_queue)
     }
 
-    fn start_load(self: &Arc<Self>, writer: &mut Writer, key: Key<'_>) -> LoadState {
+    fn start_load(
+        self: &Arc<Self>,
+        writer: &mut Writer,
+        key: Key<'_>,
+        request: &WriteRequest,
+    ) -> LoadState {
         // The key has no queued write, so every tree from now on holds its newest record, or a newer
         // one that `update_record` has already delivered.
-        let tree = match writer.inputs.get_input(key).transpose() {
+        let tree = match writer.inputs.get_input(key, request.request_id.as_ref()).transpose() {
             Some(result) => return LoadState::Finished(result.map(|input| input.record)),
             None => self.get_tree(),
         };
@@ -234,7 +240,7 @@ impl Namespace {
                 && let added_count @ 1.. = self.add_field_entry_keys(&mut waiting.request, inputs)
             {
                 let added_keys = waiting.request.read_keys.iter().rev().take(added_count);
-                self.start_loads(writer, slot, added_keys.map(OwnedKey::view))
+                self.start_loads(writer, &waiting.request, added_keys.map(OwnedKey::view))
                     .requests
                     .push_front(waiting);
                 continue;

@@ -132,7 +132,9 @@ impl Namespace {
         } else if writer.slot_queues.contains_key(&request.slot) {
             self.enqueue_request(&mut writer, request, admission)
         } else {
-            match collect_inputs(request.get_keys(), |key| writer.inputs.get_input(key)) {
+            match collect_inputs(request.get_keys(), |key| {
+                writer.inputs.get_input(key, request.request_id.as_ref())
+            }) {
                 Ok(Some(inputs)) if self.add_field_entry_keys(&mut request, &inputs) == 0 => {
                     Stage::Evaluated(self.evaluate_request(&mut writer, request, inputs, admission))
                 }
@@ -188,7 +190,7 @@ impl Namespace {
         if !writer.is_accepting || writer.slot_queues.contains_key(&slot) {
             return None;
         }
-        let inputs = collect_inputs(read_keys, |key| writer.inputs.get_input(key));
+        let inputs = collect_inputs(read_keys, |key| writer.inputs.get_input(key, None));
         let conditions = Conditions { slot, request_id: None, watches: &[], admission };
         Some(self.evaluate_commands(&mut writer, conditions, inputs.ok()??, evaluate))
     }

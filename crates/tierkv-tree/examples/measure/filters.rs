@@ -1,104 +1,127 @@
-//! Builds real segments one at a time, and keeps only their filters and indexes.
+//! Compares the filters of both segment versions on a real tree, with several amounts of memory.
 
-use std::sync::Arc;
+use std::hint::black_box;
+use std::ops::Range;
 
-use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
-use rand_distr::{Distribution, Exp1};
-use tierkv_cache::{MetadataCache, MetadataKey};
-use tierkv_format::segment::Partition;
-use tierkv_format::{Position, RecordRef, SegmentBuilder, SegmentId, SegmentInfo, SegmentOptions};
-use tierkv_runtime::Env;
+use tierkv_format::{
+    Expiry, KeyHasher, Record, RecordKind, SegmentBuilder, SegmentId, SegmentOptions,
+};
 use tierkv_tree::TreeConfig;
 
-use crate::policy::{SimulatedRun, find_worst_runs};
+use crate::fixture::{Fixture, create_deadline, get_cpu_seconds};
 
-/// The positions of one namespace in 128.
-const POSITION_COUNT: u64 = 1 << 57;
+const ROW_BYTES: usize = 32;
+const HOT_ROW_COUNT: u64 = 100_000;
+const ABSENT_KEY_COUNT: u64 = 1_000_000;
 
-fn get_partition_key(segment: &SegmentInfo, index: usize) -> MetadataKey {
-    MetadataKey { namespace: 0, segment: segment.id, offset: index as u64 }
-}
-
-/// Builds a run of about `key_count` uniform positions, with sizes within half of `row_bytes`.
-fn build_run(
-    cache: &MetadataCache,
-    random: &mut SmallRng,
-    (key_count, filter_bits): (f64, u8),
-    row_bytes: usize,
-) -> Vec<SegmentInfo> {
-    let config = TreeConfig::default();
-    let options = SegmentOptions {
-        block_bytes: config.block_bytes,
-        partition_key_count: config.partition_key_count,
-        capacity_bytes: config.segment_bytes / 16 * 17,
-        filter_bits,
-        ..SegmentOptions::LOG
+fn create_rows(indexes: Range<u64>) -> Vec<Record> {
+    let create_row = |index: u64| {
+        let name = index.to_le_bytes();
+        Record::new(KeyHasher::new(1).hash_key(&name), RecordKind::String, Expiry::NEVER, &[0; 9])
     };
-    let (mut segments, mut position) = (Vec::new(), 0);
-    let mut record = vec![0; 2 * row_bytes];
-    while position < POSITION_COUNT {
-        let mut builder =
-            SegmentBuilder::new(SegmentId { epoch: 1, random: random.random() }, options);
-        while position < POSITION_COUNT && builder.get_length() < config.segment_bytes {
-            // Patches a record header in place: its position and its value length.
-            let value_length = random.random_range(row_bytes / 2..row_bytes * 3 / 2) - 15;
-            record[..8].copy_from_slice(&position.to_le_bytes());
-            record[11..15].copy_from_slice(&(value_length as u32).to_le_bytes());
-            builder.add(RecordRef::parse(&record).unwrap().0);
-            let gap: f64 = Exp1.sample(random);
-            position += 2 + ((gap * POSITION_COUNT as f64 / key_count) as u64 & !1);
-        }
-        let (bytes, segment) = builder.finish();
-        for index in 0..segment.partitions.len() {
-            let frame = &bytes[segment.get_metadata_range(index).start as usize..];
-            let partition = Partition::decode(&segment, index, frame).unwrap();
-            let memory_bytes = partition.get_memory_bytes();
-            cache.insert(get_partition_key(&segment, index), Arc::new(partition), memory_bytes);
-        }
-        segments.push(segment);
+    indexes.map(create_row).collect()
+}
+
+fn create_sorted_rows(indexes: Range<u64>) -> Vec<Record> {
+    let mut rows = create_rows(indexes);
+    rows.sort_by_cached_key(Record::get_position);
+    rows
+}
+
+fn measure_build_ns(filter_bits: u8, has_paged_filters: bool) -> f64 {
+    let rows = create_sorted_rows(0..1 << 16);
+    let measure_seconds = |_| {
+        let options = SegmentOptions {
+            filter_bits,
+            has_paged_filters,
+            capacity_bytes: 4 << 20,
+            ..SegmentOptions::LOG
+        };
+        let mut builder = SegmentBuilder::new(SegmentId::default(), options);
+        rows.iter().for_each(|row| builder.add(row.view()));
+        let start = get_cpu_seconds();
+        while builder.append_partition().is_some() {}
+        get_cpu_seconds() - start
+    };
+    (0..100).map(measure_seconds).sum::<f64>() * 1e7 / rows.len() as f64
+}
+
+/// Returns the GETs per million lookups, and the SSD bytes and CPU time of one.
+async fn measure_lookups(fixture: &Fixture, rows: &[Record], is_present: bool) -> String {
+    let read_counters = || {
+        let disk_bytes = fixture.context.disk_cache.get_statistics().read_bytes_total;
+        [fixture.get_request_count() as f64 * 1e6, disk_bytes as f64, get_cpu_seconds() * 1e6]
+    };
+    let start = read_counters();
+    for row in rows {
+        let record = fixture.tree.get(row.get_key(), create_deadline()).await.unwrap();
+        assert_eq!(record.as_ref(), is_present.then_some(row));
     }
-    segments
+    let end = read_counters();
+    let [gets, disk_bytes, cpu_us] =
+        [0, 1, 2].map(|index| (end[index] - start[index]) / rows.len() as f64);
+    format!("{gets:.0} | {disk_bytes:.0} | {cpu_us:.2}")
 }
 
-fn may_contain(cache: &MetadataCache, segments: &[SegmentInfo], position: Position) -> bool {
-    let segment =
-        segments.get(segments.partition_point(|segment| segment.last_position < position));
-    segment.filter(|segment| segment.first_position <= position).is_some_and(|segment| {
-        let key = get_partition_key(segment, segment.find_partition(position));
-        cache.get::<Partition>(&cache.pin(), key).unwrap().may_contain(position)
-    })
+/// Caches the metadata and the hot rows of the oldest run, and only the metadata of the other runs.
+async fn fill_caches(fixture: &mut Fixture, hot_rows: &[Record]) {
+    fixture.restart(8 << 30).await;
+    let mut manifest = fixture.tree.get_manifest();
+    manifest.runs.drain(..manifest.runs.len() - 1);
+    let oldest_run = tierkv_tree::Tree::open(fixture.context.clone(), 0, manifest);
+    let absent_rows = create_rows(1 << 50..(1 << 50) + HOT_ROW_COUNT / 4);
+    for (tree, rows) in [(&fixture.tree, &absent_rows[..]), (&oldest_run, hot_rows)] {
+        for rows in rows.chunks(50) {
+            for row in rows {
+                tree.get(row.get_key(), create_deadline()).await.unwrap();
+            }
+            fixture.context.disk_cache.flush().await;
+        }
+    }
 }
 
-pub fn measure_filters(key_count: u64) {
-    println!("| Tree | Row size | Keys | Bits per key | Absent keys that pass a filter |");
-    let compacted = vec![SimulatedRun { byte_count: 1, filter_bits: 8 }];
-    for shape in [compacted, find_worst_runs()] {
-        for row_bytes in [256, 1024] {
-            let cache = MetadataCache::new(&Env::for_test(1), 4 << 30);
-            let mut random = SmallRng::seed_from_u64(1);
-            let total_bytes: u64 = shape.iter().map(|run| run.byte_count).sum();
-            let runs: Vec<_> = (shape.iter())
-                .map(|run| {
-                    (key_count as f64 * run.byte_count as f64 / total_bytes as f64, run.filter_bits)
-                })
-                .map(|run| build_run(&cache, &mut random, run, row_bytes))
-                .collect();
-            let segments = runs.iter().flatten();
-            let record_count: u64 =
-                segments.clone().map(|segment| segment.summary.record_count).sum();
-            let list_bytes: usize = segments
-                .map(|segment| size_of_val(segment) + size_of_val(&segment.partitions[..]) + 24)
-                .sum();
-            let positions = (0..2_000_000).map(|_| random.random_range(0..POSITION_COUNT) & !1);
-            let passed_count = positions
-                .filter(|position| runs.iter().any(|run| may_contain(&cache, run, *position)))
-                .count();
+pub async fn measure_filters(key_count: u64) {
+    for (filter_bits, is_paged) in [(8, false), (16, false), (8, true), (16, true)] {
+        let build_ns = measure_build_ns(filter_bits, is_paged);
+        println!(
+            "Build with filter_bits {filter_bits}, pages {is_paged}: {build_ns:.1} ns per key"
+        );
+    }
+    println!(
+        "| Version | Cache, bits per key | Used | Probe, ns | Absent: GETs per million | SSD bytes | CPU, µs \
+         | Cached: GETs per million | SSD bytes | CPU, µs |"
+    );
+    let hot_rows = create_rows(0..HOT_ROW_COUNT);
+    let absent_rows = create_rows(1 << 40..(1 << 40) + ABSENT_KEY_COUNT);
+    for version in [1, 2] {
+        // Blocks and segments hold as many rows as they do at 1 KiB per row.
+        let config = TreeConfig {
+            segment_bytes: ROW_BYTES << 16,
+            block_bytes: ROW_BYTES * 64,
+            ..TreeConfig::default()
+        };
+        let mut fixture = Fixture::for_version(version, config).await;
+        let mut total_count = 0;
+        for shift in [0, 5, 7, 7, 9, 9, 11, 11, 13, 13] {
+            fixture
+                .flush(create_sorted_rows(total_count..total_count + (key_count >> shift)))
+                .await;
+            total_count += key_count >> shift;
+        }
+        for cache_bits in [256, 20, 5, 1] {
+            fixture.metadata_cache_bytes = (total_count * cache_bits / 8) as usize;
+            fill_caches(&mut fixture, &hot_rows).await;
+            let used_bytes = fixture.context.metadata_cache.get_statistics().used_bytes;
+            let start = get_cpu_seconds();
+            black_box(
+                absent_rows.iter().filter(|row| fixture.tree.is_absent(row.get_key())).count(),
+            );
             println!(
-                "| {} runs | {row_bytes} B | {record_count} | {:.2} | {:.2}% |",
-                runs.len(),
-                (cache.get_statistics().used_bytes + list_bytes) as f64 * 8.0 / record_count as f64,
-                passed_count as f64 / 2e4,
+                "| {version} | {cache_bits} | {:.1} | {:.0} | {} | {} |",
+                used_bytes as f64 * 8.0 / total_count as f64,
+                (get_cpu_seconds() - start) * 1e9 / absent_rows.len() as f64,
+                measure_lookups(&fixture, &absent_rows, false).await,
+                measure_lookups(&fixture, &hot_rows, true).await,
             );
         }
     }

@@ -43,25 +43,53 @@ pub struct Fixture {
     pub context: Arc<TreeContext>,
     pub allocator: Arc<dyn SegmentAllocator>,
     pub tree: Arc<Tree>,
+    /// Applies from the next restart.
+    pub metadata_cache_bytes: usize,
 }
 
 impl Fixture {
     pub async fn new(config: TreeConfig) -> Self {
+        Self::for_version(2, config).await
+    }
+
+    pub async fn for_version(segment_version: u32, config: TreeConfig) -> Self {
         let (env, backend) = (Env::for_test(1), MemoryBackend::new(1));
         // MD5 would be the work of the store, not of the node.
         backend.set_digests(true, false);
         let row_cache = RowCache::new(&env, 1 << 20);
-        let context = create_context(&env, &backend, &row_cache, 0, config).await;
+        let metadata_cache_bytes = 1 << 30;
+        let context =
+            create_context(&env, &backend, &row_cache, 0, metadata_cache_bytes, config).await;
+        if segment_version == 2 {
+            context.enable_paged_filters();
+        }
         let tree = Tree::open(context.clone(), 0, TreeManifest::default());
-        Self { backend, row_cache, context, allocator: Arc::new(Allocator(env)), tree }
+        Self {
+            backend,
+            row_cache,
+            context,
+            allocator: Arc::new(Allocator(env)),
+            tree,
+            metadata_cache_bytes,
+        }
     }
 
     /// Opens the tree with empty RAM and an empty SSD of `disk_bytes`.
     pub async fn restart(&mut self, disk_bytes: u64) {
         let config = self.context.config.clone();
-        self.context =
-            create_context(&self.context.env, &self.backend, &self.row_cache, disk_bytes, config)
-                .await;
+        let context = create_context(
+            &self.context.env,
+            &self.backend,
+            &self.row_cache,
+            disk_bytes,
+            self.metadata_cache_bytes,
+            config,
+        )
+        .await;
+        if self.context.has_paged_filters() {
+            context.enable_paged_filters();
+        }
+        self.context = context;
         self.tree = Tree::open(self.context.clone(), 0, self.tree.get_manifest());
     }
 
@@ -98,6 +126,7 @@ async fn create_context(
     backend: &MemoryBackend,
     row_cache: &Arc<RowCache>,
     disk_bytes: u64,
+    metadata_cache_bytes: usize,
     config: TreeConfig,
 ) -> Arc<TreeContext> {
     let directory = CacheDirectory::open(env, MemoryDisk::new(1)).await.unwrap();
@@ -106,6 +135,7 @@ async fn create_context(
     let disk_cache = DiskCache::open(env, directory, disk_config);
     disk_cache.set_owned_epoch(0, Some(1));
     let store = Store::new(env.clone(), Arc::new(backend.clone()), StoreConfig::default());
-    let (metadata_cache, memory) = (MetadataCache::new(env, 1 << 30), MemoryPool::new(512 << 20));
+    let (metadata_cache, memory) =
+        (MetadataCache::new(env, metadata_cache_bytes), MemoryPool::new(512 << 20));
     TreeContext::new(env.clone(), store, metadata_cache, disk_cache, memory, config)
 }

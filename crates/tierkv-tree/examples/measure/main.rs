@@ -24,9 +24,9 @@ enum Command {
         #[arg(long, default_value_t = 2_000_000)]
         row_count: u64,
     },
-    /// Memory and false positives of filters and indexes.
+    /// Memory, I/O and CPU time of filters.
     Filters {
-        #[arg(long, default_value_t = 100_000_000)]
+        #[arg(long, default_value_t = 40_000_000)]
         key_count: u64,
     },
     /// The SSD's miss ratio beside an ideal cache's, with writes and compaction.
@@ -44,7 +44,7 @@ async fn main() {
     match Command::parse() {
         Command::Blocks => blocks::compare_blocks(),
         Command::Compaction { row_count } => compaction::measure_tree(row_count).await,
-        Command::Filters { key_count } => filters::measure_filters(key_count),
+        Command::Filters { key_count } => filters::measure_filters(key_count).await,
         Command::HitRatio(arguments) => hit_ratio::measure_hit_ratio(arguments).await,
         Command::Policy => policy::compare_policies(),
         Command::Scale => scale::measure_scale().await,

@@ -9,4 +9,5 @@ mod model;
 mod outputs;
 mod reads;
 mod recorded_logs;
+mod run_builder;
 mod warm_up;

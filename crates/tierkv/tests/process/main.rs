@@ -8,6 +8,7 @@ mod dev;
 mod differential;
 mod durability;
 mod erasure;
+mod generate;
 mod harness;
 mod ledger_key;
 mod lifecycle;

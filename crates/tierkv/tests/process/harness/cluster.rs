@@ -59,6 +59,11 @@ impl Cluster {
             "--namespaces",
             &namespace_count.to_string(),
         ]));
+        Self::start_on_store(store, node_count, flags)
+    }
+
+    /// `store` holds an initialized cluster.
+    pub fn start_on_store(store: ObjectStore, node_count: usize, flags: String) -> Self {
         let mut cluster = Self {
             nodes: (0..node_count).map(|_| None).collect(),
             store,

@@ -19,6 +19,8 @@ const STORE_URL: &str = "s3://bucket/prefix";
 pub enum StoreKind {
     StandIn,
     Minio,
+    /// Three stand-ins behind a router.
+    Router,
 }
 
 impl StoreKind {
@@ -36,6 +38,7 @@ pub struct ObjectStore {
     store: Store,
     runtime: Runtime,
     _process: Process,
+    _shards: Vec<tierkv_s3sim::Server>,
     _directory: TempDir,
     _ports: PortBlock,
 }
@@ -54,6 +57,17 @@ impl ObjectStore {
                 .envs([("MINIO_ROOT_USER", ACCESS_KEY), ("MINIO_ROOT_PASSWORD", SECRET_KEY)])
                 .envs([("MINIO_UPDATE", "off"), ("MINIO_BROWSER", "off")])
                 .env("MINIO_CALLHOME_ENABLE", "off");
+        }
+        let mut shards = Vec::new();
+        if kind == StoreKind::Router {
+            command = create_command();
+            command.args(["s3sim-router", "--listen", &address]);
+            for name in ["a", "b", "c"] {
+                let args = tierkv_s3sim::Args::for_directory(directory.path().join(name));
+                let shard = tierkv_s3sim::Server::start(&args).unwrap();
+                command.args(["--shards", &shard.get_address().to_string()]);
+                shards.push(shard);
+            }
         }
         let process = command.current_dir(directory.path()).stdout(Stdio::null()).spawn();
         let process = Process(process.expect("the store's program is on PATH"));
@@ -74,7 +88,15 @@ impl ObjectStore {
             });
             Store::new(Env::for_current_runtime(), backend, StoreConfig::default())
         });
-        Self { endpoint, store, runtime, _process: process, _directory: directory, _ports: ports }
+        Self {
+            endpoint,
+            store,
+            runtime,
+            _process: process,
+            _shards: shards,
+            _directory: directory,
+            _ports: ports,
+        }
     }
 
     /// Returns a `tierkv` command with `arguments` and the flags that name this store.
