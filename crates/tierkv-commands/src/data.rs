@@ -20,13 +20,16 @@ use crate::command::Command;
 use crate::error::{CommandError, CommandResult};
 use crate::keyspace::Keyspace;
 
+/// A shorter record is copied faster than it is patched.
+const MIN_PATCHED_BYTES: usize = 1 << 10;
+
 /// Refuses a record that holds no user value. The engine filters these, so this is a second guard.
 #[inline]
 pub(crate) fn check_record(record: RecordRef<'_>) -> CommandResult {
     match record.get_kind() {
         RecordKind::String | RecordKind::Hash => Ok(()),
         RecordKind::Damaged => Err(CommandError::DamagedRecord),
-        RecordKind::Tombstone | RecordKind::Request | RecordKind::Ledger => {
+        RecordKind::Tombstone | RecordKind::Request | RecordKind::Ledger | RecordKind::Edit => {
             Err(CommandError::Other("the record holds no user value"))
         }
     }
@@ -148,13 +151,14 @@ impl WriteContext<'_> {
     }
 
     /// Stores the edited hash with the key's expiry time, or deletes the key if no field remains.
-    fn update_hash(&mut self, old: &OldValue, editor: HashEditor<'_>) -> CommandResult {
+    fn update_hash(&mut self, old: &OldValue, mut editor: HashEditor<'_>) -> CommandResult {
         let patch = editor.create_patch()?;
         if let Some(patch) = patch.filter(|patch| patch.get_new_length() <= MAX_VALUE_BYTES) {
             self.keyspace.patch_record(self.arguments.get(1), RecordPatch::Field(patch.into()));
+            self.keyspace.record_edit(self.arguments.get(1), Some(&editor));
             return Ok(());
         }
-        match editor.finish()? {
+        match editor.encode()? {
             Some(hash) if hash.bytes.len() > MAX_VALUE_BYTES => {
                 return Err(CommandError::HashTooLarge);
             }
@@ -164,6 +168,7 @@ impl WriteContext<'_> {
                     earliest_field_ms: hash.earliest_field_ms,
                 };
                 self.keyspace.put(self.arguments.get(1), RecordKind::Hash, expiry, &hash.bytes);
+                self.keyspace.record_edit(self.arguments.get(1), Some(&editor));
             }
             None if old.is_present() => self.delete_key(),
             None => {}
@@ -173,11 +178,18 @@ impl WriteContext<'_> {
 
     /// Replaces the expiry time of an existing key.
     fn update_expiry(&mut self, record: RecordRef<'_>, key_ms: Option<u64>) {
-        self.store_with_new_expiry(
-            record.get_kind(),
-            Expiry { key_ms, ..record.get_expiry() },
-            record.get_value(),
-        );
+        let key = self.arguments.get(1);
+        match key_ms.filter(|_| record.get_expiry_ms().is_some()) {
+            _ if self.is_elapsed(key_ms) => return self.delete_key(),
+            Some(key_ms) if record.as_bytes().len() > MIN_PATCHED_BYTES => {
+                self.keyspace.patch_record(key, RecordPatch::KeyExpiry(key_ms));
+            }
+            _ => {
+                let expiry = Expiry { key_ms, ..record.get_expiry() };
+                self.keyspace.put(key, record.get_kind(), expiry, record.get_value());
+            }
+        }
+        self.keyspace.record_edit(key, None);
     }
 
     /// Converts a time argument to Unix milliseconds, refusing an argument below `minimum`.

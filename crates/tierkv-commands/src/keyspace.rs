@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use tierkv_format::hash::HashEditor;
 use tierkv_format::record::RecordPatch;
 use tierkv_format::{Expiry, Key, Record, RecordKind};
 
@@ -28,6 +29,10 @@ pub trait Keyspace {
 
     /// Changes the record that [`Self::get`] returned. It is the command's last use of the key.
     fn patch_record(&mut self, key: &[u8], patch: RecordPatch);
+
+    /// Says that the preceding write of `key` changed only its expiry time and the fields of `editor`,
+    /// so that a log need not hold the whole value.
+    fn record_edit(&mut self, _key: &[u8], _editor: Option<&HashEditor<'_>>) {}
 
     /// Deletes the key, which may be absent. This implies [`Self::record_key_deletion`].
     fn delete(&mut self, key: &[u8]);

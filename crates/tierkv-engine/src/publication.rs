@@ -13,7 +13,7 @@ impl Namespace {
         // Fencing empties the queue.
         let Some(batch) = self.writer.lock().queue.get_oldest_sent_batch() else { return };
         assert_eq!(batch.number, number, "batches must be published in order");
-        self.rows.publish_batch(number, batch.list_positions(), batch.count_record_bytes());
+        self.rows.publish_batch(number, batch.list_positions(), batch.get_replay_bytes());
         drop(self.writer.lock().queue.remove_visible_batch());
         self.progress.set_visible(number);
     }

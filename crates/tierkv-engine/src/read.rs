@@ -87,7 +87,10 @@ impl Namespace {
         };
         let is_alive = (record.get_expiry().get_earliest_ms())
             .is_none_or(|expiry_ms| now_ms <= expiry_ms && !self.clock.is_disputed());
-        is_alive.then(|| (record.get_kind() != RecordKind::Tombstone).then_some(record))
+        match record.get_kind() {
+            RecordKind::Tombstone => Some(None),
+            kind => (is_alive && kind != RecordKind::Damaged).then_some(Some(record)),
+        }
     }
 
     /// Reads `keys`, which share a slot, as of this call.

@@ -181,21 +181,21 @@ pub(crate) async fn retry_inherited_logs(engine: &Engine, head: Head) -> Result<
     }
 }
 
-/// Moves `logs`, the content of the logs of `head`, into runs up to the last one that has unreadable
-/// blocks. Returns the resulting head, and leaves the intact rest in `logs`.
+/// Moves `logs`, the content of the logs of `head`, into a provisional run if one has unreadable
+/// blocks. Returns the resulting head.
 pub(crate) async fn flush_unreadable_logs(
     engine: &Engine,
     head: Head,
     logs: &mut Vec<LogContent>,
 ) -> Result<Head, EngineError> {
-    let Some(last_index) = logs.iter().rposition(|log| !log.damaged.is_empty()) else {
+    if logs.iter().all(|log| log.damaged.is_empty()) {
         return Ok(head);
-    };
+    }
     record_probe("engine.damaged_log_replayed");
     let mut proposal = Manifest::clone(&head.manifest);
     let namespace = proposal.namespace as NamespaceId;
     // The activation has renamed the log that the claim embedded.
-    let flushed: Vec<_> = (logs.drain(..=last_index).zip(proposal.logs.drain(..=last_index)))
+    let flushed: Vec<_> = (logs.drain(..).zip(proposal.logs.drain(..)))
         .map(|(log, mut entry)| {
             entry.digest = log.entry.digest;
             LogContent { entry, records: log.records, damaged: log.damaged }

@@ -13,14 +13,21 @@ pub enum Feature {
     CommitStreams = 1,
     /// Table segments have version 2, with filter pages.
     PagedFilters = 2,
+    /// Logs hold edits of long rows.
+    LoggedEdits = 3,
     /// Deletes add ledger records, and the manifest holds the ledger's floor.
     DeletionLedger = 4,
 }
 
 impl Feature {
     /// The features that `init` and `upgrade` enable.
-    pub const STABLE: &[Self] =
-        &[Self::ClusterSettings, Self::CommitStreams, Self::PagedFilters, Self::DeletionLedger];
+    pub const STABLE: &[Self] = &[
+        Self::ClusterSettings,
+        Self::CommitStreams,
+        Self::PagedFilters,
+        Self::LoggedEdits,
+        Self::DeletionLedger,
+    ];
     /// The features that this release reads, but that only tests enable.
     pub const UNSTABLE: &[Self] = &[];
 }

@@ -2,6 +2,7 @@
 
 pub mod checksum;
 pub mod cluster_record;
+pub mod edit;
 pub mod envelope;
 pub mod error;
 pub mod features;

@@ -32,6 +32,8 @@ pub enum RecordKind {
     Damaged = 4,
     /// An entry of the deletion ledger.
     Ledger = 6,
+    /// A change to a version in an earlier log. No table holds one.
+    Edit = 5,
 }
 
 impl RecordKind {
@@ -44,6 +46,7 @@ impl RecordKind {
             3 => Ok(Self::Request),
             4 => Ok(Self::Damaged),
             6 => Ok(Self::Ledger),
+            5 => Ok(Self::Edit),
             kind => Err(FormatError::UnknownKind { format: "a record", kind }),
         }
     }
@@ -54,7 +57,7 @@ impl RecordKind {
         match self {
             Self::String => Some("string"),
             Self::Hash => Some("hash"),
-            Self::Tombstone | Self::Request | Self::Damaged | Self::Ledger => None,
+            Self::Tombstone | Self::Request | Self::Damaged | Self::Ledger | Self::Edit => None,
         }
     }
 
@@ -225,7 +228,7 @@ impl<'a> RecordRef<'a> {
             }
             RecordKind::Ledger => Ok(LedgerEntry::from_record(self)?
                 .and_then(|entry| entry.apply_retention(self.get_key(), retention))),
-            RecordKind::Tombstone | RecordKind::Damaged => Ok(None),
+            RecordKind::Tombstone | RecordKind::Damaged | RecordKind::Edit => Ok(None),
         }
     }
 
@@ -233,6 +236,19 @@ impl<'a> RecordRef<'a> {
     pub fn mark_as_damaged(self) -> Option<Record> {
         (self.get_kind() != RecordKind::Damaged)
             .then(|| Record::new(self.get_key(), RecordKind::Damaged, Expiry::NEVER, self.0))
+    }
+
+    /// Returns the versions within a `Damaged` record, newest first. All but the last are edits.
+    pub fn list_marked_versions(self) -> impl Iterator<Item = Self> {
+        let parse = |bytes| Self::parse(bytes).ok();
+        std::iter::successors(parse(self.get_value()), move |(_, rest)| parse(rest))
+            .map(|(record, _)| record)
+    }
+
+    /// Reverses [`Self::mark_as_damaged`]. An edit whose base is unknown stays marked.
+    pub fn remove_damage_mark(self) -> Self {
+        let newest = self.list_marked_versions().next();
+        newest.filter(|record| record.get_kind() != RecordKind::Edit).unwrap_or(self)
     }
 
     /// Copies the record into its own allocation.

@@ -8,9 +8,13 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use tierkv_format::edit::resolve_edit;
 use tierkv_format::segment::DamageFilter;
-use tierkv_format::{DamageInfo, LogEntry, Position, Record, SegmentId, SegmentKind};
+use tierkv_format::{
+    DamageInfo, Expiry, LogEntry, Position, Record, RecordKind, SegmentId, SegmentKind,
+};
 use tierkv_runtime::Placement;
+use tierkv_runtime::instrument::record_probe;
 
 use crate::context::SegmentAllocator;
 use crate::edit::{Change, TreeEdit};
@@ -86,29 +90,22 @@ impl Tree {
         runs.cloned().map(ProvisionalRun).collect()
     }
 
-    /// Uploads `logs`, which are oldest first, as runs that are newer than all others. Those from
-    /// the first to the last log with unreadable blocks form a provisional run.
+    /// Uploads `logs`, which are oldest first, as a run that is newer than all others. It is provisional
+    /// if a log has unreadable blocks. Pass all unflushed logs, because edits refer to earlier ones.
     pub async fn flush_logs(
         &self,
         allocator: Arc<dyn SegmentAllocator>,
-        mut logs: Vec<LogContent>,
+        logs: Vec<LogContent>,
     ) -> Result<TreeEdit, ReadError> {
-        let is_unreadable = |log: &LogContent| !log.damaged.is_empty();
-        let later_logs =
-            logs.split_off(logs.iter().rposition(is_unreadable).map_or(0, |index| index + 1));
-        let provisional_logs = logs.split_off(logs.iter().position(is_unreadable).unwrap_or(0));
-        let mut edit = TreeEdit::default();
-        for logs in [logs, provisional_logs, later_logs].into_iter().filter(|logs| !logs.is_empty())
-        {
-            let unreadable = logs.iter().filter(|log| !log.damaged.is_empty());
-            let filters = unreadable
-                .filter_map(|log| Some((log.entry.segment.id, log.entry.digest.clone()?.into())))
-                .collect();
-            let (run, added) = self.write_logs(allocator.clone(), logs, filters).await?;
-            edit.added.extend(added);
-            edit.changes.extend(run.map(Arc::new).map(Change::AddRun));
+        if logs.is_empty() {
+            return Ok(TreeEdit::default());
         }
-        Ok(edit)
+        let filters = (logs.iter().filter(|log| !log.damaged.is_empty()))
+            .filter_map(|log| Some((log.entry.segment.id, log.entry.digest.clone()?.into())))
+            .collect();
+        let (run, added) = self.write_logs(allocator, logs, filters).await?;
+        let changes = Vec::from_iter(run.map(Arc::new).map(Change::AddRun));
+        Ok(TreeEdit { changes, added, ..TreeEdit::default() })
     }
 
     /// Replaces `run` with one that is built from `logs`, a new read of all its source logs.
@@ -175,6 +172,32 @@ pub fn merge_intact_logs(logs: &[LogContent]) -> Vec<Record> {
     if logs.is_empty() { Vec::new() } else { merge_logs(logs, &BTreeMap::new(), None).records }
 }
 
+/// Returns the whole version of `newest`, the last readable record of its key in `logs`. If that needs
+/// an unreadable record, the result is marked, and holds the versions from which it can be restored.
+fn resolve_logged_record(logs: &[LogContent], newest: &Record) -> Record {
+    if newest.get_kind() != RecordKind::Edit {
+        return newest.clone();
+    }
+    let key = newest.get_key();
+    let find_record = |log_index: usize| {
+        let records = &logs[log_index].records;
+        Some(records[records.binary_search_by(|record| record.get_key().cmp(&key)).ok()?].view())
+    };
+    let find_version =
+        |batch| find_record(logs.binary_search_by_key(&batch, |log| log.entry.batch).ok()?);
+    resolve_edit(newest.view(), find_version).unwrap_or_else(|_| {
+        record_probe("tree.edit_of_unreadable_base");
+        let mut versions = Vec::new();
+        for record in (0..logs.len()).rev().filter_map(find_record) {
+            versions.extend_from_slice(record.as_bytes());
+            if record.get_kind() != RecordKind::Edit {
+                break;
+            }
+        }
+        Record::new(key, RecordKind::Damaged, Expiry::NEVER, &versions)
+    })
+}
+
 /// Returns the newest record of each key, marked if an unreadable block of a later log may
 /// supersede it.
 fn merge_logs(
@@ -196,8 +219,8 @@ fn merge_logs(
                             .get(&damage.object)
                             .is_none_or(|filter| filter.may_contain(position))
                 });
-                let marked = is_doubtful.then(|| record.view().mark_as_damaged()).flatten();
-                marked.unwrap_or_else(|| record.clone())
+                let record = resolve_logged_record(logs, record);
+                is_doubtful.then(|| record.view().mark_as_damaged()).flatten().unwrap_or(record)
             });
         }
         damage.extend(log.damaged.iter().map(|positions| DamageInfo {

@@ -29,6 +29,16 @@ pub fn list_cases() -> Vec<Case> {
         use admission::Defect::*;
         &[NoSenderCheck, SenderByNodeId, NoRecipientCheck, RecipientByNodeId]
     }));
+    cases.extend(list_small_cases("edits", crate::edits::Edits, {
+        use crate::edits::Defect::*;
+        &[
+            EditOfFlushedBase,
+            CutBeforeSentEdit,
+            FlushNewerThanCut,
+            EditOfPrunedBase,
+            IgnoreBaseBatch,
+        ]
+    }));
     cases.extend(list_small_cases("init", init::Init, {
         use init::Defect::*;
         &[

@@ -8,6 +8,7 @@ mod cases;
 mod checker;
 mod clock;
 mod damage;
+mod edits;
 mod following_logs;
 mod identity;
 mod init;

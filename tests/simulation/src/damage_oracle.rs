@@ -64,6 +64,15 @@ impl DamageOracle {
         }
         // The record of a request ID is in the slot of its key.
         read_ranges.extend(request.id.map(|_| get_slot_positions(key.get_slot()..=key.get_slot())));
+        self.allows_corrupt_in(world, &read_ranges, start_us)
+    }
+
+    pub fn allows_corrupt_in(
+        &self,
+        world: &World,
+        read_ranges: &[RangeInclusive<Position>],
+        start_us: u64,
+    ) -> bool {
         let is_read = |damaged: &RangeInclusive<Position>| {
             read_ranges
                 .iter()

@@ -63,9 +63,9 @@ impl Change {
         }
     }
 
-    fn encode_command(self, key: &str) -> String {
+    fn encode_command(self, key: &str, width: usize) -> String {
         match self {
-            Self::SetField { field, value } => format!("HSET {key} {field} {value}"),
+            Self::SetField { field, value } => format!("HSET {key} {field} {value:0width$}"),
             Self::SetFieldExpiry { field, expiry_ms: Some(expiry_ms) } => {
                 format!("HPEXPIREAT {key} {expiry_ms} FIELDS 1 {field}")
             }
@@ -171,15 +171,32 @@ impl Rows {
     async fn read_row(&self, client: &mut Client, row: u64) {
         let start_us = client.world.take_timestamp_us();
         let command = format!("HMGET {} 0 1 2", get_row_key(row));
-        if let Some(Reply::Array(values)) = client.send_command(0, &command).await {
-            self.check_observation(&client.world, row, start_us, &parse_numbers(&values));
+        let (reply, world) = (client.send_command(0, &command).await, &client.world);
+        let position = world.record.get_hasher().hash_key(get_row_key(row).as_bytes()).position;
+        match reply {
+            Some(Reply::Array(values)) => {
+                self.check_observation(world, row, start_us, &parse_numbers(&values))
+            }
+            Some(Reply::Error(error))
+                if error.starts_with("CORRUPT")
+                    && !world.damage_oracle.allows_corrupt_in(
+                        world,
+                        &[position..=position],
+                        start_us,
+                    ) =>
+            {
+                world.failures.report(Check::Reply, format!("{command} got {error}"));
+            }
+            _ => {}
         }
     }
 
     async fn change_row(&self, client: &mut Client, model: &mut RowModel) {
         let (world, row) = (client.world.clone(), self.current_row.load(Ordering::Relaxed));
         let (key, change) = (get_row_key(row), Change::draw(&mut client.random, &world));
-        let (write, read) = (change.encode_command(&key), format!("HMGET {key} 0 1 2"));
+        // A change to one of several long values is logged as an edit.
+        let width = world.parameters.max_padding_bytes.min(300) as usize;
+        let (write, read) = (change.encode_command(&key, width), format!("HMGET {key} 0 1 2"));
         let commands = ["MULTI", "TIME", &write, &read, "EXEC"].map(String::from);
         let Some(process) = client.choose_process(0) else { return };
         let start_us = world.take_timestamp_us();

@@ -24,13 +24,12 @@ use tierkv_format::{Key, Position};
 
 use super::buckets::{Bucket, Buckets, CACHE_LINE_BYTES, Slot, SlotIndex, prefetch_line};
 use super::reclaim::{Guard, Reclaimer};
-use super::sync::{AtomicU64, AtomicUsize, Mutex};
+use super::sync::{
+    AtomicU64, AtomicUsize, MAX_SEGMENT_BUCKET_COUNT, MIN_ENTRIES_PER_DIRECTORY_ENTRY, Mutex,
+};
 use super::version::{Link, OwnedRow, Row, SharedRow};
 
-const MAX_SEGMENT_BUCKET_COUNT: usize = 256;
 const MAX_ENTRIES_PER_BUCKET: usize = 5;
-/// The directory does not double below this average, so that colliding hashes cannot enlarge it.
-const MIN_ENTRIES_PER_DIRECTORY_ENTRY: usize = 64;
 const MAX_PREFETCH_LINE_COUNT: usize = 10;
 /// Rows are freed in groups of this size, which take a few microseconds each.
 const GROUP_ROW_COUNT: usize = 128;

@@ -38,7 +38,8 @@ impl Namespace {
     /// `first_batch`, the oldest unflushed one, is visible. No batch is published during the call.
     pub(crate) fn start_flush_if_due(self: &Arc<Self>, first_batch: u64, is_requested: bool) {
         if self.is_flush_due(is_requested) {
-            let last_batch = self.rows.begin_flush(0);
+            let last_batch =
+                self.writer.lock().queue.choose_flush_cut(|min_cut| self.rows.begin_flush(min_cut));
             let flush = self.clone().run_flush(first_batch, last_batch);
             self.spawn_task(Placement::Background, flush.map(drop));
         }

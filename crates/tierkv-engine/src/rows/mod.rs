@@ -11,9 +11,11 @@ mod view;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
-use tierkv_cache::{OwnedRow, RowCache, RowIndex};
+use tierkv_cache::{LockedIndex, OwnedRow, RowCache, RowIndex};
+use tierkv_format::edit::resolve_edit;
 use tierkv_format::key::is_request;
-use tierkv_format::{Manifest, NamespaceId, Position, SlotMap};
+use tierkv_format::{Manifest, NamespaceId, Position, RecordKind, RecordRef, SlotMap};
+use tierkv_runtime::instrument::record_probe;
 use tierkv_runtime::yield_if_due;
 use tierkv_tree::{LogContent, Tree};
 
@@ -84,7 +86,7 @@ impl RowState {
             self.prefetch_rows(records.iter().map(|record| record.get_position()));
             self.index.update(|index| {
                 for record in records {
-                    index.write(OwnedRow::from_record(record.view()), entry.batch);
+                    index.write(replay_record(index, record.view()), entry.batch);
                 }
             });
             yield_if_due(
@@ -195,6 +197,22 @@ impl RowState {
         drop(dirty);
         self.cache.close_index(&self.index);
     }
+}
+
+/// Returns the version that a logged `record` stands for, given the earlier logs in `index`.
+fn replay_record(index: &LockedIndex<'_, '_>, record: RecordRef<'_>) -> OwnedRow {
+    if record.get_kind() != RecordKind::Edit {
+        return OwnedRow::from_record(record);
+    }
+    record_probe("engine.edit_replayed");
+    let base = index.get_newest(record.get_key()).0.into_row();
+    let find_version =
+        |batch| base.filter(|row| row.get_batch() == batch).map(|row| row.get_record());
+    let resolved = resolve_edit(record, find_version).unwrap_or_else(|error| {
+        tracing::error!(%error, "cannot replay an edit; its key returns CORRUPT until it is replaced");
+        record.mark_as_damaged().expect("an edit is not marked")
+    });
+    OwnedRow::from_record(resolved.view())
 }
 
 impl Drop for RowState {

@@ -1,25 +1,31 @@
 //! The writes of one log segment. Their versions are in the row index, labelled with their entry here.
 //!
 //! A short record is appended to one buffer, so that the segment is encoded from recently used memory.
-//! A long one is shared with the index, and copied only into the segment.
+//! A long one is shared with the index, and copied only into the segment. If little of it has
+//! changed, the buffer holds the changes, and the segment may get an edit instead.
 
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use tierkv_cache::{LockedIndex, Lookup, OwnedRow, Row, RowIndex, SharedRow};
+use tierkv_format::edit::Edit;
 use tierkv_format::ledger::LedgerEntry;
 use tierkv_format::record::RecordPatch;
 use tierkv_format::{Key, Position, Record, RecordRef};
+use tierkv_runtime::instrument::record_probe;
 use tierkv_runtime::{MemoryPool, Reservation};
 
 use super::admission::Admission;
-use super::transaction::{Content, Version};
+use super::transaction::{Content, Difference, Version};
 
 /// The version's header, its slot in the index, and its entry.
 const RECORD_OVERHEAD_BYTES: usize = 128;
-const MAX_COPIED_BYTES: usize = 256;
+pub(super) const MAX_COPIED_BYTES: usize = 256;
 /// A batch reserves up to this much ahead, because all threads share the pool's counter.
 const MAX_SPARE_BYTES: usize = 32 << 10;
+
+/// An edited row is copied but not uploaded, so it counts as this fraction of its length.
+const EDITED_ROW_DIVISOR: usize = 16;
 
 /// Returns the memory that a record of `length` bytes occupies in the write queue.
 #[inline]
@@ -28,12 +34,28 @@ pub(super) fn get_memory_bytes(length: usize) -> usize {
     length * 9 / 8 + RECORD_OVERHEAD_BYTES + if length <= MAX_COPIED_BYTES { length } else { 0 }
 }
 
+#[inline]
+fn convert_range(range: &Range<u32>) -> Range<usize> {
+    range.start as usize..range.end as usize
+}
+
 enum Location {
     Buffer(Range<u32>),
     Index(SharedRow),
 }
 
+/// All changes of a key since its version in `base_batch`.
+struct Changes {
+    base_batch: u64,
+    /// A range of the buffer, which may grow up to `capacity_end`.
+    range: Range<u32>,
+    capacity_end: u32,
+    /// This entry's part of [`Batch::unlogged_bytes`].
+    unlogged_bytes: u32,
+}
+
 struct Entry {
+    changes: Option<Changes>,
     position: Position,
     location: Location,
     /// When the key's first write in this batch read the previous version. `None` for a blind write.
@@ -44,6 +66,9 @@ struct Entry {
 struct Order {
     positions: Arc<[Position]>,
     entry_indexes: Vec<u32>,
+    /// The encoded edits.
+    edits: Vec<u8>,
+    replay_bytes: usize,
 }
 
 pub(crate) struct Batch {
@@ -58,6 +83,8 @@ pub(crate) struct Batch {
     order: OnceLock<Order>,
     /// The part of `reservation` that is in use.
     memory_bytes: usize,
+    /// The part of `memory_bytes` that does not count, because edits stand for its rows.
+    unlogged_bytes: usize,
     reservation: Reservation,
 }
 
@@ -71,6 +98,7 @@ impl Batch {
             buffer: Vec::new(),
             order: OnceLock::new(),
             memory_bytes: 0,
+            unlogged_bytes: 0,
             reservation,
         }
     }
@@ -90,14 +118,20 @@ impl Batch {
         self.entries.len()
     }
 
+    /// Returns the size by which commits are limited: the memory, with only a fraction of edited rows.
     #[inline]
     pub fn get_memory_bytes(&self) -> usize {
-        self.memory_bytes
+        self.memory_bytes - self.unlogged_bytes
     }
 
-    /// Returns the total length of the records.
-    pub fn count_record_bytes(&self) -> usize {
-        self.entries.iter().map(|entry| self.get_record(entry).as_bytes().len()).sum()
+    fn get_logged_length(&self, entry: &Entry) -> usize {
+        let record = self.get_record(entry);
+        self.get_edit(entry).map_or(record.as_bytes().len(), |edit| edit.get_record_length(record))
+    }
+
+    /// Returns the length of a log of whole records whose replay takes as long as this batch's.
+    pub fn get_replay_bytes(&self) -> usize {
+        self.get_order().replay_bytes
     }
 
     /// See [`Entry::read_at_ms`]. `row` is a version of this batch.
@@ -124,22 +158,91 @@ impl Batch {
         }
     }
 
-    /// Returns the spare memory to the pool.
+    /// Reserves exactly the memory that is in use.
     pub(super) fn close(&mut self) {
+        self.reservation
+            .force_grow(self.memory_bytes.saturating_sub(self.reservation.get_byte_count()));
         self.reservation.shrink(self.reservation.get_byte_count() - self.memory_bytes);
     }
 
     /// Adds `version` to this batch and to `index`. The caller has reserved [`get_memory_bytes`].
+    /// `changes` is the buffer of its transaction.
     #[inline]
-    pub(super) fn add_version(&mut self, index: &RowIndex, version: Version, now_ms: u64) {
+    pub(super) fn add_version(
+        &mut self,
+        index: &RowIndex,
+        mut version: Version,
+        changes: &[u8],
+        now_ms: u64,
+    ) {
+        let difference = version.difference.take().filter(|difference| difference.is_complete);
+        let entry_index = self.write_version(index, version, now_ms);
+        let earlier = self.entries[entry_index].changes.take();
+        self.unlogged_bytes -=
+            earlier.as_ref().map_or(0, |earlier| earlier.unlogged_bytes as usize);
+        if let Some(Difference { base_batch, changes: range, .. }) = difference {
+            let none = Changes { base_batch, range: 0..0, capacity_end: 0, unlogged_bytes: 0 };
+            if let Some(earlier) = if base_batch == self.number { earlier } else { Some(none) } {
+                self.add_changes(entry_index, earlier, &changes[range]);
+            }
+        }
+    }
+
+    /// Sets the changes of an entry to `changes` and then `added`, unless the whole row is cheaper.
+    fn add_changes(&mut self, entry_index: usize, mut changes: Changes, added: &[u8]) {
+        let Location::Index(row) = &self.entries[entry_index].location else { return };
+        let (row_length, length) = (row.as_ref().len(), changes.range.len() + added.len());
+        if length > row_length / 2 {
+            return;
+        } else if changes.range.end as usize + added.len() > changes.capacity_end as usize {
+            let (start, capacity) = (self.buffer.len(), length + changes.range.len());
+            self.buffer.extend_from_within(convert_range(&changes.range));
+            changes.range = start as u32..self.buffer.len() as u32;
+            self.buffer.resize(start + capacity, 0);
+            changes.capacity_end = self.buffer.len().try_into().expect("a batch is below 4 GiB");
+            self.memory_bytes += capacity;
+        }
+        self.buffer[changes.range.end as usize..][..added.len()].copy_from_slice(added);
+        changes.range.end += added.len() as u32;
+        let row_bytes = get_memory_bytes(row_length) - RECORD_OVERHEAD_BYTES;
+        changes.unlogged_bytes = (row_bytes - row_bytes / EDITED_ROW_DIVISOR) as u32;
+        self.unlogged_bytes += changes.unlogged_bytes as usize;
+        self.entries[entry_index].changes = Some(changes);
+    }
+
+    /// Logs whole rows where the base is not after `flush_cut`. Returns whether an edit remains.
+    pub(super) fn select_edits(&mut self, flush_cut: u64) -> bool {
+        if self.unlogged_bytes > 0 {
+            for entry in &mut self.entries {
+                let removed = entry.changes.take_if(|changes| changes.base_batch <= flush_cut);
+                self.unlogged_bytes -= removed.map_or(0, |changes| changes.unlogged_bytes as usize);
+            }
+        }
+        self.unlogged_bytes > 0
+    }
+
+    fn get_edit<'a>(&'a self, entry: &'a Entry) -> Option<Edit<'a>> {
+        let Changes { base_batch, ref range, .. } = *entry.changes.as_ref()?;
+        let value_length = self.get_record(entry).get_value().len() as u32;
+        Some(Edit {
+            batch: self.number,
+            base_batch,
+            value_length,
+            changes: &self.buffer[convert_range(range)],
+        })
+    }
+
+    /// Returns the index of the key's entry.
+    #[inline]
+    fn write_version(&mut self, index: &RowIndex, version: Version, now_ms: u64) -> usize {
         let read_at_ms = (!version.is_blind).then_some(now_ms);
         let mut row = match version.content {
             Content::Row(row) => row,
             Content::Record(record) => OwnedRow::from_record(record.view()),
             Content::Patched(record, patch) if version.is_patch_of_input => {
                 match self.patch_newest(index, record, &patch) {
-                    Some(row) => row,
-                    None => return,
+                    Ok(entry_index) => return entry_index,
+                    Err(row) => row,
                 }
             }
             Content::Patched(record, patch) => OwnedRow::from_patched_record(record.view(), &patch),
@@ -150,17 +253,18 @@ impl Batch {
             row = OwnedRow::from_record(entry.to_record(record.get_key()).view());
         }
         row.set_label(self.entries.len());
-        index.update(|index| self.set_entry(index.write(row, self.number), read_at_ms));
+        index.update(|index| self.set_entry(index.write(row, self.number), read_at_ms))
     }
 
-    /// Patches the version that `record` shares, if it is in this batch. Otherwise returns a patched copy.
+    /// Patches the version that `record` shares, if it is in this batch, and returns its entry.
+    /// Otherwise returns a patched copy.
     #[inline(never)]
     fn patch_newest(
         &mut self,
         index: &RowIndex,
         record: Record,
         patch: &RecordPatch,
-    ) -> Option<OwnedRow> {
+    ) -> Result<usize, OwnedRow> {
         let key_bytes = smallvec::SmallVec::<[u8; 64]>::from_slice(record.get_key().bytes);
         let key = Key { position: record.get_position(), bytes: &key_bytes };
         let try_patch = |index: &mut LockedIndex<'_, '_>| {
@@ -171,19 +275,20 @@ impl Batch {
                 {
                     row.get_label()
                 }
-                _ => return Some(record),
+                _ => return Err(record),
             };
             // The index must hold the only reference.
             drop(record);
             self.release_row(label);
             if let Some(row) = index.try_patch(key, patch, self.number) {
-                self.set_entry(row, None);
-                return None;
+                return Ok(self.set_entry(row, None));
             }
             let Lookup::Found(row) = index.get_newest(key).0 else { unreachable!("found above") };
-            Some(row.to_record())
+            Err(row.to_record())
         };
-        index.update(try_patch).map(|record| OwnedRow::from_patched_record(record.view(), patch))
+        index
+            .update(try_patch)
+            .map_err(|record| OwnedRow::from_patched_record(record.view(), patch))
     }
 
     fn release_row(&mut self, entry_index: usize) {
@@ -195,20 +300,20 @@ impl Batch {
     }
 
     #[inline]
-    fn set_entry(&mut self, row: Row<'_>, read_at_ms: Option<u64>) {
+    fn set_entry(&mut self, row: Row<'_>, read_at_ms: Option<u64>) -> usize {
         let (record, entry_index) = (row.get_record(), row.get_label());
         let bytes = record.as_bytes();
         if entry_index == self.entries.len() {
             let (position, location) = (record.get_position(), Location::Buffer(0..0));
-            self.entries.push(Entry { position, location, read_at_ms });
+            self.entries.push(Entry { position, location, read_at_ms, changes: None });
         }
         self.release_row(entry_index);
         match &mut self.entries[entry_index].location {
             // A hot key must not fill the batch.
             Location::Buffer(range) if bytes.len() <= range.len() => {
                 range.end = range.start + bytes.len() as u32;
-                return self.buffer[range.start as usize..range.end as usize]
-                    .copy_from_slice(bytes);
+                self.buffer[convert_range(range)].copy_from_slice(bytes);
+                return entry_index;
             }
             location if bytes.len() <= MAX_COPIED_BYTES => {
                 self.buffer.extend_from_slice(bytes);
@@ -218,14 +323,13 @@ impl Batch {
             location => *location = Location::Index(row.share()),
         }
         self.memory_bytes += get_memory_bytes(bytes.len());
+        entry_index
     }
 
     #[inline]
     fn get_record<'a>(&'a self, entry: &'a Entry) -> RecordRef<'a> {
         match &entry.location {
-            Location::Buffer(range) => {
-                RecordRef::from_encoded(&self.buffer[range.start as usize..range.end as usize])
-            }
+            Location::Buffer(range) => RecordRef::from_encoded(&self.buffer[convert_range(range)]),
             Location::Index(row) => row.view().get_record(),
         }
     }
@@ -241,7 +345,18 @@ impl Batch {
                     self.get_record(&self.entries[*index as usize]).get_key()
                 });
             }
+            let (mut edits, mut replay_bytes) = (Vec::new(), 0);
+            for entry in order.iter().map(|(_, index)| &self.entries[*index as usize]) {
+                replay_bytes += self.get_logged_length(entry);
+                if let Some(edit) = self.get_edit(entry) {
+                    record_probe("engine.edit_logged");
+                    edit.append_record(&mut edits, self.get_record(entry));
+                    replay_bytes += edit.value_length as usize / EDITED_ROW_DIVISOR;
+                }
+            }
             Order {
+                edits,
+                replay_bytes,
                 positions: order.iter().map(|(position, _)| *position).collect(),
                 entry_indexes: order.iter().map(|(_, index)| *index).collect(),
             }
@@ -255,7 +370,16 @@ impl Batch {
 
     /// Returns the records in record order.
     pub fn sort_records(&self) -> Vec<RecordRef<'_>> {
-        let entry_indexes = self.get_order().entry_indexes.iter();
-        entry_indexes.map(|index| self.get_record(&self.entries[*index as usize])).collect()
+        let Order { entry_indexes, edits, .. } = self.get_order();
+        let mut edits = &edits[..];
+        let get_record = |index: &u32| match &self.entries[*index as usize] {
+            entry if entry.changes.is_none() => self.get_record(entry),
+            _ => {
+                let (record, rest) = RecordRef::parse(edits).expect("get_order encoded each edit");
+                edits = rest;
+                record
+            }
+        };
+        entry_indexes.iter().map(get_record).collect()
     }
 }

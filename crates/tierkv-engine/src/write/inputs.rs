@@ -20,6 +20,14 @@ const MAX_COPIED_BYTES: usize = 1 << 10;
 pub(super) struct Input {
     pub record: Record,
     pub batch: u64,
+    /// The batch of the version in the row index, if `record` is exactly what that batch wrote.
+    pub base_batch: Option<u64>,
+}
+
+impl Input {
+    pub fn from_visible_record(record: Record) -> Self {
+        Self { record, batch: 0, base_batch: None }
+    }
 }
 
 /// One input for each of [`super::WriteRequest::get_keys`]. For a repeated request ID the first is enough.
@@ -88,11 +96,11 @@ impl InputReader {
         if is_bug_planted("evaluate_committed_only") {
             let source = self.rows.create_view(&[key], |_| Ok(None))?.sources.remove(0);
             let Source::Ram(record) = source else { return Ok(None) };
-            return Ok(Some(Input { record, batch: 0 }));
+            return Ok(Some(Input::from_visible_record(record)));
         }
         Ok(match self.find_input(key) {
             None if is_absent_from_tree(&*self.rows.get_tree()?, key, request_id) => {
-                Some(Input { record: create_tombstone(&mut self.buffer, key), batch: 0 })
+                Some(Input::from_visible_record(create_tombstone(&mut self.buffer, key)))
             }
             input => input,
         })
@@ -104,6 +112,10 @@ impl InputReader {
         let buffer = &mut self.buffer;
         self.index.update(|index| {
             let (lookup, batch) = index.get_newest(key);
+            let base_batch = match &lookup {
+                Lookup::Found(row) if row.get_original().is_none() => Some(row.get_batch()),
+                _ => None,
+            };
             let record = match lookup {
                 Lookup::Found(row) => match row.get_record().as_bytes() {
                     bytes if bytes.len() <= MAX_COPIED_BYTES => copy_record(buffer, [bytes, &[]]),
@@ -112,7 +124,7 @@ impl InputReader {
                 Lookup::Absent => create_tombstone(buffer, key),
                 Lookup::Missing => return None,
             };
-            Some(Input { record, batch: batch.unwrap_or(0) })
+            Some(Input { record, batch: batch.unwrap_or(0), base_batch })
         })
     }
 

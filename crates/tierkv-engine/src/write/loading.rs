@@ -74,7 +74,7 @@ impl SlotQueue {
     fn get_input(&self, key: Key<'_>) -> Result<Option<Input>, ReadError> {
         match &self.keys[&key.to_owned_key()].state {
             LoadState::Loading { .. } => Ok(None),
-            LoadState::Finished(result) => Ok(Some(Input { record: result.clone()?, batch: 0 })),
+            LoadState::Finished(result) => Ok(Some(Input::from_visible_record(result.clone()?))),
         }
     }
 

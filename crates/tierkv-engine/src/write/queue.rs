@@ -7,6 +7,7 @@ use tierkv_cache::RowIndex;
 use tierkv_format::key::is_request;
 use tierkv_format::{Key, Record};
 use tierkv_runtime::MemoryPool;
+use tierkv_runtime::instrument::is_bug_planted;
 
 use super::admission::Admission;
 use super::batch::Batch;
@@ -30,6 +31,10 @@ pub(crate) struct Queue {
     next_batch: u64,
     /// The size of the last batch that was sent, which the next one is likely to have too.
     sent_lengths: (usize, usize),
+    /// The last batch of the latest flush that has begun, or of the former owner.
+    flush_cut: u64,
+    /// The last sent batch that holds an edit.
+    last_edit_batch: u64,
 }
 
 impl Queue {
@@ -41,6 +46,8 @@ impl Queue {
             unsent: VecDeque::new(),
             next_batch,
             sent_lengths: (0, 0),
+            flush_cut: next_batch - 1,
+            last_edit_batch: 0,
         }
     }
 
@@ -66,6 +73,26 @@ impl Queue {
         };
         let batches = self.list_batches().filter(|batch| batch.number > published_batch);
         batches.filter_map(find_version).collect()
+    }
+
+    /// Returns whether the log of `batch` will be flushed together with that of the next write.
+    #[inline]
+    pub fn is_edit_base(&self, batch: u64) -> bool {
+        batch > self.flush_cut
+    }
+
+    /// Returns the cut that `begin_flush` chooses, given the lowest one that separates no sent edit
+    /// from its base.
+    pub fn choose_flush_cut(&mut self, begin_flush: impl FnOnce(u64) -> u64) -> u64 {
+        let cut = begin_flush(if is_bug_planted("cut_before_sent_edit") {
+            0
+        } else {
+            self.last_edit_batch
+        });
+        if !is_bug_planted("edit_of_flushed_base") {
+            self.flush_cut = cut;
+        }
+        cut
     }
 
     /// Returns the number of the batch that takes the next write.
@@ -126,6 +153,9 @@ impl Queue {
     pub fn take_batch(&mut self) -> Option<Arc<Batch>> {
         let mut batch = self.unsent.pop_front()?;
         batch.close();
+        if batch.select_edits(self.flush_cut) {
+            self.last_edit_batch = batch.number;
+        }
         self.sent_lengths = batch.get_lengths();
         let batch = Arc::new(batch);
         self.sent.push_back(batch.clone());

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use tierkv_format::request::RequestRecord;
-use tierkv_format::{Key, OwnedKey, Record, RecordKind, RequestId};
+use tierkv_format::{Feature, Key, OwnedKey, Record, RecordKind, RequestId};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 
 use super::admission::Admission;
@@ -97,6 +97,7 @@ impl Writer {
 
     pub fn record_commit(&mut self, now_ms: u64) {
         self.inputs.release_buffer();
+        self.transaction.release_buffer();
         self.overload.record_commit(self.queue.get_oldest_evaluation_ms(), now_ms);
     }
 
@@ -269,11 +270,15 @@ impl Namespace {
                 watch.has_failed(self.epoch, &input.record, now_ms, max_watch_ms)
             });
         let (mut required_clock_ms, mut pruned_record) = (0, None);
-        for Input { record, .. } in inputs.into_iter().skip(first_data_index) {
+        let logs_edits = self.has_feature(Feature::LoggedEdits);
+        for Input { record, base_batch, .. } in inputs.into_iter().skip(first_data_index) {
             if record.get_kind() != RecordKind::Damaged
                 && !record.view().has_expired_data(latest_ms)
             {
-                transaction.add_read(record);
+                transaction.add_read(
+                    record,
+                    base_batch.filter(|batch| logs_edits && writer.queue.is_edit_base(*batch)),
+                );
                 continue;
             } else if transaction.has_version(record.get_key()) {
                 continue;
@@ -287,7 +292,7 @@ impl Namespace {
                 pruned_record = Some(record.clone());
             }
             required_clock_ms = required_clock_ms.max(clock_ms);
-            transaction.add_read(record);
+            transaction.add_read(record, None);
         }
 
         let reply = evaluate(transaction);
@@ -340,12 +345,13 @@ impl Namespace {
             writer.queue.try_reserve(transaction.get_memory_bytes(), now_ms, request.admission);
         let batch = batch.ok_or(WriteError::QueueFull)?;
         let mut slot_queue = writer.slot_queues.get_mut(&request.slot);
-        for version in transaction.take_writes() {
+        let (versions, changes) = transaction.take_writes();
+        for version in versions {
             if has_changes {
                 writer.watches.mark_changed(version.get_key().position);
             }
             let key = slot_queue.is_some().then(|| version.get_key().to_owned_key());
-            batch.add_version(writer.inputs.get_index(), version, now_ms);
+            batch.add_version(writer.inputs.get_index(), version, changes, now_ms);
             if let Some((slot_queue, key)) = slot_queue.as_mut().zip(key) {
                 slot_queue.update_record(&key, &mut writer.inputs);
             }

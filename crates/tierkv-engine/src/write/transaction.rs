@@ -1,16 +1,18 @@
 //! The view and the changes of one write request.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use hashbrown::HashTable;
 use tierkv_cache::OwnedRow;
+use tierkv_format::hash::HashEditor;
 use tierkv_format::key::get_table_hash;
 use tierkv_format::record::{MAX_KEY_BYTES, MAX_VALUE_BYTES, RecordPatch};
 use tierkv_format::{Expiry, Key, Record, RecordKind, RecordRef};
 use tierkv_runtime::MemoryPool;
 
-use super::batch::get_memory_bytes;
+use super::batch::{MAX_COPIED_BYTES, get_memory_bytes};
 use super::deletions::Deletions;
 use crate::clock::TimeBounds;
 use crate::expiry::TransactionTime;
@@ -29,7 +31,17 @@ pub(super) enum Content {
     Patched(Record, RecordPatch),
 }
 
+/// How a version differs from the one that the transaction read.
+pub(super) struct Difference {
+    pub base_batch: u64,
+    /// A range of [`Transaction::changes`].
+    pub changes: Range<usize>,
+    /// `changes` covers every write.
+    pub is_complete: bool,
+}
+
 pub(super) struct Version {
+    pub difference: Option<Difference>,
     pub content: Content,
     is_written: bool,
     /// The transaction wrote the key without reading it.
@@ -67,6 +79,13 @@ impl Content {
 }
 
 impl Version {
+    /// Returns the difference after another write, which [`Transaction::record_edit`] can complete.
+    #[inline]
+    fn continue_difference(&mut self) -> Option<Difference> {
+        let difference = self.difference.take().filter(|difference| difference.is_complete)?;
+        Some(Difference { is_complete: false, ..difference })
+    }
+
     #[inline]
     pub fn get_key(&self) -> Key<'_> {
         self.content.view().get_key()
@@ -86,6 +105,8 @@ pub struct Transaction {
     /// One for each key, in the order of first use.
     versions: Vec<Version>,
     index: HashTable<usize>,
+    /// The encoded changes of the fields of all versions.
+    changes: Vec<u8>,
     /// The memory that the written versions need in the write queue.
     memory_bytes: usize,
     queue_memory: MemoryPool,
@@ -104,6 +125,7 @@ impl Transaction {
             time: TransactionTime::default(),
             versions: Vec::new(),
             index: HashTable::new(),
+            changes: Vec::new(),
             memory_bytes: 0,
             queue_memory,
             is_too_large: false,
@@ -123,6 +145,7 @@ impl Transaction {
             (self.versions, self.index) = Default::default();
         }
         self.versions.clear();
+        self.changes.clear();
         self.index.clear();
         (self.memory_bytes, self.is_too_large) = (0, false);
         self.deletions.reset();
@@ -130,26 +153,35 @@ impl Transaction {
         self.misuse.set(None);
     }
 
-    /// Records the current version of a key that the request reads.
+    /// Records the current version of a key that the request reads. `base_batch` is present if
+    /// a write to it may be logged as an edit.
     #[inline]
-    pub(super) fn add_read(&mut self, record: Record) {
-        self.set_version(Content::Record(record), false);
+    pub(super) fn add_read(&mut self, record: Record, base_batch: Option<u64>) {
+        let base_batch = base_batch.filter(|_| record.as_bytes().len() > MAX_COPIED_BYTES);
+        self.set_version(Content::Record(record), false).difference = base_batch
+            .map(|base_batch| Difference { base_batch, changes: 0..0, is_complete: true });
     }
 
     pub(super) fn add_write(&mut self, record: Record) {
-        self.set_version(Content::Record(record), true);
+        self.set_version(Content::Record(record), true).difference = None;
     }
 
     #[inline]
-    fn set_version(&mut self, content: Content, is_written: bool) {
-        let mut version =
-            Version { content, is_written, is_blind: is_written, is_patch_of_input: false };
+    fn set_version(&mut self, content: Content, is_written: bool) -> &mut Version {
+        let mut version = Version {
+            content,
+            is_written,
+            is_blind: is_written,
+            is_patch_of_input: false,
+            difference: None,
+        };
         self.memory_bytes += version.get_memory_bytes();
         if let Some(index) = self.try_find_version(version.get_key()) {
             self.memory_bytes -= self.versions[index].get_memory_bytes();
             version.is_blind = self.versions[index].is_blind;
+            version.difference = self.versions[index].continue_difference();
             self.versions[index] = version;
-            return;
+            return &mut self.versions[index];
         }
         self.versions.push(version);
         if self.versions.len() > UNINDEXED_VERSION_COUNT {
@@ -157,6 +189,7 @@ impl Transaction {
             let index = self.versions.len() - 1;
             self.index.insert_unique(get_hash(&index), index, get_hash);
         }
+        self.versions.last_mut().expect("a version was added")
     }
 
     /// Returns the memory that the writes need in the write queue.
@@ -179,11 +212,16 @@ impl Transaction {
         !self.is_too_large
     }
 
-    /// Ends the transaction.
+    /// Frees the buffer of changes, which holds copies of user data.
+    pub(super) fn release_buffer(&mut self) {
+        self.changes = Vec::new();
+    }
+
+    /// Ends the transaction. Also returns the buffer that each [`Difference`] refers to.
     #[inline]
-    pub(super) fn take_writes(&mut self) -> impl Iterator<Item = Version> {
+    pub(super) fn take_writes(&mut self) -> (impl Iterator<Item = Version>, &[u8]) {
         self.index.clear();
-        self.versions.drain(..).filter(|version| version.is_written)
+        (self.versions.drain(..).filter(|version| version.is_written), &self.changes)
     }
 
     /// Returns the namespace clock, which is constant during the transaction.
@@ -265,7 +303,26 @@ impl Transaction {
         self.memory_bytes -= version.get_memory_bytes();
         version.content = Content::Patched(version.content.take_record(), patch);
         version.is_patch_of_input = !std::mem::replace(&mut version.is_written, true);
+        version.difference = version.continue_difference();
         self.memory_bytes += version.get_memory_bytes();
+    }
+
+    /// Says that the preceding write of `key` changed only its expiry time and the fields of `editor`.
+    #[inline]
+    pub fn record_edit(&mut self, key: Key<'_>, editor: Option<&HashEditor<'_>>) {
+        let Some(index) = self.try_find_version(key) else { return };
+        let (version, changes) = (&mut self.versions[index], &mut self.changes);
+        let Some(difference) = &mut version.difference else { return };
+        if difference.changes.is_empty() {
+            difference.changes = changes.len()..changes.len();
+        }
+        let max_bytes = (version.content.get_length() / 2).saturating_sub(difference.changes.len());
+        difference.is_complete = editor.is_none_or(|editor| {
+            let is_appended = difference.changes.end == changes.len()
+                && editor.append_changes(changes, max_bytes);
+            difference.changes.end = changes.len();
+            is_appended
+        });
     }
 
     #[inline]
@@ -285,7 +342,7 @@ impl Transaction {
         }
         let row = OwnedRow::new(key, kind, expiry, value);
         match row.get_record().apply_expiry(self.get_time_ms()) {
-            Ok(None) => self.set_version(Content::Row(row), true),
+            Ok(None) => _ = self.set_version(Content::Row(row), true),
             Ok(Some((pruned, _))) => self.add_write(pruned),
             Err(_) => self.misuse.set(Some("a command wrote a malformed hash")),
         }

@@ -2,11 +2,13 @@
 
 mod commit;
 mod compaction;
+mod edits;
 mod erasure;
 mod erasure_progress;
 mod following_logs;
 mod harness;
 mod ledger;
+mod memory;
 mod model;
 mod reads;
 mod requests;

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use smallvec::SmallVec;
 
 use super::encoder::{EncodedHash, INLINE_CHANGE_COUNT, Part, Parts, encode_parts};
+use super::layout::Layout;
 use super::{HashEntry, HashPatch, HashView, Location, hash_field};
 use crate::error::FormatError;
 
@@ -29,6 +30,8 @@ pub struct HashEditor<'a> {
     hash_bits: u128,
     /// The indexes of the changes after the first [`MAX_UNINDEXED_CHANGE_COUNT`].
     later_changes: BTreeMap<(u32, &'a [u8]), usize>,
+    /// [`Self::encode`] has reordered the fields for another layout.
+    is_layout_changed: bool,
 }
 
 impl<'a> HashEditor<'a> {
@@ -39,6 +42,7 @@ impl<'a> HashEditor<'a> {
             changes: SmallVec::with_capacity(expected_change_count),
             hash_bits: 0,
             later_changes: BTreeMap::new(),
+            is_layout_changed: false,
         }
     }
 
@@ -95,6 +99,28 @@ impl<'a> HashEditor<'a> {
 
     /// Encodes the result; `None` if no field remains.
     pub fn finish(mut self) -> Result<Option<EncodedHash>, FormatError> {
+        self.encode()
+    }
+
+    /// Appends the changes for an [`crate::edit::Edit`], after [`Self::encode`] or
+    /// [`Self::create_patch`]. Returns false instead if they exceed `max_bytes`, or if the order of
+    /// the fields would depend on which changes a replay applies together.
+    pub fn append_changes(&self, bytes: &mut Vec<u8>, max_bytes: usize) -> bool {
+        let get_length = |change: &Change<'_>| {
+            3 + change.field.len() + change.entry.map_or(0, |entry| entry.value.len())
+        };
+        let is_edit = !self.is_layout_changed
+            && self.changes.iter().map(get_length).sum::<usize>() <= max_bytes
+            && (self.source.layout.is_indexed
+                || self.changes.iter().all(|change| change.entry.is_some()));
+        for change in self.changes.iter().filter(|_| is_edit) {
+            crate::edit::append_change(bytes, change.field, change.entry);
+        }
+        is_edit
+    }
+
+    /// Like [`Self::finish`]. No field may be updated afterwards.
+    pub fn encode(&mut self) -> Result<Option<EncodedHash>, FormatError> {
         if self.source.layout.is_indexed {
             self.changes.sort_unstable_by_key(|change| {
                 (change.index, change.is_in_source, change.hash, change.field)
@@ -114,7 +140,12 @@ impl<'a> HashEditor<'a> {
             }
         }
         Part::push_run(&mut parts, run_start..self.source.get_field_count());
-        encode_parts(&self.source, &mut parts)
+        let hash = encode_parts(&self.source, &mut parts)?;
+        if let Some(header) = hash.as_ref().and_then(|hash| hash.bytes.first_chunk()) {
+            self.is_layout_changed =
+                Layout::decode(*header)?.is_indexed != self.source.layout.is_indexed;
+        }
+        Ok(hash)
     }
 
     #[inline]

@@ -12,6 +12,7 @@ use tierkv_commands::{
 use tierkv_engine::{
     Admission, Evaluated, Outcome, Ticket, Transaction, Watch, WriteError, WriteRequest,
 };
+use tierkv_format::hash::HashEditor;
 use tierkv_format::record::RecordPatch;
 use tierkv_format::{Expiry, Key, KeyHasher, OwnedKey, Position, Record, RecordKind, RequestId};
 use tierkv_runtime::{MemoryPool, Reservation};
@@ -198,6 +199,10 @@ impl Keyspace for TransactionKeyspace<'_> {
 
     fn patch_record(&mut self, key: &[u8], patch: RecordPatch) {
         self.transaction.patch_record(self.hash_key(key), patch);
+    }
+
+    fn record_edit(&mut self, key: &[u8], editor: Option<&HashEditor<'_>>) {
+        self.transaction.record_edit(self.hash_key(key), editor);
     }
 
     fn delete(&mut self, key: &[u8]) {

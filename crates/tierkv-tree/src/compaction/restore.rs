@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use tierkv_format::{
-    DamageInfo, Record, RecordKind, RecordRef, SegmentId, SegmentInfo, SegmentKind, decode_segment,
+    DamageInfo, Record, RecordKind, SegmentId, SegmentInfo, SegmentKind, decode_segment,
 };
 use tierkv_runtime::instrument::record_probe;
 use tierkv_store::{Object, Priority};
@@ -72,7 +72,7 @@ async fn write_range(
         if record.get_kind() == RecordKind::Damaged
             && damage.contains_position(record.get_position())
         {
-            let wrapped = RecordRef::parse(record.get_value()).map_or(record, |(inner, _)| inner);
+            let wrapped = record.remove_damage_mark();
             writer.add(lost.as_ref().map_or(wrapped, Record::view), 0).await?;
         }
     }

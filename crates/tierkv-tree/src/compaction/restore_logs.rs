@@ -9,6 +9,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tierkv_format::edit::{Edit, resolve_edit};
 use tierkv_format::segment::{BlockRecords, DamageFilter, PositionDigest, decode_blocks};
 use tierkv_format::stream::StreamLogFooter;
 use tierkv_format::{
@@ -63,16 +64,43 @@ impl IntactLogs {
         self.0.contains_key(&id)
     }
 
-    /// Returns the newest record of `key` in the logs of `ranges`, which are newest first, and
-    /// whether no newer range affects the key.
-    fn find_record(&self, ranges: &[DamagedRange], key: Key<'_>) -> Option<(&Record, bool)> {
-        ranges.iter().filter(|range| range.affects(key.position)).enumerate().find_map(
-            |(age, range)| {
-                let records = &self.0[&range.info.object].records;
-                let index = records.binary_search_by(|record| record.get_key().cmp(&key)).ok()?;
-                Some((&records[index], age == 0))
-            },
-        )
+    /// Returns the newest version of `key`, if the logs of `ranges`, which are newest first, and the
+    /// run's `Damaged` record determine it.
+    fn restore_version(
+        &self,
+        ranges: &[DamagedRange],
+        key: Key<'_>,
+        marked: Option<RecordRef<'_>>,
+    ) -> Option<Record> {
+        let find_logged = |range: &DamagedRange| {
+            let IntactLog { batch, records } = &self.0[&range.info.object];
+            let index = records.binary_search_by(|record| record.get_key().cmp(&key)).ok()?;
+            Some((*batch, records[index].view()))
+        };
+        let logged: Vec<_> =
+            ranges.iter().filter(|range| range.affects(key.position)).map(find_logged).collect();
+        let (mut marked_edits, mut marked_whole) = (Vec::new(), None);
+        for record in marked.into_iter().flat_map(RecordRef::list_marked_versions) {
+            match Edit::from_record(record).ok()? {
+                Some(edit) => marked_edits.push((edit.batch as u32, record)),
+                None => marked_whole = Some(record),
+            }
+        }
+        let newest = match (logged.iter().flatten().next(), marked_edits.first()) {
+            (Some(logged), Some(edit)) if (logged.0.wrapping_sub(edit.0) as i32) > 0 => logged.1,
+            (_, Some(edit)) => edit.1,
+            (Some(_), None) if marked.is_some() => logged[0]?.1,
+            (Some(logged), None) => logged.1,
+            (None, None) => marked_whole.or(marked)?,
+        };
+        let find_version = |batch: u64| {
+            let mut versions = logged.iter().flatten().chain(&marked_edits);
+            versions
+                .find(|version| version.0 == batch as u32)
+                .map(|version| version.1)
+                .or(marked_whole)
+        };
+        resolve_edit(newest, find_version).ok()
     }
 
     /// Returns a run of the restored records, which is newer than `run`, and `run` without the ranges
@@ -120,7 +148,10 @@ impl IntactLogs {
             let record = merger.get_record();
             let key = record.get_key();
             while let Some(earlier) = restored.next_if(|restored| restored.get_key() < key) {
-                writer.add(earlier.view(), 0).await?;
+                match self.restore_version(&ranges, earlier.get_key(), None) {
+                    Some(version) => writer.add(version.view(), 0).await?,
+                    None => uncertain_positions.push(earlier.get_key().position),
+                }
             }
             restored.next_if(|restored| restored.get_key() == key);
             if record.get_kind() != RecordKind::Damaged
@@ -128,15 +159,16 @@ impl IntactLogs {
             {
                 continue;
             }
-            let wrapped = RecordRef::parse(record.get_value()).map_or(record, |(inner, _)| inner);
-            match self.find_record(&ranges, key) {
-                None => writer.add(wrapped, 0).await?,
-                Some((newest, true)) => writer.add(newest.view(), 0).await?,
-                Some((_, false)) => uncertain_positions.push(key.position),
+            match self.restore_version(&ranges, key, Some(record)) {
+                Some(version) => writer.add(version.view(), 0).await?,
+                None => uncertain_positions.push(key.position),
             }
         }
         for record in restored {
-            writer.add(record.view(), 0).await?;
+            match self.restore_version(&ranges, record.get_key(), None) {
+                Some(version) => writer.add(version.view(), 0).await?,
+                None => uncertain_positions.push(record.get_key().position),
+            }
         }
         if merger.list_damage().next().is_some() {
             return Ok(vec![run.clone()]);

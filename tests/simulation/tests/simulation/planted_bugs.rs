@@ -49,6 +49,7 @@ define_tests! {
     early_confirmation: History, [PauseAndIsolate];
     early_duplicate_reply: History, [Crash, StoreOutage];
     early_failure_reply: History, [Crash];
+    edit_of_flushed_base: Reply, [Crash];
     embed_early_ack: Reachability, [];
     embed_no_carry: Reachability, [Crash, StoreErrors];
     embed_no_rewrite: Reachability, [DamagedUploads];

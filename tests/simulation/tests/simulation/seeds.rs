@@ -22,7 +22,7 @@ const REQUIRED_PROBES: &str = "
     engine.embedded_copy_adopted engine.embedded_log_renamed engine.erasure_completed
     engine.indeterminate_write engine.orphan_found engine.swap_fenced engine.swap_retried
     engine.import_loads_field_entries engine.imported_row_dropped simulation.import_checked
-    engine.void_manifest
+    engine.edit_logged engine.edit_replayed engine.row_load_shared engine.void_manifest
     fault.breakpoint fault.clock_freeze fault.clock_jump fault.crash fault.crash_all
     fault.damaged_manifest
     fault.damaged_segment fault.disk_errors fault.disk_loss fault.forget fault.interrupted_takeover
