@@ -45,6 +45,7 @@ pub struct Fixture {
     pub tree: Arc<Tree>,
     /// Applies from the next restart.
     pub metadata_cache_bytes: usize,
+    disk: Arc<MemoryDisk>,
 }
 
 impl Fixture {
@@ -57,9 +58,17 @@ impl Fixture {
         // MD5 would be the work of the store, not of the node.
         backend.set_digests(true, false);
         let row_cache = RowCache::new(&env, 1 << 20);
-        let metadata_cache_bytes = 1 << 30;
-        let context =
-            create_context(&env, &backend, &row_cache, 0, metadata_cache_bytes, config).await;
+        let (metadata_cache_bytes, disk) = (1 << 30, MemoryDisk::new(1));
+        let context = create_context(
+            &env,
+            &backend,
+            &row_cache,
+            disk.clone(),
+            0,
+            metadata_cache_bytes,
+            config,
+        )
+        .await;
         if segment_version == 2 {
             context.enable_paged_filters();
         }
@@ -70,17 +79,31 @@ impl Fixture {
             context,
             allocator: Arc::new(Allocator(env)),
             tree,
+            disk,
             metadata_cache_bytes,
         }
     }
 
     /// Opens the tree with empty RAM and an empty SSD of `disk_bytes`.
     pub async fn restart(&mut self, disk_bytes: u64) {
+        self.disk = MemoryDisk::new(1);
+        self.reopen(disk_bytes).await;
+    }
+
+    pub async fn restart_with_same_disk(&mut self) {
+        self.context.disk_cache.shut_down().await;
+        self.disk.release_lock();
+        self.reopen(self.context.disk_cache.get_usage().capacity_bytes as u64).await;
+        while self.tree.warm_up_step().await.unwrap() {}
+    }
+
+    async fn reopen(&mut self, disk_bytes: u64) {
         let config = self.context.config.clone();
         let context = create_context(
             &self.context.env,
             &self.backend,
             &self.row_cache,
+            self.disk.clone(),
             disk_bytes,
             self.metadata_cache_bytes,
             config,
@@ -125,11 +148,12 @@ async fn create_context(
     env: &Env,
     backend: &MemoryBackend,
     row_cache: &Arc<RowCache>,
+    disk: Arc<MemoryDisk>,
     disk_bytes: u64,
     metadata_cache_bytes: usize,
     config: TreeConfig,
 ) -> Arc<TreeContext> {
-    let directory = CacheDirectory::open(env, MemoryDisk::new(1)).await.unwrap();
+    let directory = CacheDirectory::open(env, disk).await.unwrap();
     let row_cache = Some(row_cache.clone());
     let disk_config = DiskCacheConfig { row_cache, ..DiskCacheConfig::new(disk_bytes, 1) };
     let disk_cache = DiskCache::open(env, directory, disk_config);

@@ -5,6 +5,7 @@ mod compaction;
 mod damage;
 mod filters;
 mod harness;
+mod inherited_heat;
 mod model;
 mod outputs;
 mod reads;
