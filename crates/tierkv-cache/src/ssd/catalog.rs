@@ -253,10 +253,7 @@ impl Catalog {
         if segments.is_empty() {
             return Ok(());
         }
-        let removals: Vec<_> = segments.iter().map(|segment| segment.remove(device)).collect();
-        let results: Vec<_> =
-            stream::iter(removals).buffered(CONCURRENT_REMOVAL_COUNT).collect().await;
-        results.into_iter().collect::<io::Result<()>>()?;
+        unlink_files(device, &segments).await?;
         device.run(async { ignore_not_found(device.get_disk().sync_directory().await) }).await?;
         let mut state = self.state.write();
         for segment in segments {
@@ -266,4 +263,11 @@ impl Catalog {
         }
         Ok(())
     }
+}
+
+/// Deletes the files of `segments`, without making that durable.
+pub(super) async fn unlink_files(device: &Device, segments: &[Arc<Segment>]) -> io::Result<()> {
+    let removals: Vec<_> = segments.iter().map(|segment| segment.remove(device)).collect();
+    let results: Vec<_> = stream::iter(removals).buffered(CONCURRENT_REMOVAL_COUNT).collect().await;
+    results.into_iter().collect()
 }

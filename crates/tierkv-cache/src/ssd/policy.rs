@@ -11,11 +11,11 @@ use super::usage::{DiskUsage, SpaceUsage};
 // All limits are in thousandths of the capacity.
 
 /// Eviction keeps this much free.
-const FREE_PERMILLE: usize = 10;
-/// Less garbage is not dropped by itself. At this share, each byte freed rewrites about 16.
-const MIN_GARBAGE_PERMILLE: usize = 30;
+const FREE_PERMILLE: usize = 5;
+/// Less garbage is not dropped by itself. At this share, each byte freed rewrites about 25.
+const MIN_GARBAGE_PERMILLE: usize = 20;
 /// With less garbage and fewer cold rows than this, eviction must age the other rows.
-const MIN_EVICTABLE_PERMILLE: usize = 20;
+const MIN_EVICTABLE_PERMILLE: usize = 15;
 /// This many dead rows are dropped without the unused rows beside them.
 const MIN_DEAD_PERMILLE: usize = 150;
 /// The least size of a generation of unread rows.
@@ -25,7 +25,7 @@ const SPARE_GARBAGE_PERMILLE: usize = 120;
 /// The newly read rows between two agings of read rows.
 const AGING_INTERVAL_PERMILLE: usize = 15;
 /// Read rows do not age while this many are cold, so that rows read once displace only each other.
-const MAX_COLD_PERMILLE: usize = 80;
+const MAX_COLD_PERMILLE: usize = 30;
 /// Standby rows yield before they and the retained rows of the owned namespaces exceed this.
 const MAX_RETAINED_PERMILLE: usize = 900;
 /// A standby keeps this much metadata even in a full cache.

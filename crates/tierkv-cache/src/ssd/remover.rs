@@ -6,13 +6,16 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout_at};
 
+use super::catalog::unlink_files;
 use super::segment::SegmentKey;
 use super::storage::Storage;
 
 /// Lets the lookups that started on an older tree finish.
 const REMOVAL_DELAY: Duration = Duration::from_millis(100);
+/// A sync flushes the write cache of the device, which stalls its reads, so deletions share one.
+const SYNC_DELAY: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub(super) struct Remover {
@@ -37,11 +40,23 @@ impl Remover {
 
     pub async fn run(self: Arc<Self>) {
         let Storage { catalog, device, .. } = &*self.storage;
+        let (mut unsynced_keys, mut sync_time) = (BTreeSet::new(), None);
         loop {
-            self.work_added.notified().await;
-            let keys = Vec::from_iter(std::mem::take(&mut *self.queue.lock()));
+            match sync_time {
+                Some(time) => _ = timeout_at(time, self.work_added.notified()).await,
+                None => self.work_added.notified().await,
+            }
+            let mut keys = Vec::from_iter(std::mem::take(&mut *self.queue.lock()));
             sleep(REMOVAL_DELAY).await;
-            if catalog.remove_segments(device, &keys).await.is_err() {
+            unsynced_keys.extend(&keys);
+            let result = if Instant::now() < *sync_time.get_or_insert(Instant::now() + SYNC_DELAY) {
+                catalog.refuse_segments(&keys);
+                unlink_files(device, &catalog.get_segments(keys.iter().copied(), None)).await
+            } else {
+                (keys, sync_time) = (Vec::from_iter(std::mem::take(&mut unsynced_keys)), None);
+                catalog.remove_segments(device, &keys).await
+            };
+            if result.is_err() {
                 sleep(RETRY_DELAY).await;
                 self.queue.lock().extend(keys);
                 self.work_added.notify_one();

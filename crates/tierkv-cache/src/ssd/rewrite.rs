@@ -63,6 +63,7 @@ struct FileWriter<'a> {
     levels: PackedLevels,
     level_bytes: LevelBytes,
     positions: PositionListBuilder,
+    is_standby: bool,
     evicted_levels: LevelSet,
     remaining_eviction_bytes: usize,
     is_complete: bool,
@@ -79,7 +80,7 @@ impl FileWriter<'_> {
                 self.remaining_eviction_bytes =
                     self.remaining_eviction_bytes.saturating_sub(length);
                 self.device.counts.evicted_bytes.add(length);
-                if level >= COLD_HEAT {
+                if level >= COLD_HEAT && !self.is_standby {
                     self.device.counts.evicted_read_bytes.add(length);
                 }
                 self.is_complete &= matches!(item, Item::Absent(_));
@@ -190,6 +191,7 @@ pub(super) async fn write_file(
         levels: PackedLevels::default(),
         level_bytes: LevelBytes::default(),
         positions: PositionListBuilder::default(),
+        is_standby: storage.catalog.is_standby(identity.key.namespace),
         evicted_levels: changes.evicted_levels,
         remaining_eviction_bytes: changes.eviction_bytes,
         is_complete: changes.is_complete || old_file.is_some_and(|file| file.is_complete),

@@ -82,6 +82,8 @@ struct State {
     is_unwritten: bool,
     is_retired: bool,
     is_removed: bool,
+    /// It is removed, and its file has no name any more.
+    is_unlinked: bool,
 }
 
 pub(super) struct Segment {
@@ -146,6 +148,7 @@ impl Segment {
             is_unwritten: false,
             is_retired: false,
             is_removed: false,
+            is_unlinked: false,
         });
         let (open_lock, write_lock, levels_lock) = Default::default();
         Self { key, origin, totals, state, open_lock, write_lock, levels_lock }
@@ -314,8 +317,13 @@ impl Segment {
             let mut state = self.state.lock();
             state.is_removed = true;
             state.pending.clear();
+            if state.is_unlinked {
+                return Ok(());
+            }
         }
-        self.delete_file(&self.write_lock.lock().await, device).await
+        self.delete_file(&self.write_lock.lock().await, device).await?;
+        self.state.lock().is_unlinked = true;
+        Ok(())
     }
 
     pub fn is_removed(&self) -> bool {

@@ -80,3 +80,27 @@ async fn malformed_content_never_panics_and_the_file_stays_removable() {
     }
     assert!(changed_count > 1000, "only {changed_count} seeds changed an answer");
 }
+
+#[tokio::test(start_paused = true)]
+async fn file_without_saved_levels_opens_with_cold_rows() {
+    let (disk, id) = (MemoryDisk::new(1), create_id(1));
+    let (cache, rows) = (open_cache(&disk, 1 << 20).await, create_rows(id, 0..100, 500));
+    write_segment(&cache, id, &rows, MAX_HEAT).await;
+    let checksummer =
+        cache.find_segment(NAMESPACE, id).unwrap().1.get_identity().header_checksummer;
+    let (name, mut file) = disk.take_snapshot().pop_first().unwrap();
+    let header = FileHeader::decode(checksummer.parse_frame(0, &file).unwrap()).unwrap();
+    let mut frame = Vec::new();
+    checksummer.append_frame(
+        &mut frame,
+        0,
+        &FileHeader { level_slot_bytes: 0, ..header }.encode_to_vec(),
+    );
+    file[..frame.len()].copy_from_slice(&frame);
+    disk.restore_snapshot([(name, file)].into());
+
+    let cache = open_cache(&disk, 1 << 20).await;
+    let heat = cache.get_heat(NAMESPACE, id).await;
+    assert_eq!(heat.get_heats(0..=u64::MAX), [COLD_HEAT; 100]);
+    assert_eq!(count_hits(&cache, id, &rows).await, 100);
+}

@@ -105,7 +105,7 @@ async fn started_removal_finishes_after_the_disk_recovers() {
         sleep(Duration::from_secs(20)).await;
     }
     disk.set_faults(DiskFaults::default());
-    sleep(Duration::from_secs(20)).await;
+    sleep(Duration::from_secs(30)).await;
     cache.start_removal(NAMESPACE, &mut ids);
     assert_eq!((ids.len(), disk.get_used_bytes()), (0, 0));
 }
