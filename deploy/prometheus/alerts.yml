@@ -162,6 +162,14 @@ groups:
           summary: >-
             The cache disk of {{ $labels.instance }} returns errors. Reads stay correct but go to the object
             store.
+      - alert: TierkvCacheDiskSlow
+        expr: >-
+          avg_over_time(tierkv_disk_cache_is_slow[10m]) > 0.2
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            The cache disk of {{ $labels.instance }} is slow. Reads go to the object store, or new rows are
+            not cached.
       - alert: TierkvConnectionsNearLimit
         expr: >-
           tierkv_server_connections > 0.9 * tierkv_server_connection_limit

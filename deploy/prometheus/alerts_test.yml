@@ -13,6 +13,18 @@ tests:
         eval_time: 20m
         exp_samples:
           - {labels: '{alertname="TierkvClientsAbandonWrites", instance="unhealthy"}', value: 1}
+  - name: a slow cache disk alerts only if it stays slow
+    interval: 1m
+    input_series:
+      - series: tierkv_disk_cache_is_slow{job="tierkv", instance="unhealthy"}
+        values: 1x30
+      - series: tierkv_disk_cache_is_slow{job="tierkv", instance="healthy"}
+        values: 0x17 1 0x12
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="TierkvCacheDiskSlow", instance="unhealthy"}', value: 1}
   - name: alerts fire only for the unhealthy node
     interval: 1m
     input_series:

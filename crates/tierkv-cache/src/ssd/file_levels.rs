@@ -137,8 +137,10 @@ impl FileLevels {
             self.set_level(&mut state, ordinal, level);
             state.level_count = ordinal + 1;
         }
-        let newly_read_bytes = if new_level >= Some(COLD_HEAT) { item_bytes } else { 0 };
-        self.add_bytes(&mut state, LevelBytes::for_level(level, item_bytes), newly_read_bytes);
+        self.add_bytes(&mut state, LevelBytes::for_level(level, item_bytes), 0);
+        if new_level >= Some(COLD_HEAT) {
+            self.totals.record_fetch(item_bytes);
+        }
     }
 
     pub fn copy_levels(&self) -> PackedLevels {

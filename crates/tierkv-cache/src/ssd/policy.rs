@@ -25,7 +25,9 @@ const SPARE_GARBAGE_PERMILLE: usize = 120;
 /// The newly read rows between two agings of read rows.
 const AGING_INTERVAL_PERMILLE: usize = 15;
 /// Read rows do not age while this many are cold, so that rows read once displace only each other.
-const MAX_COLD_PERMILLE: usize = 30;
+const MAX_COLD_PERMILLE: usize = 80;
+/// The same if most newly read rows were hits. Few rows are then read once, and later aging is better.
+const MAX_COLD_PERMILLE_WITHOUT_MISSES: usize = 30;
 /// Standby rows yield before they and the retained rows of the owned namespaces exceed this.
 const MAX_RETAINED_PERMILLE: usize = 900;
 /// A standby keeps this much metadata even in a full cache.
@@ -144,8 +146,11 @@ impl DiskUsage {
         {
             return Some(Aging::UnreadRows);
         }
+        let has_misses = self.fetched_bytes > self.newly_read_bytes / 2;
+        let max_cold_permille =
+            if has_misses { MAX_COLD_PERMILLE } else { MAX_COLD_PERMILLE_WITHOUT_MISSES };
         let is_due = self.newly_read_bytes > self.get_share(AGING_INTERVAL_PERMILLE)
-            && get_bytes(COLD_HEAT) < self.get_share(MAX_COLD_PERMILLE);
+            && get_bytes(COLD_HEAT) < self.get_share(max_cold_permille);
         is_due.then_some(Aging::ReadRows)
     }
 

@@ -30,6 +30,8 @@ pub struct DiskUsage {
     pub reserved_bytes: usize,
     /// Rows that were fetched or first read since the last aging of read rows.
     pub newly_read_bytes: usize,
+    /// The part of `newly_read_bytes` that was fetched.
+    pub fetched_bytes: usize,
     pub file_count: usize,
     /// The RAM of the indexes and levels that are loaded.
     pub index_bytes: usize,
@@ -129,7 +131,7 @@ impl Totals {
         let mut state = self.state.lock();
         self.age[aging as usize].fetch_add(1, Relaxed);
         if aging == Aging::ReadRows {
-            state.usage.newly_read_bytes = 0;
+            (state.usage.newly_read_bytes, state.usage.fetched_bytes) = (0, 0);
         }
     }
 
@@ -146,6 +148,12 @@ impl Totals {
         change.advance_to(self.get_age());
         state.add(namespace, change);
         state.usage.newly_read_bytes += newly_read_bytes;
+    }
+
+    pub fn record_fetch(&self, byte_count: usize) {
+        let usage = &mut self.state.lock().usage;
+        usage.newly_read_bytes += byte_count;
+        usage.fetched_bytes += byte_count;
     }
 
     pub fn replace_charge(&self, namespace: NamespaceId, old: Charge, new: Charge) {
