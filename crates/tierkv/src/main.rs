@@ -1,12 +1,13 @@
 //! The `tierkv` command.
 
+mod allocator;
 mod cli;
 
 use std::io::{ErrorKind, Write};
 use std::process::ExitCode;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::CachingAllocator = allocator::CachingAllocator;
 
 fn main() -> ExitCode {
     let Err(error) = cli::run_command(std::env::args_os().collect()) else {

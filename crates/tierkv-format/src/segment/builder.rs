@@ -11,6 +11,7 @@ use super::info::{
 use super::log_metadata::LogMetadata;
 use super::paged_filter::FilterEncoder;
 use super::partition::{BlockEntry, Partition};
+use crate::checksum::Checksum;
 use crate::id::SegmentId;
 use crate::key::Position;
 use crate::record::RecordRef;
@@ -66,6 +67,9 @@ pub struct SegmentBuilder {
     last_record_offset: usize,
     summary: RecordSummary,
     compressor: BlockCompressor,
+    /// The checksum of `bytes[..checksummed_length]`.
+    checksum: Checksum,
+    checksummed_length: usize,
 }
 
 impl SegmentBuilder {
@@ -82,6 +86,8 @@ impl SegmentBuilder {
             last_record_offset: 0,
             summary: RecordSummary::default(),
             compressor: BlockCompressor::default(),
+            checksum: Checksum::new(id, 0),
+            checksummed_length: 0,
         }
     }
 
@@ -144,6 +150,13 @@ impl SegmentBuilder {
             bytes: offset as u64..self.bytes.len() as u64,
             position_indexes: position_index..self.positions.len(),
         });
+        self.update_checksum();
+    }
+
+    /// Adds the finished frames while they are in the CPU's cache.
+    fn update_checksum(&mut self) {
+        self.checksum.update(&self.bytes[self.checksummed_length..]);
+        self.checksummed_length = self.bytes.len();
     }
 
     /// Appends the next partition or filter page, and returns its number of keys, or `None`
@@ -152,6 +165,7 @@ impl SegmentBuilder {
     /// Partitions have equal sizes: a small last filter would waste memory.
     pub fn append_partition(&mut self) -> Option<usize> {
         self.finish_block();
+        self.update_checksum();
         let target_count = self.options.partition_key_count.max(1);
         let partition_count = ((self.positions.len() + target_count / 2) / target_count).max(1);
         let mut groups = self.blocks.chunks(self.blocks.len().div_ceil(partition_count).max(1));
@@ -202,9 +216,9 @@ impl SegmentBuilder {
         info.summary.record_count = self.summary.record_count;
         if self.options.filter_bits > 0 {
             info.summary = self.summary;
-            info.partitions = self.partitions;
+            info.partitions = std::mem::take(&mut self.partitions);
         }
-        if let Some(encoder) = self.filter_encoder {
+        if let Some(encoder) = &self.filter_encoder {
             [info.key_filter, info.request_filter] = encoder.filters;
             info.version = PAGED_SEGMENT_VERSION;
         }
@@ -212,6 +226,8 @@ impl SegmentBuilder {
             metadata.append_frame(self.id, &mut self.bytes);
         }
         info.append_footer(&mut self.bytes);
+        self.update_checksum();
+        info.checksum = self.checksum.finish();
         (self.bytes.into(), info)
     }
 }

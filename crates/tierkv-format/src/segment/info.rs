@@ -307,7 +307,7 @@ impl SegmentInfo {
         })
     }
 
-    /// Appends the footer and trailer to `segment`, and sets `length` and `checksum`.
+    /// Appends the footer and trailer to `segment`, and sets `length`.
     pub(super) fn append_footer(&mut self, segment: &mut Vec<u8>) {
         let offset = start_frame(segment);
         self.encode(segment).expect("a Vec grows as needed");
@@ -316,7 +316,6 @@ impl SegmentInfo {
         segment.put_u32_le(self.version);
         segment.put_slice(&MAGIC);
         self.length = segment.len() as u64;
-        self.checksum = compute_checksum(self.id, 0, segment);
     }
 
     /// Returns the description of segment `id` if `bytes` are the whole, undamaged object.

@@ -46,6 +46,9 @@ pub fn run_serve(args: ServeArgs, settings: Vec<(String, String)>) -> Result<()>
     disable_core_dumps()?;
     resident_memory::configure_allocator(&config.budget);
     let loops = EventLoops::start(config.network.thread_count)?;
+    for index in 0..loops.get_loop_count() {
+        loops.spawn_pinned(index, async || crate::allocator::enable_thread_cache());
+    }
     // The main thread waits for signals, accepts connections and answers HTTP requests.
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let result = runtime.block_on(run_node(loops.clone(), &options, config));
