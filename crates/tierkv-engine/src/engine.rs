@@ -17,6 +17,7 @@ use crate::backpressure::Backpressure;
 use crate::clock::TimeSource;
 use crate::config::EngineConfig;
 use crate::error::EngineError;
+use crate::maintenance::flush_limit::FlushLimit;
 use crate::manifest::{Head, read_head};
 use crate::namespace::Namespace;
 use crate::settings::{ClusterSettings, CurrentRevision};
@@ -34,6 +35,7 @@ pub struct Engine {
     pub(crate) memtable_memory: MemoryPool,
     pub(crate) read_memory: MemoryPool,
     pub(crate) compaction_permits: Semaphore,
+    pub(crate) flush_limit: FlushLimit,
     pub(crate) counters: Counters,
     pub(crate) backpressure: Backpressure,
     pub(crate) streams: StreamRegistry,
@@ -67,6 +69,7 @@ impl Engine {
             compaction_permits: Semaphore::new(config.compaction_concurrency),
             revision: CurrentRevision::new(&cluster_record, config.default_settings),
             config,
+            flush_limit: FlushLimit::new(),
             counters: Counters::default(),
             backpressure: Backpressure::default(),
             streams: StreamRegistry::default(),

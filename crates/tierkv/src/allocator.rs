@@ -122,8 +122,11 @@ mod tests {
     #[test]
     fn freed_block_is_reused_by_its_class_and_resizing_keeps_the_content() {
         enable_thread_cache();
-        let address = black_box(Vec::<u8>::with_capacity(97)).as_ptr().addr();
-        assert_eq!(black_box(Vec::<u8>::with_capacity(112)).as_ptr().addr(), address);
+        let [first_address, second_address] = [97, 112].map(|size| {
+            let buffer = black_box(Vec::<u8>::with_capacity(size));
+            buffer.as_ptr().addr()
+        });
+        assert_eq!(black_box(first_address), black_box(second_address));
 
         let mut buffers = vec![Vec::new(); 200];
         for round in 0..200 {

@@ -234,6 +234,13 @@ impl RowCache {
         }
     }
 
+    /// Starts loading the rows at a few dozen `positions`, so that their cache misses overlap.
+    pub fn prefetch_rows(&self, positions: impl Iterator<Item = Position> + Clone) {
+        let guard = self.pin();
+        positions.clone().for_each(|position| self.prefetch(&guard, position));
+        positions.for_each(|position| self.prefetch_row(&guard, position));
+    }
+
     fn has_reused_row(
         &self,
         guard: &Guard<'_>,

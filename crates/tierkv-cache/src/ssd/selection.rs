@@ -67,10 +67,15 @@ impl<'a> Selection<'a> {
         row_cache: Option<&RowCache>,
         is_whole_segment: bool,
     ) -> Changes<'a> {
+        const PREFETCH_COUNT: usize = 32;
         let offered_count = self.items.len();
         if self.admitted_bytes != self.offered_bytes {
             let mut kept_count = 0;
             for index in 0..offered_count {
+                if let Some(cache) = row_cache.filter(|_| index % PREFETCH_COUNT == 0) {
+                    let items = self.items[index..].iter().take(PREFETCH_COUNT);
+                    cache.prefetch_rows(items.map(|(item, _)| item.get_key().position));
+                }
                 let (item, level) = self.items[index];
                 let budget = &mut self.admitted_bytes[usize::from(level)];
                 let kept_level = match budget.checked_sub(estimate_stored_bytes(item)) {

@@ -38,9 +38,10 @@ impl Namespace {
     /// `first_batch`, the oldest unflushed one, is visible. No batch is published during the call.
     pub(crate) fn start_flush_if_due(self: &Arc<Self>, first_batch: u64, is_requested: bool) {
         if self.is_flush_due(is_requested) {
+            let byte_count = self.rows.measure_unflushed().memory_bytes;
             let last_batch =
                 self.writer.lock().queue.choose_flush_cut(|min_cut| self.rows.begin_flush(min_cut));
-            let flush = self.clone().run_flush(first_batch, last_batch);
+            let flush = self.clone().run_flush(first_batch, last_batch, byte_count);
             self.spawn_task(Placement::Background, flush.map(drop));
         }
     }
@@ -50,9 +51,12 @@ impl Namespace {
         self: Arc<Self>,
         first_batch: u64,
         last_batch: u64,
+        byte_count: usize,
     ) -> Result<(), EngineError> {
         self.progress.wait_for_batch(last_batch).await.map_err(|_| EngineError::Fenced)?;
         let flush = async {
+            let _permit =
+                self.engine.flush_limit.acquire_permit(&self.engine.env, byte_count).await;
             let rows =
                 self.rows.collect_flush_rows(last_batch, &self.engine.memtable_memory).await?;
             // A bounded run count bounds the manifest and the cost of a read.

@@ -6,6 +6,7 @@ mod damage;
 mod deleter;
 mod erasure;
 mod flush;
+pub(crate) mod flush_limit;
 mod garbage_planner;
 mod idle_flush;
 mod log_recovery;

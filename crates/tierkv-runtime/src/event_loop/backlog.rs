@@ -7,8 +7,8 @@ use parking_lot::Mutex;
 
 const MIN_SHARE: f64 = 0.1;
 /// Beyond this share, slowing the writers costs reads less than taking more of their time.
-const MAX_SHARE: f64 = 0.5;
-const MAX_SHARE_AGE: Duration = Duration::from_secs(1);
+const MAX_SHARE: f64 = 0.75;
+const MAX_SHARE_AGE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Backlog {

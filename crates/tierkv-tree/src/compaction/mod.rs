@@ -237,6 +237,11 @@ impl Tree {
 
     /// Returns 0 while compaction keeps up, rising to 1 where writes must stop.
     pub fn get_debt(&self) -> f64 {
-        self.source.context.config.merge_policy.compute_debt(self.list_run_groups().count())
+        let policy = &self.source.context.config.merge_policy;
+        // Each commit asks, and counting the groups costs a cache miss for each run.
+        if policy.compute_debt(self.runs.len()) == 0.0 {
+            return 0.0;
+        }
+        policy.compute_debt(self.list_run_groups().count())
     }
 }
