@@ -33,6 +33,13 @@ The first version replayed all joins whenever the roster changed. I expected tha
 1,000 nodes it took 80% of the CPU time: 1,000 sorts of 3,000 scores on each node, again and again. `Homes` now keeps an
 undo log and replays only from the first join that differs.
 
+## One standby for a node and for a zone
+
+The standby was the target if its owner alone were down. A zone's loss changes the load limits, so the same greedy order could send a
+namespace to a node without its warm copy. Standbys are now chosen per zone: each home spreads its namespaces over the other zones, within
+the loads that the zone's loss would allow. With 40 nodes and 480 namespaces, at most 1 of a zone's 160 then goes elsewhere. With 9 nodes it
+is 40 of 160, because even loads after a single failure also need the nodes of the same zone.
+
 ## Limits
 
 - Each forgotten ID keeps its homes, which are then placed by bounded load. A cluster that replaces most of its nodes under

@@ -170,6 +170,13 @@ groups:
           summary: >-
             The cache disk of {{ $labels.instance }} is slow. Reads go to the object store, or new rows are
             not cached.
+      - alert: TierkvNodeSlow
+        expr: tierkv_cluster_is_slow == 1
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            {{ $labels.instance }} is much slower than its neighbors, and has handed over its
+            namespaces. Its log names the symptom.
       - alert: TierkvConnectionsNearLimit
         expr: >-
           tierkv_server_connections > 0.9 * tierkv_server_connection_limit

@@ -35,6 +35,7 @@ pub(crate) async fn watch_clock(node: Arc<Node>) {
 pub(crate) fn create_pong(node: &Node) -> Pong {
     let time_source = node.engine.get_time_source();
     Pong {
+        symptoms: Some(node.health.lock().symptoms),
         process_id: node.process_id,
         unix_ms: node.env.get_unix_ms(),
         monotonic_time_ms: time_source.get_monotonic_time_ms(),

@@ -88,7 +88,7 @@ impl Planner {
 
     fn compute_layout(&mut self, node: &Node, is_isolated: bool) -> Layout {
         let members: Vec<_> = node.view.lock().list_members().cloned().collect();
-        let roster = Roster::new(&members);
+        let mut roster = Roster::new(&members);
         let homes = self.homes.apply_roster(roster.get_keys());
         let ring: Vec<_> = members.iter().filter(|member| member.is_eligible()).cloned().collect();
         let live_peers = members.iter().filter(|member| member.is_live() && member.key != node.key);

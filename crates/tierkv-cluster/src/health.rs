@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::gossip;
 use crate::member::{Member, NodeState};
-use crate::message::Body;
+use crate::message::{Body, Symptoms};
 use crate::node::Node;
 use crate::registry;
 
@@ -25,6 +25,9 @@ const MEMBER_POLL_INTERVAL: Duration = Duration::from_secs(4);
 pub(crate) struct Health {
     pub is_draining: bool,
     pub is_clock_skewed: bool,
+    pub is_slow: bool,
+    /// The means of the last seconds.
+    pub symptoms: Symptoms,
     /// How many of reads and writes fail for this node alone.
     pub unreachable_method_count: u8,
     /// The end of the period in which a node that was reported failed, or lost the store, receives
@@ -63,6 +66,7 @@ impl Health {
             Self { is_draining: true, .. } => NodeState::Draining,
             Self { is_clock_skewed: true, .. } => NodeState::ClockSkewed,
             Self { unreachable_method_count: 1.., .. } => NodeState::StoreUnreachable,
+            Self { is_slow: true, .. } => NodeState::Slow,
             _ => NodeState::Active,
         }
     }

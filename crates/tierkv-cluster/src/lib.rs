@@ -45,6 +45,7 @@ mod rollback;
 mod routing;
 mod rpc;
 mod service;
+mod slowness;
 mod status;
 mod store_access;
 mod tally;
@@ -63,6 +64,7 @@ pub use error::{ClusterError, ConfirmError};
 pub use incarnation::Incarnation;
 pub use liveness::{ensure_no_node_runs, forget_former_caches, forget_node};
 pub use member::NodeState;
+pub use message::Symptoms;
 pub use network::{MemoryNetwork, Network, NetworkFaults, Socket, UdpNetwork};
 pub use status::{
     ClusterStatistics, ClusterStatus, NamespaceStatus, NodeInfo, SlotRange, Topology,

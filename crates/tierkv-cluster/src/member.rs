@@ -30,6 +30,8 @@ pub enum NodeState {
     Stopped = 4,
     /// An operator declared it certainly dead, with its disk.
     Forgotten = 5,
+    /// Its network, disk or process is much slower than those of its neighbors.
+    Slow = 6,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

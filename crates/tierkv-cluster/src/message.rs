@@ -164,6 +164,25 @@ pub(crate) struct Pong {
     pub monotonic_time_ms: Option<u64>,
     #[prost(bool, tag = "31")]
     pub is_time_disputed: bool,
+    #[prost(message, optional, tag = "3")]
+    pub symptoms: Option<Symptoms>,
+}
+
+/// What makes a node slow for its clients, apart from their load.
+#[derive(Clone, Copy, PartialEq, serde::Serialize, prost::Message)]
+pub struct Symptoms {
+    /// The median round trip to the nearest neighbor.
+    #[prost(float, tag = "1")]
+    pub round_trip_seconds: f32,
+    /// The unanswered pings, without those to the neighbor that has the most.
+    #[prost(float, tag = "2")]
+    pub packet_loss_ratio: f32,
+    /// The time in timer periods that ended late, as when the process is stopped or throttled.
+    #[prost(float, tag = "3")]
+    pub stall_ratio: f32,
+    /// The latency of cache reads, while the cache considers its disk slow.
+    #[prost(float, tag = "4")]
+    pub slow_disk_read_seconds: f32,
 }
 
 /// Tells the recipient a claimed epoch (T2).

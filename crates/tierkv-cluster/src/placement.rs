@@ -1,12 +1,15 @@
 //! Which node should own each namespace: a pure function of the members, and only a hint.
 //!
 //! Each namespace has a *home*, which depends on the order of joins alone. It is the target while it
-//! is eligible. Other namespaces go to the eligible node with the highest rendezvous score that has
-//! room, preferably outside the home's zone. Loads differ by at most one. See `journal/placement.md`.
+//! is eligible. Other namespaces go to their *standby*, or else to the eligible node with the highest
+//! rendezvous score that has room, preferably outside the home's zone.
+//! Loads differ by at most one. See `journal/placement.md`.
 
-use std::sync::Arc;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, OnceLock};
 
-use crate::member::{Member, NodeKey};
+use crate::member::{Member, NodeKey, NodeState};
 
 /// Combines two values into a well-mixed hash. Placement depends on it, so it must never change.
 pub(crate) fn mix_hashes(left: u64, right: u64) -> u64 {
@@ -102,6 +105,11 @@ pub(crate) struct Roster {
     keys: Vec<NodeKey>,
     zones: Vec<u64>,
     eligible_nodes: Vec<usize>,
+    /// The nodes that are not forgotten.
+    existing_nodes: Vec<usize>,
+    /// The argument of [`Self::compute_targets`].
+    homes: Vec<usize>,
+    standbys: OnceLock<Vec<Option<usize>>>,
 }
 
 impl Roster {
@@ -112,6 +120,11 @@ impl Roster {
         Self {
             keys: members.iter().map(|member| member.key).collect(),
             zones: members.iter().map(hash_zone).collect(),
+            existing_nodes: (0..members.len())
+                .filter(|&node| members[node].state != NodeState::Forgotten)
+                .collect(),
+            homes: Vec::new(),
+            standbys: OnceLock::new(),
             eligible_nodes: (0..members.len())
                 .filter(|&node| members[node].is_eligible())
                 .collect(),
@@ -123,7 +136,8 @@ impl Roster {
     }
 
     /// Returns each namespace's target, or `None` if no node is eligible.
-    pub fn compute_targets(&self, homes: &[usize]) -> Option<Vec<usize>> {
+    pub fn compute_targets(&mut self, homes: &[usize]) -> Option<Vec<usize>> {
+        (self.homes, self.standbys) = (homes.to_vec(), OnceLock::new());
         self.reassign(homes, &self.eligible_nodes)
     }
 
@@ -141,6 +155,47 @@ impl Roster {
         namespaces
     }
 
+    /// Returns each namespace's standby: a node in another zone that can take it both when its home
+    /// fails alone and when the home's whole zone does, so that one warm copy serves both cases.
+    fn compute_standbys(&self) -> Vec<Option<usize>> {
+        let mut standbys = vec![None; self.homes.len()];
+        let mut namespaces_by_home: BTreeMap<usize, Vec<usize>> = BTreeMap::new();
+        for (namespace, &home) in self.homes.iter().enumerate() {
+            namespaces_by_home.entry(home).or_default().push(namespace);
+        }
+        for zone in BTreeSet::from_iter(&self.zones) {
+            let survivors: Vec<_> = self
+                .existing_nodes
+                .iter()
+                .copied()
+                .filter(|&node| self.zones[node] != *zone)
+                .collect();
+            let mut loads = vec![0usize; self.keys.len()];
+            self.homes.iter().for_each(|&home| loads[home] += 1);
+            for (_, namespaces) in
+                namespaces_by_home.iter().filter(|(home, _)| self.zones[**home] == *zone)
+            {
+                let mut counts_from_home = vec![0usize; self.keys.len()];
+                for &namespace in namespaces {
+                    let rank_node = |&node: &usize| {
+                        let excess_load =
+                            (loads[node] + 1).saturating_sub(self.homes.len() / survivors.len());
+                        (
+                            Reverse((counts_from_home[node], excess_load)),
+                            compute_score(self.keys[node], namespace),
+                        )
+                    };
+                    standbys[namespace] = survivors.iter().copied().max_by_key(rank_node);
+                    if let Some(node) = standbys[namespace] {
+                        loads[node] += 1;
+                        counts_from_home[node] += 1;
+                    }
+                }
+            }
+        }
+        standbys
+    }
+
     /// Moves the namespaces whose node in `assignment` is not in `eligible_nodes`.
     fn reassign(&self, assignment: &[usize], eligible_nodes: &[usize]) -> Option<Vec<usize>> {
         if eligible_nodes.is_empty() {
@@ -151,10 +206,16 @@ impl Roster {
             is_eligible[node] = true;
         }
         let mut loads = Loads::new(assignment.len(), eligible_nodes.len(), self.keys.len());
-        let displaced: Vec<_> = (0..assignment.len())
+        let mut displaced: Vec<_> = (0..assignment.len())
             .filter(|&index| !(is_eligible[assignment[index]] && loads.try_add(assignment[index])))
             .collect();
         let mut result = assignment.to_vec();
+        displaced.retain(|&namespace| {
+            let standby = self.standbys.get_or_init(|| self.compute_standbys())[namespace];
+            let standby = standby.filter(|&node| is_eligible[node] && loads.try_add(node));
+            result[namespace] = standby.unwrap_or(result[namespace]);
+            standby.is_none()
+        });
         for namespace in displaced {
             let old_zone = self.zones[assignment[namespace]];
             let rank_node = |&node: &usize| {

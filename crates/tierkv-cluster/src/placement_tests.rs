@@ -15,8 +15,9 @@ fn compute_placement(
     failed_nodes: &[usize],
     namespace_count: usize,
 ) -> Vec<usize> {
-    let roster = create_roster(node_count, failed_nodes);
-    roster.compute_targets(Homes::new(namespace_count).apply_roster(roster.get_keys())).unwrap()
+    let mut roster = create_roster(node_count, failed_nodes);
+    let homes = Homes::new(namespace_count).apply_roster(roster.get_keys()).to_vec();
+    roster.compute_targets(&homes).unwrap()
 }
 
 fn list_moves(before: &[usize], after: &[usize]) -> Vec<(usize, usize)> {
@@ -52,7 +53,8 @@ fn join_moves_only_the_share_of_the_new_node() {
 
 #[test]
 fn failure_moves_only_its_namespaces_to_their_standbys_in_other_zones() {
-    let (roster, before) = (create_roster(40, &[]), compute_placement(40, &[], 120));
+    let mut roster = create_roster(40, &[]);
+    let before = roster.compute_targets(&compute_placement(40, &[], 120)).unwrap();
     let standbys: Vec<_> =
         (0..40).map(|node| roster.list_standby_namespaces(&before, node)).collect();
     assert_eq!(standbys.iter().map(Vec::len).sum::<usize>(), 120);
@@ -66,6 +68,22 @@ fn failure_moves_only_its_namespaces_to_their_standbys_in_other_zones() {
                 assert_eq!(after[namespace], before[namespace]);
             }
         }
+    }
+}
+
+#[test]
+fn zone_loss_moves_nearly_all_namespaces_to_their_standbys() {
+    let before = compute_placement(40, &[], 480);
+    for zone in 0..3 {
+        let failed_nodes: Vec<_> = (zone..40).step_by(3).collect();
+        let after_zone_loss = compute_placement(40, &failed_nodes, 480);
+        let count_cold_moves = |&failed: &usize| {
+            let after = compute_placement(40, &[failed], 480);
+            (0..480)
+                .filter(|&index| before[index] == failed && after[index] != after_zone_loss[index])
+                .count()
+        };
+        assert!(failed_nodes.iter().map(count_cold_moves).sum::<usize>() <= 1);
     }
 }
 

@@ -21,7 +21,7 @@ use crate::inbox::Inbox;
 use crate::message::{Body, Confirm, MessageVersion};
 use crate::node::Node;
 use crate::rpc::Origin;
-use crate::{detector, gossip, handover, health, store_access};
+use crate::{detector, gossip, handover, health, slowness, store_access};
 
 /// Further requests are dropped, and their senders repeat them. Probes get the upper half.
 const RUNNING_REQUEST_LIMIT: usize = 1024;
@@ -41,6 +41,7 @@ impl PeerService {
     pub async fn run(node: Arc<Node>, gossip: mpsc::Sender<(Origin, Body)>) {
         let _detector = node.env.spawn(Placement::Current, detector::monitor_peers(node.clone()));
         let _ticker = node.env.spawn(Placement::Current, health::run_ticker(node.clone()));
+        let _slowness = node.env.spawn(Placement::Current, slowness::watch_slowness(node.clone()));
         let mut service = Self {
             node: node.clone(),
             gossip,

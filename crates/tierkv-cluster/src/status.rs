@@ -102,6 +102,10 @@ macro_rules! define_counters {
             pub failed_nodes: u64,
             pub owned_namespaces: u64,
             pub blocked_namespaces: u64,
+            /// Whether this node has given up its namespaces because of `symptoms`.
+            pub is_slow: bool,
+            #[serde(flatten)]
+            pub symptoms: crate::Symptoms,
         }
 
         impl Counters {
@@ -200,6 +204,8 @@ pub(crate) fn get_topology(node: &Node) -> Topology {
 
 pub(crate) fn get_statistics(node: &Node) -> ClusterStatistics {
     let mut statistics = node.counters.load();
+    statistics.symptoms = node.health.lock().symptoms;
+    statistics.is_slow = node.get_local_member().state == NodeState::Slow;
     for member in node.view.lock().list_members() {
         statistics.live_nodes += u64::from(member.is_live());
         statistics.failed_nodes += u64::from(member.is_failed);

@@ -32,6 +32,8 @@ pub struct NetworkFaults {
 struct Hub {
     random: SeededRandom,
     faults: NetworkFaults,
+    /// By source node. These replace `faults`.
+    sender_faults: BTreeMap<SocketAddr, NetworkFaults>,
     /// Pairs of (source node, destination node). A node is identified by its peer address.
     blocked_links: BTreeSet<(SocketAddr, SocketAddr)>,
     sockets: BTreeMap<SocketAddr, (SocketAddr, Weak<Mutex<Inbox>>)>,
@@ -60,6 +62,7 @@ impl MemoryNetwork {
         Self(Arc::new(Mutex::new(Hub {
             random: SeededRandom::new(seed),
             faults: NetworkFaults::default(),
+            sender_faults: BTreeMap::new(),
             blocked_links: BTreeSet::new(),
             sockets: BTreeMap::new(),
             next_port: FIRST_EPHEMERAL_PORT,
@@ -76,6 +79,11 @@ impl MemoryNetwork {
 
     pub fn set_faults(&self, faults: NetworkFaults) {
         self.0.lock().faults = faults;
+    }
+
+    /// Applies `faults` to everything that node `source` sends.
+    pub fn set_sender_faults(&self, source: SocketAddr, faults: NetworkFaults) {
+        self.0.lock().sender_faults.insert(source, faults);
     }
 
     /// Drops everything that node `source` sends to node `destination`.
@@ -177,19 +185,20 @@ impl Socket for MemorySocket {
         }
         let Some((node, inbox)) = hub.sockets.get(&destination) else { return };
         let Some(inbox) = inbox.upgrade() else { return };
+        let faults = hub.sender_faults.get(&self.node).unwrap_or(&hub.faults).clone();
         if hub.blocked_links.contains(&(self.node, *node))
-            || hub.draw_event(hub.faults.loss_probability)
+            || hub.draw_event(faults.loss_probability)
         {
             return;
         }
         let inbox = &mut *inbox.lock();
-        for copy_index in 0..=u64::from(hub.draw_event(hub.faults.duplicate_probability)) {
+        for copy_index in 0..=u64::from(hub.draw_event(faults.duplicate_probability)) {
             let mut bytes = datagram.to_vec();
-            if !bytes.is_empty() && hub.draw_event(hub.faults.bit_flip_probability) {
+            if !bytes.is_empty() && hub.draw_event(faults.bit_flip_probability) {
                 let bit_index = hub.random.next_u64() as usize % (bytes.len() * 8);
                 bytes[bit_index / 8] ^= 1 << (bit_index % 8);
             }
-            let delay = hub.faults.latency + hub.faults.jitter.mul_f64(hub.draw_fraction());
+            let delay = faults.latency + faults.jitter.mul_f64(hub.draw_fraction());
             if inbox.datagrams.len() < INBOX_CAPACITY {
                 let order = (Instant::now() + delay, hub.datagram_count * 2 + copy_index);
                 inbox.datagrams.insert(order, (self.address, bytes));

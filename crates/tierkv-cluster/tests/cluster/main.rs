@@ -13,5 +13,6 @@ mod process;
 mod random_faults;
 mod reads;
 mod scale;
+mod slow_nodes;
 mod store_access;
 mod upgrade;

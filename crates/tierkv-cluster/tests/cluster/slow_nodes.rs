@@ -1,0 +1,112 @@
+//! Nodes that are much slower than the others, and slowness that a move would not cure.
+
+use std::time::Duration;
+
+use tierkv_cluster::{NetworkFaults, NodeState};
+use tierkv_store::{Fault, FaultRule};
+use tokio::time::sleep;
+
+use crate::client::Request;
+use crate::harness::{SECOND, TestCluster, get_peer_address, wait_until};
+
+fn create_delay() -> NetworkFaults {
+    NetworkFaults { latency: Duration::from_millis(40), ..NetworkFaults::default() }
+}
+
+fn create_loss(loss_probability: f64) -> NetworkFaults {
+    NetworkFaults { loss_probability, ..NetworkFaults::default() }
+}
+
+fn count_slow_nodes(cluster: &TestCluster) -> usize {
+    let nodes = cluster.get_node(0).cluster.get_topology().nodes;
+    nodes.iter().filter(|node| node.state == NodeState::Slow).count()
+}
+
+/// Waits until node 1 neither owns nor witnesses a namespace, and checks that this lasts.
+async fn expect_lasting_ejection(cluster: &TestCluster, node_count: usize) {
+    let is_ejected = || {
+        let mut others = (0..node_count).filter(|index| *index != 1);
+        cluster.list_owned_namespaces(1).is_empty()
+            && cluster.sum_statistic(|statistics| statistics.owned_namespaces)
+                == node_count as u64 * 3
+            && others.all(|index| !cluster.list_witnesses(index).contains(&1))
+    };
+    let elapsed = wait_until("the ejection", is_ejected).await;
+    println!("{node_count} nodes: ejected after {elapsed:?}");
+    assert!(elapsed < 20 * SECOND);
+    let takeover_count = cluster.count_takeovers();
+    sleep(40 * SECOND).await;
+    assert_eq!((count_slow_nodes(cluster), cluster.count_takeovers()), (1, takeover_count));
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_with_delay_or_loss_is_ejected_until_it_recovers() {
+    for (node_count, faults) in
+        [(3, create_delay()), (6, create_delay()), (3, create_loss(0.05)), (6, create_loss(0.05))]
+    {
+        let cluster = TestCluster::start(1, node_count).await;
+        cluster.execute_everywhere(0, Request::Increment, Some(1)).await;
+        cluster.network.set_sender_faults(get_peer_address(1), faults);
+        expect_lasting_ejection(&cluster, node_count).await;
+        cluster.network.set_sender_faults(get_peer_address(1), NetworkFaults::default());
+        wait_until("the return", || cluster.list_owned_namespaces(1).len() == 3).await;
+        cluster.execute_everywhere(0, Request::Get, Some(1)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_that_is_stopped_half_of_the_time_is_ejected() {
+    for stop_ms in [20, 150] {
+        let cluster = TestCluster::start(1, 4).await;
+        let stop_repeatedly = async {
+            loop {
+                cluster.pause_node(1);
+                sleep(Duration::from_millis(stop_ms)).await;
+                cluster.resume_node(1);
+                sleep(Duration::from_millis(stop_ms + 1)).await;
+            }
+        };
+        let check = async {
+            wait_until("the state", || count_slow_nodes(&cluster) == 1).await;
+            wait_until("the ejection", || cluster.list_owned_namespaces(1).is_empty()).await;
+        };
+        tokio::select! {
+            biased;
+            result = tokio::time::timeout(20 * SECOND, check) => result.unwrap(),
+            () = stop_repeatedly => {}
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn general_slowness_and_single_pauses_eject_nobody() {
+    let cluster = TestCluster::start(1, 5).await;
+    cluster.backend.set_faults([FaultRule::new(Fault::Latency(SECOND / 4))]);
+    cluster.pause_node(1);
+    sleep(10 * SECOND).await;
+    cluster.resume_node(1);
+    for faults in [NetworkFaults::default(), create_delay(), create_loss(0.005), create_loss(0.05)]
+    {
+        cluster.network.set_faults(faults);
+        for _ in 0..40 {
+            sleep(SECOND).await;
+            assert_eq!(count_slow_nodes(&cluster), 0);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn ejections_are_bounded_and_end_when_the_node_is_needed() {
+    let cluster = TestCluster::start(1, 8).await;
+    for index in [1, 2] {
+        cluster.network.set_sender_faults(get_peer_address(index), create_delay());
+    }
+    sleep(20 * SECOND).await;
+    assert_eq!(count_slow_nodes(&cluster), 1);
+
+    let cluster = TestCluster::start(1, 3).await;
+    cluster.network.set_sender_faults(get_peer_address(1), create_delay());
+    wait_until("the ejection", || cluster.list_owned_namespaces(1).is_empty()).await;
+    cluster.shut_down_node(2).await;
+    assert!(wait_until("the return", || count_slow_nodes(&cluster) == 0).await < 2 * SECOND);
+}
