@@ -77,6 +77,8 @@ pub(crate) struct Session {
     library: Library,
     /// The client may have loaded its slot map at any time since this version.
     slot_map_version: SlotMapVersion,
+    /// The version when the connection opened. `slot_map_version` can start lower.
+    initial_slot_map_version: SlotMapVersion,
     has_sent_cluster_command: bool,
     /// The sequence number of the latest `COMMAND`.
     introspection_sequence: Option<u64>,
@@ -101,6 +103,11 @@ impl Session {
                 .cluster
                 .get_client_support()
                 .get_oldest_client_version(),
+            initial_slot_map_version: worker
+                .server
+                .cluster
+                .get_client_support()
+                .get_slot_map_version(),
             worker,
             peer_address,
             replies: ReplyQueue::default(),

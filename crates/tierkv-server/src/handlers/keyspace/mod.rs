@@ -57,6 +57,10 @@ impl Session {
     /// returned error.
     fn update_slot_map_version(&mut self) -> HandlerResult<()> {
         let support = self.worker.server.cluster.get_client_support();
+        if self.library.reloads_after_cluster_down() {
+            // It reconnects after each reload, so distrusting new connections would exhaust its retries.
+            self.slot_map_version = self.slot_map_version.max(self.initial_slot_map_version);
+        }
         if !support.may_lack_an_owner(self.slot_map_version) {
             return Ok(());
         }
