@@ -7,6 +7,8 @@ runs together, and a manifest that stays small at 7.5 TB per node.
 
 ## Filters
 
+These are the filters of version 1. [filters.md](filters.md) says why they were replaced.
+
 A tree has up to 16 runs. `xorf` offers 8 or 16 bits. With 8 bits, three runs already pass 1.2% of
 absent keys. With 16 bits in all runs but the oldest, a third of the keys take 19 bits each, and the
 average is near 13 before the index (both computed).
