@@ -17,6 +17,7 @@ use tierkv_runtime::instrument::record_probe;
 use tierkv_runtime::{TaskClass, yield_if_due};
 
 use crate::compaction::choose_filter_bits;
+use crate::context::TreeContext;
 use crate::error::{ReadError, catch_damage};
 use crate::run::ListedSegment;
 use crate::source::{Access, Source};
@@ -42,6 +43,28 @@ async fn build_bloom_filter(
     }
     slot.install_filter(planned);
     Ok(())
+}
+
+/// Verified bytes of a segment.
+struct Frames {
+    offset: u64,
+    bytes: Bytes,
+}
+
+impl Frames {
+    fn slice_range(&self, range: Range<u64>) -> Option<Bytes> {
+        let range =
+            range.start.checked_sub(self.offset)? as usize..(range.end - self.offset) as usize;
+        Some(self.bytes.slice_ref(self.bytes.get(range)?))
+    }
+
+    /// Returns each included partition and filter of `segment`, with its offset.
+    fn list_metadata(&self, segment: &SegmentInfo) -> Vec<(u64, Bytes)> {
+        let partitions =
+            (0..segment.partitions.len()).map(|index| segment.get_metadata_range(index));
+        let ranges = partitions.chain(segment.list_filters().map(|(_, filter)| filter.get_range()));
+        ranges.filter_map(|range| Some((range.start, self.slice_range(range)?))).collect()
+    }
 }
 
 impl Tree {
@@ -89,40 +112,43 @@ impl Source {
     ) -> Result<(), ReadError> {
         let slot =
             self.context.metadata_cache.get_filter_pool().create_slot(self.namespace, segment.id);
-        self.cache_frames(segment, 0, bytes, Some(&slot)).await
+        self.cache_frames(segment, &Frames { offset: 0, bytes: bytes.clone() }, &slot).await
     }
 
-    /// Puts the partitions and filters in `frames`, the verified bytes at `offset` of `segment`, on
-    /// the SSD. With a `slot`, it also puts in RAM what lookups need there.
+    /// Puts the partitions and filters in `frames` in both caches, without waiting for the SSD.
     async fn cache_frames(
         &self,
         segment: &SegmentInfo,
-        offset: u64,
-        frames: &Bytes,
-        slot: Option<&FilterSlot>,
+        frames: &Frames,
+        slot: &FilterSlot,
     ) -> Result<(), ReadError> {
-        let slice_frames = |range: Range<u64>| {
-            let range = range.start.checked_sub(offset)? as usize..(range.end - offset) as usize;
-            Some(frames.slice_ref(frames.get(range)?))
-        };
+        for (offset, block) in frames.list_metadata(segment) {
+            self.cache_metadata(segment.id, offset, &block);
+        }
+        self.fill_ram(segment, frames, slot).await
+    }
+
+    /// Puts in RAM what lookups need of the partitions and filters in `frames`.
+    async fn fill_ram(
+        &self,
+        segment: &SegmentInfo,
+        frames: &Frames,
+        slot: &FilterSlot,
+    ) -> Result<(), ReadError> {
         // Only a GET needs a partition that has no filter, and an SSD read adds little to a GET.
-        let keeps_partitions =
-            slot.is_some() && !(segment.has_paged_filters() && self.context.has_disk_cache());
+        let keeps_partitions = !(segment.has_paged_filters() && self.context.has_disk_cache());
         for index in 0..segment.partitions.len() {
-            let range = segment.get_metadata_range(index);
-            if let Some(frame) = slice_frames(range.clone()) {
-                self.decode_partition(segment, index, &frame, keeps_partitions)?;
-                self.cache_metadata(segment.id, range.start, &frame);
+            if keeps_partitions
+                && let Some(frame) = frames.slice_range(segment.get_metadata_range(index))
+            {
+                self.decode_partition(segment, index, &frame, true)?;
                 yield_if_due(frame.len()).await;
             }
         }
         for (family, filter) in segment.list_filters() {
-            let Some(pages) = slice_frames(filter.get_range()) else { continue };
-            self.cache_metadata(segment.id, filter.offset, &pages);
-            if let Some(slot) = slot {
-                (build_bloom_filter(slot, segment.id, family, filter, &pages).await)
-                    .map_err(|error| self.convert_error(segment.id, error))?;
-            }
+            let Some(pages) = frames.slice_range(filter.get_range()) else { continue };
+            (build_bloom_filter(slot, segment.id, family, filter, &pages).await)
+                .map_err(|error| self.convert_error(segment.id, error))?;
         }
         Ok(())
     }
@@ -132,9 +158,10 @@ impl Source {
         id: SegmentId,
         range: Range<u64>,
         access: Access,
-    ) -> Result<Bytes, ReadError> {
-        let verify = |bytes: &[u8]| are_frames_intact(id, range.start, bytes);
-        self.fetch(id, range.clone(), access, verify).await
+    ) -> Result<Frames, ReadError> {
+        let offset = range.start;
+        let verify = |bytes: &[u8]| are_frames_intact(id, offset, bytes);
+        Ok(Frames { offset, bytes: self.fetch(id, range, access, verify).await? })
     }
 
     /// Reads one page from the SSD.
@@ -214,7 +241,7 @@ impl Source {
         let (frames, is_first) =
             (catch_damage(frames)?, slot.get_backoff(family).lock().record_fetch());
         let Some(frames) = frames else { return Ok(true) };
-        let pages = frames.slice((filter.offset - start) as usize..);
+        let pages = frames.bytes.slice((filter.offset - start) as usize..);
         // Concurrent lookups share the GET. The first fills the caches, even if it is cancelled.
         if is_first {
             record_probe("tree.filter_fetched");
@@ -222,7 +249,17 @@ impl Source {
             let (source, info, slot) = (self.clone(), info.clone(), slot.clone());
             let (sender, receiver) = tokio::sync::oneshot::channel();
             self.context.env.spawn_detached(TaskClass::Current, async move {
-                let _ = sender.send(source.cache_frames(&info, start, &frames, Some(&slot)).await);
+                let TreeContext { disk_cache, compaction_memory, .. } = &*source.context;
+                if !disk_cache.has_insert_backlog() {
+                    return drop(sender.send(source.cache_frames(&info, &frames, &slot).await));
+                }
+                let _ = sender.send(source.fill_ram(&info, &frames, &slot).await);
+                // Without memory, the pages are left to warm-up or a later lookup.
+                if let Some(_memory) = compaction_memory.try_reserve(2 * frames.bytes.len()) {
+                    disk_cache
+                        .write_metadata(source.namespace, info.id, &frames.list_metadata(&info))
+                        .await;
+                }
             });
             receiver.await.unwrap_or(Ok(()))?;
         }
@@ -283,11 +320,16 @@ impl Source {
             return Ok(());
         }
         let range = segment.data_length..segment.get_metadata_end();
-        let frames = self.fetch_frames(segment.id, range.clone(), Access::WARM_UP).await?;
-        self.cache_frames(segment, range.start, &frames, slot.as_deref()).await?;
-        context.counters.warm_up_fetched_bytes_total.add(range.end - range.start);
-        // Keeps the cache's insert buffer from overflowing.
-        context.disk_cache.flush().await;
+        let _memory = context.reserve_memory(2 * (range.end - range.start) as usize).await;
+        let frames = self.fetch_frames(segment.id, range, Access::WARM_UP).await?;
+        context.counters.warm_up_fetched_bytes_total.add(frames.bytes.len() as u64);
+        if let Some(slot) = &slot {
+            self.fill_ram(segment, &frames, slot).await?;
+        }
+        context
+            .disk_cache
+            .write_metadata(self.namespace, segment.id, &frames.list_metadata(segment))
+            .await;
         Ok(())
     }
 

@@ -40,6 +40,7 @@ pub(super) struct Appender {
     memory: MemoryPool,
     segments_with_pending: Mutex<BTreeMap<SegmentKey, Arc<Segment>>>,
     work_added: Notify,
+    direct_write_permits: tokio::sync::Semaphore,
     /// Finds logs to merge. Its lock serializes flushes.
     log_finder: tokio::sync::Mutex<VictimFinder>,
 }
@@ -49,11 +50,24 @@ impl Appender {
         let memory =
             MemoryPool::new(MAX_PENDING_BYTES.min(storage.device.get_capacity_bytes() / 2));
         let (segments_with_pending, work_added, log_finder) = Default::default();
-        Self { storage, evictor, memory, segments_with_pending, work_added, log_finder }
+        let direct_write_permits = tokio::sync::Semaphore::new(CONCURRENT_APPEND_COUNT);
+        Self {
+            storage,
+            evictor,
+            memory,
+            direct_write_permits,
+            segments_with_pending,
+            work_added,
+            log_finder,
+        }
     }
 
     pub fn get_pending_bytes(&self) -> usize {
         self.memory.get_used_bytes()
+    }
+
+    pub fn is_half_full(&self) -> bool {
+        self.memory.get_used_bytes() > self.memory.get_limit_bytes() / 2
     }
 
     pub async fn run(self: Arc<Self>) {
@@ -72,6 +86,19 @@ impl Appender {
         };
         segment.add_pending(pending_key, body.into(), level, memory);
         self.queue_segment(segment);
+    }
+
+    /// Writes frame bodies without buffering them. Returns false if they must be inserted instead.
+    pub async fn try_write(&self, key: SegmentKey, bodies: &[(PendingKey, Bytes)]) -> bool {
+        let _permit = self.direct_write_permits.acquire().await;
+        let byte_count = bodies.iter().map(|(_, body)| body.len()).sum();
+        if !self.storage.device.read_queue.is_bypassed()
+            && let Ok(_space) = self.evictor.reserve_space(byte_count).await
+            && let Some(segment) = self.storage.catalog.admit_segment(key)
+        {
+            return segment.is_written() && self.append_to_log(&segment, bodies).await.is_ok();
+        }
+        false
     }
 
     fn queue_segment(&self, segment: Arc<Segment>) {

@@ -360,6 +360,31 @@ impl DiskCache {
         }
     }
 
+    /// Returns whether further large inserts could cause inserts of rows to be dropped.
+    pub fn has_insert_backlog(&self) -> bool {
+        self.0.as_ref().is_some_and(|components| components.appender.is_half_full())
+    }
+
+    /// Like [`Self::insert_metadata`] for each offset and block, but waits for the disk, so that
+    /// concurrent bulk loaders cannot overflow the insert buffer.
+    pub async fn write_metadata(
+        &self,
+        namespace: NamespaceId,
+        id: SegmentId,
+        blocks: &[(u64, Bytes)],
+    ) {
+        let Some(Components { appender, .. }) = &self.0 else { return };
+        let encode = |(offset, block): &(u64, Bytes)| {
+            (PendingKey::Metadata(*offset), encode_metadata(*offset, block).into())
+        };
+        let bodies: Vec<_> = blocks.iter().map(encode).collect();
+        if !Box::pin(appender.try_write(SegmentKey { namespace, id }, &bodies)).await {
+            blocks
+                .iter()
+                .for_each(|(offset, block)| self.insert_metadata(namespace, id, *offset, block));
+        }
+    }
+
     /// Writes what is buffered and the changed levels, as far as that is possible in two seconds.
     pub async fn shut_down(&self) {
         let Some(storage) = self.get_storage().filter(|storage| !storage.device.is_slow()) else {

@@ -165,3 +165,14 @@ async fn corrupt_filter_page_loses_no_key_and_is_repaired() {
     assert_eq!(harness.context.get_statistics().repaired_objects_total, 1);
     assert_eq!(count_excluded(&harness, &expected), 100);
 }
+
+#[tokio::test(start_paused = true)]
+async fn warm_up_keeps_more_filter_pages_than_the_insert_buffer_holds() {
+    let mut harness = Harness::new(1, TreeConfig::default());
+    harness.flush(create_strings(0..100_000, "value")).await;
+    // The pages take 266 KB, and the buffer holds half of the capacity.
+    harness.metadata_cache_bytes = 0;
+    harness.reopen_on_disk(&MemoryDisk::new(1), 450_000).await;
+    harness.warm_up().await;
+    assert_eq!(harness.count_gets(&create_tombstones(100_000..100_100)).await, 0);
+}
