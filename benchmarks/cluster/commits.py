@@ -4,14 +4,14 @@
 import json
 import re
 import signal
+import socket
 import subprocess
 import time
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from deployment import ENVIRONMENT, Deployment, create_parser, execute_command, wait_until
+from deployment import ENVIRONMENT, Deployment, create_parser, wait_until
 from scale import find_key, measure_failover, measure_idle_cost
 
 WARM_UP_SECONDS = 5
@@ -70,11 +70,14 @@ def measure_restart(deployment: Deployment, signal_number: signal.Signals) -> st
     start_time = time.monotonic()
     deployment.start_node(0)
 
-    def is_written(key: str) -> bool:
-        return execute_command(deployment.get_port(0), "SET", key, "value") == b"+OK"
+    def write_all_keys() -> bool:
+        with socket.create_connection(("127.0.0.1", deployment.get_port(0)), 10) as connection:
+            connection.sendall("".join(f"SET {key} value\r\n" for key in keys).encode())
+            reader = connection.makefile("rb")
+            return all(reader.readline() == b"+OK\r\n" for _ in keys)
 
-    with ThreadPoolExecutor(len(keys)) as pool:
-        list(pool.map(lambda key: wait_until("the restart", partial(is_written, key)), keys))
+    deployment.wait_until_converged()
+    wait_until("the first writes", write_all_keys)
     return f"stop {start_time - stop_time:.2f} s, start {time.monotonic() - start_time:.2f} s"
 
 

@@ -1,11 +1,13 @@
 //! Runs hundreds of downloads at once, or few if the store or the link is slow.
 
 use std::collections::VecDeque;
+use std::task::Poll;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tierkv_runtime::instrument::record_probe;
+use tierkv_runtime::yield_if_due;
 use tierkv_store::StoreError;
 use tokio::time::{Instant, sleep};
 
@@ -34,19 +36,30 @@ where
     let (mut running, mut concurrency) = (FuturesUnordered::new(), MAX_CONCURRENCY);
     let mut progress_time = Instant::now();
     loop {
-        while running.len() < concurrency
+        let mut finished = None;
+        while finished.is_none()
+            && running.len() < concurrency
             && let Some((index, attempt)) = waiting.pop_front()
         {
             let download = download(index);
-            running.push(async move {
+            let mut attempt = Box::pin(async move {
                 if attempt > 1 {
                     sleep(RETRY_DELAY).await;
                 }
                 let start_time = Instant::now();
                 (index, attempt, download.await, start_time.elapsed())
             });
+            // Most downloads of a large takeover are cached, and need no memory beyond this poll.
+            match futures::poll!(&mut attempt) {
+                Poll::Ready(outcome) => finished = Some(outcome),
+                Poll::Pending => running.push(attempt),
+            }
         }
-        let Some((index, attempt, result, duration)) = running.next().await else {
+        if finished.is_none() {
+            finished = running.next().await;
+        }
+        yield_if_due(0).await;
+        let Some((index, attempt, result, duration)) = finished else {
             return Ok(results.into_iter().flatten().collect());
         };
         match result {

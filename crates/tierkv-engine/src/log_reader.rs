@@ -1,15 +1,19 @@
 //! Downloads log segments, which are objects of their own or parts of stream logs.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use tierkv_format::stream::{StreamLocation, StreamLogFooter, StreamLogInfo, slice_segment};
+use tierkv_format::stream::{
+    Directory, StreamLocation, StreamLogFooter, StreamLogInfo, slice_segment,
+};
 use tierkv_format::{LogEntry, NamespaceId, SegmentId, SegmentKind, StreamId, StreamManifest};
 use tierkv_store::{Download, Object, Priority, Store, StoreError};
 use tokio::sync::Semaphore;
 
+use crate::download_window::download_all;
 use crate::engine::Engine;
 use crate::error::EngineError;
 use crate::log::LogSegment;
@@ -34,6 +38,22 @@ struct WholeLog {
     is_intact: bool,
 }
 
+/// The directories of the last logs of one stream manifest.
+pub(crate) struct Directories {
+    footers: BTreeMap<SegmentId, Arc<StreamLogFooter>>,
+    /// For each log whose footer is unreadable, a second copy of its directory if one was found.
+    copies: BTreeMap<SegmentId, Option<Directory>>,
+}
+
+impl Directories {
+    pub fn get_directory(&self, log: SegmentId) -> Option<&Directory> {
+        self.footers
+            .get(&log)
+            .map(|footer| &footer.directory)
+            .or_else(|| self.copies.get(&log)?.as_ref())
+    }
+}
+
 /// It keeps the intact stream logs that it has read, so it must be dropped soon after its use.
 pub struct LogReader {
     store: Store,
@@ -43,6 +63,8 @@ pub struct LogReader {
     cached_bytes: AtomicU64,
     whole_logs: SharedReads<SegmentId, WholeLog>,
     footers: SharedReads<SegmentId, Option<Arc<StreamLogFooter>>>,
+    /// By stream, sequence number and first log.
+    directories: SharedReads<(StreamId, u64, u32), Arc<Directories>>,
     heads: SharedReads<StreamId, Head<StreamManifest>>,
     seals: SharedReads<StreamId, Arc<StreamManifest>>,
     following_logs: SharedReads<StreamId, Arc<FollowingStreamLogs>>,
@@ -58,6 +80,7 @@ impl LogReader {
             cached_bytes: 0.into(),
             whole_logs: SharedReads::default(),
             footers: SharedReads::default(),
+            directories: SharedReads::default(),
             heads: SharedReads::default(),
             seals: SharedReads::default(),
             following_logs: SharedReads::default(),
@@ -112,8 +135,48 @@ impl LogReader {
             || (self.has_many_namespaces && log.segment_count > MAX_SPARSE_SEGMENT_COUNT)
     }
 
+    /// Returns at least the directories of the logs of `stream` from `first_log` on.
+    pub(crate) async fn read_directories(
+        &self,
+        stream: &StreamManifest,
+        first_log: u32,
+    ) -> Result<Arc<Directories>, EngineError> {
+        let is_shared =
+            self.has_many_namespaces && stream.entries.len() > MAX_SPARSE_SEGMENT_COUNT as usize;
+        let first_log = if is_shared { 0 } else { first_log };
+        let read = || async move {
+            let logs = Vec::from_iter(
+                stream.list_logs().filter(|(id, _)| id.get_log_number() >= first_log),
+            );
+            let read_footer = |index: usize| {
+                let (id, info) = logs[index];
+                async move {
+                    match stream.get_embedded_copy(id) {
+                        Some(bytes) => Ok(StreamLogFooter::from_log(id, bytes).map(Arc::new)),
+                        None => self.read_footer(id, info).await,
+                    }
+                }
+            };
+            let mut result = Directories { footers: BTreeMap::new(), copies: BTreeMap::new() };
+            let footers = download_all(logs.len(), read_footer).await?;
+            for (footer, (id, _)) in footers.iter().zip(&logs) {
+                if let Some(footer) = footer {
+                    result.footers.insert(*id, footer.clone());
+                } else {
+                    let stored =
+                        footers.iter().flatten().flat_map(|footer| &footer.earlier_directories);
+                    let copy = stored.chain(&stream.directories).find(|copy| copy.log == *id);
+                    result.copies.insert(*id, copy.cloned());
+                }
+            }
+            Ok(Arc::new(result))
+        };
+        let key = (stream.stream, stream.sequence, first_log);
+        self.directories.get_or_read(key, |directories| directories.copies.is_empty(), read).await
+    }
+
     /// Returns `None` if the footer of stream log `id` is unreadable.
-    pub(crate) async fn read_footer(
+    async fn read_footer(
         &self,
         id: SegmentId,
         log: StreamLogInfo,
@@ -159,6 +222,7 @@ impl LogReader {
             self.cached_bytes.store(0, Ordering::Relaxed);
             self.whole_logs.clear_results();
             self.footers.clear_results();
+            self.directories.clear_results();
         }
     }
 

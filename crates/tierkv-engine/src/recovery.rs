@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join;
 use futures::{StreamExt, TryStreamExt, stream};
 use tierkv_format::{LogEntry, Manifest, NamespaceId, SegmentId, SegmentKind};
 use tierkv_runtime::Env;
@@ -76,7 +75,6 @@ pub(crate) async fn end_claimed_attachment(
 ) -> Result<Manifest, EngineError> {
     let mut manifest = claim.clone();
     let Some(attachment) = claim.get_open_attachment() else { return Ok(manifest) };
-    let recent = reader.read_recent_head(attachment.stream).await?.manifest;
     let read_tail = async {
         let stream = match is_bug_planted("takeover_without_seal") {
             true => read_pair_head(&engine.store, attachment.stream).await?.manifest,
@@ -86,8 +84,7 @@ pub(crate) async fn end_claimed_attachment(
         };
         reader.read_stream_tail(claim, &stream).await?.check_completeness()
     };
-    // The reader keeps the directories, so they are downloaded while the seal is published.
-    let tail = match join(read_tail, reader.read_named_tail(claim, &recent)).await.0 {
+    let tail = match read_tail.await {
         Ok(tail) => tail,
         // A successor flushes the batches, after which their logs are deleted.
         Err(

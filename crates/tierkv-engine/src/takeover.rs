@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::try_join;
 use tierkv_format::{Manifest, NamedProcess, NamespaceId};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
-use tierkv_runtime::{Placement, Task};
+use tierkv_runtime::{Task, TaskClass};
 use tierkv_tree::{LogContent, Tree};
 use tokio::time::timeout;
 
@@ -48,22 +48,25 @@ impl Engine {
     /// Publishes a copy of `head` with the next epoch (T1). Fails with `Fenced` if `head` is superseded.
     pub async fn claim(self: &Arc<Self>, head: Head) -> Result<Claim, EngineError> {
         let reader = self.get_log_reader();
-        let prefetch_stream_head = async {
-            if let Some(attachment) = head.manifest.get_open_attachment() {
-                let _ = reader.read_recent_head(attachment.stream).await;
-            }
-            Ok(())
-        };
-        let (head, ()) = try_join(self.publish_claim(&head), prefetch_stream_head).await?;
+        // The reader keeps the stream's directories, so they are downloaded during the claim and the seal.
+        let prefetch = head.manifest.get_open_attachment().map(|attachment| {
+            let (reader, manifest) = (reader.clone(), head.manifest.clone());
+            self.env.spawn(TaskClass::Control, async move {
+                let stream = reader.read_recent_head(attachment.stream).await?.manifest;
+                reader.read_named_tail(&manifest, &stream).await.map(drop)
+            })
+        });
+        let head = self.publish_claim(&head).await?;
         // Until now the former owner could delete the logs.
         let (engine, claim) = (self.clone(), head.manifest.clone());
         let find_logs = find_adopted_logs(self.store.clone(), claim.clone());
-        let adoption = self.env.spawn(Placement::Control, find_logs);
-        let recovery = self.env.spawn(Placement::Control, async move {
+        let adoption = self.env.spawn(TaskClass::Control, find_logs);
+        let recovery = self.env.spawn(TaskClass::Control, async move {
             let manifest = end_claimed_attachment(&engine, &reader, &claim).await?;
+            drop(prefetch);
             let (namespace, logs) = (manifest.namespace as NamespaceId, manifest.logs.clone());
             let replay = async move { reader.read_logs(namespace, &logs).await };
-            Ok((manifest, engine.env.spawn(Placement::Control, replay)))
+            Ok((manifest, engine.env.spawn(TaskClass::Control, replay)))
         });
         Ok(Claim { engine: self.clone(), head, recovery, adoption })
     }

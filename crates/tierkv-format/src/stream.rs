@@ -259,6 +259,10 @@ impl StreamManifest {
         if is_valid { Ok(manifest) } else { Err(FormatError::Malformed(MANIFEST.name)) }
     }
 
+    pub fn get_embedded_copy(&self, log: SegmentId) -> Option<&Bytes> {
+        self.embedded_copy.as_ref().filter(|_| log.get_log_number() + 1 == self.get_next_log())
+    }
+
     /// Returns the number of the log that follows `logs`.
     pub fn get_next_log(&self) -> u32 {
         self.first_log + self.logs.len() as u32

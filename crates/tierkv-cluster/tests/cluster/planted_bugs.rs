@@ -91,11 +91,12 @@ async fn round_without_namespaces_reveals_a_revocation() {
     };
     // A periodic round that lists the namespace hides the bug if it falls due during the pause.
     check_rule("uncounted_revocation", async || {
-        let mut is_stale = false;
-        for step in 0..8 {
-            is_stale |= is_stale_after(SECOND * step / 8).await;
+        for step in 0..40 {
+            if is_stale_after(SECOND * step / 8).await {
+                return true;
+            }
         }
-        is_stale
+        false
     })
     .await;
 }

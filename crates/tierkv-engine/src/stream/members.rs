@@ -113,7 +113,7 @@ impl Members {
 
         // Every successor reads the logs. Many members mean few nodes, so the stream can be longer.
         let config = &self.engine.config;
-        let log_count = config.flush_log_count.saturating_mul((self.members.len() / 3).clamp(1, 8));
+        let log_count = config.flush_log_count.saturating_mul((self.members.len() / 4).clamp(1, 8));
         let byte_count = (config.memtable_bytes as u64).saturating_mul(4);
         self.request_flushes(LogVolume { log_count, byte_count });
         let log_count = log_count.max(32).saturating_mul(OVERDUE_FACTOR);

@@ -1,6 +1,5 @@
 //! Finding the batches that a stream holds for an open attachment.
 
-use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -13,6 +12,7 @@ use tierkv_format::{
     StreamManifest,
 };
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
+use tierkv_runtime::yield_if_due;
 use tierkv_store::{Download, ListedName, Priority, Store};
 
 use crate::download_window::download_all;
@@ -185,25 +185,7 @@ impl LogReader {
         if batches.is_empty() {
             return Ok(StreamTail::default());
         }
-        let mut logs = Vec::from_iter(stream.list_logs());
-        logs.retain(|(id, _)| id.get_log_number() >= first_log);
-        let get_copy = |index| stream.embedded_copy.as_ref().filter(|_| index + 1 == logs.len());
-        let read_footer = |index: usize| {
-            let ((id, info), copy) = (logs[index], get_copy(index));
-            async move {
-                match copy {
-                    Some(bytes) => Ok(StreamLogFooter::from_log(id, bytes).map(Arc::new)),
-                    None => self.read_footer(id, info).await,
-                }
-            }
-        };
-        let footers = download_all(logs.len(), read_footer).await?;
-        let stored = footers.iter().flatten();
-        let stored =
-            stored.flat_map(|footer| footer.earlier_directories.iter().chain([&footer.directory]));
-        let directories: BTreeMap<_, _> =
-            stored.chain(&stream.directories).map(|directory| (directory.log, directory)).collect();
-
+        let directories = self.read_directories(stream, first_log).await?;
         let mut locator = Locator {
             stream,
             namespace,
@@ -212,24 +194,26 @@ impl LogReader {
             found: StreamTail::default(),
         };
         let mut add_logs = || {
-            for (index, (id, info)) in logs.iter().enumerate() {
-                let Some(directory) = directories.get(id) else {
-                    locator.unreadable.push(*id);
+            for (id, info) in stream.list_logs().filter(|(id, _)| id.get_log_number() >= first_log)
+            {
+                let Some(directory) = directories.get_directory(id) else {
+                    locator.unreadable.push(id);
                     continue;
                 };
                 // The leader may yet fail to prove the embedded log, and delete it after renaming it.
-                let copy = get_copy(index).filter(|_| !is_bug_planted("unproven_stream_log_named"));
+                let copy = stream
+                    .get_embedded_copy(id)
+                    .filter(|_| !is_bug_planted("unproven_stream_log_named"));
                 if let Some(entry) = directory.find_entry(namespace) {
-                    let log = copy.map_or_else(
-                        || entry.decode_log(*info),
-                        |bytes| entry.extract_log(bytes),
-                    )?;
+                    let log = copy
+                        .map_or_else(|| entry.decode_log(info), |bytes| entry.extract_log(bytes))?;
                     locator.add_log(log, entry.previous_visible_ms)?;
                 }
             }
             locator.fill_gap(u64::MAX)
         };
         add_logs().map_err(|cause| create_format_error(stream, cause))?;
+        yield_if_due(locator.found.logs.len() * size_of::<LogEntry>()).await;
         Ok(locator.found)
     }
 }
