@@ -44,7 +44,7 @@ pub use config::{CommitMode, EngineConfig};
 pub use engine::Engine;
 pub use error::{EngineError, ReadError, TreeError, WriteError};
 pub use expiry::TransactionTime;
-pub use following_logs::{FollowingLogs, list_following_logs};
+pub use following_logs::{FollowingLogs, has_following_logs, list_following_logs};
 pub use ledger::{ErasureState, Source, SourceError};
 pub use log_reader::LogReader;
 pub use log_replay::{LogReread, read_logs, reread_source_logs};

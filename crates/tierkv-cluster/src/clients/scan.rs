@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use tierkv_engine::StoredSnapshot;
+use tierkv_engine::{StoredSnapshot, has_following_logs};
 use tierkv_format::NamespaceId;
 use tierkv_runtime::instrument::is_bug_planted;
 use tokio::time::Instant;
@@ -116,6 +116,16 @@ impl ClientSupport<'_> {
         let sequence = node.engine.read_commit_sequence(&head.manifest, owner_sequence).await;
         if sequence.map_err(|error| error.to_string())? < owner_sequence {
             return Err("the manifest is older than the one that the owner has published".into());
+        }
+        // Unless the named owner has answered, such a log may be acknowledged, and its manifest lost.
+        let named_process_id = head.manifest.owner.as_ref().map(|owner| owner.process_id);
+        if report.map(|report| report.process_id) != named_process_id
+            && !head.manifest.is_released
+            && has_following_logs(&node.store, &head.manifest)
+                .await
+                .map_err(|error| error.to_string())?
+        {
+            return Err("its last commit is unresolved until a takeover".into());
         }
         let context = node.engine.get_tree_context().clone();
         let snapshot = StoredSnapshot::from_manifest(context, &head.manifest, validated_ms).await;

@@ -68,7 +68,8 @@ fn sigterm_and_drain_hand_over_without_a_failover() {
 #[test]
 fn status_reports_every_node_and_namespace() {
     let mut cluster = Cluster::start(3, 6, "--log-format json");
-    let (mut model, mut client) = (Model::new(3000), cluster.create_client());
+    // Written rows stay in RAM, so only those that exceed the row cache are read from the SSD.
+    let (mut model, mut client) = (Model::new(30_000), cluster.create_client());
     (0..4).for_each(|_| model.write_round(&mut client));
     model.check_values(&mut client);
     let address = cluster.get_address(0);
