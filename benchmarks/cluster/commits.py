@@ -71,12 +71,12 @@ def measure_restart(deployment: Deployment, signal_number: signal.Signals) -> st
     deployment.start_node(0)
 
     def write_all_keys() -> bool:
+        time.sleep(0.1)
         with socket.create_connection(("127.0.0.1", deployment.get_port(0)), 10) as connection:
             connection.sendall("".join(f"SET {key} value\r\n" for key in keys).encode())
             reader = connection.makefile("rb")
             return all(reader.readline() == b"+OK\r\n" for _ in keys)
 
-    deployment.wait_until_converged()
     wait_until("the first writes", write_all_keys)
     return f"stop {start_time - stop_time:.2f} s, start {time.monotonic() - start_time:.2f} s"
 

@@ -19,7 +19,7 @@ use crate::rpc::Attempts;
 
 const PEER_CONCURRENCY: usize = 32;
 const PEER_ATTEMPTS: Attempts = Attempts::new(60, 500);
-const LOCAL_CONCURRENCY: usize = 16;
+const LOCAL_CONCURRENCY: usize = 128;
 const MAX_PURGE_INTERVAL: Duration = Duration::from_secs(60 * 60);
 const PURGE_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// One standby that is slow to warm does not keep the others cold for longer than this.

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use tierkv_format::stream::{
-    Directory, StreamLocation, StreamLogFooter, StreamLogInfo, slice_segment,
+    Directory, DirectoryEntry, StreamLocation, StreamLogFooter, StreamLogInfo, slice_segment,
 };
 use tierkv_format::{LogEntry, NamespaceId, SegmentId, SegmentKind, StreamId, StreamManifest};
 use tierkv_store::{Download, Object, Priority, Store, StoreError};
@@ -27,7 +27,7 @@ const MAX_SMALL_LOG_BYTES: u64 = 32 << 10;
 /// A stream log with more segments belongs to a small cluster, where a successor takes many of them.
 const MAX_SPARSE_SEGMENT_COUNT: u32 = 32;
 /// A reader forgets its downloads once they exceed this.
-const MAX_CACHED_BYTES: u64 = 384 << 20;
+const MAX_CACHED_BYTES: u64 = 640 << 20;
 
 /// A download of a whole stream log.
 #[derive(Clone)]
@@ -40,17 +40,24 @@ struct WholeLog {
 
 /// The directories of the last logs of one stream manifest.
 pub(crate) struct Directories {
-    footers: BTreeMap<SegmentId, Arc<StreamLogFooter>>,
+    /// Each with the namespaces of its entries, in which a search touches less memory.
+    footers: BTreeMap<SegmentId, (Arc<StreamLogFooter>, Vec<NamespaceId>)>,
     /// For each log whose footer is unreadable, a second copy of its directory if one was found.
     copies: BTreeMap<SegmentId, Option<Directory>>,
 }
 
 impl Directories {
-    pub fn get_directory(&self, log: SegmentId) -> Option<&Directory> {
-        self.footers
-            .get(&log)
-            .map(|footer| &footer.directory)
-            .or_else(|| self.copies.get(&log)?.as_ref())
+    pub fn is_readable(&self, log: SegmentId) -> bool {
+        self.copies.get(&log).is_none_or(Option::is_some)
+    }
+
+    pub fn find_entry(&self, log: SegmentId, namespace: NamespaceId) -> Option<&DirectoryEntry> {
+        match self.footers.get(&log) {
+            Some((footer, namespaces)) => {
+                footer.directory.entries.get(namespaces.binary_search(&namespace).ok()?)
+            }
+            None => self.copies.get(&log)?.as_ref()?.find_entry(namespace),
+        }
     }
 }
 
@@ -161,7 +168,9 @@ impl LogReader {
             let footers = download_all(logs.len(), read_footer).await?;
             for (footer, (id, _)) in footers.iter().zip(&logs) {
                 if let Some(footer) = footer {
-                    result.footers.insert(*id, footer.clone());
+                    let namespaces =
+                        footer.directory.entries.iter().map(|entry| entry.namespace as NamespaceId);
+                    result.footers.insert(*id, (footer.clone(), namespaces.collect()));
                 } else {
                     let stored =
                         footers.iter().flatten().flat_map(|footer| &footer.earlier_directories);

@@ -53,7 +53,12 @@ impl Engine {
             let (reader, manifest) = (reader.clone(), head.manifest.clone());
             self.env.spawn(TaskClass::Control, async move {
                 let stream = reader.read_recent_head(attachment.stream).await?.manifest;
-                reader.read_named_tail(&manifest, &stream).await.map(drop)
+                match stream.find_entry(manifest.namespace as NamespaceId) {
+                    Some(entry) if entry.last_batch > manifest.last_batch => {
+                        reader.read_directories(&stream, entry.first_log).await.map(drop)
+                    }
+                    _ => Ok(()),
+                }
             })
         });
         let head = self.publish_claim(&head).await?;

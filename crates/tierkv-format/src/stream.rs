@@ -149,6 +149,11 @@ pub struct StreamLogFooter {
 }
 
 impl StreamLogFooter {
+    /// Returns the length of the message, without its envelope.
+    pub fn get_byte_count(&self) -> usize {
+        self.encoded_len()
+    }
+
     /// Returns the bytes that follow segments with a total length of `directory_offset`.
     pub fn to_bytes(&self, directory_offset: u64) -> Vec<u8> {
         let mut bytes = Vec::from(DIRECTORY.encode(self));

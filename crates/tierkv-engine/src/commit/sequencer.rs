@@ -143,6 +143,13 @@ impl Sequencer {
                 && now < self.progress_time + STALL_DELAY)
     }
 
+    /// Returns when offers that fill no log are accepted, or `None` until a swap has ended.
+    pub fn get_partial_log_time(&self) -> Option<Instant> {
+        // With one partial log at a time, a slow store gets fewer and larger commits.
+        (self.swap.is_none() && self.sent_logs.iter().all(|log| !log.is_partial))
+            .then_some(self.earliest_commit)
+    }
+
     /// Returns the next action, which the caller must perform.
     pub fn plan_action(&mut self, demand: &Demand, now: Instant) -> Action {
         let offers = if self.can_send(now) { &demand.offers[..] } else { &[] };
@@ -161,8 +168,7 @@ impl Sequencer {
             return wait_until(demand.pause_end);
         }
 
-        // With one partial log at a time, a slow store gets fewer and larger commits.
-        let has_log = !ready.is_empty() && self.sent_logs.iter().all(|log| !log.is_partial);
+        let has_log = !ready.is_empty() && self.get_partial_log_time().is_some();
         let mirror_time = self.unmirrored_since.map(|time| time + MIRROR_DELAY);
         let swap_time = demand.swap_time.into_iter().chain(mirror_time).min();
         let commit_time = if has_log { Some(now) } else { swap_time }

@@ -104,7 +104,7 @@ async fn run_commits(
         let swap = swap_stream(engine, head, proposal, embedded_log);
         let new_head = driver.upload_during(swap).await?;
         let former = std::mem::replace(head, new_head);
-        driver.source.publish_logs(&head.manifest, logs);
+        driver.source.publish_logs(&head.manifest, logs).await;
         let has_dropped_logs = head.manifest.first_log > former.manifest.first_log;
         driver.sequencer.record_swap(has_dropped_logs, Instant::now());
 

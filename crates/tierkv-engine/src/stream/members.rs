@@ -6,19 +6,20 @@ use std::time::Duration;
 
 use tierkv_format::{NamespaceId, StreamManifest};
 use tierkv_runtime::instrument::record_probe;
-use tokio::time::{Instant, sleep};
+use tierkv_runtime::yield_if_due;
+use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use super::collection::get_stream_lifetime;
 use super::membership::{EndedMembership, Membership, StreamHandle};
-use super::shared_log::{MemberBatch, SharedLog};
+use super::shared_log::{BATCH_WORK_BYTES, MemberBatch, SharedLog};
 use super::state::{LogVolume, StreamState};
 use crate::commit::{Demand, LogSource, Sequencer};
 use crate::engine::Engine;
 use crate::namespace::Namespace;
 use crate::write::Batch;
 
-/// While batches wait, the leader checks this often whether they fill a log.
+/// While large batches wait, the leader checks this often whether they fill a log.
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// An idle leader waits this long for more flushes before it drops their logs.
 const TRIM_DELAY: Duration = Duration::from_secs(1);
@@ -39,7 +40,7 @@ struct Member {
 #[derive(Clone, Copy, PartialEq)]
 enum BatchWait {
     Notification,
-    PollInterval,
+    Until(Instant),
     /// No batch is taken before the next swap ends.
     Nothing,
 }
@@ -55,7 +56,11 @@ pub(super) struct Members {
     is_retired: bool,
     /// Cancelled if the running uploads must stop.
     abort_signal: CancellationToken,
+    /// The next swap drops a log.
+    has_flushed_logs: bool,
     batch_wait: BatchWait,
+    /// Before this time the batches are unlikely to fill a log. Looking at hundreds of them is slow.
+    next_poll_time: Instant,
     open_time: Instant,
     last_swap_time: Instant,
     idle_flush_time: Option<Instant>,
@@ -73,8 +78,10 @@ impl Members {
             members: BTreeMap::new(),
             unflushed_namespaces: BTreeMap::new(),
             is_retired: false,
+            has_flushed_logs: false,
             abort_signal: CancellationToken::new(),
             batch_wait: BatchWait::Notification,
+            next_poll_time: now,
             open_time: now,
             last_swap_time: now,
             idle_flush_time: None,
@@ -90,10 +97,11 @@ impl Members {
     }
 
     /// Makes the batches of `logs` visible. They are proven, and `manifest` is published.
-    pub fn publish_logs(&mut self, manifest: &StreamManifest, logs: Vec<SharedLog>) {
+    pub async fn publish_logs(&mut self, manifest: &StreamManifest, logs: Vec<SharedLog>) {
         let described_logs = Vec::from_iter(logs.iter().map(|log| (log.info, &log.footer)));
         self.state.record_publication(manifest, &described_logs);
-        self.last_swap_time = Instant::now();
+        (self.last_swap_time, self.has_flushed_logs) =
+            (Instant::now(), self.state.has_flushed_logs());
         for MemberBatch { membership, batch, clock_ms } in logs.iter().flat_map(|log| &log.batches)
         {
             let namespace = &membership.namespace;
@@ -109,12 +117,17 @@ impl Members {
             self.state
                 .record_visibility(namespace.id, namespace.ledger.get_visible_ms(batch.number));
             self.idle_flush_time = Some(self.last_swap_time + IDLE_FLUSH_DELAY);
+            if membership.is_end_requested() {
+                self.handle.notify_change();
+            }
+            yield_if_due(BATCH_WORK_BYTES).await;
         }
 
         // Every successor reads the logs. Many members mean few nodes, so the stream can be longer.
         let config = &self.engine.config;
         let log_count = config.flush_log_count.saturating_mul((self.members.len() / 4).clamp(1, 8));
-        let byte_count = (config.memtable_bytes as u64).saturating_mul(4);
+        let byte_count = (config.memtable_bytes as u64)
+            .saturating_mul((self.members.len() as u64 / 8).clamp(4, 8));
         self.request_flushes(LogVolume { log_count, byte_count });
         let log_count = log_count.max(32).saturating_mul(OVERDUE_FACTOR);
         if manifest.logs.len() > log_count {
@@ -173,6 +186,7 @@ impl Members {
             has_fenced_namespace |= is_fenced && is_unflushed;
             is_unflushed
         });
+        self.has_flushed_logs = self.state.has_flushed_logs();
         if has_fenced_namespace {
             self.retire_stream("a namespace with batches in it is fenced");
             // A retried upload could store a value again that the successor has erased.
@@ -182,9 +196,6 @@ impl Members {
                     self.abort_signal.cancel();
                 }
             }
-        } else if now >= self.open_time + get_stream_lifetime(&self.engine.get_settings()) {
-            record_probe("engine.stream_expired");
-            self.retire_stream("erasure needs it to end");
         }
 
         for membership in new_members {
@@ -215,7 +226,13 @@ impl LogSource for Members {
     }
 
     fn collect_demand(&mut self, sequencer: &mut Sequencer, now: Instant) -> Option<Demand> {
-        self.update_members(sequencer, now);
+        if now >= self.open_time + get_stream_lifetime(&self.engine.get_settings()) {
+            record_probe("engine.stream_expired");
+            self.retire_stream("erasure needs it to end");
+        }
+        if self.handle.wakeups.take_change() || self.is_retired {
+            self.update_members(sequencer, now);
+        }
         if self.abort_signal.is_cancelled() {
             return None;
         }
@@ -224,7 +241,7 @@ impl LogSource for Members {
             let byte_count = config.memtable_bytes as u64 / 4;
             self.request_flushes(LogVolume { log_count: config.flush_log_count, byte_count });
         }
-        let swap_delay = if self.state.has_flushed_logs() { TRIM_DELAY } else { REFRESH_INTERVAL };
+        let swap_delay = if self.has_flushed_logs { TRIM_DELAY } else { REFRESH_INTERVAL };
         let mut demand = Demand {
             offers: Vec::new(),
             swap_time: Some(self.last_swap_time + swap_delay),
@@ -235,7 +252,14 @@ impl LogSource for Members {
         if self.is_retired || !sequencer.can_send(now) {
             return (sequencer.get_sent_count() > 0).then_some(demand);
         }
-        self.batch_wait = BatchWait::Notification;
+        let poll_time = sequencer
+            .get_partial_log_time()
+            .map_or(self.next_poll_time, |time| time.min(self.next_poll_time));
+        if now < poll_time {
+            self.batch_wait = BatchWait::Until(poll_time);
+            return Some(demand);
+        }
+        let mut has_batches = false;
         for Member { membership, .. } in self.members.values() {
             let namespace = &membership.namespace;
             let batch = namespace.get_next_batch().filter(|_| !membership.is_end_requested());
@@ -244,12 +268,30 @@ impl LogSource for Members {
                 membership.request_end();
                 continue;
             }
-            self.batch_wait = BatchWait::PollInterval;
+            has_batches = true;
             match namespace.create_offer(batch) {
                 Some(offer) => demand.offers.push(offer),
                 None => namespace.start_due_flush(),
             }
         }
+        let config = &self.engine.config;
+        let poll_delay =
+            match demand.offers.iter().map(|offer| offer.batch.byte_count).sum::<usize>() {
+                byte_count if byte_count >= config.batch_bytes => Duration::ZERO,
+                // Right after a log was taken, the batches say little about the write rate.
+                byte_count
+                    if byte_count >= config.batch_bytes / 8 || sequencer.get_sent_count() > 0 =>
+                {
+                    POLL_INTERVAL
+                }
+                _ => config.commit_interval,
+            };
+        self.next_poll_time = now + poll_delay;
+        self.batch_wait = if has_batches {
+            BatchWait::Until(now + POLL_INTERVAL)
+        } else {
+            BatchWait::Notification
+        };
         Some(demand)
     }
 
@@ -276,8 +318,10 @@ impl LogSource for Members {
 
     async fn wait_for_change(&self) {
         let (wakeups, now) = (&self.handle.wakeups, Instant::now());
-        let poll_delay = (self.batch_wait == BatchWait::PollInterval).then_some(POLL_INTERVAL);
-        let delay = poll_delay.or(self.idle_flush_time.map(|time| time - now));
+        let deadline = match self.batch_wait {
+            BatchWait::Until(time) => Some(time),
+            _ => self.idle_flush_time,
+        };
         let age = now - self.open_time;
         let expiry =
             self.engine.sleep_by_settings(|each| get_stream_lifetime(each).saturating_sub(age));
@@ -285,7 +329,7 @@ impl LogSource for Members {
             biased;
             () = wakeups.change.notified() => {}
             () = wakeups.batch.notified(), if self.batch_wait == BatchWait::Notification => {}
-            () = sleep(delay.unwrap_or_default()), if delay.is_some() => {}
+            () = sleep_until(deadline.unwrap_or(now)), if deadline.is_some() => {}
             () = expiry, if !self.is_retired => {}
         }
     }

@@ -15,6 +15,19 @@ pub(super) struct Wakeups {
     /// A member has a batch. The leader ignores this while it polls its members anyway.
     pub batch: Notify,
     pub change: Notify,
+    has_change: AtomicBool,
+}
+
+impl Wakeups {
+    pub fn notify_change(&self) {
+        self.has_change.store(true, Ordering::SeqCst);
+        self.change.notify_one();
+    }
+
+    /// Returns whether a member may have joined, flushed, asked to leave or been fenced since the last call.
+    pub fn take_change(&self) -> bool {
+        self.has_change.swap(false, Ordering::SeqCst)
+    }
 }
 
 /// A stream of this process.
@@ -54,7 +67,7 @@ impl StreamHandle {
     }
 
     pub fn notify_change(&self) {
-        self.wakeups.change.notify_one();
+        self.wakeups.notify_change();
     }
 
     /// If `is_last_call`, later memberships end at once.
@@ -90,7 +103,7 @@ impl Membership {
     /// The membership ends once the batches that the leader has taken are resolved.
     pub fn request_end(&self) {
         if !self.is_end_requested.swap(true, Ordering::SeqCst) {
-            self.wakeups.change.notify_one();
+            self.wakeups.notify_change();
         }
     }
 

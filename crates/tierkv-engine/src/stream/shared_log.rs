@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tierkv_format::checksum::Checksum;
 use tierkv_format::segment::{LogMetadata, PositionDigest};
 use tierkv_format::stream::{Directory, DirectoryEntry, StreamLogFooter, StreamLogInfo};
-use tierkv_format::{LogEntry, StreamId, compute_checksum};
+use tierkv_format::{LogEntry, StreamId};
 use tierkv_runtime::{Reservation, yield_if_due};
 
 use super::membership::Membership;
@@ -14,6 +15,13 @@ use crate::commit::Log;
 use crate::engine::Engine;
 use crate::log::{LogSegment, MAX_UPLOAD_RETRY_DELAY, upload_log};
 use crate::write::Batch;
+
+/// The frames of a segment and its directory entry.
+const BATCH_OVERHEAD_BYTES: usize = 384;
+/// Encoding can yield after copying this many bytes.
+const COPY_STEP_BYTES: usize = 64 << 10;
+/// The work for each batch, whatever its size, as a byte count for [`yield_if_due`].
+pub(super) const BATCH_WORK_BYTES: usize = 16 << 10;
 
 pub(super) struct MemberBatch {
     pub membership: Arc<Membership>,
@@ -49,12 +57,25 @@ impl SharedLog {
 
     async fn encode_attempt(&mut self) {
         let id = self.stream.get_log_id(self.number, self.info.attempt);
-        let (mut parts, mut entries, mut offset) = (Vec::new(), Vec::new(), 0);
-        for MemberBatch { membership, batch, clock_ms } in &self.batches {
+        let (mut sorted_batches, mut capacity_bytes) = (Vec::new(), self.footer.get_byte_count());
+        for MemberBatch { batch, .. } in &self.batches {
             let records = batch.sort_records();
+            let record_bytes: usize = records.iter().map(|record| record.as_bytes().len()).sum();
+            capacity_bytes +=
+                record_bytes * 257 / 256 + records.len() * size_of::<u32>() + BATCH_OVERHEAD_BYTES;
+            sorted_batches.push(records);
+            yield_if_due(BATCH_WORK_BYTES).await;
+        }
+        let mut bytes = Vec::with_capacity(capacity_bytes);
+        let (mut entries, mut checksum) =
+            (Vec::with_capacity(self.batches.len()), Checksum::new(id, 0));
+        for (MemberBatch { membership, batch, clock_ms }, records) in
+            self.batches.iter().zip(sorted_batches)
+        {
             let (required_batch, clock_ms) = (batch.number - 1, *clock_ms);
             let metadata = LogMetadata { required_batch, clock_ms, ..LogMetadata::default() };
-            let LogSegment { info, bytes } = LogSegment::encode(id, &records, &metadata).await;
+            let LogSegment { info, bytes: segment } =
+                LogSegment::encode(id, &records, &metadata).await;
             let digest = Some(PositionDigest::new(records.iter().map(|each| each.get_position())));
             let log =
                 LogEntry { batch: batch.number, segment: info, digest, ..LogEntry::default() };
@@ -63,24 +84,23 @@ impl SharedLog {
                 attachment: membership.attachment.number,
                 batch: batch.number,
                 clock_ms,
-                offset,
+                offset: bytes.len() as u64,
                 previous_visible_ms: membership.namespace.ledger.get_visible_ms(batch.number - 1),
                 encoded_log: DirectoryEntry::encode_log(&log),
             });
-            offset += bytes.len() as u64;
-            parts.push(bytes);
+            for chunk in segment.chunks(COPY_STEP_BYTES) {
+                bytes.extend_from_slice(chunk);
+                checksum.update(chunk);
+                yield_if_due(chunk.len() + BATCH_WORK_BYTES).await;
+            }
         }
         self.footer.directory = Directory { log: id, entries };
-        let footer = self.footer.to_bytes(offset);
-        let mut bytes = Vec::with_capacity(offset as usize + footer.len());
-        for part in parts {
-            bytes.extend_from_slice(&part);
-            yield_if_due(part.len()).await;
-        }
+        self.info.directory_offset = bytes.len() as u64;
+        let footer = self.footer.to_bytes(self.info.directory_offset);
+        checksum.update(&footer);
         bytes.extend(footer);
-        (self.info.length, self.info.directory_offset) = (bytes.len() as u64, offset);
+        (self.info.length, self.info.checksum) = (bytes.len() as u64, checksum.finish());
         self.info.segment_count = self.batches.len() as u32;
-        self.info.checksum = compute_checksum(id, 0, &bytes);
         self.bytes = bytes.into();
     }
 }

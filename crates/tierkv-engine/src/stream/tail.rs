@@ -196,15 +196,15 @@ impl LogReader {
         let mut add_logs = || {
             for (id, info) in stream.list_logs().filter(|(id, _)| id.get_log_number() >= first_log)
             {
-                let Some(directory) = directories.get_directory(id) else {
+                if !directories.is_readable(id) {
                     locator.unreadable.push(id);
                     continue;
-                };
+                }
                 // The leader may yet fail to prove the embedded log, and delete it after renaming it.
                 let copy = stream
                     .get_embedded_copy(id)
                     .filter(|_| !is_bug_planted("unproven_stream_log_named"));
-                if let Some(entry) = directory.find_entry(namespace) {
+                if let Some(entry) = directories.find_entry(id, namespace) {
                     let log = copy
                         .map_or_else(|| entry.decode_log(info), |bytes| entry.extract_log(bytes))?;
                     locator.add_log(log, entry.previous_visible_ms)?;
