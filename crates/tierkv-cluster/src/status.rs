@@ -185,12 +185,14 @@ pub(crate) fn get_topology(node: &Node) -> Topology {
     };
     let local_index = nodes.iter().position(|info| info.is_local).expect("the view has this node");
     let mut ranges: Vec<SlotRange> = Vec::new();
+    let mut listed_nodes = Vec::new();
     for namespace in node.list_namespaces() {
         let other_owner = view.get_owner(namespace).filter(|owner| *owner != node.key);
         let node_index = (handled_here[usize::from(namespace)].then_some(local_index))
             .or_else(|| other_owner.and_then(find_live_node))
             .or_else(|| layout.get_target(namespace).and_then(find_live_node))
             .unwrap_or(local_index);
+        listed_nodes.push(crate::member::hash_node_id(&nodes[node_index].node_id));
         let slots = node.slot_map.get_slots(namespace);
         match ranges.last_mut() {
             Some(last) if last.node_index == node_index => {
@@ -198,6 +200,10 @@ pub(crate) fn get_topology(node: &Node) -> Topology {
             }
             _ => ranges.push(SlotRange { slots, node_index }),
         }
+    }
+    drop(view);
+    if node.is_known_to_peers.load(Ordering::Relaxed) {
+        node.clients.record_sent_map(&listed_nodes);
     }
     Topology { nodes, ranges }
 }

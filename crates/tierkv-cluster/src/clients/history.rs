@@ -50,6 +50,8 @@ pub(super) struct NamespaceHistory {
     /// For each node that was listed earlier, the first later version that does not list it.
     former_nodes: BTreeMap<NodeKey, SlotMapVersion>,
     pub change_time: Option<Instant>,
+    /// When this node, expecting to take over, last sent a map with itself and without the owner.
+    substitution_time: Option<Instant>,
     /// When the owner was last seen failed, or replaced by a new process of the same node.
     pub crash_time: Option<Instant>,
     /// No peer answered when the listed node changed, so the store was the evidence for it.
@@ -115,6 +117,7 @@ impl SlotMapHistory {
         let (oldest_version, mut has_returned) = (self.get_oldest_client_version(now), false);
         for (history, new) in self.namespaces.iter_mut().zip(assignments) {
             let old = history.current.replace(*new);
+            history.substitution_time.take_if(|_| new.node == self.local_node);
             let has_restarted =
                 old.is_some_and(|old| old.node == new.node && old.process_id != new.process_id);
             if new.has_owner_failed || has_restarted {
@@ -134,6 +137,18 @@ impl SlotMapHistory {
         }
         if has_returned {
             self.recent_return = Some((oldest_version, now));
+        }
+    }
+
+    /// Records that this node sent a map that assigns each namespace to its entry in `nodes`.
+    pub fn record_sent_map(&mut self, nodes: &[NodeKey], now: Instant) {
+        let listed_nodes = BTreeSet::from_iter(nodes);
+        for (history, node) in self.namespaces.iter_mut().zip(nodes) {
+            if *node == self.local_node
+                && history.current.is_some_and(|current| !listed_nodes.contains(&current.node))
+            {
+                history.substitution_time = Some(now);
+            }
         }
     }
 
@@ -161,6 +176,9 @@ impl SlotMapHistory {
     /// not visit. Otherwise another node lists its keys.
     pub fn is_in_scope(&self, scope: ScanScope, namespace: NamespaceId) -> bool {
         let history = self.get_namespace(namespace);
+        if history.substitution_time.is_some_and(|time| time.elapsed() < MAX_SCAN_GAP) {
+            return true;
+        }
         let former_nodes = history.former_nodes.iter().filter(|(_, end_version)| {
             **end_version > scope.start_version && !is_bug_planted("scan_current_owner_only")
         });
@@ -237,6 +255,15 @@ mod tests {
             });
             assert_eq!(may_lack_an_owner, [true, false]);
         }
+    }
+
+    #[test]
+    fn scope_has_a_namespace_whose_takeover_was_announced_but_abandoned() {
+        let mut history = SlotMapHistory::new(1, 0, 3);
+        let version = record_nodes(&mut history, [1, 2, 3]);
+        history.record_sent_map(&[1, 1, 3], Instant::now());
+        let scope = ScanScope { client_version: version, start_version: version };
+        assert_eq!([1, 2].map(|namespace| history.is_in_scope(scope, namespace)), [true, false]);
     }
 
     #[test]

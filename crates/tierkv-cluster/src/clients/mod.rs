@@ -38,6 +38,10 @@ pub(crate) struct ClientState {
 }
 
 impl ClientState {
+    pub fn record_sent_map(&self, nodes: &[crate::member::NodeKey]) {
+        self.history.lock().record_sent_map(nodes, tokio::time::Instant::now());
+    }
+
     pub fn record_restart(&self) {
         self.history.lock().record_restart(tokio::time::Instant::now());
     }
