@@ -154,6 +154,7 @@ class Deployment(ExitStack):
                 node_id=f"node-{index}",
                 listen=f"127.0.0.1:{port}",
                 peer_listen=f"127.0.0.1:{port}",
+                proxy_listen=f"127.0.0.1:{self.allocate_port()}",
                 http_listen=f"127.0.0.1:{self.allocate_port()}",
                 cache_dir=f"cache-{index}",
                 log_level="error",

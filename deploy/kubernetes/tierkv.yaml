@@ -35,7 +35,7 @@ spec:
     - { name: client, port: 7000 }
     - { name: http, port: 9000 }
 ---
-# The address for a client's first connection.
+# The address for non-cluster clients (port 10000), and for a cluster client's first connection.
 apiVersion: v1
 kind: Service
 metadata:
@@ -44,6 +44,7 @@ spec:
   selector: { app.kubernetes.io/name: tierkv }
   ports:
     - { name: client, port: 7000 }
+    - { name: proxy, port: 10000 }
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
@@ -122,7 +123,9 @@ spec:
           ports:
             - { name: client, containerPort: 7000 }
             - { name: peer, containerPort: 8000, protocol: UDP }
+            - { name: peer-link, containerPort: 8000, protocol: TCP }
             - { name: http, containerPort: 9000 }
+            - { name: proxy, containerPort: 10000 }
           startupProbe:
             httpGet: { path: /healthz, port: http }
             periodSeconds: 2

@@ -9,7 +9,7 @@ import time
 import urllib.request
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -59,6 +59,7 @@ class Cluster:
         self._flags = flags
         self._nodes: dict[int, subprocess.Popen[bytes]] = {}
         self.ports = [self.reserve_port() for _ in range(CLUSTER_SIZE)]
+        self.proxy_ports = [self.reserve_port() for _ in range(CLUSTER_SIZE)]
         self._peer_ports: dict[int, int] = {}
         self._http_ports = [self.reserve_port() for _ in range(CLUSTER_SIZE)]
         self._store_address = f"{HOST}:{self.reserve_port()}"
@@ -132,14 +133,16 @@ class Cluster:
 
     def start_node(self, index: int) -> None:
         name = f"node-{index}"
-        if index not in self._peer_ports:
-            # Not reserved: peers detect a killed node by its closed port.
-            with socket.socket(type=socket.SOCK_DGRAM) as probe:
-                probe.bind((HOST, 0))
+        while index not in self._peer_ports:
+            # Reserved only for TCP: peers detect a killed node by its closed UDP port.
+            port = self.reserve_port()
+            with socket.socket(type=socket.SOCK_DGRAM) as probe, suppress(OSError):
+                probe.bind((HOST, port))
                 self._peer_ports[index] = probe.getsockname()[1]
         flags = {
             "--node-id": name,
             "--listen": f"{HOST}:{self.ports[index]}",
+            "--proxy-listen": f"{HOST}:{self.proxy_ports[index]}",
             "--peer-listen": f"{HOST}:{self._peer_ports[index]}",
             "--http-listen": f"{HOST}:{self._http_ports[index]}",
             "--cache-dir": self.directory / name,

@@ -159,6 +159,10 @@ impl Cluster {
         ClientSupport(&self.0.node)
     }
 
+    pub fn get_link_support(&self) -> crate::LinkSupport<'_> {
+        crate::LinkSupport(&self.0.node)
+    }
+
     pub fn get_topology(&self) -> Topology {
         status::get_topology(&self.0.node)
     }

@@ -27,6 +27,7 @@ mod health;
 mod inbox;
 mod incarnation;
 mod legacy;
+mod link_support;
 mod liveness;
 mod member;
 mod message;
@@ -62,10 +63,11 @@ pub use confirmation::Confirmation;
 pub use coverage::{Coverage, RoundTicket};
 pub use error::{ClusterError, ConfirmError};
 pub use incarnation::Incarnation;
+pub use link_support::{LinkIdentity, LinkPeer, LinkSupport};
 pub use liveness::{ensure_no_node_runs, forget_former_caches, forget_node};
 pub use member::NodeState;
 pub use message::Symptoms;
-pub use network::{MemoryNetwork, Network, NetworkFaults, Socket, UdpNetwork};
+pub use network::{MemoryNetwork, Network, NetworkFaults, PeerStream, Socket, UdpNetwork};
 pub use status::{
     ClusterStatistics, ClusterStatus, NamespaceStatus, NodeInfo, SlotRange, Topology,
 };

@@ -11,6 +11,9 @@ use crate::message::{MemberRecord, MessageVersion};
 /// The hash of a node ID, which stands for it in messages and in placement.
 pub(crate) type NodeKey = u64;
 
+/// The low bits of [`Member::incarnation`] count state changes, and the others refuted failures.
+pub(crate) const STATE_CHANGE_BITS: u32 = 20;
+
 pub(crate) fn hash_node_id(node_id: &str) -> NodeKey {
     xxhash_rust::xxh3::xxh3_64(node_id.as_bytes())
 }
@@ -83,7 +86,7 @@ impl Member {
     /// Returns the record that declares this member failed. It also overrides the state changes that the
     /// member makes before it learns of the failure, so that it cannot become live unaware (A2).
     pub fn create_failure_report(&self) -> Self {
-        const STATE_CHANGE_MASK: u64 = (1 << 20) - 1;
+        const STATE_CHANGE_MASK: u64 = (1 << STATE_CHANGE_BITS) - 1;
         Self { incarnation: self.incarnation | STATE_CHANGE_MASK, is_failed: true, ..self.clone() }
     }
 

@@ -374,7 +374,7 @@ impl Codec {
         Ok((version, Message::decode(encoded).map_err(|_| DecodeError::Malformed)?))
     }
 
-    fn get_key(&self, version: MessageVersion) -> Option<&[u8; 32]> {
+    pub fn get_key(&self, version: MessageVersion) -> Option<&[u8; 32]> {
         match version {
             MessageVersion::Legacy | MessageVersion::SharedSecret => Some(&self.shared_key),
             MessageVersion::PeerSecret => self.peer_key.get(),

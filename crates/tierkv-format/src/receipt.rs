@@ -24,8 +24,16 @@ impl ReceiptSigner {
         })
     }
 
-    /// Returns the time of `receipt`, if this cluster issued it for `key`.
+    /// Returns the time of `receipt`, if this cluster issued it for `key`. An ERASE of several slots
+    /// returns their receipts, separated by commas.
     pub fn verify_receipt(&self, receipt: &[u8], key: &[u8]) -> Option<u64> {
+        receipt
+            .split(|byte| *byte == b',')
+            .take(crate::SLOT_COUNT)
+            .find_map(|part| self.verify_slot_receipt(part, key))
+    }
+
+    fn verify_slot_receipt(&self, receipt: &[u8], key: &[u8]) -> Option<u64> {
         let mut parts = str::from_utf8(receipt).ok()?.split('-');
         let time_ms = parts.next()?.parse().ok()?;
         // `blake3::Hash` compares in constant time.

@@ -28,6 +28,10 @@ pub struct ServerConfig {
     /// Enables `FLUSHALL` and `FLUSHDB`. It is off because one command then deletes all keys of the
     /// cluster, irreversibly. Turn it on for test clusters. See `journal/safe-defaults.md`.
     pub allow_flush: bool,
+    /// Lets the non-cluster endpoint run `MSET` and `MULTI` slot by slot, for users without a setting
+    /// of their own. It is off because that is not atomic. Turn it on for programs that use `MULTI`
+    /// only to batch unrelated keys. See `journal/endpoint.md`.
+    pub split_transactions: bool,
     /// The memory of all connections' buffers.
     pub client_buffer_bytes: usize,
     pub max_connections: usize,
@@ -49,6 +53,7 @@ impl Default for ServerConfig {
             topology_reload_timeout: Duration::from_secs(100),
             drain_timeout: Duration::from_secs(2),
             allow_flush: false,
+            split_transactions: false,
             client_buffer_bytes: 512 << 20,
             max_connections: 10_000,
             slowlog_threshold: Duration::from_millis(250),

@@ -37,6 +37,8 @@ pub(crate) enum Failure {
     WriteQueueFull,
     ClientBuffersFull,
     Indeterminate(&'static str),
+    /// A write to several slots failed in some of them.
+    PartialWrite,
     Applied,
     ExpiredId,
     Invalid(String),
@@ -77,7 +79,7 @@ impl Failure {
             Self::Unavailable(_) | Self::Overdue | Self::WriteExpired | Self::WriteSuperseded => 2,
             Self::Corrupt(_) => 3,
             Self::WriteQueueFull | Self::ClientBuffersFull => 4,
-            Self::Indeterminate(_) => 5,
+            Self::Indeterminate(_) | Self::PartialWrite => 5,
             Self::Applied => 6,
             Self::ExpiredId => 7,
             Self::Invalid(_) => 8,
@@ -112,6 +114,9 @@ impl Failure {
                 }
                 Self::Indeterminate(reason) => {
                     return write!(formatter, "{reason}; the write applies fully or not at all");
+                }
+                Self::PartialWrite => {
+                    "the write failed in some of its slots, and may apply in others"
                 }
                 Self::Applied => "this request ID already ran, and its reply is no longer kept",
                 Self::ExpiredId => "this request ID is older than request_id_retention",

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tierkv_cluster::{Cluster, NodeState};
 use tierkv_engine::Engine;
 use tierkv_format::{KeyHasher, SlotMap};
-use tierkv_runtime::{Env, MemoryPool};
+use tierkv_runtime::{Env, MemoryPool, TaskClass};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -19,6 +19,7 @@ use tokio_util::task::TaskTracker;
 use crate::config::ServerConfig;
 use crate::connection::{PollMonitor, RecentWrites, WriteScheduler, create_commit_window};
 use crate::handlers::{ClientInfo, DetachedClients};
+use crate::link::{LinkState, accept_links};
 use crate::monitoring::{SlowLog, WorkerMetrics};
 use crate::worker::Worker;
 
@@ -39,6 +40,7 @@ pub struct Server {
     pub(crate) start_time: Instant,
     pub(crate) client_memory: MemoryPool,
     pub(crate) recent_writes: RecentWrites,
+    pub(crate) links: LinkState,
     /// Limits the memory of the logs that scans of other nodes' namespaces replay.
     pub(crate) stored_scan_permits: Semaphore,
     pub(crate) draining: CancellationToken,
@@ -68,6 +70,7 @@ impl Server {
             key_hasher: engine.get_cluster_record().get_hasher(),
             slot_map: engine.get_cluster_record().get_slot_map(),
             recent_writes: RecentWrites::new(engine.get_config().write_queue_bytes),
+            links: LinkState::new(engine.get_cluster_record().get_slot_map().get_namespace_count()),
             engine,
             cluster,
             start_time: Instant::now(),
@@ -95,7 +98,12 @@ impl Server {
         routes.start_responder();
         let metrics = Arc::new(Mutex::new(WorkerMetrics::default()));
         self.worker_metrics.lock().push(metrics.clone());
-        Ok(Arc::new(Worker {
+        let network = self.cluster.get_link_support().get_network();
+        Ok(Arc::new_cyclic(|worker| Worker {
+            links: Mutex::default(),
+            _link_listener: self
+                .env
+                .spawn(TaskClass::Current, accept_links(worker.clone(), network)),
             server: self.clone(),
             routes,
             metrics,

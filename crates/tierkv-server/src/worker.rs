@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use tierkv_cluster::{ConfirmError, Confirmation, NamespaceGuard, Route};
 use tierkv_engine::{ReadError, TreeError, WriteError};
 use tierkv_format::NamespaceId;
+use tierkv_runtime::Task;
 use tierkv_runtime::instrument::record_probe;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, timeout_at};
@@ -15,11 +16,21 @@ use crate::connection::{
     Commit, Connection, PlainTransport, PollMonitor, ThroughputWindow, Transport, WriteScheduler,
 };
 use crate::failure::{Failure, Redirect};
+use crate::link::LinkTable;
 use crate::monitoring::WorkerMetrics;
 use crate::server::{CONNECTION_LIMIT_REPLY, Server};
 
 /// A thread warns of abandoned writes at most once in this interval.
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
+
+/// The listener that accepted a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Port {
+    /// Serves this node's slots, and redirects for the others.
+    Cluster,
+    /// The non-cluster endpoint, which forwards each command to its owner.
+    Proxy,
+}
 
 /// Only one thread writes to a worker's locks and reference counts, apart from a metrics scrape.
 #[repr(align(128))]
@@ -31,6 +42,8 @@ pub struct Worker {
     /// The requests that wait for a commit, in bytes.
     pub(crate) commit_window: Mutex<ThroughputWindow>,
     pub(crate) poll_monitor: PollMonitor,
+    pub(crate) links: Mutex<LinkTable>,
+    pub(crate) _link_listener: Task<()>,
 }
 
 impl Worker {
@@ -38,6 +51,16 @@ impl Worker {
     /// `Send` if the stream is.
     pub fn serve_connection(
         self: Arc<Self>,
+        stream: impl AsyncRead + AsyncWrite + Unpin,
+        peer_address: String,
+    ) -> impl Future<Output = ()> {
+        self.serve_on_port(Port::Cluster, stream, peer_address)
+    }
+
+    /// Like [`Self::serve_connection`], for either port.
+    pub fn serve_on_port(
+        self: Arc<Self>,
+        port: Port,
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
         peer_address: String,
     ) -> impl Future<Output = ()> {
@@ -45,7 +68,8 @@ impl Worker {
         async move {
             match self.server.admit_connection() {
                 Some(_permit) => {
-                    self.run_connection(PlainTransport(stream), peer_address, connect_time).await
+                    self.run_connection(port, PlainTransport(stream), peer_address, connect_time)
+                        .await
                 }
                 None => {
                     let timeout = self.server.config.authentication_timeout;
@@ -59,12 +83,13 @@ impl Worker {
     /// Serves a connection that is already admitted.
     pub(crate) async fn run_connection(
         self: &Arc<Self>,
+        port: Port,
         transport: impl Transport,
         peer_address: String,
         connect_time: Instant,
     ) {
         let _token = self.server.connections.token();
-        Connection::new(self.clone(), transport, peer_address, connect_time).run().await;
+        Connection::new(self.clone(), port, transport, peer_address, connect_time).run().await;
     }
 
     /// Counts a connection that its client closed while a write was unanswered.

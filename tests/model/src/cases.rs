@@ -24,6 +24,17 @@ pub fn list_cases() -> Vec<Case> {
             NoResetOfSilentPeer,
         ]
     }));
+    cases.extend(list_small_cases("forwarding", crate::forwarding::Forwarding, {
+        use crate::forwarding::Defect::*;
+        &[
+            SeveralMessagesInFlight,
+            OwnerContinuesAfterRefusal,
+            OwnerIgnoresEpoch,
+            BrokenLinkIsEvidence,
+            RepeatLostWrite,
+            RepeatReadBeforeLostWrite,
+        ]
+    }));
     cases.extend(list_identity_cases());
     cases.extend(list_small_cases("admission", admission::Admission, {
         use admission::Defect::*;

@@ -10,6 +10,7 @@ mod clock;
 mod damage;
 mod edits;
 mod following_logs;
+mod forwarding;
 mod identity;
 mod init;
 mod ledger;

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use tierkv_server::Port;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -45,8 +46,10 @@ impl Rows {
     }
 
     /// Writes the rows through `process`, and closes the connection after `client_timeout`.
-    pub async fn abandon_writes(&self, process: &Process, client_timeout: Duration) {
-        let Some(mut connection) = process.connect(0).map(Connection::new) else { return };
+    pub async fn abandon_writes(&self, process: &Process, port: Port, client_timeout: Duration) {
+        let Some(mut connection) = process.connect_to_port(port, 0).map(Connection::new) else {
+            return;
+        };
         let _ = timeout(client_timeout, async {
             self.send_writes(&mut connection).await;
             for _ in &self.names {
@@ -92,6 +95,7 @@ impl Rows {
 async fn run_client(world: Arc<World>, stop: CancellationToken) -> Vec<Rows> {
     let (mut client, mut deleted) = (Client::new(&world), Vec::new());
     while !stop.is_cancelled() {
+        client.port = client.random.choose(&workload::CLIENT_PORTS);
         let routing_key = client.random.draw(0..world.parameters.key_count);
         let row_count = client.random.choose(&[1, 1, 5, 40, MAX_PIPELINE_LENGTH]);
         let process = match client.random.draw_flag(0.2) {
@@ -100,7 +104,7 @@ async fn run_client(world: Arc<World>, stop: CancellationToken) -> Vec<Rows> {
         };
         if let Some(process) = process {
             let rows = Rows::new(&world, routing_key, row_count);
-            rows.abandon_writes(&process, client.random.draw_duration(1, 1000)).await;
+            rows.abandon_writes(&process, client.port, client.random.draw_duration(1, 1000)).await;
             rows.retry_and_delete(&mut client).await;
             deleted.push(rows);
         }

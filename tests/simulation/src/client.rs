@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tierkv_history::{Event, Operation, Outcome, Response};
 use tierkv_runtime::instrument::record_probe;
+use tierkv_server::Port;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::failure::Check;
@@ -30,8 +31,9 @@ pub struct Client {
     pub random: Random,
     /// How long the client waits for the replies of a pipeline before it closes the connection.
     pub timeout: Duration,
-    /// By process ID.
-    connections: BTreeMap<usize, Connection>,
+    pub port: Port,
+    /// By process ID, and whether the port is the non-cluster endpoint.
+    connections: BTreeMap<(usize, bool), Connection>,
     /// The node that is believed to own each hash tag.
     routes: BTreeMap<u64, usize>,
 }
@@ -42,6 +44,7 @@ impl Client {
             world: world.clone(),
             random: world.create_random(),
             timeout: Duration::from_secs(10),
+            port: Port::Cluster,
             connections: BTreeMap::new(),
             routes: BTreeMap::new(),
         }
@@ -77,7 +80,7 @@ impl Client {
 
     /// Returns whether a connection to `process` is open. Transactions need to know.
     pub fn is_connected(&self, process: &Process) -> bool {
-        self.connections.contains_key(&process.id)
+        self.connections.contains_key(&(process.id, self.port == Port::Proxy))
     }
 
     /// Sends a pipeline, and returns the replies that arrived, or `None` if nothing was sent.
@@ -86,9 +89,10 @@ impl Client {
         process: &Process,
         commands: &[String],
     ) -> Option<Vec<TimedReply>> {
-        let mut connection = match self.connections.remove(&process.id) {
+        let connection_key = (process.id, self.port == Port::Proxy);
+        let mut connection = match self.connections.remove(&connection_key) {
             Some(connection) => connection,
-            None => Connection::new(process.connect(self.random.draw(0..2))?),
+            None => Connection::new(process.connect_to_port(self.port, self.random.draw(0..2))?),
         };
         if !connection.send_commands(commands.iter()).await {
             return None;
@@ -102,7 +106,7 @@ impl Client {
         }
         let requests_reconnect = |(reply, _): &TimedReply| matches!(reply, Reply::Error(error) if error.ends_with("; reconnect"));
         if !replies.iter().any(requests_reconnect) {
-            self.connections.insert(process.id, connection);
+            self.connections.insert(connection_key, connection);
         }
         Some(replies)
     }
@@ -168,6 +172,7 @@ impl Client {
         let error = if let Reply::Error(error) = reply { error.clone() } else { String::new() };
         let outcome = request.decode_outcome(&world.parameters, reply);
         if outcome.is_none()
+            || (self.port == Port::Proxy && error.starts_with("MOVED"))
             || (error.starts_with("CORRUPT")
                 && !world.damage_oracle.allows_corrupt(world, request, start_us))
         {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use tierkv_history::{Event, Operation, Outcome, Response};
 use tierkv_runtime::instrument::record_probe;
+use tierkv_server::Port;
 
 use crate::client::Client;
 use crate::failure::Check;
@@ -83,6 +84,12 @@ impl ClusterScan {
 
 /// Loads the slot map from `seed`, and scans its nodes with pauses in which namespaces can move.
 pub async fn scan_cluster(client: &mut Client, seed: &Process) -> Option<()> {
+    if client.port == Port::Proxy {
+        let mut scan = ClusterScan::new(client);
+        scan.scan_node(client, seed).await?;
+        scan.record_absent_keys(client);
+        return Some(());
+    }
     let processes = load_slot_map(client, seed).await?;
     // A stock client has a connection to one of the nodes as soon as it has their addresses.
     let first_process = client.random.choose(&processes);

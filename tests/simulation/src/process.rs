@@ -14,7 +14,7 @@ use tierkv_cache::MemoryDisk;
 use tierkv_node::node::Node;
 use tierkv_runtime::instrument::record_probe;
 use tierkv_runtime::{Clock, Env, Executor, Placement};
-use tierkv_server::Worker;
+use tierkv_server::{Port, Worker};
 use tierkv_store::{
     Backend, BackendError, Condition, ListPage, MemoryBackend, Method, Object, ObjectMetadata,
     RangeReply, Upload,
@@ -178,10 +178,14 @@ impl Process {
 
     /// Returns a connection, or `None` if the process does not listen. A paused one accepts.
     pub fn connect(&self, worker_choice: usize) -> Option<DuplexStream> {
+        self.connect_to_port(Port::Cluster, worker_choice)
+    }
+
+    pub fn connect_to_port(&self, port: Port, worker_choice: usize) -> Option<DuplexStream> {
         let service = self.service.lock().clone()?;
         let worker = service.workers[worker_choice % service.workers.len()].clone();
         let (client_stream, server_stream) = tokio::io::duplex(SOCKET_BUFFER_BYTES);
-        let serve = worker.serve_connection(server_stream, "client:1".into());
+        let serve = worker.serve_on_port(port, server_stream, "client:1".into());
         self.spawn(Placement::Current, serve.boxed());
         Some(client_stream)
     }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tierkv_history::{Operation, Outcome, Response};
+use tierkv_server::Port;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
@@ -14,6 +15,8 @@ use crate::request::{KeyKind, Request, RequestId, get_key_name};
 use crate::resp::Reply;
 use crate::world::World;
 
+/// Each random client uses one of these.
+pub const CLIENT_PORTS: [Port; 3] = [Port::Cluster, Port::Cluster, Port::Proxy];
 const MAX_RETRY_COUNT: usize = 3;
 /// The most keys that one pipeline of [`read_keys_from`] reads.
 const MAX_READ_COUNT: u64 = 12;
@@ -28,6 +31,7 @@ struct Workload {
 pub async fn run_client(world: Arc<World>, stop: CancellationToken) {
     let mut workload = Workload { client: Client::new(&world), repeatable: Vec::new() };
     workload.client.timeout = workload.client.random.draw_duration(100, 2000);
+    workload.client.port = workload.client.random.choose(&CLIENT_PORTS);
     let max_think_ms = world.parameters.max_think_time.as_millis() as u64;
     while !stop.is_cancelled() {
         workload.run_step().await;

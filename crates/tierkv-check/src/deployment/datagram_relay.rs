@@ -82,6 +82,14 @@ impl PeerNetwork {
             .filter(|socket| socket.local_address.port() == port)
             .map(|socket| socket.inode)
             .collect();
+        self.find_socket_holder(&inodes)
+    }
+
+    pub(super) fn is_link_blocked(&self, link: (usize, usize)) -> bool {
+        self.conditions.lock().blocked_links.contains(&link)
+    }
+
+    pub(super) fn find_socket_holder(&self, inodes: &[u64]) -> Option<(usize, u32)> {
         let process_ids = self.process_ids.lock().clone();
         process_ids.into_iter().find(|&(_, process_id)| {
             let files = Process::new(process_id as i32).and_then(|process| process.fd());

@@ -2,6 +2,7 @@
 
 mod crash_point;
 mod datagram_relay;
+mod link_relay;
 mod stream_relay;
 
 use std::net::{SocketAddr, TcpStream};
@@ -87,6 +88,10 @@ impl Deployment {
                 let [relay, destination] =
                     [advertised_address, listen_address].map(ports::get_peer_address);
                 network.start_relay(index, relay, destination)?;
+                link_relay::start_link_relay(network.clone(), index, relay, destination)?;
+                let [relay, destination] =
+                    [advertised_address, listen_address].map(ports::get_proxy_address);
+                client_link.start_relay(relay, destination)?;
             }
             if options.has_store_relays {
                 node_store_address = ports.allocate_address()?;

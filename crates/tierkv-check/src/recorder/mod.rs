@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rand::Rng;
 use tierkv_bench::client::Credentials;
+use tierkv_bench::launch::ports::get_proxy_address;
 use tierkv_bench::statistics::add_count;
 use tierkv_bench::topology::TopologyWatcher;
 use tierkv_history::Event;
@@ -35,6 +36,8 @@ pub struct Recorder {
     /// Unique to this run, so that every key starts absent.
     pub key_prefix: String,
     addresses: Vec<SocketAddr>,
+    /// The non-cluster endpoints. They are known only for nodes that the check has started.
+    proxy_addresses: Vec<SocketAddr>,
     credentials: Credentials,
     topology: Arc<TopologyWatcher>,
     next_id: AtomicU64,
@@ -60,6 +63,9 @@ impl Recorder {
             start,
             key_prefix: format!("check-{:08x}", rand::random::<u32>()),
             addresses: target.addresses.clone(),
+            proxy_addresses: (target.deployment.iter().flat_map(|deployment| &deployment.nodes))
+                .map(|node| get_proxy_address(node.advertised_address))
+                .collect(),
             credentials: target.credentials.clone(),
             topology: TopologyWatcher::start(&target.addresses, &target.credentials)?,
             next_id: AtomicU64::new(1),

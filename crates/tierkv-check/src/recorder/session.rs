@@ -39,14 +39,19 @@ pub struct Session<'a> {
     connections: BTreeMap<SocketAddr, Client>,
     /// The latest MOVED: the slot, its owner, and the topology version that it corrects.
     redirect: Option<(u16, SocketAddr, u64)>,
+    /// If present, every slot goes to this non-cluster endpoint.
+    pub entry_address: Option<SocketAddr>,
 }
 
 impl<'a> Session<'a> {
     pub fn new(recorder: &'a Recorder) -> Self {
-        Self { recorder, connections: BTreeMap::new(), redirect: None }
+        Self { recorder, connections: BTreeMap::new(), redirect: None, entry_address: None }
     }
 
     pub fn get_owner(&self, slot: u16) -> SocketAddr {
+        if let Some(address) = self.entry_address {
+            return address;
+        }
         match self.redirect {
             Some((moved_slot, owner, version))
                 if (moved_slot, version) == (slot, self.recorder.topology.get_version()) =>
@@ -86,6 +91,14 @@ impl<'a> Session<'a> {
             exchange.replies.extend(replies.take(commands.len()));
         }
         for (reply, _) in &exchange.replies {
+            if recorder.proxy_addresses.contains(&address) {
+                match reply {
+                    Reply::Error(message) if message.starts_with("MOVED") => recorder
+                        .report_protocol_error(format!("the endpoint {address} sent {message}")),
+                    Reply::Error(_) => {}
+                    _ => recorder.increment_count("answered by a non-cluster endpoint"),
+                }
+            }
             if let Reply::Error(message) = reply
                 && let Some(owner) = parse_redirect(address, message.as_bytes())
             {

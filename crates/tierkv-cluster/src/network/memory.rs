@@ -8,11 +8,14 @@ use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tierkv_runtime::{Random, SeededRandom};
+use tokio::sync::mpsc;
 use tokio::time::{Instant, Sleep, sleep_until};
 
-use super::{Network, Socket};
+use super::memory_stream::MemoryStream;
+use super::{Network, PeerStream, Socket};
 
 /// A socket drops datagrams beyond this number, as a full kernel buffer does.
 const INBOX_CAPACITY: usize = 4096;
@@ -37,6 +40,9 @@ struct Hub {
     /// Pairs of (source node, destination node). A node is identified by its peer address.
     blocked_links: BTreeSet<(SocketAddr, SocketAddr)>,
     sockets: BTreeMap<SocketAddr, (SocketAddr, Weak<Mutex<Inbox>>)>,
+    /// Like `blocked_links`, but datagrams pass.
+    blocked_streams: BTreeSet<(SocketAddr, SocketAddr)>,
+    stream_listeners: BTreeMap<SocketAddr, mpsc::UnboundedSender<MemoryStream>>,
     next_port: u16,
     datagram_count: u64,
     /// The source address and the bytes of each datagram since `start_recording`.
@@ -65,6 +71,8 @@ impl MemoryNetwork {
             sender_faults: BTreeMap::new(),
             blocked_links: BTreeSet::new(),
             sockets: BTreeMap::new(),
+            blocked_streams: BTreeSet::new(),
+            stream_listeners: BTreeMap::new(),
             next_port: FIRST_EPHEMERAL_PORT,
             datagram_count: 0,
             recording: None,
@@ -74,7 +82,9 @@ impl MemoryNetwork {
     /// Returns the network of one process. It takes `peer_address` from any earlier process, whose
     /// other sockets keep working. Use a port below 32768.
     pub fn create_endpoint(&self, peer_address: SocketAddr) -> Arc<dyn Network> {
-        Arc::new(Endpoint(self.bind(peer_address, peer_address)))
+        let (sender, inbound_streams) = mpsc::unbounded_channel();
+        let _previous = self.0.lock().stream_listeners.insert(peer_address, sender);
+        Arc::new(Endpoint(self.bind(peer_address, peer_address), inbound_streams.into()))
     }
 
     pub fn set_faults(&self, faults: NetworkFaults) {
@@ -91,6 +101,22 @@ impl MemoryNetwork {
         self.0.lock().blocked_links.insert((source, destination));
     }
 
+    /// Holds the bytes of the streams from node `source` to node `destination` until [`Self::heal`].
+    pub fn block_streams(&self, source: SocketAddr, destination: SocketAddr) {
+        self.0.lock().blocked_streams.insert((source, destination));
+    }
+
+    pub(super) fn is_link_blocked(&self, source: SocketAddr, destination: SocketAddr) -> bool {
+        let (hub, link) = (self.0.lock(), (source, destination));
+        hub.blocked_links.contains(&link) || hub.blocked_streams.contains(&link)
+    }
+
+    pub(super) fn draw_delay(&self, source: SocketAddr) -> Duration {
+        let hub = self.0.lock();
+        let faults = hub.sender_faults.get(&source).unwrap_or(&hub.faults);
+        faults.latency + faults.jitter.mul_f64(hub.draw_fraction())
+    }
+
     /// Blocks both directions between each node of `left` and each node of `right`.
     pub fn partition(&self, left: &[SocketAddr], right: &[SocketAddr]) {
         for &left_node in left {
@@ -104,6 +130,7 @@ impl MemoryNetwork {
     /// Unblocks all links.
     pub fn heal(&self) {
         self.0.lock().blocked_links.clear();
+        self.0.lock().blocked_streams.clear();
     }
 
     /// Returns the number of datagrams sent so far, including lost ones.
@@ -138,7 +165,7 @@ impl MemoryNetwork {
     }
 }
 
-struct Endpoint(Arc<MemorySocket>);
+struct Endpoint(Arc<MemorySocket>, tokio::sync::Mutex<mpsc::UnboundedReceiver<MemoryStream>>);
 
 impl Network for Endpoint {
     fn get_peer_socket(&self) -> Arc<dyn Socket> {
@@ -147,6 +174,26 @@ impl Network for Endpoint {
 
     fn share_peer_socket(&self) -> Option<Arc<dyn Socket>> {
         Some(self.get_peer_socket())
+    }
+
+    fn connect_stream(&self, address: SocketAddr) -> BoxFuture<'_, io::Result<PeerStream>> {
+        let MemorySocket { network, node, .. } = &*self.0;
+        let [local, remote] = MemoryStream::create_pair(network, [*node, address]);
+        let listener = network.0.lock().stream_listeners.get(&address).cloned();
+        Box::pin(std::future::ready(match listener.map(|listener| listener.send(remote).is_ok()) {
+            Some(true) => Ok(Box::new(local) as PeerStream),
+            _ => Err(io::ErrorKind::ConnectionRefused.into()),
+        }))
+    }
+
+    fn accept_stream(&self) -> BoxFuture<'_, io::Result<PeerStream>> {
+        Box::pin(async move {
+            match self.1.lock().await.recv().await {
+                Some(stream) => Ok(Box::new(stream) as PeerStream),
+                // A later process has taken the address.
+                None => std::future::pending().await,
+            }
+        })
     }
 
     fn open_socket(&self) -> io::Result<Arc<dyn Socket>> {

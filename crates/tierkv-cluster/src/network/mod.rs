@@ -1,6 +1,7 @@
-//! The injected datagram network.
+//! The injected network between nodes: datagrams, and byte streams for peer links.
 
 mod memory;
+mod memory_stream;
 mod udp;
 
 use std::io;
@@ -10,6 +11,7 @@ use std::task::{Context, Poll};
 
 use futures::future::BoxFuture;
 use tierkv_runtime::{Env, Placement, Task};
+use tokio::io::{AsyncRead, AsyncWrite};
 
 pub use self::memory::{MemoryNetwork, NetworkFaults};
 pub use self::udp::UdpNetwork;
@@ -30,6 +32,12 @@ pub trait Socket: Send + Sync {
     ) -> Poll<(usize, SocketAddr)>;
 }
 
+pub trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin {}
+impl<S: AsyncRead + AsyncWrite + Send + Unpin> ByteStream for S {}
+
+/// A reliable connection between two nodes, which the runtime that created it polls.
+pub type PeerStream = Box<dyn ByteStream>;
+
 /// One node's access to the network.
 pub trait Network: Send + Sync {
     /// Returns the socket that is bound to the node's peer address.
@@ -41,6 +49,12 @@ pub trait Network: Send + Sync {
 
     /// Opens a socket on a free port, which the caller's runtime polls.
     fn open_socket(&self) -> io::Result<Arc<dyn Socket>>;
+
+    /// Connects to the node whose peer address is `address`. The caller bounds the wait.
+    fn connect_stream(&self, address: SocketAddr) -> BoxFuture<'_, io::Result<PeerStream>>;
+
+    /// Returns the next inbound stream. Concurrent callers get streams in turn.
+    fn accept_stream(&self) -> BoxFuture<'_, io::Result<PeerStream>>;
 
     /// Runs the task that serves the peer socket where commits and compaction cannot delay it.
     fn spawn_peer_service(&self, env: &Env, service: BoxFuture<'static, ()>) -> Task<()> {

@@ -1,7 +1,7 @@
-//! The production network: UDP, with one thread for the peer socket.
+//! The production network: UDP, with one thread for the peer socket, and TCP on the same port.
 
 use std::io;
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -15,19 +15,25 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 use tokio::time::{Interval, MissedTickBehavior, interval};
 
-use super::{Network, Socket};
+use super::{Network, PeerStream, Socket};
 
 /// Room for the burst of announcements when a whole cluster starts. The kernel may grant less.
 const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
 /// While a worker waits for the peer socket, the peer thread reads it at this interval. So a stalled
 /// worker delays a heartbeat by no more than this.
 const SHARED_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const LISTEN_BACKLOG: i32 = 4096;
 
 fn bind_socket(address: SocketAddr) -> io::Result<UdpSocket> {
     let socket = UdpSocket::bind(address)?;
     socket.set_nonblocking(true)?;
     rustix::net::sockopt::set_socket_recv_buffer_size(&socket, RECEIVE_BUFFER_BYTES)?;
     Ok(socket)
+}
+
+fn prepare_stream(stream: tokio::net::TcpStream) -> io::Result<PeerStream> {
+    stream.set_nodelay(true)?;
+    Ok(Box::new(stream))
 }
 
 fn send_datagram(socket: &UdpSocket, destination: SocketAddr, datagram: &[u8]) {
@@ -145,6 +151,8 @@ pub struct UdpNetwork {
     peer_socket: Arc<PeerSocket>,
     local_address: SocketAddr,
     peer_thread: Env,
+    /// The lock is fair, which spreads the streams over the threads that accept.
+    stream_listener: Option<tokio::sync::Mutex<TcpListener>>,
     _stop_on_drop: oneshot::Sender<()>,
 }
 
@@ -173,8 +181,18 @@ impl UdpNetwork {
                 worker_handle: Mutex::default(),
             }),
             peer_thread: Env::with_executor(Arc::new(PeerThread(handle))),
+            stream_listener: None,
             _stop_on_drop: stop_on_drop,
         })
+    }
+
+    /// Also listens for peer links on the TCP port of the same address.
+    pub fn listen_for_streams(mut self) -> io::Result<Self> {
+        let listener = TcpListener::bind(self.local_address)?;
+        listener.set_nonblocking(true)?;
+        rustix::net::listen(&listener, LISTEN_BACKLOG)?;
+        self.stream_listener = Some(listener.into());
+        Ok(self)
     }
 
     pub fn get_local_address(&self) -> SocketAddr {
@@ -200,6 +218,19 @@ impl Network for UdpNetwork {
     fn open_socket(&self) -> io::Result<Arc<dyn Socket>> {
         let socket = bind_socket(SocketAddr::new(self.local_address.ip(), 0))?;
         Ok(Arc::new(ReadPolledSocket::register(socket)?))
+    }
+
+    fn connect_stream(&self, address: SocketAddr) -> BoxFuture<'_, io::Result<PeerStream>> {
+        Box::pin(async move { prepare_stream(tokio::net::TcpStream::connect(address).await?) })
+    }
+
+    fn accept_stream(&self) -> BoxFuture<'_, io::Result<PeerStream>> {
+        Box::pin(async move {
+            let Some(listener) = &self.stream_listener else { return std::future::pending().await };
+            let listener = listener.lock().await;
+            let registered = tokio::net::TcpListener::from_std(listener.try_clone()?)?;
+            prepare_stream(registered.accept().await?.0)
+        })
     }
 
     fn spawn_peer_service(&self, _env: &Env, service: BoxFuture<'static, ()>) -> Task<()> {

@@ -39,6 +39,20 @@ pub(crate) struct Arrival {
     pub input_end_time: Instant,
 }
 
+impl Arrival {
+    /// Returns the arrival of a request that did not wait before `time`.
+    pub(super) fn at(time: Instant) -> Self {
+        Self {
+            time,
+            latest_time: time,
+            is_connection_closed: false,
+            earliest_close_time: time,
+            concurrency_end_time: time,
+            input_end_time: time,
+        }
+    }
+}
+
 /// The bytes of one read.
 struct Chunk {
     end_offset: u64,
@@ -227,6 +241,20 @@ impl ArrivalTracker {
             input_end_time: last_data_time.unwrap_or(chunk.read_time).max(self.open_time)
                 + MAX_UNNOTICED_DELAY
                 + KERNEL_TICK,
+        }
+    }
+
+    /// Updates the `arrival` of an earlier request with the close checks since. A close within
+    /// `tolerance` after a check is disregarded.
+    pub fn refresh_arrival(&self, arrival: Arrival, tolerance: Duration) -> Arrival {
+        let open_time =
+            self.open_time + if self.is_close_confirmed { Duration::ZERO } else { tolerance };
+        Arrival {
+            is_connection_closed: self.is_close_confirmed,
+            earliest_close_time: arrival.earliest_close_time.max(open_time),
+            concurrency_end_time: arrival.concurrency_end_time.max(open_time),
+            input_end_time: arrival.input_end_time.max(open_time),
+            ..arrival
         }
     }
 

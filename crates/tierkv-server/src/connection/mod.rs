@@ -9,6 +9,7 @@ mod byte_queue;
 mod commit_waits;
 mod confirmation_waits;
 mod flow_control;
+mod forwarding;
 mod input;
 mod limits;
 mod pending_writes;
@@ -46,6 +47,7 @@ use self::byte_queue::ByteQueue;
 pub(crate) use self::commit_waits::Commit;
 use self::flow_control::FlowControl;
 pub(crate) use self::flow_control::{WriteDelay, create_commit_window};
+pub(crate) use self::forwarding::{Dispatcher, Executor, Forward, Merge, RemoteWatch};
 pub(crate) use self::input::Request;
 use self::input::{Input, Next, STREAMING_CAPACITY};
 use self::limits::{DEFAULT_LIMITS, Limits, RESTRICTED_LIMITS, select_limits};
@@ -65,7 +67,7 @@ pub(crate) use self::write_scheduler::WriteScheduler;
 use crate::failure::Failure;
 use crate::handlers::{Flow, Session};
 use crate::monitoring::CommandLabel;
-use crate::worker::Worker;
+use crate::worker::{Port, Worker};
 
 /// A pause in the input of this length ends a pipeline. The protocol has no other marker.
 const PIPELINE_GAP: Duration = Duration::from_millis(50);
@@ -129,11 +131,15 @@ impl<T: Transport> Connection<T> {
     /// `connect_time` is the end of the TCP handshake, which can be long before the accept.
     pub fn new(
         worker: Arc<Worker>,
+        port: Port,
         transport: T,
         peer_address: String,
         connect_time: Instant,
     ) -> Self {
-        let session = Session::new(worker.clone(), peer_address.into(), connect_time);
+        let mut session = Session::new(worker.clone(), peer_address.into(), connect_time);
+        if port == Port::Proxy {
+            session.enable_proxy();
+        }
         Self {
             transport,
             flow_control: FlowControl::new(worker.clone()),
@@ -200,6 +206,10 @@ impl<T: Transport> Connection<T> {
             has_progress |= self.session.write_gate.needs_close_check() && !is_check_postponed;
             self.report_abandoned_write();
             has_progress |= self.session.router.poll_wait(context);
+            if let Session { proxy: Some(proxy), replies, write_gate, .. } = &mut self.session {
+                has_progress |=
+                    proxy.dispatcher.poll_commands(context, replies, write_gate, &self.arrivals)?;
+            }
             has_progress |= self.poll_waits(context);
             has_progress |= self.release_replies();
             has_progress |= self.poll_output(context);
@@ -210,7 +220,9 @@ impl<T: Transport> Connection<T> {
                 !self.session.is_closing && (!self.is_end_of_input || self.stall != Stall::Input);
             let owes_replies = self.arrivals.get_peer_state() != PeerState::Reset
                 && (!self.session.replies.is_empty() || self.has_unsent_output());
-            if !has_more_commands && !owes_replies {
+            let is_forwarding =
+                self.session.proxy.as_ref().is_some_and(|proxy| !proxy.dispatcher.is_idle());
+            if !has_more_commands && !owes_replies && !is_forwarding {
                 return Poll::Ready(Ok(Turn::Close));
             }
             if !self.poll_timers(context)? {

@@ -12,4 +12,6 @@ pub(crate) enum ReleaseCondition {
     Completed,
     /// The reply acknowledges a write, which may apply even if its commit times out.
     Committed,
+    /// The reply comes from the owner of the command's slot.
+    Forwarded,
 }

@@ -264,6 +264,16 @@ impl ReplyQueue {
         })));
     }
 
+    /// Adds the entry of a forwarded command, and returns its sequence number.
+    pub(super) fn push_forwarded(&mut self, label: CommandLabel, cost: Cost) -> u64 {
+        self.batch_load_count += usize::from(is_loading_read(ReleaseCondition::Forwarded, cost));
+        self.push_running(label, ReleaseCondition::Forwarded, cost)
+    }
+
+    pub(super) fn finish_forwarded(&mut self, sequence: u64, cost: Cost, result: OperationResult) {
+        self.record_completion(Completion::Reply { sequence, cost, result });
+    }
+
     fn push_running(
         &mut self,
         label: CommandLabel,
@@ -607,7 +617,8 @@ impl ReplyQueue {
                 Body::Staged(_),
                 ReleaseCondition::Immediate
                 | ReleaseCondition::Completed
-                | ReleaseCondition::Committed,
+                | ReleaseCondition::Committed
+                | ReleaseCondition::Forwarded,
             ) => None,
         };
         let Some(slot) = label.slot else { return Poll::Ready(own_failure.cloned()) };
@@ -627,7 +638,8 @@ impl ReplyQueue {
 }
 
 fn is_loading_read(condition: ReleaseCondition, cost: Cost) -> bool {
-    condition == ReleaseCondition::Completed && cost.read_count > 0
+    matches!(condition, ReleaseCondition::Completed | ReleaseCondition::Forwarded)
+        && cost.read_count > 0
 }
 
 fn may_apply(condition: ReleaseCondition, failure: Option<&Failure>) -> bool {

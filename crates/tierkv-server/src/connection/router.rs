@@ -61,6 +61,8 @@ pub(crate) struct Router {
     pub failover_time: Option<Instant>,
     /// The client gets no `TRYAGAIN`, so its commands are held twice as long.
     pub has_extended_hold: bool,
+    /// Set by `CLIENT READTIMEOUT`, or for the user.
+    pub read_timeout: Option<Duration>,
 }
 
 impl Router {
@@ -80,6 +82,7 @@ impl Router {
             is_blocked: false,
             failover_time: None,
             has_extended_hold: false,
+            read_timeout: None,
         }
     }
 
@@ -100,6 +103,12 @@ impl Router {
             }
             Err(route) => self.refuse_or_wait(batch, namespace, slot, route),
         }
+    }
+
+    /// Returns the epoch in which commands on `slot` would run now.
+    pub(super) fn find_served_epoch(&mut self, slot: u16) -> Option<u64> {
+        let index = self.hold_namespace(self.slot_map.get_namespace(slot)).ok()?;
+        Some(self.held[index].guard.get_namespace().get_epoch())
     }
 
     /// Returns the namespace's index in `held`, or its route if that is not local.

@@ -171,6 +171,24 @@ impl WriteGate {
         self.needs_close_check
     }
 
+    pub(super) fn request_close_check(&mut self) {
+        self.needs_close_check = true;
+    }
+
+    pub(super) fn is_expired(&self) -> bool {
+        self.state == State::Expired
+    }
+
+    /// Checks a write that the owner's gate will also check. Its reply is the next one of `replies`.
+    pub fn admit_forwarded_write(
+        &mut self,
+        batch: &RequestBatch,
+        replies: &ReplyQueue,
+    ) -> Result<(), Failure> {
+        self.last_write_sequence = Some(replies.get_next_sequence());
+        self.check_age(batch.start_time, batch.deadline)
+    }
+
     pub(super) fn finish_close_check(&mut self) {
         self.needs_close_check = false;
     }

@@ -9,13 +9,15 @@ use tokio::time::Instant;
 
 use super::library::Library;
 use super::{HandlerResult, Refusal, Session, get_keyword, refuse_subcommand};
-use crate::monitoring::COMPATIBLE_REDIS_VERSION;
+use crate::monitoring::{COMPATIBLE_REDIS_VERSION, get_mode_name};
 use crate::security::{DEFAULT_USER_NAME, User, UserRole};
 use crate::worker::Worker;
 
 /// The connection closes after this many wrong passwords, so that guesses cannot be pipelined.
 const MAX_AUTHENTICATION_FAILURES: u32 = 5;
 const MAX_ATTRIBUTE_BYTES: usize = 1024;
+const NO_TRACKING_ERROR: &str = "ERR client-side caching is not supported, because it can serve a \
+    deleted value; turn it off (rueidis and valkey-go: set ClientOption.DisableCache to true)";
 
 /// The commands of [`run_stateless_command`]. A transaction may contain them.
 pub(super) const STATELESS_COMMANDS: [CommandId; 8] = [
@@ -38,14 +40,20 @@ pub(crate) struct ClientInfo {
     protocol: Protocol,
     library_name: String,
     library_version: String,
+    /// The connection belongs to the non-cluster endpoint.
+    pub(super) is_proxied: bool,
 }
 
 impl ClientInfo {
     /// Returns whether this is a connection of Valkey GLIDE, which loses the order of a pipeline if
     /// a node in its slot map stops. Users can rename the library, but not its management connection.
     pub fn needs_topology_reload(&self) -> bool {
-        Library::from_name(&self.library_name).splits_pipelines()
-            || self.name == "glide_management_connection"
+        self.get_library().splits_pipelines() || self.name == "glide_management_connection"
+    }
+
+    /// The known behaviors are those of cluster clients, so none applies to the non-cluster endpoint.
+    fn get_library(&self) -> Library {
+        if self.is_proxied { Library::Unnamed } else { Library::from_name(&self.library_name) }
     }
 
     fn write_line(&self, client_id: u64, text: &mut String) {
@@ -77,6 +85,7 @@ pub(super) fn register_client(worker: &Worker, peer_address: &Arc<str>) -> u64 {
         protocol: Protocol::Resp2,
         library_name: String::new(),
         library_version: String::new(),
+        is_proxied: false,
     };
     worker.server.clients.lock().insert(client_id, info);
     client_id
@@ -131,7 +140,7 @@ pub(super) fn run_stateless_command(
 }
 
 impl Session {
-    fn update_client_info<T>(&self, update: impl FnOnce(&mut ClientInfo) -> T) -> T {
+    pub(super) fn update_client_info<T>(&self, update: impl FnOnce(&mut ClientInfo) -> T) -> T {
         let mut clients = self.worker.server.clients.lock();
         update(
             clients.get_mut(&self.client_id).expect("a session is registered until it is dropped"),
@@ -233,6 +242,7 @@ impl Session {
 
     fn write_hello_reply(&mut self) {
         let (client_id, version) = (self.client_id as i64, get_protocol_version(self.protocol));
+        let mode = get_mode_name(self.proxy.is_some());
         let mut writer = self.get_writer();
         writer.write_map_header(7);
         for text in ["server", "tierkv", "version", COMPATIBLE_REDIS_VERSION] {
@@ -242,7 +252,7 @@ impl Session {
             writer.write_bulk(name.as_bytes());
             writer.write_integer(number);
         }
-        for text in ["mode", "cluster", "role", "master", "modules"] {
+        for text in ["mode", mode, "role", "master", "modules"] {
             writer.write_bulk(text.as_bytes());
         }
         writer.write_array_header(0);
@@ -277,7 +287,7 @@ impl Session {
                 let value = parse_attribute(arguments.get(3), &attribute_name)?;
                 self.library = self.update_client_info(|info| {
                     *select(info) = value;
-                    Library::from_name(&info.library_name)
+                    info.get_library()
                 });
                 self.replies.redirect_filter.local_address =
                     self.library.needs_redirect_to_reconnect().then(|| {
@@ -296,6 +306,7 @@ impl Session {
                 };
                 self.get_writer().write_ok();
             }
+            ("tracking" | "caching", _) => return Err(Refusal::Fixed(NO_TRACKING_ERROR)),
             ("info", 2) => {
                 self.update_client_info(|info| info.write_line(client_id, &mut text));
                 self.get_writer().write_verbatim(text);

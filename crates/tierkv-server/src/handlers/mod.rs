@@ -5,9 +5,11 @@
 mod administration;
 mod client;
 mod erasure;
+mod forwarded;
 mod import;
 mod keyspace;
 mod library;
+mod proxy;
 mod read;
 mod read_transaction;
 mod split_pipeline;
@@ -27,8 +29,10 @@ use tierkv_format::get_slot;
 use tokio::time::Instant;
 
 pub(crate) use self::client::ClientInfo;
+pub(crate) use self::forwarded::LinkWatches;
 pub(crate) use self::keyspace::DetachedClients;
 use self::library::Library;
+use self::proxy::Proxy;
 use self::transaction::{OpenTransaction, WatchedKeys};
 use crate::connection::{
     HeldNamespace, ReleaseCondition, ReplyQueue, Request, Router, Routing, WriteGate,
@@ -66,6 +70,8 @@ pub(crate) struct Session {
     pub replies: ReplyQueue,
     pub router: Router,
     pub write_gate: WriteGate,
+    /// Present on the non-cluster endpoint.
+    pub proxy: Option<Box<Proxy>>,
     /// No further command starts; the connection closes once the earlier ones are answered.
     pub is_closing: bool,
     /// Present until the client authenticates.
@@ -93,8 +99,19 @@ pub(crate) struct Session {
 impl Session {
     pub fn new(worker: Arc<Worker>, peer_address: Arc<str>, connect_time: Instant) -> Self {
         let client_id = client::register_client(&worker, &peer_address);
+        let mut session = Self::with_client_id(worker, peer_address, connect_time, client_id);
+        session.reset_state();
+        session
+    }
+
+    fn with_client_id(
+        worker: Arc<Worker>,
+        peer_address: Arc<str>,
+        connect_time: Instant,
+        client_id: u64,
+    ) -> Self {
         let incarnation = worker.server.cluster.get_incarnation();
-        let mut session = Self {
+        Self {
             client_id,
             write_gate: WriteGate::new(client_id, connect_time, incarnation),
             router: Router::new(worker.clone()),
@@ -111,6 +128,7 @@ impl Session {
             worker,
             peer_address,
             replies: ReplyQueue::default(),
+            proxy: None,
             is_closing: false,
             authentication_deadline: None,
             user: None,
@@ -123,9 +141,7 @@ impl Session {
             transaction: None,
             watched_keys: WatchedKeys::default(),
             is_behind_barrier: false,
-        };
-        session.reset_state();
-        session
+        }
     }
 
     #[inline]
@@ -137,6 +153,7 @@ impl Session {
     pub fn get_size_bytes(&self) -> usize {
         self.replies.get_size_bytes()
             + self.watched_keys.size_bytes
+            + self.proxy.as_ref().map_or(0, |proxy| proxy.dispatcher.get_size_bytes())
             + self.transaction.as_ref().map_or(0, |transaction| transaction.get_size_bytes())
     }
 
@@ -154,6 +171,7 @@ impl Session {
         let result = match self.check_permission(request) {
             Err(refusal) => Err(refusal),
             Ok(()) if self.transaction.is_some() => self.start_in_transaction(request),
+            Ok(()) if self.proxy.is_some() => self.start_proxied_command(request),
             Ok(()) if request.command.kind == CommandKind::Read => {
                 let result = self.start_read(request, cache_guard);
                 if self.library.resends_pipelines_serially()
@@ -235,7 +253,7 @@ impl Session {
             CommandId::Config => self.run_config_command(arguments)?,
             CommandId::SlowLog => self.run_slowlog_command(arguments)?,
             CommandId::Info => {
-                let text = self.worker.server.render_info(arguments.skip(1));
+                let text = self.worker.server.render_info(arguments.skip(1), self.proxy.is_some());
                 self.get_writer().write_verbatim(text);
             }
             CommandId::Command => {

@@ -15,13 +15,13 @@ use crate::monitoring::CommandLabel;
 
 /// Limits the queued commands of a transaction, and separately its watched keys.
 const MAX_TRANSACTION_BYTES: usize = 64 << 20;
-const WATCH_OVERHEAD_BYTES: usize = 128;
+pub(super) const WATCH_OVERHEAD_BYTES: usize = 128;
 
 #[derive(Default)]
 pub(super) struct OpenTransaction {
-    script: Script,
-    slot: Option<u16>,
-    is_cross_slot: bool,
+    pub script: Script,
+    pub slot: Option<u16>,
+    pub is_cross_slot: bool,
     is_aborted: bool,
 }
 
@@ -30,14 +30,14 @@ impl OpenTransaction {
         self.script.size_bytes
     }
 
-    fn add_slot(&mut self, slot: u16) {
+    pub fn add_slot(&mut self, slot: u16) {
         self.is_cross_slot |= *self.slot.get_or_insert(slot) != slot;
     }
 }
 
 #[derive(Default)]
 pub(super) struct WatchedKeys {
-    watches: Vec<Watch>,
+    pub watches: Vec<Watch>,
     pub size_bytes: usize,
 }
 
@@ -80,9 +80,11 @@ impl Session {
     }
 
     fn queue_command(&mut self, request: Request<'_>) -> HandlerResult {
-        let slot = request.first_key.map(|_| get_common_slot(request)).transpose()?;
+        let slot = request.first_key.map(|_| self.find_single_slot(request)).transpose()?;
+        let (slot, is_cross_slot) = (slot.flatten(), slot == Some(None));
         // A client follows a redirect without its `WATCH`, so a watched transaction is routed at `EXEC`.
         if let Some(slot) = slot
+            && self.proxy.is_none()
             && self.watched_keys.watches.is_empty()
             && let Err(flow) = route_request(&mut self.router, &mut self.replies, request, slot)
         {
@@ -105,6 +107,7 @@ impl Session {
                 ));
             }
             check_size(script.size_bytes, server.is_client_memory_exhausted())?;
+            transaction.is_cross_slot |= is_cross_slot;
             slot.into_iter().for_each(|slot| transaction.add_slot(slot));
         }
         self.get_writer().write_simple("QUEUED");
@@ -112,6 +115,10 @@ impl Session {
     }
 
     fn execute_transaction(&mut self, request: Request<'_>) -> HandlerResult {
+        if self.is_write_window_full(request) {
+            return Ok(Flow::Blocked);
+        }
+        let proxy_watch = self.proxy.as_mut().and_then(|proxy| proxy.watch.take());
         let watched_slot = self.watched_keys.watches.first().map(Watch::get_slot);
         let is_watch_lost =
             match watched_slot.map(|slot| self.router.route_command(request.batch, slot)) {
@@ -127,6 +134,10 @@ impl Session {
             return Err(Refusal::Fixed(
                 "EXECABORT Transaction discarded because of previous errors.",
             ));
+        } else if self.proxy.is_some()
+            && let Some(flow) = self.forward_transaction(request, &mut transaction, proxy_watch)?
+        {
+            return Ok(flow);
         } else if transaction.is_cross_slot {
             return Err(Refusal::CrossSlot);
         }
@@ -155,6 +166,9 @@ impl Session {
         let (sequence, unsent_sequence) =
             (self.replies.get_next_sequence(), self.replies.get_first_sequence());
         self.replies.redirect_filter.end_watch(sequence, unsent_sequence);
+        if let Some(proxy) = &mut self.proxy {
+            proxy.watch = None;
+        }
         std::mem::take(&mut self.watched_keys).watches
     }
 
@@ -215,7 +229,7 @@ async fn load_watched_keys(
     Ok(b"+OK\r\n".to_vec())
 }
 
-fn check_size(size_bytes: usize, is_client_memory_exhausted: bool) -> HandlerResult<()> {
+pub(super) fn check_size(size_bytes: usize, is_client_memory_exhausted: bool) -> HandlerResult<()> {
     const SMALL_TRANSACTION_BYTES: usize = 64 * 1024;
     if size_bytes > MAX_TRANSACTION_BYTES {
         Err(Refusal::Formatted(format!(

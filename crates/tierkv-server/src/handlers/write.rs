@@ -55,7 +55,7 @@ pub(super) struct Script {
     pub is_transaction: bool,
     pub watches: Vec<Watch>,
     /// The routing key and the ID of `ONCE`.
-    once: Option<(OwnedKey, Box<[u8]>)>,
+    pub once: Option<(OwnedKey, Box<[u8]>)>,
 }
 
 impl Script {
@@ -418,7 +418,7 @@ impl Session {
 
 /// Counts a refusal here, because the reply to a closed connection may never be released.
 #[cold]
-fn reject_write(
+pub(super) fn reject_write(
     worker: &Worker,
     replies: &mut ReplyQueue,
     label: CommandLabel,

@@ -29,8 +29,12 @@ const SECTIONS: [(&str, bool); 12] = [
     ("Tierkv", false),
 ];
 
+pub(crate) fn get_mode_name(is_proxy: bool) -> &'static str {
+    if is_proxy { "standalone" } else { "cluster" }
+}
+
 impl Server {
-    pub(crate) fn render_info(&self, requested: Arguments<'_>) -> String {
+    pub(crate) fn render_info(&self, requested: Arguments<'_>, is_proxy: bool) -> String {
         let is_requested =
             |name: &str| requested.iter().any(|other| other.eq_ignore_ascii_case(name.as_bytes()));
         let includes_all = is_requested("all") || is_requested("everything");
@@ -39,7 +43,7 @@ impl Server {
         for (name, is_default) in SECTIONS {
             if includes_all || (is_default && includes_default) || is_requested(name) {
                 let mut text = format!("# {name}\r\n");
-                self.visit_info_fields(name, &mut |field, value| {
+                self.visit_info_fields(name, is_proxy, &mut |field, value| {
                     let _ = write!(text, "{field}:{value}\r\n");
                 });
                 sections.push(text);
@@ -48,7 +52,12 @@ impl Server {
         sections.join("\r\n")
     }
 
-    fn visit_info_fields(&self, section: &str, add: &mut dyn FnMut(&str, &dyn Display)) {
+    fn visit_info_fields(
+        &self,
+        section: &str,
+        is_proxy: bool,
+        add: &mut dyn FnMut(&str, &dyn Display),
+    ) {
         match section {
             "Server" => {
                 add("redis_version", &COMPATIBLE_REDIS_VERSION);
@@ -56,7 +65,7 @@ impl Server {
                 add("tierkv_version", &env!("CARGO_PKG_VERSION"));
                 let cluster_id = self.engine.get_cluster_record().cluster_id;
                 add("tierkv_cluster_id", &format_args!("{cluster_id:016x}"));
-                add("redis_mode", &"cluster");
+                add("redis_mode", &get_mode_name(is_proxy));
                 add("arch_bits", &usize::BITS);
                 add("process_id", &std::process::id());
                 add("uptime_in_seconds", &self.start_time.elapsed().as_secs());
@@ -109,7 +118,7 @@ impl Server {
                     add(&format!("errorstat_{code}"), &format_args!("count={count}"));
                 }
             }
-            "Cluster" => add("cluster_enabled", &1),
+            "Cluster" => add("cluster_enabled", &u8::from(!is_proxy)),
             "Keyspace" => {
                 let namespaces = self.get_namespace_statistics();
                 let key_count: u64 =

@@ -21,7 +21,7 @@ pub(super) const BUCKET_BOUNDS_US: [u64; 17] = [
 ];
 
 /// What a command waited for.
-pub(super) const TIER_NAMES: [&str; 4] = ["none", "ram", "miss", "commit"];
+pub(super) const TIER_NAMES: [&str; 5] = ["none", "ram", "miss", "commit", "forwarded"];
 
 /// Returns an index into [`TIER_NAMES`].
 #[inline]
@@ -31,6 +31,7 @@ fn get_tier_index(label: CommandLabel, condition: ReleaseCondition) -> usize {
         (ReleaseCondition::Confirmed(_), _) => 1,
         (ReleaseCondition::Completed, Some(_)) => 2,
         (ReleaseCondition::Committed, _) => 3,
+        (ReleaseCondition::Forwarded, _) => 4,
     }
 }
 

@@ -8,7 +8,7 @@ mod slow_log;
 mod status;
 
 pub(crate) use http::serve_http;
-pub(crate) use info::COMPATIBLE_REDIS_VERSION;
+pub(crate) use info::{COMPATIBLE_REDIS_VERSION, get_mode_name};
 pub(crate) use metrics::{CommandLabel, LatencyRecorder, WorkerMetrics};
 pub(crate) use slow_log::SlowLog;
 pub use status::ServerStatistics;

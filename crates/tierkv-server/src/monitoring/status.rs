@@ -22,11 +22,13 @@ pub struct ServerStatistics {
     /// Those that their client closed with an unanswered write, and whose writes may still apply.
     pub abandoned_connections: usize,
     pub connection_limit: usize,
+    pub inbound_peer_links: usize,
     pub connections_total: u64,
     pub refused_connections_total: u64,
     pub client_buffer_bytes: usize,
     pub client_buffer_limit_bytes: usize,
-    /// The tiers are `ram`, `miss` (SSD or store), `commit` and `none`.
+    /// The tiers are `ram`, `miss` (SSD or store), `commit` and `none`. A command of the
+    /// non-cluster endpoint also counts as `forwarded` on its entry node.
     pub commands_total_by_tier: BTreeMap<&'static str, u64>,
     /// Errors that the node's state caused; not those in a command itself, such as `WRONGTYPE`.
     pub errors_total_by_code: BTreeMap<&'static str, u64>,
@@ -82,6 +84,7 @@ impl Server {
             connections: self.connections.len(),
             abandoned_connections: Arc::strong_count(&self.abandonment_token) - 1,
             connection_limit: self.config.max_connections,
+            inbound_peer_links: self.links.count_inbound_links(),
             connections_total: self.last_client_id.load(Ordering::Relaxed),
             refused_connections_total: self.refused_connection_count.load(Ordering::Relaxed),
             client_buffer_bytes: self.client_memory.get_used_bytes(),

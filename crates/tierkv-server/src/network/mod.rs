@@ -21,10 +21,10 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::worker_thread::WorkerThread;
-use crate::Server;
 use crate::monitoring::serve_http;
 use crate::security::{TlsConfig, TlsError, Users};
 use crate::server::CONNECTION_LIMIT_REPLY;
+use crate::{Port, Server};
 
 const LISTEN_BACKLOG: i32 = 4096;
 
@@ -41,6 +41,8 @@ pub enum IoBackend {
 #[derive(Clone, Debug)]
 pub struct NetworkConfig {
     pub listen: SocketAddr,
+    /// The address of the non-cluster endpoint.
+    pub proxy_listen: SocketAddr,
     /// The address of `/metrics`, `/healthz` and `/readyz`.
     pub http_listen: SocketAddr,
     pub thread_count: usize,
@@ -58,6 +60,7 @@ impl Default for NetworkConfig {
         let free_port = SocketAddr::from(([127, 0, 0, 1], 0));
         Self {
             listen: free_port,
+            proxy_listen: free_port,
             http_listen: free_port,
             thread_count: 1,
             io_backend: IoBackend::default(),
@@ -72,11 +75,12 @@ impl NetworkConfig {
     pub fn check_exposure(&self, users: &Users) -> Result<(), NetworkError> {
         let is_authenticated = users.is_authentication_required()
             || self.tls.as_ref().is_some_and(|tls| tls.client_ca_file.is_some());
-        let is_loopback = self.listen.ip().to_canonical().is_loopback();
-        if is_authenticated || is_loopback || self.allow_unauthenticated {
-            Ok(())
-        } else {
-            Err(NetworkError::Unauthenticated { address: self.listen })
+        let is_exposed = |address: &SocketAddr| !address.ip().to_canonical().is_loopback();
+        match [self.listen, self.proxy_listen].into_iter().find(is_exposed) {
+            Some(address) if !is_authenticated && !self.allow_unauthenticated => {
+                Err(NetworkError::Unauthenticated { address })
+            }
+            _ => Ok(()),
         }
     }
 }
@@ -103,12 +107,13 @@ pub struct Listeners {
     config: NetworkConfig,
     tls_acceptor: Option<TlsAcceptor>,
     client_socket: Socket,
+    proxy_socket: Socket,
     http_socket: Socket,
 }
 
 /// Accepts connections until it is dropped. They are served until the event loops stop.
 pub struct RunningNetwork {
-    _tasks: [AbortOnDropHandle<()>; 2],
+    _tasks: [AbortOnDropHandle<()>; 3],
     _loops: Arc<EventLoops>,
 }
 
@@ -117,12 +122,17 @@ impl Listeners {
         config.check_exposure(users)?;
         let tls_acceptor = config.tls.as_ref().map(TlsConfig::create_acceptor).transpose()?;
         let client_socket = bind_socket(&mut config.listen)?;
+        let proxy_socket = bind_socket(&mut config.proxy_listen)?;
         let http_socket = bind_socket(&mut config.http_listen)?;
-        Ok(Self { config, tls_acceptor, client_socket, http_socket })
+        Ok(Self { config, tls_acceptor, client_socket, proxy_socket, http_socket })
     }
 
     pub fn get_client_address(&self) -> SocketAddr {
         self.config.listen
+    }
+
+    pub fn get_proxy_address(&self) -> SocketAddr {
+        self.config.proxy_listen
     }
 
     pub fn get_http_address(&self) -> SocketAddr {
@@ -144,9 +154,15 @@ impl Listeners {
             );
         }
         let client_listener = start_listening(self.client_socket, self.config.listen)?;
+        let proxy_listener = start_listening(self.proxy_socket, self.config.proxy_listen)?;
         let http_listener = start_listening(self.http_socket, self.config.http_listen)?;
+        let threads = Arc::<[_]>::from(threads);
+        let distribute = |port, listener| {
+            distribute_connections(port, listener, server.clone(), threads.clone())
+        };
         let tasks = [
-            tokio::spawn(distribute_connections(client_listener, server.clone(), threads)),
+            tokio::spawn(distribute(Port::Cluster, client_listener)),
+            tokio::spawn(distribute(Port::Proxy, proxy_listener)),
             tokio::spawn(serve_http(http_listener, server)),
         ];
         Ok(RunningNetwork { _tasks: tasks.map(AbortOnDropHandle::new), _loops: loops })
@@ -192,9 +208,10 @@ pub(crate) async fn accept_connection(listener: &TcpListener) -> (TcpStream, Soc
 /// Gives each connection to the thread that has the fewest. `SO_REUSEPORT` would hash them, which
 /// balances the few long-lived connections of a client pool badly.
 async fn distribute_connections(
+    port: Port,
     listener: TcpListener,
     server: Arc<Server>,
-    threads: Vec<WorkerThread>,
+    threads: Arc<[WorkerThread]>,
 ) {
     while let Some((stream, peer_address)) =
         server.draining.run_until_cancelled(accept_connection(&listener)).await
@@ -206,7 +223,7 @@ async fn distribute_connections(
             continue;
         };
         if let Some(thread) = threads.iter().min_by_key(|thread| thread.get_connection_count()) {
-            thread.assign_connection(stream, peer_address, permit);
+            thread.assign_connection(port, stream, peer_address, permit);
         }
     }
     // Clients now fail to connect at once, while the threads finish the existing connections.

@@ -18,9 +18,10 @@ use super::handshake::Handshaker;
 use super::socket_stream::{SocketStream, SocketTransport};
 use super::tcp_state::{PeerMonitor, read_connect_time};
 use crate::server::ConnectionPermit;
-use crate::{Server, Worker};
+use crate::{Port, Server, Worker};
 
 struct Assignment {
+    port: Port,
     stream: TcpStream,
     peer_address: SocketAddr,
     _permit: ConnectionPermit,
@@ -64,13 +65,14 @@ impl WorkerThread {
 
     pub fn assign_connection(
         &self,
+        port: Port,
         stream: TcpStream,
         peer_address: SocketAddr,
         permit: ConnectionPermit,
     ) {
         let load_token = self.load_token.clone();
         let assignment =
-            Assignment { stream, peer_address, _permit: permit, _load_token: load_token };
+            Assignment { port, stream, peer_address, _permit: permit, _load_token: load_token };
         // The thread outlives this sender unless it panicked.
         let _ = self.assignments.send(assignment);
     }
@@ -99,15 +101,21 @@ impl ThreadState {
         while let Some(assignment) = receiver.recv().await {
             let state = self.clone();
             spawn_local(async move {
-                let Assignment { stream, peer_address, _permit, _load_token } = assignment;
-                if let Err(error) = state.serve_socket(stream, peer_address.to_string()).await {
+                let Assignment { port, stream, peer_address, _permit, _load_token } = assignment;
+                if let Err(error) = state.serve_socket(port, stream, peer_address.to_string()).await
+                {
                     tracing::debug!(%peer_address, %error, "cannot establish a connection");
                 }
             });
         }
     }
 
-    async fn serve_socket(&self, stream: TcpStream, peer_address: String) -> io::Result<()> {
+    async fn serve_socket(
+        &self,
+        port: Port,
+        stream: TcpStream,
+        peer_address: String,
+    ) -> io::Result<()> {
         let (worker, connect_time) = (&self.worker, read_connect_time(stream.as_raw_fd()));
         let register_socket = |stream: TcpStream| {
             // SAFETY: the stream is closed in the poll in which this function returns, or later.
@@ -117,7 +125,7 @@ impl ThreadState {
         };
         let Some(handshaker) = &self.handshaker else {
             let (stream, _registration) = register_socket(stream)?;
-            worker.run_connection(SocketTransport(stream), peer_address, connect_time).await;
+            worker.run_connection(port, SocketTransport(stream), peer_address, connect_time).await;
             return Ok(());
         };
         // Boxed, so that connections without TLS do not carry its state.
@@ -130,7 +138,7 @@ impl ThreadState {
                 })?;
             let (stream, _registration) = register_socket(stream)?;
             let stream = handshaker.attach_session(stream, session).await?;
-            worker.run_connection(SocketTransport(stream), peer_address, connect_time).await;
+            worker.run_connection(port, SocketTransport(stream), peer_address, connect_time).await;
             Ok(())
         })
         .await

@@ -26,6 +26,8 @@ pub enum UserRole {
 pub struct User {
     pub name: Arc<str>,
     pub role: UserRole,
+    /// Overrides the node's setting of this name.
+    pub split_transactions: Option<bool>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -57,6 +59,7 @@ struct UsersFile {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct UserDefinition {
+    split_transactions: Option<bool>,
     role: UserRole,
     passwords: Vec<String>,
 }
@@ -91,6 +94,8 @@ impl Users {
         if let Some(path) = users_file {
             for (name, definition) in parse_users_file(path)?.users {
                 users.add_user(&name, definition.role, &definition.passwords)?;
+                let account = users.0.get_mut(name.as_bytes()).expect("the user was just added");
+                account.user.split_transactions = definition.split_transactions;
             }
         }
         Ok(users)
@@ -114,7 +119,7 @@ impl Users {
         }
         let password_digests =
             passwords.iter().map(|password| blake3::hash(password.as_ref().as_bytes())).collect();
-        let user = User { name: name.into(), role };
+        let user = User { name: name.into(), role, split_transactions: None };
         self.0.insert(name.as_bytes().to_vec(), Account { user, password_digests });
         Ok(())
     }
@@ -125,7 +130,11 @@ impl Users {
 
     /// Returns the identity of a new connection.
     pub(crate) fn get_initial_user(&self) -> Option<User> {
-        self.0.is_empty().then(|| User { name: DEFAULT_USER_NAME.into(), role: UserRole::Admin })
+        self.0.is_empty().then(|| User {
+            name: DEFAULT_USER_NAME.into(),
+            role: UserRole::Admin,
+            split_transactions: None,
+        })
     }
 
     /// Returns the user if `password` is one of its passwords.

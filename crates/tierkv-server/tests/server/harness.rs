@@ -9,7 +9,7 @@ use tierkv_cluster::{Cluster, ClusterConfig, ClusterContext, MemoryNetwork};
 use tierkv_engine::{Engine, EngineConfig, initialize_cluster};
 use tierkv_format::{NamespaceId, SlotMap, get_slot};
 use tierkv_runtime::{Env, MemoryPool};
-use tierkv_server::{Server, ServerConfig, Worker};
+use tierkv_server::{Port, Server, ServerConfig, Worker};
 use tierkv_store::{Fault, FaultRule, Latency, MemoryBackend};
 use tierkv_tree::{TreeConfig, TreeContext};
 
@@ -125,9 +125,13 @@ pub fn get_namespace(key: &str) -> NamespaceId {
 
 impl Node {
     pub fn connect(&self) -> Client {
+        self.connect_to_port(Port::Cluster)
+    }
+
+    pub fn connect_to_port(&self, port: Port) -> Client {
         const SOCKET_BUFFER_BYTES: usize = 64 * 1024;
         let (client_stream, server_stream) = tokio::io::duplex(SOCKET_BUFFER_BYTES);
-        tokio::spawn(self.worker.clone().serve_connection(server_stream, "client:1".into()));
+        tokio::spawn(self.worker.clone().serve_on_port(port, server_stream, "client:1".into()));
         Client::new(client_stream)
     }
 

@@ -18,6 +18,7 @@ mod limits;
 mod monitoring;
 mod network;
 mod pipelines;
+mod proxy;
 mod security;
 mod sockets;
 mod threads;

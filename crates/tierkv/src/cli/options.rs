@@ -123,7 +123,10 @@ pub struct ServeOptions {
     /// Address at which clients reach this node [default: --listen]
     #[arg(long, help_heading = "Network", value_name = "HOST:PORT")]
     pub advertise: Option<String>,
-    /// UDP address for other nodes [default: --listen, port + 1000]
+    /// Address for non-cluster clients, which serves all keys [default: --listen, port + 3000]
+    #[arg(long, help_heading = "Network", value_name = "HOST:PORT", value_parser = resolve_address)]
+    pub proxy_listen: Option<SocketAddr>,
+    /// UDP and TCP address for other nodes [default: --listen, port + 1000]
     #[arg(long, help_heading = "Network", value_name = "HOST:PORT", value_parser = resolve_address)]
     pub peer_listen: Option<SocketAddr>,
     /// Address at which other nodes reach --peer-listen [default: --peer-listen; for 0.0.0.0, the advertised host]
@@ -161,6 +164,9 @@ pub struct ServeOptions {
     /// Enable FLUSHALL and FLUSHDB
     #[arg(long, help_heading = "Security")]
     pub allow_flush: bool,
+    /// On --proxy-listen, run MSET and MULTI with several slots as one transaction for each slot
+    #[arg(long, help_heading = "Security")]
+    pub split_transactions: bool,
 
     /// Threads that serve clients [default: the number of cores]
     #[arg(long, help_heading = "Resources", value_name = "COUNT")]

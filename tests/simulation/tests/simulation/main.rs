@@ -12,6 +12,7 @@ mod keyspace;
 mod ledger;
 mod overload;
 mod planted_bugs;
+mod proxy;
 mod public_bugs;
 mod seeds;
 mod stage;

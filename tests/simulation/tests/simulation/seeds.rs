@@ -38,6 +38,9 @@ const REQUIRED_PROBES: &str = "
     fault.store_unavailable fault.task_stalls
     reply.applied reply.corrupt reply.expired_id reply.indeterminate reply.oom reply.unavailable
     server.confirmation_after_unreadable_segment server.ownership_lost_during_request
+    server.forwarded_command_held server.forwarded_watch_lost server.forwarded_write_overtaken
+    server.link_of_failed_incarnation server.lost_write_fenced_by_epoch
+    server.lost_write_fenced_by_owner server.disconnect_for_unsettled_write
     simulation.erasure_checked simulation.erasure_complete simulation.rollback_refused
     simulation.scan_checked
     engine.cached_row_pruned engine.expired_read_waits_for_commit engine.monotonic_gap

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use tierkv_cluster::SlotMapVersion;
+use tierkv_cluster::{NamespaceGuard, SlotMapVersion};
 use tierkv_commands::{Protocol, ReplyWriter};
 use tierkv_format::Record;
 use tokio::time::timeout;
@@ -15,7 +15,7 @@ use crate::failure::Failure;
 use crate::worker::Worker;
 
 /// `DBSIZE` reads every record, and returns an error beyond this many bytes on the node.
-const MAX_COUNTED_BYTES: u64 = 256 << 20;
+pub(super) const MAX_COUNTED_BYTES: u64 = 256 << 20;
 const SIZE_ERROR: &str =
     "this node holds too much data for an exact count; INFO keyspace has an estimate";
 const TIMEOUT_ERROR: &str = "counting took longer than read_timeout; INFO keyspace has an estimate";
@@ -25,11 +25,18 @@ pub(super) async fn count_keys(
     client_version: Option<SlotMapVersion>,
 ) -> OperationResult {
     let guards = find_stable_namespaces(&worker, client_version).await?;
+    count_namespace_keys(&worker, &guards, MAX_COUNTED_BYTES).await
+}
+
+pub(super) async fn count_namespace_keys(
+    worker: &Worker,
+    guards: &[NamespaceGuard],
+    byte_limit: u64,
+) -> OperationResult {
     let table_bytes = guards.iter().map(|guard| guard.get_namespace().get_statistics().table_bytes);
-    if table_bytes.sum::<u64>() > MAX_COUNTED_BYTES {
+    if table_bytes.sum::<u64>() > byte_limit {
         return Err(Failure::Invalid(SIZE_ERROR.into()));
     }
-    let worker = &worker;
     let counts = guards.iter().map(|guard| async move {
         let positions = worker.server.slot_map.get_positions(guard.get_namespace().get_id());
         let (mut key_count, mut next) = (0, Some(*positions.start()));

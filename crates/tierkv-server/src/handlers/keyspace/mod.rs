@@ -9,6 +9,7 @@ mod cursor;
 mod detached_clients;
 mod page;
 mod scan;
+mod single_namespace;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,6 +21,7 @@ use tokio::time::{Instant, sleep};
 
 use self::cursor::Cursor;
 pub(crate) use self::detached_clients::DetachedClients;
+pub(super) use self::single_namespace::parse_scan_start;
 use super::library::Library;
 use super::{Flow, HandlerResult, Refusal, Session, get_keyword};
 use crate::connection::{Cost, OperationResult, Request};

@@ -28,14 +28,24 @@ const FOREIGN_CURSOR_ERROR: &str =
     "invalid cursor: it is from another node or from before a restart; start again on all nodes";
 
 #[derive(Default)]
-struct RenderedKeys {
-    elements: Vec<u8>,
-    key_count: usize,
+pub(super) struct RenderedKeys {
+    pub elements: Vec<u8>,
+    pub key_count: usize,
     /// The size of all records, also of those that did not match.
     record_bytes: usize,
 }
 
-fn render_keys(records: &[Record], options: &ScanOptions, protocol: Protocol) -> RenderedKeys {
+pub(super) fn get_page_bytes(options: &ScanOptions) -> usize {
+    options.count.map_or(DEFAULT_PAGE_BYTES, |count| {
+        count.saturating_mul(ASSUMED_RECORD_BYTES).clamp(MIN_PAGE_BYTES, MAX_PAGE_BYTES)
+    })
+}
+
+pub(super) fn render_keys(
+    records: &[Record],
+    options: &ScanOptions,
+    protocol: Protocol,
+) -> RenderedKeys {
     let mut keys = RenderedKeys::default();
     for record in records {
         keys.record_bytes += record.as_bytes().len();
@@ -84,9 +94,7 @@ pub(super) async fn scan_keys(
     let (server, start_time) = (&worker.server, Instant::now());
     let (slot_map, hold_deadline) = (server.slot_map, start_time + server.config.hold_timeout);
     let (scope, is_client_stale) = find_scope(server, cursor, connection_version).await?;
-    let mut byte_limit = options.count.map_or(DEFAULT_PAGE_BYTES, |count| {
-        count.saturating_mul(ASSUMED_RECORD_BYTES).clamp(MIN_PAGE_BYTES, MAX_PAGE_BYTES)
-    });
+    let mut byte_limit = get_page_bytes(&options);
     let render = move |records: &[Record]| render_keys(records, &options, protocol);
     let first_position = cursor.map_or(0, |cursor| cursor.position);
     let first_namespace = slot_map.get_namespace(get_position_slot(first_position));

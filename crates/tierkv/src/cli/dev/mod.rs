@@ -27,7 +27,7 @@ use super::client::ClientOptions;
 use super::init::{create_cluster, create_namespace_count_parser};
 use super::node::open_probe_network;
 use super::print_line;
-use super::serve::HTTP_PORT_OFFSET;
+use super::serve::PROXY_PORT_OFFSET;
 use super::settings::get_variable_name;
 use super::system::{StopSignals, get_core_count, read_machine_memory_bytes};
 
@@ -117,7 +117,9 @@ impl DevArgs {
             command.env_remove(name);
         }
         command.env("AWS_ACCESS_KEY_ID", CREDENTIAL).env("AWS_SECRET_ACCESS_KEY", CREDENTIAL);
-        for key in ["config", "advertise", "peer_listen", "peer_advertise", "http_listen"] {
+        for key in
+            ["config", "advertise", "peer_listen", "peer_advertise", "http_listen", "proxy_listen"]
+        {
             command.env_remove(get_variable_name(key));
         }
         let node_count = usize::from(self.nodes);
@@ -178,13 +180,15 @@ impl DevArgs {
         let address = format_address(self.port);
         format!(
             "tierkv is ready: {} nodes serve all {SLOT_COUNT} slots in {} namespaces.\n\n{}\n\
-             Data and logs are in {}; the store is {STORE_URL}. Press Ctrl-C to stop. Try:\n\n  \
-             valkey-cli -c -p {}\n  tierkv status --address {address}\n  tierkv bench --address {address}",
+             Data and logs are in {}; the store is {STORE_URL}. Press Ctrl-C to stop.\n\
+             Any Redis client can use redis://{}, and a cluster client also {address}. Try:\n\n  \
+             valkey-cli -p {}\n  tierkv status --address {address}\n  tierkv bench --address {address}",
             self.nodes,
             record.namespace_count,
             children.iter().zip(addresses).map(describe).collect::<String>(),
             self.dir.display(),
-            self.port,
+            format_address(self.port + PROXY_PORT_OFFSET),
+            self.port + PROXY_PORT_OFFSET,
         )
     }
 }
@@ -240,7 +244,7 @@ async fn run_children(args: &DevArgs, children: &mut Vec<Child>) -> Result<()> {
 }
 
 pub async fn run_dev(args: DevArgs) -> Result<()> {
-    let last_port = u32::from(args.port) + u32::from(args.nodes) + u32::from(HTTP_PORT_OFFSET);
+    let last_port = u32::from(args.port) + u32::from(args.nodes) + u32::from(PROXY_PORT_OFFSET);
     ensure!(
         last_port <= u16::MAX.into(),
         "--port is too high: the nodes need ports up to {last_port}"

@@ -17,6 +17,7 @@ use crate::cli::values::resolve_address;
 
 pub const PEER_PORT_OFFSET: u16 = 1000;
 pub const HTTP_PORT_OFFSET: u16 = 2000;
+pub const PROXY_PORT_OFFSET: u16 = 3000;
 /// One PUT holds a whole segment, and one GET a whole block.
 const MAX_SEGMENT_BYTES: usize = 1 << 30;
 const MAX_BLOCK_BYTES: usize = 4 << 20;
@@ -51,8 +52,11 @@ impl ServeOptions {
         };
         let get_default_http_address =
             || self.offset_listen_port(HTTP_PORT_OFFSET, "--http-listen");
+        let get_default_proxy_address =
+            || self.offset_listen_port(PROXY_PORT_OFFSET, "--proxy-listen");
         Ok(NetworkConfig {
             listen: self.listen,
+            proxy_listen: self.proxy_listen.map_or_else(get_default_proxy_address, Ok)?,
             http_listen: self.http_listen.map_or_else(get_default_http_address, Ok)?,
             thread_count: self.threads.unwrap_or_else(get_core_count),
             io_backend: match self.network_io {
@@ -165,6 +169,7 @@ impl ServeOptions {
         node.server.shutdown_delay = self.shutdown_delay;
         node.server.topology_reload_timeout = self.topology_reload_timeout;
         node.server.allow_flush = self.allow_flush;
+        node.server.split_transactions = self.split_transactions;
         node.server.max_connections = self.max_connections;
         node.server.slowlog_threshold = self.slowlog_threshold;
         node.server.users = users;

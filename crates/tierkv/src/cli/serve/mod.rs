@@ -14,7 +14,7 @@ use tierkv_runtime::{Env, EventLoops, TaskClass};
 use tierkv_s3::S3Backend;
 use tierkv_server::Listeners;
 
-pub use self::config::HTTP_PORT_OFFSET;
+pub use self::config::PROXY_PORT_OFFSET;
 use self::config::ServeConfig;
 use super::logging::install_logger;
 use super::options::ServeOptions;
@@ -67,7 +67,8 @@ async fn run_node(
     let mut signals = StopSignals::install()?;
     let listeners = Listeners::bind(network, &node_config.server.users)?;
     let peers = UdpNetwork::bind(peer_listen)
-        .with_context(|| format!("cannot listen on UDP {peer_listen}"))?;
+        .and_then(UdpNetwork::listen_for_streams)
+        .with_context(|| format!("cannot listen on UDP and TCP {peer_listen}"))?;
     let start_node = async {
         let backend = Arc::new(S3Backend::connect(options.location.create_s3_config()?).await?);
         let checked_backend = backend.clone();

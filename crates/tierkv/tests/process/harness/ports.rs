@@ -4,7 +4,7 @@ use std::net::{TcpListener, UdpSocket};
 
 const BLOCK_LENGTH: u16 = 10;
 
-/// Consecutive client ports, with their peer ports (+1000) and HTTP ports (+2000).
+/// Consecutive client ports, with their peer ports (+1000), HTTP ports (+2000) and proxy ports (+3000).
 ///
 /// They lie below the ephemeral range, so no outgoing connection takes one.
 pub struct PortBlock {
@@ -16,9 +16,8 @@ pub struct PortBlock {
 impl PortBlock {
     pub fn reserve() -> Self {
         let is_free = |port: u16| {
-            TcpListener::bind(("127.0.0.1", port)).is_ok()
+            (0..4).all(|index| TcpListener::bind(("127.0.0.1", port + index * 1000)).is_ok())
                 && UdpSocket::bind(("127.0.0.1", port + 1000)).is_ok()
-                && TcpListener::bind(("127.0.0.1", port + 2000)).is_ok()
         };
         let try_reserve = |first_port: u16| {
             let block =

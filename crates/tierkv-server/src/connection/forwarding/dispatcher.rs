@@ -1,0 +1,462 @@
+//! Sends the commands of one client connection to their owners, and repeats those that had no effect.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use smallvec::SmallVec;
+use tierkv_commands::Protocol;
+use tierkv_runtime::instrument::{is_bug_planted, record_probe};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::encode_arrival;
+use super::lost_writes::wait_until_settled;
+use super::merge::Merge;
+use super::remote_watch::RemoteWatch;
+use super::slot_queues::{QueuedCommand, SlotQueues};
+use crate::connection::arrivals::{Arrival, ArrivalTracker};
+use crate::connection::{Cost, OperationResult, ReplyQueue, Request, WriteGate};
+use crate::failure::Failure;
+use crate::link::{CommandResult, ForwardedCommand, Link, LinkError, Message, Outcome, Response};
+use crate::monitoring::CommandLabel;
+use crate::worker::Worker;
+
+/// How long a command waits for a reachable owner.
+const HOLD_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_INTERVAL: Duration = Duration::from_millis(10);
+/// While an owner slows its writers, a connection has at most this size of unanswered requests.
+const BACKLOG_WINDOW_BYTES: usize = 128 * 1024;
+/// While the client buffers are exhausted, a larger reply to a read is dropped.
+const LARGE_REPLY_BYTES: usize = 64 * 1024;
+/// A write to a hot key is overtaken during every transit. After this many attempts, writes that
+/// arrive within one round trip of a close check count as concurrent with it.
+const STRICT_ATTEMPT_COUNT: u8 = 2;
+const MAX_TRANSIT_TOLERANCE: Duration = Duration::from_millis(50);
+const NO_OWNER_ERROR: &str = "this node reached no owner of the slot in time; see `tierkv status`";
+
+/// A client's command, as one request for each slot.
+pub(crate) struct Forward {
+    pub parts: SmallVec<[(u16, Vec<u8>); 1]>,
+    pub merge: Merge,
+    pub is_write: bool,
+    /// With the number of its earlier `WATCH` commands.
+    pub watch: Option<(Arc<RemoteWatch>, u32)>,
+}
+
+struct WriteState {
+    arrival: Arrival,
+    overtaken_count: u8,
+    transit_tolerance: Duration,
+}
+
+/// The request for one slot.
+struct Part {
+    /// That of the client's command in the reply queue.
+    sequence: u64,
+    cost: Cost,
+    /// Present if the command has several parts.
+    index: Option<usize>,
+    slot: u16,
+    request: Bytes,
+    protocol: Protocol,
+    /// The epoch that the latest attempt named.
+    epoch: u64,
+    hold_deadline: Instant,
+    read_deadline: Option<Instant>,
+    write: Option<Box<WriteState>>,
+    watch: Option<(Arc<RemoteWatch>, u32)>,
+}
+
+impl QueuedCommand for Part {
+    fn is_write(&self) -> bool {
+        self.write.is_some()
+    }
+}
+
+struct SplitCommand {
+    merge: Merge,
+    results: Vec<OperationResult>,
+    unfinished_count: usize,
+}
+
+enum Event {
+    Response {
+        parts: Vec<Part>,
+        response: Response,
+        send_time: Instant,
+    },
+    /// The response is lost, and none of the writes can start any more.
+    Loss(Vec<Part>),
+    ReadTimeout(Vec<Part>),
+    /// A write may still start, so no reply to it or to a later command would be safe.
+    UnsettledWrite,
+    RetryDue(Vec<u16>),
+}
+
+/// What follows an attempt to run a part.
+enum Decision {
+    Finish(OperationResult),
+    RetryNow,
+    /// Retry after [`RETRY_INTERVAL`], until the part's `hold_deadline`.
+    Hold,
+}
+
+pub(crate) struct Dispatcher {
+    worker: Arc<Worker>,
+    /// Identifies the connection among the recent writes of every owner.
+    client_id: u64,
+    queues: SlotQueues<Part>,
+    /// By sequence number.
+    split_commands: BTreeMap<u64, SplitCommand>,
+    events: FuturesUnordered<BoxFuture<'static, Event>>,
+    /// The memory of the unfinished parts, and of the results in `split_commands`.
+    size_bytes: usize,
+    /// Until when writes are limited to [`BACKLOG_WINDOW_BYTES`].
+    backlog_end_time: Option<Instant>,
+    /// A command of the current pipeline found no owner, so its later ones are not held again.
+    has_hold_timed_out: bool,
+}
+
+impl Dispatcher {
+    pub fn new(worker: Arc<Worker>) -> Self {
+        // Owners compare the low 32 bits, and number their own clients from 1.
+        let client_id = worker.server.env.next_u64() | 1 << 31;
+        Self {
+            worker,
+            client_id,
+            queues: SlotQueues::default(),
+            split_commands: BTreeMap::new(),
+            events: FuturesUnordered::new(),
+            size_bytes: 0,
+            backlog_end_time: None,
+            has_hold_timed_out: false,
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.queues.is_empty()
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        self.size_bytes
+    }
+
+    /// Returns whether a write at `now` must wait for earlier commands.
+    pub fn is_write_window_full(&self, now: Instant) -> bool {
+        self.size_bytes >= BACKLOG_WINDOW_BYTES && Some(now) < self.backlog_end_time
+    }
+
+    /// Queues `forward`, and adds its entry to `replies`.
+    pub fn add_command(
+        &mut self,
+        replies: &mut ReplyQueue,
+        request: Request<'_>,
+        (protocol, read_timeout): (Protocol, Option<Duration>),
+        Forward { parts, merge, is_write, watch }: Forward,
+    ) {
+        let (batch, part_count) = (request.batch, parts.len());
+        let request_bytes = parts.iter().map(|(_, request)| request.len()).sum();
+        let cost = Cost { request_bytes, read_count: if is_write { 0 } else { part_count } };
+        let sequence = replies.push_forwarded(CommandLabel::new(request, None), cost);
+        self.size_bytes += request_bytes + part_count * size_of::<Part>();
+        if part_count > 1 {
+            let results = vec![Ok(Vec::new()); part_count];
+            let command = SplitCommand { merge, results, unfinished_count: part_count };
+            self.split_commands.insert(sequence, command);
+        }
+        let backlog_start_time = batch.backlog.start_time.filter(|_| self.has_hold_timed_out);
+        self.has_hold_timed_out = backlog_start_time.is_some();
+        let hold_deadline = backlog_start_time.unwrap_or(batch.start_time) + HOLD_TIMEOUT;
+        let read_deadline = read_timeout.map(|timeout| batch.start_time + timeout);
+        for (index, (slot, request)) in parts.into_iter().enumerate() {
+            let create_write_state = || WriteState {
+                arrival: batch.arrival,
+                overtaken_count: 0,
+                transit_tolerance: Duration::ZERO,
+            };
+            let part = Part {
+                sequence,
+                cost,
+                index: (part_count > 1).then_some(index),
+                slot,
+                request: request.into(),
+                protocol,
+                epoch: 0,
+                hold_deadline: read_deadline.map_or(hold_deadline, |time| time.min(hold_deadline)),
+                read_deadline,
+                write: is_write.then(|| Box::new(create_write_state())),
+                watch: watch.clone(),
+            };
+            self.queues.push_command(slot, part);
+        }
+    }
+
+    /// Returns whether anything happened. After an error, the connection must close without a reply.
+    pub(in crate::connection) fn poll_commands(
+        &mut self,
+        context: &mut Context<'_>,
+        replies: &mut ReplyQueue,
+        gate: &mut WriteGate,
+        arrivals: &ArrivalTracker,
+    ) -> io::Result<bool> {
+        let mut has_progress = self.queues.has_ready_slots() && !gate.needs_close_check();
+        if has_progress {
+            self.send_ready_slots(replies, gate, arrivals);
+        } else if self.queues.has_ready_slots() && self.events.is_empty() {
+            // A closing connection has no timer of its own for a postponed close check.
+            self.schedule_retry(Vec::new());
+        }
+        while let Poll::Ready(Some(event)) = self.events.poll_next_unpin(context) {
+            has_progress = true;
+            let decisions = match event {
+                Event::Response { parts, response, send_time } => {
+                    if response.has_backlog {
+                        self.backlog_end_time = Some(Instant::now() + HOLD_TIMEOUT / 4);
+                    }
+                    let decide = |(mut part, result)| {
+                        let decision = self.decide_result(&mut part, result, send_time, gate);
+                        (part, decision)
+                    };
+                    parts.into_iter().zip(response.results).map(decide).collect()
+                }
+                Event::Loss(parts) => decide_loss(parts),
+                Event::ReadTimeout(parts) => {
+                    let fail = |part| (part, Decision::Finish(Err(Failure::Overdue)));
+                    parts.into_iter().map(fail).collect()
+                }
+                Event::UnsettledWrite => {
+                    record_probe("server.disconnect_for_unsettled_write");
+                    return Err(io::Error::other("a forwarded write has no known outcome"));
+                }
+                Event::RetryDue(slots) => {
+                    slots.into_iter().for_each(|slot| self.queues.release_slot(slot));
+                    continue;
+                }
+            };
+            self.apply_decisions(decisions, replies);
+        }
+        Ok(has_progress)
+    }
+
+    fn send_ready_slots(
+        &mut self,
+        replies: &mut ReplyQueue,
+        gate: &mut WriteGate,
+        arrivals: &ArrivalTracker,
+    ) {
+        let (worker, now) = (self.worker.clone(), Instant::now());
+        let write_timeout = worker.server.config.write_timeout;
+        // Reads and writes are separate messages, so that no read waits for another slot's commit.
+        let mut messages = BTreeMap::<(u64, bool), (Arc<Link>, Vec<Part>)>::new();
+        let (mut unsent, mut group, mut expired) = (Vec::new(), Vec::new(), Vec::new());
+        for slot in self.queues.take_ready_slots() {
+            let namespace = worker.server.slot_map.get_namespace(slot);
+            let epoch = worker.server.links.get_epoch(namespace);
+            for part in self.queues.take_group(slot) {
+                let deadline = part.write.as_ref().map(|write| write.arrival.time + write_timeout);
+                match deadline.map(|deadline| gate.check_age(now, deadline)) {
+                    Some(Err(failure)) => expired.push((part, failure)),
+                    _ => group.push(Part { epoch, ..part }),
+                }
+            }
+            match (worker.links.lock().find_link(&worker, namespace), group.first()) {
+                (_, None) => self.queues.release_slot(slot),
+                (None, _) => unsent.extend(group.drain(..).map(|part| (part, Decision::Hold))),
+                (Some(link), Some(first)) => {
+                    let message = messages.entry((link.id, first.is_write()));
+                    message.or_insert((link, Vec::new())).1.append(&mut group);
+                }
+            }
+        }
+        for (part, failure) in expired {
+            self.finish_part(part, Err(failure), replies);
+        }
+        self.apply_decisions(unsent, replies);
+        for (link, parts) in messages.into_values() {
+            let encode = |part| self.encode_part(part, &link, arrivals, now);
+            let (client_id, commands) = (self.client_id, parts.iter().map(encode).collect());
+            let response = link.send_message(Message { client_id, commands, ..Message::default() });
+            self.events.push(wait_for_event(worker.clone(), link, parts, response, now).boxed());
+        }
+    }
+
+    fn encode_part(
+        &self,
+        part: &Part,
+        link: &Arc<Link>,
+        arrivals: &ArrivalTracker,
+        now: Instant,
+    ) -> ForwardedCommand {
+        let arrival = part.write.as_ref().map(|write| {
+            let arrival = arrivals.refresh_arrival(write.arrival, write.transit_tolerance);
+            encode_arrival(self.worker.server.start_time, arrival)
+        });
+        let watch = part.watch.as_ref().inspect(|(watch, _)| watch.record_link(link));
+        ForwardedCommand {
+            slot: part.slot.into(),
+            epoch: part.epoch,
+            request: part.request.clone(),
+            is_resp3: part.protocol == Protocol::Resp3,
+            arrival,
+            watch_id: watch.map(|(watch, _)| watch.id),
+            watch_count: watch.map_or(0, |(_, count)| *count),
+            read_timeout_us: part.read_deadline.map(|time| (time - now).as_micros() as u64),
+        }
+    }
+
+    fn decide_result(
+        &self,
+        part: &mut Part,
+        result: CommandResult,
+        send_time: Instant,
+        gate: &mut WriteGate,
+    ) -> Decision {
+        let server = &self.worker.server;
+        match (result.outcome(), &mut part.write) {
+            (Outcome::Answered, None)
+                if result.reply.len() > LARGE_REPLY_BYTES
+                    && server.is_client_memory_exhausted() =>
+            {
+                Decision::Finish(Err(Failure::ClientBuffersFull))
+            }
+            (Outcome::Answered, _) => Decision::Finish(Ok(result.reply.to_vec())),
+            (Outcome::Refused, _) => {
+                server.links.record_epoch(server.slot_map.get_namespace(part.slot), result.epoch);
+                if result.epoch > part.epoch { Decision::RetryNow } else { Decision::Hold }
+            }
+            (Outcome::Overtaken, Some(write)) => {
+                record_probe("server.forwarded_write_overtaken");
+                gate.request_close_check();
+                write.overtaken_count = write.overtaken_count.saturating_add(1);
+                if write.overtaken_count >= STRICT_ATTEMPT_COUNT {
+                    write.transit_tolerance = send_time.elapsed().min(MAX_TRANSIT_TOLERANCE);
+                }
+                Decision::RetryNow
+            }
+            (Outcome::Expired, Some(_)) => {
+                // This also refuses the connection's later writes.
+                let failure = gate.check_age(send_time, send_time).err();
+                Decision::Finish(Err(failure.unwrap_or(Failure::WriteExpired)))
+            }
+            (Outcome::Deferred, _) | (Outcome::Overtaken | Outcome::Expired, None) => {
+                Decision::RetryNow
+            }
+        }
+    }
+
+    /// Ends the flight of each slot in `decisions`, which lists a slot's parts consecutively.
+    fn apply_decisions(&mut self, decisions: Vec<(Part, Decision)>, replies: &mut ReplyQueue) {
+        let (mut held_slots, mut is_held) = (Vec::new(), false);
+        let mut decisions = decisions.into_iter().rev().peekable();
+        while let Some((part, decision)) = decisions.next() {
+            let slot = part.slot;
+            match decision {
+                Decision::Finish(result) => self.finish_part(part, result, replies),
+                Decision::Hold if Instant::now() + RETRY_INTERVAL > part.hold_deadline => {
+                    self.has_hold_timed_out = true;
+                    self.finish_part(part, Err(Failure::unavailable(NO_OWNER_ERROR)), replies);
+                }
+                Decision::Hold | Decision::RetryNow => {
+                    is_held |= matches!(decision, Decision::Hold);
+                    self.queues.restore_command(slot, part);
+                }
+            }
+            if decisions.peek().is_none_or(|(next, _)| next.slot != slot) {
+                match std::mem::take(&mut is_held) {
+                    true => held_slots.push(slot),
+                    false => self.queues.release_slot(slot),
+                }
+            }
+        }
+        if !held_slots.is_empty() {
+            record_probe("server.forwarded_command_held");
+            self.schedule_retry(held_slots);
+        }
+    }
+
+    fn schedule_retry(&mut self, slots: Vec<u16>) {
+        self.events.push(sleep(RETRY_INTERVAL).map(|()| Event::RetryDue(slots)).boxed());
+    }
+
+    fn finish_part(&mut self, part: Part, mut result: OperationResult, replies: &mut ReplyQueue) {
+        self.size_bytes -= part.request.len() + size_of::<Part>();
+        if let Some(index) = part.index {
+            const INVARIANT: &str = "the command has an unfinished part";
+            let command = self.split_commands.get_mut(&part.sequence).expect(INVARIANT);
+            self.size_bytes += result.as_ref().map_or(0, Vec::len);
+            command.results[index] = result;
+            command.unfinished_count -= 1;
+            if command.unfinished_count > 0 {
+                return;
+            }
+            let command = self.split_commands.remove(&part.sequence).expect(INVARIANT);
+            self.size_bytes -= command.results.iter().flatten().map(Vec::len).sum::<usize>();
+            result = command.merge.merge_results(command.results, part.is_write());
+        }
+        replies.finish_forwarded(part.sequence, part.cost, result);
+    }
+}
+
+/// A write is never repeated, and neither is a read that precedes one in its slot.
+fn decide_loss(parts: Vec<Part>) -> Vec<(Part, Decision)> {
+    const REASON: &str = "the link to the owner of the slot was lost";
+    let mut written_slot = None;
+    let decide = |part: Part| {
+        let decision = if is_bug_planted("repeat_lost_write") {
+            Decision::Hold
+        } else if part.is_write() {
+            written_slot = Some(part.slot);
+            Decision::Finish(Err(Failure::Indeterminate(REASON)))
+        } else if written_slot == Some(part.slot) {
+            Decision::Finish(Err(Failure::unavailable(REASON)))
+        } else {
+            Decision::Hold
+        };
+        (part, decision)
+    };
+    parts.into_iter().map(decide).collect()
+}
+
+async fn wait_for_event(
+    worker: Arc<Worker>,
+    link: Arc<Link>,
+    parts: Vec<Part>,
+    response: impl Future<Output = Result<Response, LinkError>>,
+    send_time: Instant,
+) -> Event {
+    // The owner enforces the client's read timeout too, and its response keeps the other replies.
+    let read_deadline =
+        parts.iter().try_fold(send_time, |latest, part| Some(latest.max(part.read_deadline?)));
+    let result = match read_deadline {
+        None => response.await,
+        Some(deadline) => match timeout_at(deadline + RETRY_INTERVAL, response).await {
+            Ok(result) => result,
+            Err(_) => return Event::ReadTimeout(parts),
+        },
+    };
+    let response = match result {
+        Ok(response) => response,
+        Err(LinkError::NotSent) => {
+            Response { results: vec![Outcome::Refused.into(); parts.len()], ..Response::default() }
+        }
+        Err(LinkError::Lost) => {
+            let server = &worker.server;
+            // A namespace's epochs do not decrease within a message, so the last one is the highest.
+            let writes = (parts.iter().filter(|part| part.is_write()))
+                .map(|part| (server.slot_map.get_namespace(part.slot), (part.slot, part.epoch)))
+                .collect();
+            let deadline = send_time + server.config.write_timeout + server.config.hold_timeout;
+            return match timeout_at(deadline, wait_until_settled(&worker, &link, writes)).await {
+                Ok(()) => Event::Loss(parts),
+                Err(_) => Event::UnsettledWrite,
+            };
+        }
+    };
+    Event::Response { parts, response, send_time }
+}

@@ -1,0 +1,287 @@
+//! Runs the messages of one link on the owner. Each runs as a pipeline of a pooled [`Session`].
+//!
+//! Invariant: once a command has had no effect and may be repeated, the same holds for the message's
+//! later commands on its slot. The reply queue ensures this for commands that have started.
+
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tierkv_cache::Guard;
+use tierkv_commands::{Protocol, RequestLimits, RequestParser};
+use tierkv_format::SLOT_COUNT;
+use tierkv_runtime::Reservation;
+use tierkv_runtime::instrument::is_bug_planted;
+use tokio::time::Instant;
+
+use super::decode_arrival;
+use super::merge::take_reply;
+use crate::connection::arrivals::Arrival;
+use crate::connection::backlog::Backlog;
+use crate::connection::byte_queue::ByteQueue;
+use crate::connection::limits::DEFAULT_LIMITS;
+use crate::connection::{
+    COMMANDS_PER_STEP, CONNECTION_OVERHEAD_BYTES, Request, RequestBatch, WriteGate,
+    resize_reservation,
+};
+use crate::handlers::{Flow, LinkWatches, Session};
+use crate::link::{CommandResult, ForwardedCommand, LinkFence, Message, Outcome, Response};
+use crate::monitoring::CommandLabel;
+use crate::worker::Worker;
+
+/// No further command of a message starts once its replies have this size.
+const MAX_RESPONSE_BYTES: usize = 1 << 20;
+/// Also limits the running messages of a link while the client buffers are exhausted.
+const MAX_IDLE_SESSION_COUNT: usize = 16;
+const IDLE_BUFFER_BYTES: usize = 4 * 1024;
+
+pub(crate) struct Executor {
+    worker: Arc<Worker>,
+    peer_address: Arc<str>,
+    fence: LinkFence,
+    /// Each running message holds a clone.
+    running_token: Arc<()>,
+    idle_sessions: Mutex<Vec<Session>>,
+    watches: Mutex<LinkWatches>,
+}
+
+impl Executor {
+    pub fn new(worker: Arc<Worker>, peer_address: Arc<str>, fence: LinkFence) -> Self {
+        let (running_token, idle_sessions, watches) = Default::default();
+        Self { worker, peer_address, fence, running_token, idle_sessions, watches }
+    }
+
+    pub async fn execute_message(&self, message: Message) -> Response {
+        let (server, command_count) = (&self.worker.server, message.commands.len());
+        let mut response = Response { number: message.number, ..Response::default() };
+        if let Some(watch_id) = message.released_watch_id {
+            self.watches.lock().release_watch(watch_id);
+        }
+        let running_token = self.running_token.clone();
+        let is_overloaded = Arc::strong_count(&running_token) > MAX_IDLE_SESSION_COUNT
+            && server.is_client_memory_exhausted();
+        if is_overloaded || command_count == 0 {
+            response.results = vec![Outcome::Refused.into(); command_count];
+            return response;
+        }
+        let session = self.idle_sessions.lock().pop();
+        let mut session = session
+            .unwrap_or_else(|| Session::for_link(self.worker.clone(), self.peer_address.clone()));
+        // The named epoch takes the role that a connection's age has on the cluster port.
+        session.write_gate =
+            WriteGate::new(message.client_id, Instant::now(), server.cluster.get_incarnation());
+        let mut run = MessageRun {
+            executor: self,
+            message: &message,
+            session: &mut session,
+            starts: Vec::with_capacity(command_count),
+            refused_slots: BTreeMap::new(),
+            parser: RequestParser::new(RequestLimits::DEFAULT),
+            input: Vec::new(),
+            input_offset: 0,
+            reply_count: 0,
+            output: ByteQueue::default(),
+            request_bytes: message.commands.iter().map(|command| command.request.len()).sum(),
+            reservation: server.client_memory.force_reserve(0),
+        };
+        // Tokio's budget would suspend finished commands one by one. A poll is bounded instead.
+        tokio::task::coop::unconstrained(poll_fn(|context| run.poll_commands(context))).await;
+        response.results = run.collect_results();
+        response.has_backlog =
+            message.commands[0].arrival.is_some() && server.engine.find_backlog().is_some();
+        session.router.release_guards();
+        session.router.end_pipeline();
+        session.replies.shrink_to(IDLE_BUFFER_BYTES);
+        let mut idle_sessions = self.idle_sessions.lock();
+        if idle_sessions.len() < MAX_IDLE_SESSION_COUNT {
+            idle_sessions.push(session);
+        }
+        response
+    }
+}
+
+/// How a command started.
+struct Start {
+    /// The number of its entries in the reply queue. A transaction has one for each request.
+    reply_count: usize,
+    refusal: Option<CommandResult>,
+}
+
+struct MessageRun<'a> {
+    executor: &'a Executor,
+    message: &'a Message,
+    session: &'a mut Session,
+    starts: Vec<Start>,
+    refused_slots: BTreeMap<u32, CommandResult>,
+    parser: RequestParser,
+    /// A copy of the current command's requests, of which `reply_count` precede `input_offset`.
+    input: Vec<u8>,
+    input_offset: usize,
+    reply_count: usize,
+    output: ByteQueue,
+    request_bytes: usize,
+    reservation: Reservation,
+}
+
+impl MessageRun<'_> {
+    fn poll_commands(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        let step_end_index = self.starts.len() + COMMANDS_PER_STEP;
+        loop {
+            let mut has_progress = self.start_commands(step_end_index);
+            let Session { replies, router, worker, peer_address, .. } = &mut *self.session;
+            has_progress |= replies.poll_waits(context, worker, router);
+            replies.stop_withholding();
+            let record_redirect = |slot, redirect: &_| router.record_redirect(slot, redirect);
+            has_progress |=
+                replies.release_replies(&mut self.output, worker, peer_address, record_redirect);
+            if replies.is_empty() && self.starts.len() == self.message.commands.len() {
+                return Poll::Ready(());
+            } else if !has_progress {
+                break;
+            }
+        }
+        if self.starts.len() == step_end_index {
+            // This schedules the next poll behind the thread's other tasks and its I/O.
+            let _ = std::pin::pin!(tokio::task::yield_now()).poll(context);
+        }
+        let buffer_bytes = self.session.get_size_bytes() + self.output.get_length();
+        let byte_count = CONNECTION_OVERHEAD_BYTES.max(self.request_bytes + buffer_bytes);
+        resize_reservation(&mut self.reservation, byte_count);
+        Poll::Pending
+    }
+
+    /// Starts the commands before `end_index` as one batch, and returns whether any started.
+    fn start_commands(&mut self, end_index: usize) -> bool {
+        let (message, first_index) = (self.message, self.starts.len());
+        let commands = &message.commands[first_index..end_index.min(message.commands.len())];
+        if commands.is_empty() {
+            return false;
+        }
+        let (worker, now) = (&self.executor.worker, Instant::now());
+        let (server, ticket) = (&worker.server, worker.routes.get_ticket());
+        let (is_link_open, cache_guard) =
+            (self.executor.fence.lock(), server.engine.get_row_cache().pin());
+        let first_sequence = self.session.replies.get_next_sequence();
+        for command in commands {
+            let arrival = match command.arrival {
+                Some(times) if !is_bug_planted("forwarded_write_loses_arrival") => {
+                    decode_arrival(server.start_time, times, message.clock_offset, now)
+                }
+                _ => Arrival::at(now),
+            };
+            let batch = RequestBatch::new(&server.config, now, arrival, Backlog::default(), ticket);
+            let refusal = match self.find_refusal(command, *is_link_open) {
+                Some(refusal) => Some(refusal),
+                None => match self.start_requests(command, &batch, &cache_guard) {
+                    Poll::Ready(outcome) => outcome.map(CommandResult::from),
+                    Poll::Pending => break,
+                },
+            };
+            if let Some(refusal) = &refusal {
+                self.refused_slots.insert(command.slot, refusal.clone());
+            }
+            self.session.finish_forwarded_command();
+            self.input_offset = 0;
+            self.starts.push(Start { reply_count: std::mem::take(&mut self.reply_count), refusal });
+        }
+        self.session.router.finish_batch();
+        if self.session.replies.get_next_sequence() > first_sequence {
+            self.session.replies.finish_batch(now, ticket);
+        }
+        self.starts.len() > first_index
+    }
+
+    fn find_refusal(
+        &mut self,
+        command: &ForwardedCommand,
+        is_link_open: bool,
+    ) -> Option<CommandResult> {
+        let reply_bytes = self.session.replies.get_reply_bytes() + self.output.get_length();
+        if let Some(refusal) = self.refused_slots.get(&command.slot) {
+            return Some(refusal.clone());
+        } else if !is_link_open || command.slot >= SLOT_COUNT as u32 {
+            return Some(Outcome::Refused.into());
+        } else if reply_bytes >= MAX_RESPONSE_BYTES {
+            return Some(Outcome::Deferred.into());
+        }
+        let epoch = self.session.router.find_served_epoch(command.slot as u16);
+        let is_accepted =
+            !command.request.is_empty() && epoch.is_some_and(|epoch| epoch == command.epoch);
+        (!is_accepted)
+            .then(|| CommandResult { epoch: epoch.unwrap_or(0), ..Outcome::Refused.into() })
+    }
+
+    /// Returns the outcome if `command` had no effect, or `Pending` if it waits for earlier commands.
+    fn start_requests(
+        &mut self,
+        command: &ForwardedCommand,
+        batch: &RequestBatch,
+        cache_guard: &Guard,
+    ) -> Poll<Option<Outcome>> {
+        let (session, hasher) = (&mut *self.session, self.executor.worker.server.key_hasher);
+        if session.replies.get_running_cost().read_count >= DEFAULT_LIMITS.read_count {
+            return Poll::Pending;
+        } else if self.input_offset == 0 {
+            self.input.clear();
+            self.input.extend_from_slice(&command.request);
+        }
+        session.set_client_options(
+            if command.is_resp3 { Protocol::Resp3 } else { Protocol::Resp2 },
+            command.read_timeout_us.map(Duration::from_micros),
+        );
+        while self.input_offset < self.input.len() {
+            let input = &mut self.input[self.input_offset..];
+            self.parser.release_frames();
+            let frame = self.parser.parse(input).ok().flatten();
+            let request = frame.and_then(|frame| {
+                Request::resolve(self.parser.get_arguments(frame, input), hasher, batch).ok()
+            });
+            let Some((frame, request)) = frame.zip(request) else {
+                session.refuse_command(CommandLabel::INVALID, "ERR invalid forwarded request");
+                self.parser = RequestParser::new(RequestLimits::DEFAULT);
+                self.reply_count += 1;
+                break;
+            };
+            let watches = &self.executor.watches;
+            match session.start_forwarded_request(request, command, watches, cache_guard) {
+                Flow::Started => {}
+                Flow::Blocked if session.write_gate.needs_close_check() => {
+                    session.write_gate.finish_close_check();
+                    return Poll::Ready(Some(Outcome::Overtaken));
+                }
+                Flow::Blocked if session.router.is_blocked() || session.replies.is_empty() => {
+                    return Poll::Ready(Some(Outcome::Refused));
+                }
+                Flow::Blocked => return Poll::Pending,
+            }
+            self.input_offset += frame.get_length();
+            self.reply_count += 1;
+        }
+        let is_expired = command.arrival.is_some() && session.write_gate.is_expired();
+        Poll::Ready(is_expired.then_some(Outcome::Expired))
+    }
+
+    fn collect_results(self) -> Vec<CommandResult> {
+        let start_offset = self.output.buffer.len() - self.output.get_length();
+        let output = Bytes::from(self.output.buffer);
+        let mut replies = &output[start_offset..];
+        let collect_result = |Start { reply_count, mut refusal }| {
+            let mut reply = &[][..];
+            for _ in 0..reply_count {
+                reply = take_reply(&mut replies);
+                if reply.starts_with(b"-MOVED ") || reply.starts_with(b"-TRYAGAIN ") {
+                    refusal = Some(Outcome::Refused.into());
+                }
+            }
+            refusal.unwrap_or_else(|| CommandResult {
+                reply: output.slice_ref(reply),
+                ..Outcome::Answered.into()
+            })
+        };
+        self.starts.into_iter().map(collect_result).collect()
+    }
+}

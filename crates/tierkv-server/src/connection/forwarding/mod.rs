@@ -1,0 +1,47 @@
+//! Runs the commands of the non-cluster endpoint on their owners (F4, F5). See `docs/endpoint.md`.
+
+mod dispatcher;
+mod executor;
+mod lost_writes;
+mod merge;
+mod remote_watch;
+mod slot_queues;
+
+use tokio::time::Instant;
+
+pub(crate) use self::dispatcher::{Dispatcher, Forward};
+pub(crate) use self::executor::Executor;
+pub(crate) use self::merge::Merge;
+pub(crate) use self::remote_watch::RemoteWatch;
+use super::arrivals::Arrival;
+use crate::link::{ArrivalTimes, ClockOffset, decode_time, encode_time};
+
+fn encode_arrival(origin: Instant, arrival: Arrival) -> ArrivalTimes {
+    ArrivalTimes {
+        time_ns: encode_time(origin, arrival.time),
+        latest_time_ns: encode_time(origin, arrival.latest_time),
+        is_connection_closed: arrival.is_connection_closed,
+        earliest_close_time_ns: encode_time(origin, arrival.earliest_close_time),
+        concurrency_end_time_ns: encode_time(origin, arrival.concurrency_end_time),
+        input_end_time_ns: encode_time(origin, arrival.input_end_time),
+    }
+}
+
+/// Converts `times` to the owner's clock, so that each lower or upper bound remains one.
+fn decode_arrival(
+    origin: Instant,
+    times: ArrivalTimes,
+    offset: ClockOffset,
+    now: Instant,
+) -> Arrival {
+    let decode_lower = |time_ns: i64| decode_time(origin, time_ns.saturating_add(offset.min_ns));
+    let decode_upper = |time_ns: i64| decode_time(origin, time_ns.saturating_add(offset.max_ns));
+    Arrival {
+        time: decode_lower(times.time_ns).min(now),
+        latest_time: decode_upper(times.latest_time_ns).min(now),
+        is_connection_closed: times.is_connection_closed,
+        earliest_close_time: decode_lower(times.earliest_close_time_ns),
+        concurrency_end_time: decode_lower(times.concurrency_end_time_ns),
+        input_end_time: decode_upper(times.input_end_time_ns),
+    }
+}

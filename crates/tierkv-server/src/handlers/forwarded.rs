@@ -1,0 +1,99 @@
+//! The owner's side of commands that an entry node has forwarded.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tierkv_cache::Guard;
+use tierkv_commands::{CommandId, Protocol};
+use tierkv_engine::Watch;
+use tierkv_runtime::Reservation;
+use tierkv_runtime::instrument::{is_bug_planted, record_probe};
+use tokio::time::Instant;
+
+use super::{Flow, Session};
+use crate::connection::Request;
+use crate::link::ForwardedCommand;
+use crate::security::Users;
+use crate::worker::Worker;
+
+struct StoredWatch {
+    watches: Vec<Watch>,
+    /// The number of `WATCH` commands that have run, none of which was skipped.
+    command_count: u32,
+    reservation: Reservation,
+}
+
+/// The watches of one link's clients, by watch ID.
+#[derive(Default)]
+pub(crate) struct LinkWatches(BTreeMap<u64, StoredWatch>);
+
+impl LinkWatches {
+    pub fn release_watch(&mut self, watch_id: u64) {
+        self.0.remove(&watch_id);
+    }
+}
+
+impl Session {
+    /// Creates a session that is no client. The entry node has checked the role of its commands.
+    pub fn for_link(worker: Arc<Worker>, peer_address: Arc<str>) -> Self {
+        let mut session = Self::with_client_id(worker, peer_address, Instant::now(), 0);
+        session.user = Users::default().get_initial_user();
+        session
+    }
+
+    pub fn set_client_options(&mut self, protocol: Protocol, read_timeout: Option<Duration>) {
+        (self.protocol, self.router.read_timeout) = (protocol, read_timeout);
+    }
+
+    /// Starts `request`, which is one of those in `command`.
+    pub fn start_forwarded_request(
+        &mut self,
+        request: Request<'_>,
+        command: &ForwardedCommand,
+        watches: &Mutex<LinkWatches>,
+        cache_guard: &Guard,
+    ) -> Flow {
+        match (request.command.id, command.watch_id) {
+            (CommandId::Scan | CommandId::DbSize, _) => {
+                self.start_namespace_command(request, command.slot as u16)
+            }
+            (CommandId::Watch, Some(watch_id)) => {
+                let flow = self.start_command(request, cache_guard);
+                let (added, mut watches) = (std::mem::take(&mut self.watched_keys), watches.lock());
+                let stored = watches.0.entry(watch_id).or_insert_with(|| StoredWatch {
+                    watches: Vec::new(),
+                    command_count: 0,
+                    reservation: self.worker.server.client_memory.force_reserve(0),
+                });
+                if stored.command_count == command.watch_count && !added.watches.is_empty() {
+                    stored.command_count += 1;
+                    stored.watches.extend(added.watches);
+                    stored.reservation.force_grow(added.size_bytes);
+                }
+                flow
+            }
+            (CommandId::Exec, Some(watch_id)) => {
+                match watches.lock().0.get(&watch_id) {
+                    Some(stored) if stored.command_count == command.watch_count => {
+                        self.watched_keys.watches = stored.watches.clone();
+                    }
+                    _ if is_bug_planted("lost_forwarded_watch_passes") => {}
+                    _ => {
+                        record_probe("server.forwarded_watch_lost");
+                        self.get_writer().write_null_array();
+                        return self.finish_immediate(request);
+                    }
+                }
+                self.start_command(request, cache_guard)
+            }
+            _ => self.start_command(request, cache_guard),
+        }
+    }
+
+    /// Removes the state that must not reach the next command, which may be another client's.
+    pub fn finish_forwarded_command(&mut self) {
+        (self.transaction, self.watched_keys, self.replies.redirect_filter) = Default::default();
+    }
+}

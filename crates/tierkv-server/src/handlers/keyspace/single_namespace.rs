@@ -1,0 +1,86 @@
+//! `SCAN` and `DBSIZE` of one namespace, which the non-cluster endpoint sends to its owner.
+//!
+//! The cursor is only a position, so any node can continue a scan, and no key is listed twice.
+
+use tierkv_cluster::NamespaceGuard;
+use tierkv_commands::{
+    Arguments, CommandId, Protocol, ReplyWriter, ScanOptions, write_scan_header,
+};
+use tierkv_format::{Position, Record};
+
+use super::count::{MAX_COUNTED_BYTES, count_namespace_keys};
+use super::cursor::Cursor;
+use super::page::{PageRequest, read_owned_page};
+use super::scan::{get_page_bytes, render_keys};
+use crate::connection::{Cost, OperationResult, Request};
+use crate::failure::Failure;
+use crate::handlers::{Flow, HandlerResult, Refusal, Session, route_request};
+use crate::monitoring::CommandLabel;
+use crate::worker::Worker;
+
+fn create_cursor(position: Position) -> Cursor {
+    Cursor { position, version_tag: 0, is_client_stale: false }
+}
+
+/// Returns the options of a `SCAN`, and the first position of its page.
+pub(in crate::handlers) fn parse_scan_start(
+    arguments: Arguments<'_>,
+) -> HandlerResult<(ScanOptions, Position)> {
+    let options = ScanOptions::parse(arguments)?;
+    let start = match Cursor::from_number(options.cursor) {
+        _ if options.cursor == 0 => 0,
+        Some(cursor) if cursor == create_cursor(cursor.position) => cursor.position,
+        _ => return Err(Refusal::Fixed("ERR invalid cursor")),
+    };
+    Ok((options, start))
+}
+
+impl Session {
+    pub(in crate::handlers) fn start_namespace_command(
+        &mut self,
+        request: Request<'_>,
+        slot: u16,
+    ) -> Flow {
+        let guard = match route_request(&mut self.router, &mut self.replies, request, slot) {
+            Ok(held) => held.guard.clone(),
+            Err(flow) => return flow,
+        };
+        let (worker, protocol) = (self.worker.clone(), self.protocol);
+        let scan =
+            (request.command.id == CommandId::Scan).then(|| parse_scan_start(request.arguments));
+        let label = CommandLabel::new(request, None);
+        self.replies.push_operation(label, Cost::default(), async move {
+            match scan {
+                Some(Ok((options, start))) => {
+                    scan_page(&worker, &guard, protocol, options, start).await
+                }
+                Some(Err(refusal)) => Err(Failure::Invalid(refusal.to_string())),
+                None => {
+                    // Each namespace gets a share of the node's limit, with room for skew.
+                    let owned_count = worker.server.cluster.list_owned_namespaces().len() as u64;
+                    let byte_limit = MAX_COUNTED_BYTES / (owned_count / 4).max(1);
+                    count_namespace_keys(&worker, &[guard], byte_limit).await
+                }
+            }
+        });
+        Flow::Started
+    }
+}
+
+async fn scan_page(
+    worker: &Worker,
+    guard: &NamespaceGuard,
+    protocol: Protocol,
+    options: ScanOptions,
+    start: Position,
+) -> OperationResult {
+    let request = PageRequest { start, byte_limit: get_page_bytes(&options) };
+    let render = move |records: &[Record]| render_keys(records, &options, protocol);
+    let (keys, next) = read_owned_page(worker, guard, request, render).await?;
+    let positions = worker.server.slot_map.get_positions(guard.get_namespace().get_id());
+    let next = next.or(positions.end().checked_add(1));
+    let (cursor, mut reply) = (next.map_or(0, |next| create_cursor(next).to_number()), Vec::new());
+    write_scan_header(&mut ReplyWriter::new(&mut reply, protocol), cursor, keys.key_count);
+    reply.extend_from_slice(&keys.elements);
+    Ok(reply)
+}

@@ -1,0 +1,190 @@
+//! The entry node's side of the non-cluster endpoint: turns commands with keys into forwarded ones.
+
+mod split;
+
+use std::sync::Arc;
+
+use tierkv_commands::{CommandError, CommandId, CommandKind, KeyRange, Role};
+use tierkv_format::key::get_position_slot;
+
+use self::split::{
+    Parts, encode_command, encode_transaction, is_divisible, split_command, split_transaction,
+};
+use super::keyspace::parse_scan_start;
+use super::transaction::{OpenTransaction, WATCH_OVERHEAD_BYTES, check_size};
+use super::{Flow, HandlerResult, Refusal, Session, get_common_slot, get_keyword};
+use crate::connection::{Dispatcher, Forward, Merge, Rejection, RemoteWatch, Request};
+use crate::handlers::write::reject_write;
+use crate::monitoring::CommandLabel;
+
+const NOT_ATOMIC_ERROR: &str = "CROSSSLOT MSET and MULTI are atomic only within one slot; use a \
+    pipeline without MULTI or a {hash tag}, or set split_transactions for this user to run them slot by slot";
+/// Clients that detect the mode compare this text.
+const NO_CLUSTER_ERROR: &str = "ERR This instance has cluster support disabled";
+
+/// The keys that a connection watches on their owner.
+pub(super) struct ProxyWatch {
+    remote: Arc<RemoteWatch>,
+    slot: u16,
+    is_cross_slot: bool,
+    command_count: u32,
+    size_bytes: usize,
+}
+
+pub(crate) struct Proxy {
+    pub dispatcher: Dispatcher,
+    pub(super) watch: Option<ProxyWatch>,
+}
+
+impl Session {
+    /// Makes this a session of the non-cluster endpoint, before its first command.
+    pub fn enable_proxy(&mut self) {
+        let dispatcher = Dispatcher::new(self.worker.clone());
+        self.proxy = Some(Box::new(Proxy { dispatcher, watch: None }));
+        self.update_client_info(|info| info.is_proxied = true);
+    }
+
+    fn get_proxy(&mut self) -> &mut Proxy {
+        self.proxy.as_mut().expect("the session belongs to the non-cluster endpoint")
+    }
+
+    /// Starts a command outside a transaction.
+    #[inline(never)]
+    pub(super) fn start_proxied_command(&mut self, request: Request<'_>) -> HandlerResult {
+        let Request { command, arguments, .. } = request;
+        let server = &self.worker.server;
+        let (parts, merge) = match command.id {
+            CommandId::Cluster if get_keyword(arguments, 1) != "keyslot" => {
+                return Err(Refusal::Fixed(NO_CLUSTER_ERROR));
+            }
+            CommandId::Tierkv if get_keyword(arguments, 1) == "warm" => {
+                return Err(Refusal::Fixed("ERR TIERKV WARM needs the cluster port"));
+            }
+            CommandId::FlushAll | CommandId::FlushDb
+                if !server.cluster.get_client_support().can_clear_remote_namespaces() =>
+            {
+                return Err(Refusal::Fixed("ERR this port cannot flush before `tierkv upgrade`"));
+            }
+            CommandId::Watch => return self.forward_watch(request),
+            CommandId::Scan | CommandId::DbSize if !self.replies.is_empty() => {
+                return Ok(Flow::Blocked);
+            }
+            CommandId::Scan => {
+                let slot = get_position_slot(parse_scan_start(arguments)?.1);
+                self.is_behind_barrier = true;
+                (encode_command(slot, arguments), Merge::First)
+            }
+            CommandId::DbSize => {
+                let slots = (0..server.slot_map.get_namespace_count())
+                    .map(|id| get_position_slot(*server.slot_map.get_positions(id).start()));
+                self.is_behind_barrier = true;
+                (slots.flat_map(|slot| encode_command(slot, arguments)).collect(), Merge::Sum)
+            }
+            _ if request.key_count == 0 => return self.start_other_command(request),
+            _ => match self.find_single_slot(request)? {
+                Some(slot) => (encode_command(slot, arguments), Merge::First),
+                None if command.id == CommandId::MSet && !self.may_split_transactions() => {
+                    return Err(Refusal::Fixed(NOT_ATOMIC_ERROR));
+                }
+                None => split_command(command, arguments),
+            },
+        };
+        let is_write = command.role == Role::Write;
+        if is_write && self.is_write_window_full(request) {
+            return Ok(Flow::Blocked);
+        }
+        Ok(self.forward_command(request, Forward { parts, merge, is_write, watch: None }))
+    }
+
+    /// Returns the slot of all keys of `request`, or `None` if this session divides the command.
+    pub(super) fn find_single_slot(&self, request: Request<'_>) -> HandlerResult<Option<u16>> {
+        let Request { command, arguments, .. } = request;
+        match get_common_slot(request) {
+            Err(Refusal::CrossSlot) if self.proxy.is_some() => {
+                if command.keys == KeyRange::Pairs && arguments.len() % 2 == 0 {
+                    return Err(CommandError::WrongArity(command.name).into());
+                }
+                is_divisible(command, arguments).then_some(None).ok_or(Refusal::CrossSlot)
+            }
+            result => result.map(Some),
+        }
+    }
+
+    fn may_split_transactions(&self) -> bool {
+        let own_setting = self.user.as_ref().and_then(|user| user.split_transactions);
+        own_setting.unwrap_or(self.worker.server.config.split_transactions)
+    }
+
+    pub(super) fn is_write_window_full(&self, request: Request<'_>) -> bool {
+        (self.proxy.as_ref())
+            .is_some_and(|proxy| proxy.dispatcher.is_write_window_full(request.batch.start_time))
+    }
+
+    fn forward_command(&mut self, request: Request<'_>, forward: Forward) -> Flow {
+        let Self { worker, replies, write_gate, router, protocol, proxy, .. } = self;
+        if forward.is_write
+            && let Err(failure) = write_gate.admit_forwarded_write(request.batch, replies)
+        {
+            let label = CommandLabel::new(request, None);
+            return reject_write(worker, replies, label, Rejection::Refused(failure));
+        }
+        let read_timeout =
+            router.read_timeout.filter(|_| request.command.kind == CommandKind::Read);
+        let proxy = proxy.as_mut().expect("the session belongs to the non-cluster endpoint");
+        proxy.dispatcher.add_command(replies, request, (*protocol, read_timeout), forward);
+        Flow::Started
+    }
+
+    fn forward_watch(&mut self, request: Request<'_>) -> HandlerResult {
+        let (slot, server) = (get_common_slot(request)?, self.worker.server.clone());
+        let watch = &mut self.get_proxy().watch;
+        let size_bytes = watch.as_ref().map_or(0, |watch| watch.size_bytes)
+            + request.arguments.get_size_bytes()
+            + request.key_count * WATCH_OVERHEAD_BYTES;
+        check_size(size_bytes, server.is_client_memory_exhausted())?;
+        let watch = watch.get_or_insert_with(|| {
+            let remote = RemoteWatch::new(server.env.next_u64());
+            ProxyWatch { remote, slot, is_cross_slot: false, command_count: 0, size_bytes }
+        });
+        if watch.slot != slot {
+            // As on the cluster port, `EXEC` reports the error.
+            watch.is_cross_slot = true;
+            self.get_writer().write_ok();
+            return Ok(self.finish_immediate(request));
+        }
+        let forward = Forward {
+            parts: encode_command(slot, request.arguments),
+            merge: Merge::First,
+            is_write: false,
+            watch: Some((watch.remote.clone(), watch.command_count)),
+        };
+        (watch.command_count, watch.size_bytes) = (watch.command_count + 1, size_bytes);
+        Ok(self.forward_command(request, forward))
+    }
+
+    /// Starts the `EXEC` of a valid transaction. Returns `None` if it names no key.
+    pub(super) fn forward_transaction(
+        &mut self,
+        request: Request<'_>,
+        transaction: &mut OpenTransaction,
+        watch: Option<ProxyWatch>,
+    ) -> HandlerResult<Option<Flow>> {
+        if let Some(watch) = &watch {
+            transaction.add_slot(watch.slot);
+            transaction.is_cross_slot |= watch.is_cross_slot;
+        }
+        let script = &transaction.script;
+        let (parts, merge): (Parts, _) = match (transaction.is_cross_slot, transaction.slot) {
+            (true, _) if watch.is_some() || script.once.is_some() => {
+                return Err(Refusal::CrossSlot);
+            }
+            (true, _) if self.may_split_transactions() => split_transaction(script),
+            (true, _) => return Err(Refusal::Fixed(NOT_ATOMIC_ERROR)),
+            (false, Some(slot)) => (encode_transaction(slot, script), Merge::First),
+            (false, None) => return Ok(None),
+        };
+        let watch = watch.map(|watch| (watch.remote, watch.command_count));
+        let forward = Forward { parts, merge, is_write: !script.is_read_only(), watch };
+        Ok(Some(self.forward_command(request, forward)))
+    }
+}

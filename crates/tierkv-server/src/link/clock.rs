@@ -1,0 +1,72 @@
+//! Relates the monotonic clocks at the two ends of a link, so that a write keeps its deadline.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// The rates of two monotonic clocks are assumed to differ by at most one over this.
+const DRIFT_DIVISOR: i64 = 1000;
+
+/// Returns `time` in nanoseconds after `origin`.
+pub(crate) fn encode_time(origin: Instant, time: Instant) -> i64 {
+    (time - origin).as_nanos() as i64 - (origin - time).as_nanos() as i64
+}
+
+pub(crate) fn decode_time(origin: Instant, time_ns: i64) -> Instant {
+    let distance = Duration::from_nanos(time_ns.unsigned_abs());
+    if time_ns < 0 { origin.checked_sub(distance).unwrap_or(origin) } else { origin + distance }
+}
+
+/// Bounds on the owner's clock minus the entry node's.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub(crate) struct ClockOffset {
+    #[prost(sint64, tag = 1)]
+    pub min_ns: i64,
+    #[prost(sint64, tag = 2)]
+    pub max_ns: i64,
+}
+
+pub(super) struct OffsetEstimator {
+    offset: ClockOffset,
+    update_time_ns: i64,
+}
+
+impl OffsetEstimator {
+    /// The owner's clock showed `remote_ns` between the local times `send_ns` and `now_ns`.
+    pub fn new(send_ns: i64, remote_ns: i64, now_ns: i64) -> Self {
+        let offset = ClockOffset { min_ns: remote_ns - now_ns, max_ns: remote_ns - send_ns };
+        Self { offset, update_time_ns: now_ns }
+    }
+
+    pub fn get_offset(&self, now_ns: i64) -> ClockOffset {
+        let drift_ns = (now_ns - self.update_time_ns) / DRIFT_DIVISOR;
+        ClockOffset { min_ns: self.offset.min_ns - drift_ns, max_ns: self.offset.max_ns + drift_ns }
+    }
+
+    /// A heartbeat has no `send_ns`. A sample overrides earlier bounds that contradict it.
+    pub fn record_sample(&mut self, send_ns: Option<i64>, remote_ns: i64, now_ns: i64) {
+        let (known, min_ns) = (self.get_offset(now_ns), remote_ns - now_ns);
+        let max_ns = send_ns.map_or(known.max_ns.max(min_ns), |send_ns| remote_ns - send_ns);
+        self.offset = match known.min_ns <= max_ns && min_ns <= known.max_ns {
+            true => {
+                ClockOffset { min_ns: min_ns.max(known.min_ns), max_ns: max_ns.min(known.max_ns) }
+            }
+            false => ClockOffset { min_ns, max_ns },
+        };
+        self.update_time_ns = now_ns;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn delayed_sample_keeps_the_bounds_and_a_suspended_clock_replaces_them() {
+        let mut estimator = OffsetEstimator::new(0, 5100, 200);
+        estimator.record_sample(Some(300), 6000, 10_200);
+        assert_eq!(estimator.get_offset(10_200), ClockOffset { min_ns: 4890, max_ns: 5110 });
+        estimator.record_sample(Some(20_000), 7100, 20_200);
+        assert_eq!(estimator.get_offset(20_200), ClockOffset { min_ns: -13_100, max_ns: -12_900 });
+    }
+}

@@ -1,0 +1,166 @@
+//! The owner's end of a link.
+
+use std::io;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tierkv_cluster::{Network, PeerStream};
+use tierkv_runtime::instrument::record_probe;
+use tierkv_runtime::{Reservation, TaskClass};
+use tokio::io::AsyncReadExt;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
+
+use super::clock::encode_time;
+use super::framing::{FrameReader, FrameWriter, split_stream};
+use super::message::{Hello, Message, Response};
+use crate::connection::Executor;
+use crate::server::Server;
+use crate::worker::Worker;
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
+/// For each worker thread. Further streams are closed at once.
+const MAX_HANDSHAKE_COUNT: usize = 256;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Applies while a message is arriving or running.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+pub(super) const IDLE_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Serves this thread's share of the node's inbound links.
+pub(crate) async fn accept_links(worker: Weak<Worker>, network: Arc<dyn Network>) {
+    let handshake_permits = Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT));
+    loop {
+        let stream = match network.accept_stream().await {
+            Ok(stream) => stream,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a peer link");
+                sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
+            }
+        };
+        let permit = handshake_permits.clone().try_acquire_owned();
+        if let (Some(worker), Ok(permit)) = (worker.upgrade(), permit) {
+            worker.server.env.clone().spawn_detached(TaskClass::Current, async move {
+                if let Err(error) = serve_link(worker, stream, permit).await {
+                    tracing::debug!(%error, "inbound peer link closed");
+                }
+            });
+        }
+    }
+}
+
+/// Returns the sender's first frame and its address, if the sender is a current member.
+async fn authenticate_link(
+    server: &Server,
+    mut stream: PeerStream,
+) -> io::Result<(FrameReader, FrameWriter, Hello, String)> {
+    let (support, key_version) = (server.cluster.get_link_support(), stream.read_u8().await?);
+    let (_, acceptor) =
+        server.links.tls_configs.get_configs(support.derive_key_seed(key_version))?;
+    let (mut reader, writer) = split_stream(acceptor.accept(stream).await?);
+    let hello: Hello = reader.read_frame().await?;
+    match support.find_process(hello.sender) {
+        Some(peer)
+            if peer.key_version == key_version
+                && hello.recipient_process_id == support.get_identity().process_id =>
+        {
+            Ok((reader, writer, hello, peer.address.to_string()))
+        }
+        _ => Err(io::Error::other("the link is not between two current processes of this cluster")),
+    }
+}
+
+async fn serve_link(
+    worker: Arc<Worker>,
+    stream: PeerStream,
+    handshake_permit: OwnedSemaphorePermit,
+) -> io::Result<()> {
+    let server = &worker.server;
+    let (reader, writer, hello, peer_address) =
+        timeout(HANDSHAKE_TIMEOUT, authenticate_link(server, stream)).await??;
+    drop(handshake_permit);
+    let fence = Arc::new(Mutex::new(true));
+    server.links.inbound_fences.lock().insert(hello.link_id, fence.clone());
+    let executor = Executor::new(worker.clone(), peer_address.into(), fence);
+    // The reservations bound this channel: few messages run while the client buffers are full.
+    let (sender, receiver) = mpsc::unbounded_channel();
+    let result = tokio::select! {
+        biased;
+        result = send_responses(server, writer, receiver) => result,
+        result = execute_messages(server, &hello, reader, &executor, sender) => result,
+    };
+    server.links.fence_link(hello.link_id);
+    result
+}
+
+async fn execute_messages(
+    server: &Server,
+    hello: &Hello,
+    mut reader: FrameReader,
+    executor: &Executor,
+    responses: mpsc::UnboundedSender<(Response, Reservation)>,
+) -> io::Result<()> {
+    let incarnation = server.cluster.get_incarnation();
+    let check_incarnations = || {
+        if incarnation.has_ended() || !server.cluster.get_link_support().is_current(hello.sender) {
+            record_probe("server.link_of_failed_incarnation");
+            return Err(io::Error::other("one end of the link was declared failed"));
+        }
+        Ok(())
+    };
+    let queue_response = |response: Response| {
+        let reply_bytes = response.results.iter().map(|result| result.reply.len()).sum();
+        let _ = responses.send((response, server.client_memory.force_reserve(reply_bytes)));
+    };
+    let (mut running, mut ticks) = (FuturesUnordered::new(), interval(HEARTBEAT_INTERVAL));
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut heartbeat_time = Instant::now();
+    queue_response(Response::default());
+    loop {
+        tokio::select! {
+            biased;
+            now = ticks.tick() => {
+                check_incarnations()?;
+                let is_busy = !running.is_empty() || reader.get_partial_bytes() > 0;
+                if is_busy || now >= heartbeat_time + IDLE_HEARTBEAT_INTERVAL {
+                    heartbeat_time = now;
+                    queue_response(Response::default());
+                }
+            }
+            Some(response) = running.next() => {
+                if let response @ Response { number: 1.., .. } = response {
+                    queue_response(response);
+                }
+            }
+            message = reader.read_frame::<Message>() => {
+                let message = message?;
+                if message.commands.iter().any(|command| command.arrival.is_some()) {
+                    check_incarnations()?;
+                }
+                if let Some(link_id) = message.fenced_link_id {
+                    server.links.fence_link(link_id);
+                }
+                running.push(executor.execute_message(message));
+            }
+        }
+    }
+}
+
+async fn send_responses(
+    server: &Server,
+    mut writer: FrameWriter,
+    mut receiver: mpsc::UnboundedReceiver<(Response, Reservation)>,
+) -> io::Result<()> {
+    while let Some((mut response, _reservation)) = receiver.recv().await {
+        response.time_ns = encode_time(server.start_time, Instant::now());
+        writer.add_frame(&response);
+        drop(response);
+        if receiver.is_empty() || writer.is_full() {
+            writer.send_frames().await?;
+        }
+    }
+    Ok(())
+}

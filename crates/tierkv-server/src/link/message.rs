@@ -1,0 +1,140 @@
+//! The frames of a peer link. See `docs/formats/peer-link.md`.
+
+use bytes::Bytes;
+use tierkv_cluster::LinkIdentity;
+
+use super::clock::ClockOffset;
+
+/// The entry node's first frame. The owner answers with a heartbeat, or closes the link.
+#[derive(prost::Message)]
+pub(super) struct Hello {
+    #[prost(fixed64, tag = 1)]
+    pub link_id: u64,
+    #[prost(message, required, tag = 2)]
+    pub sender: LinkIdentity,
+    #[prost(fixed64, tag = 3)]
+    pub recipient_process_id: u64,
+}
+
+/// Commands of one client connection for one owner.
+#[derive(prost::Message)]
+pub(crate) struct Message {
+    /// 0 if the message needs no response.
+    #[prost(uint64, tag = 1)]
+    pub number: u64,
+    #[prost(fixed64, tag = 2)]
+    pub client_id: u64,
+    #[prost(message, repeated, tag = 3)]
+    pub commands: Vec<ForwardedCommand>,
+    #[prost(message, required, tag = 4)]
+    pub clock_offset: ClockOffset,
+    #[prost(fixed64, optional, tag = 5)]
+    pub released_watch_id: Option<u64>,
+    /// The response states that no further command of this link will start.
+    #[prost(fixed64, optional, tag = 6)]
+    pub fenced_link_id: Option<u64>,
+}
+
+#[derive(Clone, prost::Message)]
+#[prost(skip_debug)]
+pub(crate) struct ForwardedCommand {
+    #[prost(uint32, tag = 1)]
+    pub slot: u32,
+    /// The command runs only in this epoch of the slot's namespace.
+    #[prost(uint64, tag = 2)]
+    pub epoch: u64,
+    /// One RESP request, or those from `MULTI` to `EXEC`. An empty one only asks for the epoch.
+    #[prost(bytes = "bytes", tag = 3)]
+    pub request: Bytes,
+    #[prost(bool, tag = 4)]
+    pub is_resp3: bool,
+    /// Present for a write.
+    #[prost(message, optional, tag = 5)]
+    pub arrival: Option<ArrivalTimes>,
+    #[prost(fixed64, optional, tag = 6)]
+    pub watch_id: Option<u64>,
+    /// The number of earlier `WATCH` commands with `watch_id`.
+    #[prost(uint32, tag = 7)]
+    pub watch_count: u32,
+    #[prost(uint64, optional, tag = 8)]
+    pub read_timeout_us: Option<u64>,
+}
+
+/// Omits the request, which holds keys and values.
+impl std::fmt::Debug for ForwardedCommand {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "command for slot {} in epoch {}", self.slot, self.epoch)
+    }
+}
+
+/// The fields of a write's `Arrival`, on the entry node's clock.
+#[derive(Clone, Copy, prost::Message)]
+pub(crate) struct ArrivalTimes {
+    #[prost(sint64, tag = 1)]
+    pub time_ns: i64,
+    #[prost(sint64, tag = 2)]
+    pub latest_time_ns: i64,
+    #[prost(bool, tag = 3)]
+    pub is_connection_closed: bool,
+    #[prost(sint64, tag = 4)]
+    pub earliest_close_time_ns: i64,
+    #[prost(sint64, tag = 5)]
+    pub concurrency_end_time_ns: i64,
+    #[prost(sint64, tag = 6)]
+    pub input_end_time_ns: i64,
+}
+
+#[derive(prost::Message)]
+pub(crate) struct Response {
+    /// That of the message, or 0 for a heartbeat.
+    #[prost(uint64, tag = 1)]
+    pub number: u64,
+    /// The owner's clock when it sent the response.
+    #[prost(sint64, tag = 2)]
+    pub time_ns: i64,
+    /// One for each command.
+    #[prost(message, repeated, tag = 3)]
+    pub results: Vec<CommandResult>,
+    /// The owner slows its writers.
+    #[prost(bool, tag = 4)]
+    pub has_backlog: bool,
+}
+
+#[derive(Clone, prost::Message)]
+#[prost(skip_debug)]
+pub(crate) struct CommandResult {
+    #[prost(enumeration = "Outcome", tag = 1)]
+    pub outcome: i32,
+    #[prost(bytes = "bytes", tag = 2)]
+    pub reply: Bytes,
+    /// With [`Outcome::Refused`], the epoch that the node serves, or 0.
+    #[prost(uint64, tag = 3)]
+    pub epoch: u64,
+}
+
+/// Omits the reply, which holds values.
+impl std::fmt::Debug for CommandResult {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.outcome().fmt(formatter)
+    }
+}
+
+impl From<Outcome> for CommandResult {
+    fn from(outcome: Outcome) -> Self {
+        Self { outcome: outcome.into(), ..Self::default() }
+    }
+}
+
+/// With any outcome but `Answered`, the command and the message's later ones for its slot had no effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]
+pub(crate) enum Outcome {
+    Answered = 0,
+    /// The node does not serve the named epoch, or has no memory for the message.
+    Refused = 1,
+    /// A write of another connection came first, so the client must be shown to be still connected.
+    Overtaken = 2,
+    /// The write missed its deadline.
+    Expired = 3,
+    /// The response is full.
+    Deferred = 4,
+}

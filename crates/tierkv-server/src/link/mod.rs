@@ -1,0 +1,70 @@
+//! Peer links, which carry the commands of the non-cluster endpoint to their owners.
+//!
+//! Each worker thread opens at most one link to each node, on first use, and all its connections share
+//! that link. See `docs/endpoint.md`.
+
+mod clock;
+mod framing;
+mod inbound;
+mod message;
+mod outbound;
+mod table;
+mod tls;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+use tierkv_format::NamespaceId;
+
+pub(crate) use self::clock::{ClockOffset, decode_time, encode_time};
+pub(crate) use self::inbound::accept_links;
+pub(crate) use self::message::{
+    ArrivalTimes, CommandResult, ForwardedCommand, Message, Outcome, Response,
+};
+pub(crate) use self::outbound::{Link, LinkError};
+pub(crate) use self::table::LinkTable;
+
+/// Whether a link's commands may still start. The lock is held while they do.
+pub(crate) type LinkFence = Arc<Mutex<bool>>;
+
+/// The state that all links of a node share.
+pub(crate) struct LinkState {
+    /// The highest epoch in which an owner was seen to serve each namespace.
+    epochs: Box<[AtomicU64]>,
+    /// By link ID.
+    inbound_fences: Mutex<BTreeMap<u64, LinkFence>>,
+    tls_configs: tls::TlsConfigs,
+}
+
+impl LinkState {
+    pub fn new(namespace_count: u16) -> Self {
+        Self {
+            epochs: (0..namespace_count).map(|_| AtomicU64::new(0)).collect(),
+            inbound_fences: Mutex::default(),
+            tls_configs: tls::TlsConfigs::default(),
+        }
+    }
+
+    pub fn get_epoch(&self, namespace: NamespaceId) -> u64 {
+        self.epochs[usize::from(namespace)].load(Ordering::Acquire)
+    }
+
+    pub fn record_epoch(&self, namespace: NamespaceId, epoch: u64) {
+        self.epochs[usize::from(namespace)].fetch_max(epoch, Ordering::AcqRel);
+    }
+
+    pub fn count_inbound_links(&self) -> usize {
+        self.inbound_fences.lock().len()
+    }
+
+    /// After this call, no further command of the inbound link `link_id` starts.
+    fn fence_link(&self, link_id: u64) {
+        let fence = self.inbound_fences.lock().get(&link_id).cloned();
+        if let Some(is_open) = fence {
+            *is_open.lock() = false;
+            self.inbound_fences.lock().remove(&link_id);
+        }
+    }
+}

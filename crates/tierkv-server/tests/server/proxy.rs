@@ -1,0 +1,183 @@
+//! The non-cluster endpoint on a healthy cluster. The simulation covers faults.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tierkv_cluster::NetworkFaults;
+use tierkv_server::{Port, ServerConfig, Users};
+use tokio::time::sleep;
+
+use crate::client::Client;
+use crate::harness::{Deployment, Node};
+
+async fn start_cluster(server_config: ServerConfig) -> ([Node; 3], Client) {
+    let deployment = Deployment { server_config, ..Deployment::default() };
+    let latency = Duration::from_millis(1);
+    deployment.network.set_faults(NetworkFaults { latency, ..NetworkFaults::default() });
+    let nodes: [Node; 3] = deployment.start_nodes().await;
+    let client = nodes[0].connect_to_port(Port::Proxy);
+    (nodes, client)
+}
+
+#[tokio::test(start_paused = true)]
+async fn commands_span_slots_and_keep_their_order() {
+    let (_nodes, mut client) = start_cluster(ServerConfig::default()).await;
+    let steps = [
+        ("SET a 1", "+OK"),
+        ("GET a", "$1"),
+        ("INCR a", ":2"),
+        ("SET b 3", "+OK"),
+        ("HSET c field value", ":1"),
+        ("MGET b a c {a}2 b", "*[$3 $2 $null $null $3]"),
+        ("EXISTS a b a d", ":3"),
+        ("GET c", "-WRONGTYPE"),
+        ("MSET a 1 b 2", "-CROSSSLOT MSET and MULTI are atomic only"),
+        ("MSETNX a 1 b 2", "-CROSSSLOT Keys"),
+        ("MSET a 1 b 2 c", "-ERR wrong number"),
+        ("ONCE a id DEL a b", "-CROSSSLOT Keys"),
+        ("ONCE d id INCR d", ":1"),
+        ("DEL a b c e", ":3"),
+        (
+            "HELLO 3",
+            "%[$server $tierkv $version $7.4.0 $proto :3 $id :1 $mode $standalone $role $master $modules *[]]",
+        ),
+        ("MGET a d", "*[_null $1]"),
+        ("CLUSTER SLOTS", "-ERR This instance has cluster support disabled"),
+    ];
+    client.check_pipeline(&steps).await;
+    let info = client.call("INFO").await;
+    assert!(info.contains("redis_mode:standalone") && info.contains("cluster_enabled:0"));
+    assert!(client.call("CLIENT TRACKING ON OPTIN").await.contains("DisableCache"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn transactions_and_watches_run_on_every_owner() {
+    let (nodes, mut client) = start_cluster(ServerConfig::default()).await;
+    for node in &nodes {
+        let key = node.find_owned_key();
+        let [watch, increment] = ["WATCH", "INCR"].map(|name| format!("{name} {key}"));
+        let transaction = ["MULTI", &increment, "PING", "EXEC"];
+        assert_eq!(client.run_pipeline(&[&watch, &format!("{watch}2")]).await, ["+OK"; 2]);
+        assert_eq!(client.run_pipeline(&transaction).await[3], "*[:1 +PONG]");
+        assert_eq!(client.call(&watch).await, "+OK");
+        assert_eq!(node.connect().call(&increment).await, ":2");
+        assert_eq!(client.run_pipeline(&transaction).await[3], "*null");
+        for _ in 0..2 {
+            let once = ["MULTI", &format!("ONCE {key} id"), &increment, "EXEC"];
+            assert_eq!(client.run_pipeline(&once).await[3], "*[:3]");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn roles_apply_and_only_a_configured_user_splits_transactions() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let text = "[users.reader]\nrole = 'read'\npasswords = ['r']\n\
+        [users.sink]\nrole = 'write'\npasswords = ['s']\nsplit_transactions = true";
+    std::fs::write(&file, text).unwrap();
+    let users = Users::load(None, Some(file.path()), None).unwrap();
+    let (_nodes, mut client) =
+        start_cluster(ServerConfig { users, ..ServerConfig::default() }).await;
+    let steps = [
+        ("GET a", "-NOAUTH"),
+        ("AUTH reader r", "+OK"),
+        ("SET a 1", "-NOPERM"),
+        ("MULTI", "+OK"),
+        ("MGET a b", "+QUEUED"),
+        ("EXEC", "-CROSSSLOT MSET and MULTI are atomic only"),
+        ("AUTH sink s", "+OK"),
+        ("MSET a 1 b 2 {a}2 3", "+OK"),
+        ("MULTI", "+OK"),
+        ("PING", "+QUEUED"),
+        ("INCR b", "+QUEUED"),
+        ("MGET a b {a}2", "+QUEUED"),
+        ("HGET a field", "+QUEUED"),
+        ("DEL a b c", "+QUEUED"),
+        (
+            "EXEC",
+            "*[+PONG :3 *[$1 $3 $3] -WRONGTYPE Operation against a key holding the wrong kind of value :2]",
+        ),
+        ("WATCH a", "+OK"),
+        ("MULTI", "+OK"),
+        ("SET b 1", "+QUEUED"),
+        ("EXEC", "-CROSSSLOT Keys"),
+        ("GET b", "$null"),
+    ];
+    client.check_pipeline(&steps).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn keyspace_commands_cover_all_nodes_and_any_node_continues_a_scan() {
+    let config = ServerConfig { allow_flush: true, ..ServerConfig::default() };
+    let (nodes, mut client) = start_cluster(config).await;
+    let expected_keys = Vec::from_iter((1000..3000).map(|index| format!("${index}")));
+    let writes = Vec::from_iter((1000..3000).map(|index| format!("SET {index} {index:0500}")));
+    assert!(client.run_pipeline(&writes).await.iter().all(|reply| reply == "+OK"));
+    assert_eq!(client.call("DBSIZE").await, ":2000");
+    let (mut cursor, mut listed_keys) = ("0".to_owned(), Vec::new());
+    for (page_index, node) in nodes.iter().cycle().enumerate() {
+        let page = node.connect_to_port(Port::Proxy).call(&format!("SCAN {cursor} COUNT 1")).await;
+        let mut elements = page.split([' ', '[', ']']).filter(|text| text.starts_with('$'));
+        cursor = elements.next().expect(&page)[1..].into();
+        listed_keys.extend(elements.map(str::to_owned));
+        if cursor == "0" {
+            break;
+        } else if page_index == 2 {
+            nodes[1].cluster.drain().await.unwrap();
+        }
+    }
+    listed_keys.sort();
+    assert_eq!(listed_keys, expected_keys);
+    client
+        .check_pipeline(&[("SCAN 7", "-ERR invalid"), ("FLUSHALL", "+OK"), ("DBSIZE", ":0")])
+        .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn receipt_of_several_slots_is_valid_for_each_erased_key() {
+    let (_nodes, mut client) = start_cluster(ServerConfig::default()).await;
+    let receipt = client.call("ERASE a b").await.split_off(1);
+    for (key, expected) in [("a", "+"), ("b", "+"), ("c", "-ERR invalid receipt")] {
+        let reply = client.call(&format!("ERASURE {key} {receipt}")).await;
+        assert!(reply.starts_with(expected), "{key}: {reply}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_pipelines_on_one_key_finish_with_exact_replies() {
+    let (nodes, mut client) = start_cluster(ServerConfig::default()).await;
+    let key = nodes[1].find_owned_key();
+    let commands = (0..2000).flat_map(|_| [format!("INCR {key}"), format!("GET {key}")]);
+    let expected = (1..=2000).flat_map(|count| [format!(":{count}"), format!("${count}")]);
+    assert!(client.run_pipeline(&Vec::from_iter(commands)).await.into_iter().eq(expected));
+    // These replies exceed the size of one response.
+    let value = "v".repeat(300_000);
+    client.call(&format!("SET {key} {value}")).await;
+    let replies = client.run_pipeline(&vec![format!("GET {key}"); 20]).await;
+    assert!(replies.iter().all(|reply| reply[1..] == value));
+}
+
+#[tokio::test(start_paused = true)]
+async fn contended_key_takes_every_write_from_every_node() {
+    let (nodes, mut client) = start_cluster(ServerConfig::default()).await;
+    let writers = nodes.iter().cycle().zip(0..90).map(|(node, index)| async move {
+        let mut client = node.connect_to_port(Port::Proxy);
+        for _ in 0..10 {
+            sleep(Duration::from_millis(index)).await;
+            let replies = client.run_pipeline(&["INCR counter", "EXPIRE counter 900"]).await;
+            assert_eq!(replies[1], ":1");
+        }
+    });
+    join_all(writers).await;
+    assert_eq!(client.call("GET counter").await, "$900");
+    assert!(nodes.iter().all(|node| node.server.get_statistics().inbound_peer_links <= 2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletes_apply_after_their_client_closed_without_reading() {
+    let (nodes, mut client) = start_cluster(ServerConfig::default()).await;
+    client.run_pipeline(&["SET a 1", "SET b 1", "SET c 1"]).await;
+    nodes[1].connect_to_port(Port::Proxy).send(&["PING", "DEL a", "DEL b c"]).await;
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(client.call("EXISTS a b c").await, ":0");
+}

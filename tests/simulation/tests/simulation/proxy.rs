@@ -1,0 +1,161 @@
+//! Directed scenarios for the non-cluster endpoint (F4, F5). The random seeds use both ports.
+
+use std::sync::Arc;
+
+use tierkv_history::{Operation, Outcome};
+use tierkv_server::Port;
+use tierkv_simulation::abandonment::Rows;
+use tierkv_simulation::client::Client;
+use tierkv_simulation::failure::Check;
+use tierkv_simulation::parameters::get_peer_address;
+use tierkv_simulation::request::Request;
+use tierkv_simulation::resp::{Connection, Reply};
+use tierkv_simulation::world::World;
+use tokio::time::{Instant, sleep};
+
+use crate::stage::{SECOND, Stage, check_rule, check_scenario, create_parameters};
+
+/// Returns a connection to the first node that is no owner, whose link to the owner is open.
+async fn connect_to_entry_node(stage: &Stage) -> Connection {
+    let stream = stage.world.get_process(stage.others[0]).connect_to_port(Port::Proxy, 0);
+    let mut connection = Connection::new(stream.unwrap());
+    assert_eq!(run_pipeline(&mut connection, &["EXISTS key"]).await, [Some(Reply::Integer(0))]);
+    connection
+}
+
+async fn run_pipeline(connection: &mut Connection, commands: &[&str]) -> Vec<Option<Reply>> {
+    let commands = Vec::from_iter(commands.iter().map(|command| command.to_string()));
+    connection.send_commands(commands.iter()).await;
+    let mut replies = Vec::new();
+    for _ in commands {
+        replies.push(connection.receive_reply().await);
+    }
+    replies
+}
+
+fn block_streams(world: &World, source_index: usize, destination_index: usize) {
+    world
+        .network
+        .block_streams(get_peer_address(source_index), get_peer_address(destination_index));
+}
+
+fn heal_after(world: &Arc<World>, delay: std::time::Duration) -> impl Sized {
+    let network = world.network.clone();
+    world.spawn(async move {
+        sleep(delay).await;
+        network.heal();
+    })
+}
+
+async fn expect_reply(stage: &mut Stage, command: &str, expected: Reply) {
+    let reply = run_pipeline(&mut connect_without_check(stage), &[command]).await.remove(0);
+    if reply.as_ref() != Some(&expected) {
+        stage.world.failures.report(Check::History, format!("{command} returned {reply:?}"));
+    }
+}
+
+fn connect_without_check(stage: &Stage) -> Connection {
+    Connection::new(
+        stage.world.get_process(stage.others[1]).connect_to_port(Port::Proxy, 0).unwrap(),
+    )
+}
+
+#[test]
+fn read_gets_no_error_while_the_owner_is_killed_paused_or_isolated() {
+    async fn run(world: Arc<World>) {
+        let (mut stage, mut client) = (Stage::start(world.clone()).await, Client::new(&world));
+        client.port = Port::Proxy;
+        let (process, read) =
+            (world.get_process(stage.others[0]), Request::new(0, Operation::Read));
+        client.run_request(&process, read).await;
+        match stage.client.random.draw(0..3) {
+            0 => world.kill_node(stage.owner),
+            1 => world.get_process(stage.owner).pause(),
+            _ => stage.isolate_owner(),
+        }
+        let start_time = Instant::now();
+        let attempt = client.run_request(&process, read).await;
+        assert!(matches!(attempt.outcome, Outcome::Completed(_)), "{}", attempt.error);
+        assert!(start_time.elapsed() <= 2 * SECOND);
+    }
+    check_scenario(create_parameters(3), run);
+}
+
+#[test]
+fn increment_whose_response_is_lost_applies_once() {
+    async fn run(world: Arc<World>) {
+        let mut stage = Stage::start(world.clone()).await;
+        let mut connection = connect_to_entry_node(&stage).await;
+        block_streams(&world, stage.owner, stage.others[0]);
+        let _healer = heal_after(&world, SECOND * 5 / 4);
+        let replies = run_pipeline(&mut connection, &["INCR counter"]).await;
+        expect_reply(&mut stage, "INCR counter", Reply::Integer(2)).await;
+        assert!(
+            matches!(&replies[0], Some(Reply::Error(text)) if text.starts_with("INDETERMINATE"))
+        );
+    }
+    check_rule("repeat_lost_write", create_parameters(3), run);
+}
+
+/// After `INDETERMINATE`, a write on another connection must not be followed by the lost one.
+#[test]
+fn write_in_a_stalled_link_does_not_start_after_its_reply() {
+    async fn run(world: Arc<World>) {
+        let mut stage = Stage::start(world.clone()).await;
+        let mut connection = connect_to_entry_node(&stage).await;
+        block_streams(&world, stage.others[0], stage.owner);
+        let _healer = heal_after(&world, 2 * SECOND);
+        run_pipeline(&mut connection, &["INCR counter"]).await;
+        let reply = run_pipeline(&mut connect_without_check(&stage), &["INCR counter"]).await;
+        let [Some(Reply::Integer(count))] = reply[..] else { panic!("{reply:?}") };
+        sleep(3 * SECOND).await;
+        expect_reply(&mut stage, "INCR counter", Reply::Integer(count + 1)).await;
+    }
+    check_rule("indeterminate_after_broken_link", create_parameters(3), run);
+}
+
+#[test]
+fn abandoned_write_in_a_stalled_link_does_not_undo_a_delete() {
+    async fn run(world: Arc<World>) {
+        let (mut stage, rows) = (Stage::start(world.clone()).await, Rows::new(&world, 0, 1));
+        let mut connection = connect_to_entry_node(&stage).await;
+        block_streams(&world, stage.others[0], stage.owner);
+        rows.send_writes(&mut connection).await;
+        sleep(SECOND / 10).await;
+        drop(connection);
+        rows.retry_and_delete(&mut stage.client).await;
+        sleep(stage.client.random.draw_duration(1, 5000)).await;
+        world.network.heal();
+        sleep(2 * SECOND).await;
+        rows.check_deleted(&mut stage.client).await;
+    }
+    check_rule("forwarded_write_loses_arrival", create_parameters(3), run);
+}
+
+#[test]
+fn pipeline_keeps_its_order_through_a_failover() {
+    async fn run(world: Arc<World>) {
+        let mut stage = Stage::start(world.clone()).await;
+        let mut connection = connect_to_entry_node(&stage).await;
+        world.kill_node(stage.owner);
+        sleep(stage.client.random.draw_duration(20, 200)).await;
+        let replies = run_pipeline(&mut connection, &["SET key value", "DEL key"]).await;
+        expect_reply(&mut stage, "EXISTS key", Reply::Integer(0)).await;
+        assert_eq!(replies[1], Some(Reply::Integer(1)));
+    }
+    check_rule("repeat_behind_later_commands", create_parameters(3), run);
+}
+
+#[test]
+fn watch_fails_its_transaction_after_a_write_on_the_next_owner() {
+    async fn run(world: Arc<World>) {
+        let mut stage = Stage::start(world.clone()).await;
+        let mut connection = connect_to_entry_node(&stage).await;
+        run_pipeline(&mut connection, &["WATCH counter"]).await;
+        world.shut_down_node(stage.owner).await;
+        expect_reply(&mut stage, "INCR counter", Reply::Integer(1)).await;
+        run_pipeline(&mut connection, &["MULTI", "SET counter 10", "EXEC"]).await;
+        expect_reply(&mut stage, "INCR counter", Reply::Integer(2)).await;
+    }
+    check_rule("lost_forwarded_watch_passes", create_parameters(3), run);
+}
