@@ -3,6 +3,8 @@
 //! An outage is always an error of the tool, never a finding: only a confirmed checksum failure or
 //! a missing object counts as damage.
 
+#![forbid(unsafe_code)]
+
 mod cluster_record;
 mod continuation;
 mod finding;

@@ -1,5 +1,7 @@
 //! Loading files into a cluster, and writing a cluster's data to files. See `docs/import-export.md`.
 
+#![forbid(unsafe_code)]
+
 mod durable_file;
 mod export;
 mod export_manifest;

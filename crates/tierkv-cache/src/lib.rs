@@ -10,7 +10,7 @@ pub use disk::{Disk, DiskFaults, LocalDisk, MemoryDisk, ReadMethod, identify_loc
 pub use ram::{
     BloomProbe, FillVersion, FilterDemand, FilterSlot, Guard, LockedIndex, Lookup, MetadataCache,
     MetadataKey, OwnedRow, PositionCounts, RamStatistics, Row, RowCache, RowIndex, RowSnapshot,
-    SharedRow, Usage, prefetch_line,
+    SharedRow, Usage, prefetch_line, prefetch_value,
 };
 pub use ssd::{
     AccessKind, COLD_HEAT, DEAD_HEAT, DiskCache, DiskCacheConfig, DiskStatistics, DiskUsage,

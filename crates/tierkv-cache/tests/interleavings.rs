@@ -5,6 +5,8 @@
 
 #![allow(dead_code, reason = "these tests use only a part of the included modules")]
 
+#[path = "../src/ram/block_pool.rs"]
+mod block_pool;
 #[path = "../src/ram/buckets.rs"]
 mod buckets;
 #[path = "../src/ram/row_index.rs"]

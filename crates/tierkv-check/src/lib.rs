@@ -2,6 +2,8 @@
 //!
 //! The crate shares no code with the server. It uses only the command line, the wire protocol and the S3 stand-in.
 
+#![forbid(unsafe_code)]
+
 mod deployment;
 mod erasure;
 mod misreads;

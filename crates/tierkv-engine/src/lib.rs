@@ -6,11 +6,12 @@
 //!
 //! Lock order: publication, then the write state, then the row state, then the collector.
 
+#![forbid(unsafe_code)]
+
 mod backoff;
 mod backpressure;
 mod clock;
 mod commit;
-mod commit_port;
 mod config;
 mod download_window;
 mod engine;
@@ -26,6 +27,7 @@ mod maintenance;
 mod manifest;
 mod namespace;
 mod publication;
+mod published;
 mod read;
 mod recovery;
 mod rows;
@@ -35,6 +37,7 @@ mod shared_reads;
 mod snapshot;
 mod statistics;
 mod stream;
+mod swap_requests;
 mod takeover;
 mod write;
 

@@ -1,19 +1,17 @@
 //! The state of one ownership epoch, and the operations that ownership needs.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use crossbeam_utils::CachePadded;
-use parking_lot::{Mutex, Once};
+use parking_lot::Once;
 use tierkv_cache::RowIndex;
-use tierkv_format::id::get_manifest_key;
 use tierkv_format::{Feature, FeatureSet, Manifest, NamedProcess, NamespaceId};
 use tierkv_runtime::Placement;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_store::Priority;
 use tierkv_tree::Tree;
-use tokio::sync::{Notify, oneshot, watch};
+use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -25,56 +23,32 @@ use crate::expiry::ExpiryIndex;
 use crate::ledger::Ledger;
 use crate::maintenance::Collector;
 use crate::manifest::Head;
+use crate::published::{Published, PublishedState};
 use crate::rows::RowState;
-use crate::write::{Progress, Writer};
-
-/// The last swap whose changes are visible.
-pub(crate) struct Published {
-    /// Without embedded copies, which are user data.
-    pub manifest: Arc<Manifest>,
-    etag: String,
-    /// The value of `barrier_count` before that swap was prepared.
-    pub barrier_count: u64,
-}
-
-impl Published {
-    pub fn new(head: &Head, barrier_count: u64) -> Self {
-        let mut manifest = Manifest::clone(&head.manifest);
-        manifest.logs.iter_mut().for_each(|log| log.embedded_copy = None);
-        Self { manifest: Arc::new(manifest), etag: head.etag.clone(), barrier_count }
-    }
-}
+use crate::swap_requests::SwapRequests;
+use crate::write::{Progress, WriteContext, Writer};
 
 /// A namespace that this process activated. Its tasks run until it is fenced.
+#[repr(C, align(64))]
 pub struct Namespace {
-    pub(crate) engine: Arc<Engine>,
-    pub(crate) id: NamespaceId,
-    pub(crate) epoch: u64,
-    pub(crate) rows: Arc<RowState>,
-    /// The index of `rows`, which reads reach without another pointer.
+    // Requests use the fields through `id`, which share a cache line.
+    /// The index of `rows`.
     pub(crate) index: Arc<RowIndex>,
-    is_serving: AtomicBool,
-    pub(crate) clock: NamespaceClock,
-    published_clock_ms: AtomicU64,
-    /// The time of the last [`Self::request_clock_publication`] that took effect.
-    clock_request_ms: AtomicU64,
-    pub(crate) expiry_index: Arc<ExpiryIndex>,
-    published_sequence: AtomicU64,
-    /// The features that both manifest objects require.
-    feature_bits: AtomicU64,
-    pub(crate) writer: CachePadded<Mutex<Writer>>,
-    pub(crate) ledger: Arc<Ledger>,
+    pub(crate) clock: Arc<NamespaceClock>,
+    pub(crate) writer: Arc<Writer>,
     pub(crate) progress: Arc<Progress>,
+    pub(crate) published: Arc<PublishedState>,
+    pub(crate) engine: Arc<Engine>,
+    pub(crate) epoch: u64,
+    is_serving: AtomicBool,
+    pub(crate) id: NamespaceId,
+    pub(crate) rows: Arc<RowState>,
+    pub(crate) expiry_index: Arc<ExpiryIndex>,
+    pub(crate) ledger: Arc<Ledger>,
     pub(crate) collector: Collector,
-    pub(crate) published: watch::Sender<Published>,
-    /// Each requester waits for its change, which bounds the length.
-    pub(crate) changes: Mutex<Vec<ChangeRequest>>,
-    /// Incremented to request a swap.
-    pub(crate) barrier_count: AtomicU64,
+    pub(crate) swap_requests: SwapRequests,
     pub(crate) commit_state: CommitState,
-    /// No swap starts before this time.
-    commit_pause_end: Mutex<Instant>,
-    pub(crate) commit_wakeup: Notify,
+    pub(crate) commit_wakeup: Arc<Notify>,
     fenced: CancellationToken,
     fence_once: Once,
 }
@@ -89,29 +63,36 @@ impl Namespace {
         let manifest = head.manifest.clone();
         let clock = NamespaceClock::new(engine.time_source.clone(), manifest.clock_ms);
         let ledger = Ledger::new(engine.clone(), &manifest, clock.get_deletion_time_ms());
+        let context = WriteContext {
+            engine: engine.clone(),
+            epoch: manifest.epoch,
+            rows: rows.clone(),
+            clock: Arc::new(clock),
+            expiry_index: ExpiryIndex::new(engine.get_cluster_record().namespace_count),
+            ledger,
+            progress: Arc::new(Progress::new(manifest.last_batch)),
+            published: Arc::new(PublishedState::new(&head)),
+            commit_wakeup: Arc::default(),
+        };
+        let WriteContext {
+            clock, expiry_index, ledger, progress, published, commit_wakeup, ..
+        } = context.clone();
         Self {
             id: manifest.namespace as NamespaceId,
             epoch: manifest.epoch,
             index: rows.get_index().clone(),
-            rows: rows.clone(),
+            rows,
             is_serving: true.into(),
             clock,
-            clock_request_ms: 0.into(),
-            expiry_index: ExpiryIndex::new(engine.get_cluster_record().namespace_count),
-            published_clock_ms: manifest.clock_ms.into(),
-            published_sequence: manifest.get_commit_sequence().into(),
-            feature_bits: head.get_common_features().to_bits().into(),
-            collector: Collector::new(tree),
-            writer: Mutex::new(Writer::new(&engine, rows, manifest.last_batch + 1, ledger.clone()))
-                .into(),
+            expiry_index,
+            writer: Arc::new(Writer::new(context)),
             ledger,
-            progress: Arc::new(Progress::new(manifest.last_batch)),
-            published: watch::Sender::new(Published::new(&head, 0)),
-            changes: Mutex::default(),
-            barrier_count: 0.into(),
+            progress,
+            collector: Collector::new(tree),
+            published,
+            swap_requests: SwapRequests::new(),
             commit_state: CommitState::default(),
-            commit_pause_end: Mutex::new(Instant::now()),
-            commit_wakeup: Notify::new(),
+            commit_wakeup,
             fenced: CancellationToken::new(),
             fence_once: Once::new(),
             engine,
@@ -160,11 +141,7 @@ impl Namespace {
 
     /// Requests a swap, at most once a second. A swap that is due anyway satisfies the request.
     pub(crate) fn request_clock_publication(&self, now_ms: u64) {
-        const MIN_INTERVAL_MS: u64 = 1000;
-        let update = |last_ms| (now_ms >= last_ms + MIN_INTERVAL_MS).then_some(now_ms);
-        if self.clock_request_ms.fetch_update(Ordering::Relaxed, Ordering::Relaxed, update).is_ok()
-        {
-            self.barrier_count.fetch_add(1, Ordering::SeqCst);
+        if self.swap_requests.add_clock_barrier(now_ms).is_some() {
             self.commit_wakeup.notify_one();
         }
     }
@@ -175,20 +152,20 @@ impl Namespace {
         let settings = self.engine.get_settings();
         let watch_limit_ms = published_clock_ms.saturating_sub(settings.get_max_watch_ms());
         let watch_ms = self.expiry_index.get_oldest_watch_ms().map(|ms| ms.max(watch_limit_ms));
-        let queued_ms = self.writer.lock().queue.get_oldest_evaluation_ms();
+        let queued_ms = self.writer.get_oldest_evaluation_ms();
         let cutoff_ms = published_clock_ms.saturating_sub(settings.get_expiry_lag_ms());
         watch_ms.into_iter().chain(queued_ms).fold(cutoff_ms, u64::min)
     }
 
     #[inline]
     pub fn get_published_clock_ms(&self) -> u64 {
-        self.published_clock_ms.load(Ordering::SeqCst)
+        self.published.get_clock_ms()
     }
 
     /// Returns the last published [`Manifest::get_commit_sequence`], which counts stream batches too.
     #[inline]
     pub fn get_published_sequence(&self) -> u64 {
-        self.published_sequence.load(Ordering::SeqCst)
+        self.published.get_sequence()
     }
 
     #[inline]
@@ -197,37 +174,33 @@ impl Namespace {
     }
 
     pub(crate) fn get_published(&self) -> Arc<Manifest> {
-        self.published.borrow().manifest.clone()
+        self.published.get_manifest()
     }
 
     /// Announces a swap. The sequence number is announced first, by [`Self::set_published_head`].
     pub(crate) fn set_published(&self, published: Published) {
         self.record_commit(self.progress.get_visible_batch(), published.manifest.clock_ms);
-        self.published.send_replace(published);
+        self.published.set_swap(published);
     }
 
     /// Records that the batches through `visible_batch` are visible, and that `clock_ms` is published.
     pub(crate) fn record_commit(&self, visible_batch: u64, clock_ms: u64) {
-        self.published_clock_ms.fetch_max(clock_ms, Ordering::SeqCst);
+        self.published.advance_clock(clock_ms);
         // Until a later commit gives them a time, deletions apply to every source.
         if let Some(now_ms) = self.clock.get_deletion_time_ms() {
             self.ledger.record_visible_batches(visible_batch, now_ms);
         }
-        self.writer.lock().record_commit(self.get_time_ms());
-    }
-
-    pub(crate) fn advance_published_sequence(&self) {
-        self.published_sequence.fetch_add(1, Ordering::SeqCst);
+        self.writer.record_commit(self.get_time_ms());
     }
 
     pub(crate) fn set_published_head(&self, head: &Head) {
-        self.advance_published_sequence();
-        self.feature_bits.fetch_or(head.get_common_features().to_bits(), Ordering::SeqCst);
+        self.published.advance_sequence();
+        self.published.add_features(head.get_common_features());
     }
 
     #[inline]
     pub fn get_features(&self) -> FeatureSet {
-        FeatureSet::from_bits(self.feature_bits.load(Ordering::SeqCst))
+        self.published.get_features()
     }
 
     /// Returns whether both manifest objects require `feature`, so that stored data may use it.
@@ -261,13 +234,9 @@ impl Namespace {
     }
 
     fn discard_epoch(&self) {
-        let mut writer = self.writer.lock();
-        self.rows.close();
-        self.progress.set_fenced(writer.queue.get_first_unsent_batch());
-        let batches = writer.discard_requests();
-        drop(writer);
+        let batches = self.writer.discard_requests();
         self.fenced.cancel();
-        self.changes.lock().clear();
+        self.swap_requests.close();
         let mut namespaces = self.engine.namespaces.lock();
         if namespaces
             .get(&self.id)
@@ -282,12 +251,8 @@ impl Namespace {
 
     /// Starts no swap for `duration`. An owner that swaps continuously wins every race with a claim (T1).
     pub fn pause_commits(&self, duration: Duration) {
-        *self.commit_pause_end.lock() = Instant::now() + duration;
+        self.swap_requests.set_pause_end(Instant::now() + duration);
         self.engine.streams.set_pause_end(Instant::now() + duration);
-    }
-
-    pub(crate) fn get_commit_pause_end(&self) -> Instant {
-        *self.commit_pause_end.lock()
     }
 
     pub(crate) fn is_fenced(&self) -> bool {
@@ -310,7 +275,7 @@ impl Namespace {
 
     /// Waits for a swap that starts after this call. It carries the current clock.
     pub(crate) async fn publish_barrier(&self) -> Result<(), EngineError> {
-        let barrier_count = self.barrier_count.fetch_add(1, Ordering::SeqCst) + 1;
+        let barrier_count = self.swap_requests.add_barrier();
         self.commit_wakeup.notify_one();
         self.wait_until_published(|published| published.barrier_count >= barrier_count).await
     }
@@ -318,13 +283,7 @@ impl Namespace {
     /// Adds `change` to the next swap, and waits until it is published and visible.
     pub(crate) async fn publish_change(&self, change: Change) -> Result<(), EngineError> {
         let (sender, receiver) = oneshot::channel();
-        {
-            // `fence` clears the list, whose upload scopes refer to this namespace.
-            let mut changes = self.changes.lock();
-            if !self.fenced.is_cancelled() {
-                changes.push(ChangeRequest { change, sender });
-            }
-        }
+        self.swap_requests.add_change(ChangeRequest { change, sender });
         self.commit_wakeup.notify_one();
         self.fenced
             .run_until_cancelled(receiver)
@@ -335,7 +294,7 @@ impl Namespace {
 
     /// Waits until every write that has been evaluated is visible, and returns the last batch.
     pub(crate) async fn wait_for_queued_writes(&self) -> Result<u64, EngineError> {
-        let last_batch = self.writer.lock().queue.get_last_batch();
+        let last_batch = self.writer.get_last_batch();
         self.progress.wait_for_batch(last_batch).await.map_err(|_| EngineError::Fenced)?;
         Ok(last_batch)
     }
@@ -350,10 +309,7 @@ impl Namespace {
     pub async fn confirm_by_store(&self, required_clock_ms: u64) -> Result<(), EngineError> {
         let confirm = async {
             if required_clock_ms <= self.get_published_clock_ms() {
-                let (key, expected_etag) = {
-                    let published = self.published.borrow();
-                    (get_manifest_key(self.id, published.manifest.sequence), published.etag.clone())
-                };
+                let (key, expected_etag) = self.published.get_object();
                 // A successor's activation overwrites this object.
                 let etag = self.engine.store.get_etag(&key, Priority::Commit).await?;
                 if etag == expected_etag || is_bug_planted("lookup_accepts_any_manifest") {
@@ -380,8 +336,8 @@ impl Namespace {
             }
         }
         let _guard = FenceOnDrop(self);
-        self.writer.lock().is_accepting = false;
-        while self.writer.lock().has_loading_requests() {
+        self.writer.stop_accepting();
+        while self.writer.has_loading_requests() {
             tokio::time::sleep(Duration::from_millis(5)).await;
         }
         self.commit_wakeup.notify_one();

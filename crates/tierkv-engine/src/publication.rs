@@ -10,12 +10,7 @@ use crate::namespace::Namespace;
 impl Namespace {
     /// Makes the oldest sent batch visible, and releases its replies (W4).
     pub(crate) fn publish_batch(&self, number: u64) {
-        // Fencing empties the queue.
-        let Some(batch) = self.writer.lock().queue.get_oldest_sent_batch() else { return };
-        assert_eq!(batch.number, number, "batches must be published in order");
-        self.rows.publish_batch(number, batch.list_positions(), batch.get_replay_bytes());
-        drop(self.writer.lock().queue.remove_visible_batch());
-        self.progress.set_visible(number);
+        self.writer.publish_batch(number);
     }
 
     /// Makes a published tree visible. If `is_flushed`, it holds the rows of the running flush.

@@ -114,14 +114,13 @@ impl Namespace {
             self.expiry_index.may_have_extension(key.position, time.now_ms, visible_batch)
         };
         let (view, queued) = if keys.iter().any(may_have_extension) {
-            let writer = self.writer.lock();
-            let list_versions = |key: &Key<'_>| writer.queue.list_versions(&self.index, *key);
+            let (versions, view) = self.writer.list_queued_versions(keys)?;
             let queued = QueuedWrites {
-                versions: keys.iter().map(list_versions).collect(),
+                versions,
                 progress: self.progress.clone(),
                 deadline: Instant::now() + self.engine.config.read_timeout,
             };
-            (self.rows.create_view(keys, |_| Ok(None))?, Some(Box::new(queued)))
+            (view, Some(Box::new(queued)))
         } else {
             let prune = |record: RecordRef<'_>| self.prune_record(record, published_clock_ms);
             (self.rows.create_view(keys, prune)?, None)

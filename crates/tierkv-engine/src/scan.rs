@@ -35,7 +35,7 @@ impl Namespace {
         byte_limit: usize,
     ) -> Result<ScanResult, ReadError> {
         let TimeBounds { now_ms, latest_ms } = self.get_time();
-        let oldest_queued_ms = self.writer.lock().queue.get_oldest_evaluation_ms();
+        let oldest_queued_ms = self.writer.get_oldest_evaluation_ms();
         let page = self.rows.read_dirty_page(cursor, byte_limit)?;
         let deadline = Instant::now() + self.engine.config.read_timeout;
         let (records, next) = read_page(page, cursor, byte_limit, deadline).await?;

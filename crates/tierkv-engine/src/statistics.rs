@@ -141,8 +141,8 @@ impl Namespace {
         let (suspected_object_count, blocked_run_count) = self.get_tree().map_or((0, 0), |tree| {
             (tree.list_damaged_objects().len() as u64, tree.list_blocked_runs().len() as u64)
         });
-        let unsent_bytes = self.writer.lock().queue.get_unsent_bytes() as u64;
-        let oldest_queued_ms = self.writer.lock().queue.get_oldest_evaluation_ms();
+        let unsent_bytes = self.writer.get_unsent_bytes() as u64;
+        let oldest_queued_ms = self.writer.get_oldest_evaluation_ms();
         NamespaceStatistics {
             namespace: self.id,
             epoch: self.epoch,

@@ -1,5 +1,7 @@
 //! The stored encodings of tierkv. This crate performs no I/O; `docs/formats/` describes each format.
 
+#![forbid(unsafe_code)]
+
 pub mod checksum;
 pub mod cluster_record;
 pub mod edit;

@@ -16,6 +16,8 @@
 //! assert_eq!(check_history(&history, &Options::default())[0].kind, ViolationKind::Resurrection);
 //! ```
 
+#![forbid(unsafe_code)]
+
 mod call;
 mod event;
 mod search;

@@ -1,5 +1,7 @@
 //! The S3 backend of the store layer: signed HTTP/1.1 requests on pooled connections, with no retries.
 
+#![forbid(unsafe_code)]
+
 mod backend;
 mod bucket;
 mod client;

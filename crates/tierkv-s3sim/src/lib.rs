@@ -2,6 +2,8 @@
 //!
 //! It shares no code with the crates that it tests. `docs/s3sim.md` is the manual.
 
+#![forbid(unsafe_code)]
+
 mod admin;
 mod bucket;
 mod checksum;

@@ -4,6 +4,8 @@
 //! deadlines, retries, hedging, merged fetches, a circuit breaker, rate limits and priorities.
 //! [`MemoryBackend`] is a seeded, fault-injecting backend for tests and simulation.
 
+#![forbid(unsafe_code)]
+
 mod access;
 mod backend;
 mod clock;

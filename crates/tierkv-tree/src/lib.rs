@@ -10,6 +10,8 @@
 //! - A merge records damage only of a segment that has failed every check for hours, and only if it
 //!   can be withdrawn. Any other unreadable input stops the merge.
 
+#![forbid(unsafe_code)]
+
 mod cache_fill;
 mod compaction;
 mod context;

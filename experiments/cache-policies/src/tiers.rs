@@ -20,19 +20,19 @@ pub fn create_records(row_count: usize, value_bytes: usize) -> Vec<Record> {
 
 pub fn measure_row_cache(trace: &Trace, records: &[Record], capacity_bytes: usize) -> f64 {
     let cache = RowCache::new(&Env::for_test(1), capacity_bytes);
-    let generation = cache.create_generation();
+    let row_index = cache.create_index(tierkv_format::SlotMap::new(1), 0, 0, false);
     trace.measure_miss_ratio(|_, row| {
-        let is_hit = is_in_ram(&cache, generation, &records[row]);
+        let is_hit = is_in_ram(&cache, &row_index, &records[row]);
         if !is_hit {
-            cache.insert(generation, records[row].view());
+            cache.fill(&row_index, Default::default(), records[row].view());
         }
         is_hit
     })
 }
 
-fn is_in_ram(cache: &RowCache, generation: u32, record: &Record) -> bool {
+fn is_in_ram(cache: &RowCache, index: &tierkv_cache::RowIndex, record: &Record) -> bool {
     let guard = cache.pin();
-    let cached = cache.get(&guard, generation, record.get_key());
+    let cached = index.read(&guard).get(record.get_key()).into_row().map(|row| row.get_record());
     cached.inspect(|cached| assert_eq!(*cached, record.view())).is_some()
 }
 
@@ -52,7 +52,7 @@ pub async fn measure_disk_cache(
 ) -> DiskResult {
     let env = Env::for_test(1);
     let row_cache = RowCache::new(&env, ram_bytes);
-    let generation = row_cache.create_generation();
+    let row_index = row_cache.create_index(tierkv_format::SlotMap::new(1), 0, 0, false);
     let directory = CacheDirectory::open(&env, MemoryDisk::new(1)).await.expect("the disk is new");
     let mut config = DiskCacheConfig::new(capacity_bytes as u64, 1);
     config.row_cache = is_ram_heat_used.then(|| row_cache.clone());
@@ -69,11 +69,11 @@ pub async fn measure_disk_cache(
             ram_hit_counts.fill(0);
         }
         let record = &records[*row as usize];
-        if is_in_ram(&row_cache, generation, record) {
+        if is_in_ram(&row_cache, &row_index, record) {
             ram_hit_counts[*row as usize] += 1;
             continue;
         }
-        row_cache.insert(generation, record.view());
+        row_cache.fill(&row_index, Default::default(), record.view());
         match cache.get_row(0, get_segment(record), record.get_key()).await {
             RowLookup::Hit(cached) => assert_eq!(cached, *record),
             answer @ (RowLookup::Absent | RowLookup::Overloaded) => panic!("row {row}: {answer:?}"),

@@ -16,7 +16,7 @@ const LOW_TAG_BITS: u64 = 0x0001_0101_0101_0101;
 const MAX_OVERFLOW_COUNT: u64 = 0xff;
 
 /// The contents of an occupied slot. From bit 0: a 2-bit access frequency, the probation flag, an
-/// 8-byte aligned address up to bit 47, 8 unused bits, and the entry's cache line count.
+/// 8-byte aligned address up to bit 47, a flag of the table's user, 7 unused bits, and the entry's cache line count.
 #[derive(Clone, Copy)]
 pub(super) struct Slot(u64);
 
@@ -48,6 +48,14 @@ impl Slot {
 
     pub fn is_on_probation(self) -> bool {
         self.0 & Self::PROBATION_FLAG != 0
+    }
+
+    pub fn get_flag(self) -> bool {
+        self.0 >> 48 & 1 == 1
+    }
+
+    pub fn with_flag(self, flag: bool) -> Self {
+        Self(self.0 & !(1 << 48) | u64::from(flag) << 48)
     }
 
     pub fn with_state(self, frequency: u8, is_on_probation: bool) -> Self {
@@ -94,6 +102,15 @@ pub fn prefetch_line(address: usize) {
     unsafe {
         std::arch::asm!("prfm pldl1keep, [{}]", in(reg) address, options(nostack, readonly));
     }
+}
+
+/// Starts loading all of `value`, so that its cache misses overlap.
+#[inline]
+pub fn prefetch_value<T>(value: &T) {
+    let start = std::ptr::from_ref(value).addr();
+    let line_count = (size_of::<T>() + CACHE_LINE_BYTES.saturating_sub(align_of::<T>()))
+        .div_ceil(CACHE_LINE_BYTES);
+    (0..line_count).for_each(|index| prefetch_line(start + index * CACHE_LINE_BYTES));
 }
 
 /// A view of a bucket array whose length is a power of two.

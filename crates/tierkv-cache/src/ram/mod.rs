@@ -1,5 +1,6 @@
 //! The RAM tier: the indexes of row versions and the metadata cache, both with lock-free readers.
 
+mod block_pool;
 mod bloom;
 mod buckets;
 mod filter_budget;
@@ -20,7 +21,7 @@ mod version;
 mod version_table;
 
 pub use bloom::BloomProbe;
-pub use buckets::prefetch_line;
+pub use buckets::{prefetch_line, prefetch_value};
 pub use filter_budget::PositionCounts;
 pub use filter_pool::{FilterDemand, FilterSlot};
 pub use metadata_cache::{MetadataCache, MetadataKey};

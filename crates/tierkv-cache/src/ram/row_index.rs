@@ -55,8 +55,8 @@ pub(super) struct IndexStatistics {
     pub eviction_count: u64,
 }
 
-#[derive(Default)]
 struct State {
+    cache_usage: Arc<CacheUsage>,
     usage: IndexUsage,
     /// The batch of the last FLUSHALL, published or not.
     queued_clear_batch: u64,
@@ -77,13 +77,16 @@ impl State {
     }
 }
 
-pub struct RowIndex {
-    table: VersionTable<State>,
+/// Written under the table's lock.
+struct Header {
     flushed_batch: AtomicU64,
     /// The batch of the last published FLUSHALL.
     cleared_batch: AtomicU64,
     is_complete: AtomicBool,
-    cache_usage: Arc<CacheUsage>,
+}
+
+pub struct RowIndex {
+    table: VersionTable<Header, State>,
 }
 
 #[inline]
@@ -101,18 +104,27 @@ impl RowIndex {
         flushed_batch: u64,
         is_complete: bool,
     ) -> Self {
-        let state = State { usage: IndexUsage::new(flushed_batch), ..State::default() };
-        Self {
-            table: VersionTable::new(reclaimer, flushed_batch, state),
+        let state = State {
+            usage: IndexUsage::new(flushed_batch),
+            cache_usage,
+            queued_clear_batch: 0,
+            hands: Default::default(),
+            ghosts: Vec::new(),
+            is_closed: false,
+            has_notified_cache: false,
+            insert_count: 0,
+            eviction_count: 0,
+        };
+        let header = Header {
             flushed_batch: flushed_batch.into(),
             cleared_batch: 0.into(),
             is_complete: is_complete.into(),
-            cache_usage,
-        }
+        };
+        Self { table: VersionTable::new(reclaimer, flushed_batch, header, state) }
     }
 
     pub(super) fn belongs_to(&self, cache_usage: &Arc<CacheUsage>) -> bool {
-        Arc::ptr_eq(&self.cache_usage, cache_usage)
+        self.table.update(|_, state| Arc::ptr_eq(&state.cache_usage, cache_usage))
     }
 
     /// Returns the published state as of this call. It takes no lock and writes no shared memory.
@@ -120,7 +132,12 @@ impl RowIndex {
     pub fn read<'a>(&'a self, guard: &'a Guard<'a>) -> RowSnapshot<'a> {
         // A FLUSHALL is stored before its batch is published, so it is loaded afterwards.
         let versions = self.table.read(guard);
-        RowSnapshot { index: self, guard, versions, cleared_batch: self.cleared_batch.load(SeqCst) }
+        RowSnapshot {
+            index: self,
+            guard,
+            versions,
+            cleared_batch: self.table.header.cleared_batch.load(SeqCst),
+        }
     }
 
     /// Starts loading the bucket of `position`.
@@ -135,6 +152,12 @@ impl RowIndex {
         self.table.read(guard).prefetch_row(position);
     }
 
+    /// Starts loading what [`Self::update`] uses.
+    #[inline]
+    pub fn prefetch_locked_state(&self) {
+        self.table.prefetch_locked_state();
+    }
+
     /// Runs `update`, which must take only microseconds, under the index's lock.
     #[inline]
     pub fn update<T>(&self, update: impl FnOnce(&mut LockedIndex<'_, '_>) -> T) -> T {
@@ -142,7 +165,7 @@ impl RowIndex {
             let result = update(&mut LockedIndex { index: self, table, state });
             if !state.has_notified_cache && table.get_retired_bytes() > 0 {
                 state.has_notified_cache = true;
-                self.cache_usage.rows_retired.notify_one();
+                state.cache_usage.rows_retired.notify_one();
             }
             result
         })
@@ -170,7 +193,7 @@ impl RowIndex {
 
 impl Drop for RowIndex {
     fn drop(&mut self) {
-        self.table.update(|_, state| state.usage.withdraw(&self.cache_usage));
+        self.table.update(|_, state| state.usage.withdraw(&state.cache_usage));
     }
 }
 
@@ -200,15 +223,15 @@ impl<'a> RowSnapshot<'a> {
     /// Call it after a miss, because an eviction clears the flag before it removes its row.
     #[inline]
     fn is_complete(&self) -> bool {
-        self.index.is_complete.load(SeqCst)
-            && self.validate_runs(self.index.flushed_batch.load(SeqCst)).is_some()
+        self.index.table.header.is_complete.load(SeqCst)
+            && self.validate_runs(self.index.table.header.flushed_batch.load(SeqCst)).is_some()
     }
 
     /// Checks that the runs through `flushed_batch`, which the caller obtained after its lookups,
     /// hold the missing keys as of this snapshot. If not, the caller starts again.
     #[inline]
     pub fn validate_runs(&self, flushed_batch: u64) -> Option<FillVersion> {
-        let cleared_batch = self.index.cleared_batch.load(SeqCst);
+        let cleared_batch = self.index.table.header.cleared_batch.load(SeqCst);
         (flushed_batch <= self.versions.get_batch() && cleared_batch == self.cleared_batch)
             .then_some(FillVersion { flushed_batch, cleared_batch })
     }
@@ -241,6 +264,7 @@ impl LockedIndex<'_, '_> {
     /// Returns the newest version of `key`, and the unpublished batch that wrote or deleted it.
     #[inline]
     pub fn get_newest(&self, key: Key<'_>) -> (Lookup<Row<'_>>, Option<u64>) {
+        self.prefetch_write_lists();
         let published_batch = self.get_published_batch();
         let is_data = !is_request(key.position);
         let clear_batch = if is_data { self.state.queued_clear_batch } else { 0 };
@@ -248,10 +272,18 @@ impl LockedIndex<'_, '_> {
             Some(row) if row.get_batch() >= clear_batch => (Lookup::Found(row), row.get_batch()),
             Some(_) => (Lookup::Absent, clear_batch),
             None if clear_batch > published_batch => (Lookup::Absent, clear_batch),
-            None if is_data && self.index.is_complete.load(SeqCst) => (Lookup::Absent, 0),
+            None if is_data && self.index.table.header.is_complete.load(SeqCst) => {
+                (Lookup::Absent, 0)
+            }
             None => (Lookup::Missing, 0),
         };
         (lookup, (batch > published_batch).then_some(batch))
+    }
+
+    #[inline]
+    fn prefetch_write_lists(&self) {
+        self.table.prefetch_replaced_rows();
+        self.state.usage.prefetch_newest_sum();
     }
 
     /// Returns the unpublished versions of `key`, newest first.
@@ -266,24 +298,24 @@ impl LockedIndex<'_, '_> {
             .collect()
     }
 
-    /// Returns the sum that includes `entry`, and the entry's part of it.
+    /// Returns the batch and the size of the newest version of `entry`.
     #[inline]
-    fn locate_usage(&mut self, entry: Entry) -> (&mut Usage, Usage) {
+    fn get_usage(&self, entry: Entry) -> (u64, Usage) {
         let (row, slot) = (self.table.get_newest(entry), self.table.get_slot(entry));
-        (self.state.usage.get_sum(row.get_batch()), Usage::from_row(row, slot.is_on_probation()))
+        (row.get_batch(), Usage::from_row(row, slot.is_on_probation()))
     }
 
     #[inline]
     fn add_usage(&mut self, entry: Entry) {
-        let (sum, usage) = self.locate_usage(entry);
-        sum.add(usage);
+        let (batch, usage) = self.get_usage(entry);
+        self.state.usage.update_sums(batch, |sum| sum.add(usage));
         self.report_usage(false);
     }
 
     #[inline]
     fn subtract_usage(&mut self, entry: Entry) {
-        let (sum, usage) = self.locate_usage(entry);
-        sum.subtract(usage);
+        let (batch, usage) = self.get_usage(entry);
+        self.state.usage.update_sums(batch, |sum| sum.subtract(usage));
     }
 
     #[inline]
@@ -294,13 +326,14 @@ impl LockedIndex<'_, '_> {
     #[inline]
     fn report_usage(&mut self, is_forced: bool) {
         let table_bytes = self.get_table_bytes();
-        self.state.usage.report(&self.index.cache_usage, table_bytes, is_forced);
+        self.state.usage.report(&self.state.cache_usage, table_bytes, is_forced);
     }
 
     /// Adds `row` to the unpublished `batch`, which is the newest. If that has a version of the key,
     /// `row` replaces it and takes its label.
     #[inline]
     pub fn write(&mut self, mut row: OwnedRow, batch: u64) -> Row<'_> {
+        self.prefetch_write_lists();
         let entry = match self.table.find(row.get_record().get_key()) {
             Some(entry) => {
                 let newest = self.table.get_newest(entry);
@@ -341,8 +374,8 @@ impl LockedIndex<'_, '_> {
     /// Deletes the data rows from before `batch` for readers. [`RowIndex::remove_rows`] frees them.
     pub fn publish_clear(&mut self, batch: u64) {
         assert_eq!(batch, self.get_published_batch() + 1, "a FLUSHALL starts the next batch");
-        self.index.cleared_batch.store(batch, SeqCst);
-        self.index.is_complete.store(!self.state.is_closed, SeqCst);
+        self.index.table.header.cleared_batch.store(batch, SeqCst);
+        self.index.table.header.is_complete.store(!self.state.is_closed, SeqCst);
     }
 
     /// Keeps the rows as of `batch`, which is not below the published one, for [`Self::list_dirty_rows`].
@@ -356,7 +389,8 @@ impl LockedIndex<'_, '_> {
     /// If there is none, although no FLUSHALL followed `batch`.
     #[inline]
     pub fn list_dirty_rows(&self, position: Position, batch: u64) -> SmallVec<[Row<'_>; 3]> {
-        let (cleared_batch, mut rows) = (self.index.cleared_batch.load(SeqCst), SmallVec::new());
+        let (cleared_batch, mut rows) =
+            (self.index.table.header.cleared_batch.load(SeqCst), SmallVec::new());
         self.table.find_at(position, |newest| {
             let row = match newest.get_batch() <= batch {
                 true => Some(newest),
@@ -382,7 +416,7 @@ impl LockedIndex<'_, '_> {
     /// Makes the rows through `batch` clean. Readers must already see the runs that hold them.
     pub fn set_flushed_batch(&mut self, batch: u64) {
         assert!(batch <= self.get_published_batch(), "batch {batch} is not published");
-        self.index.flushed_batch.store(batch, SeqCst);
+        self.index.table.header.flushed_batch.store(batch, SeqCst);
         self.state.usage.set_flushed_batch(batch);
         self.report_usage(true);
     }
@@ -398,14 +432,15 @@ impl LockedIndex<'_, '_> {
     }
 
     /// Removes the clean rows at `position` that would save no read: request and ledger records, and
-    /// the tombstones of a complete index.
+    /// the tombstones of unread keys in a complete index.
     pub fn remove_redundant_rows(&mut self, position: Position) {
-        let is_complete = self.index.is_complete.load(SeqCst);
+        let is_complete = self.index.table.header.is_complete.load(SeqCst);
         while let Some(entry) = self.table.find_at(position, |row| {
             let is_tombstone = row.get_record().get_kind() == RecordKind::Tombstone;
             self.state.usage.is_clean(row)
                 && (is_request(position) || (is_tombstone && is_complete))
-        }) {
+        }) && (is_request(position) || self.table.get_slot(entry).get_frequency() == 0)
+        {
             self.remove(entry);
         }
     }
@@ -429,8 +464,8 @@ impl LockedIndex<'_, '_> {
 
     /// Adds a row that was loaded from the runs of `version`. Returns false if it may be stale.
     pub(super) fn fill(&mut self, row: OwnedRow, version: FillVersion) -> bool {
-        let flushed_batch = self.index.flushed_batch.load(SeqCst);
-        let cleared_batch = self.index.cleared_batch.load(SeqCst);
+        let flushed_batch = self.index.table.header.flushed_batch.load(SeqCst);
+        let cleared_batch = self.index.table.header.cleared_batch.load(SeqCst);
         // A later write is still dirty, and so in the table, unless it was flushed or cleared.
         let is_current = version == FillVersion { flushed_batch, cleared_batch };
         let is_unchecked = is_bug_planted("stale_cache_fill");
@@ -449,6 +484,7 @@ impl LockedIndex<'_, '_> {
             *ghost == fingerprint && std::mem::take(ghost) != 0
         });
         let entry = self.table.insert(row, flushed_batch, !is_ghost);
+        self.table.replace_flag(entry, !is_ghost);
         self.state.insert_count += 1;
         self.add_usage(entry);
         true
@@ -456,12 +492,12 @@ impl LockedIndex<'_, '_> {
 
     fn remove(&mut self, entry: Entry) {
         let row = self.table.get_newest(entry);
-        if self.index.is_complete.load(SeqCst)
+        if self.index.table.header.is_complete.load(SeqCst)
             && holds_data(row.get_record())
-            && !is_cleared(row, self.index.cleared_batch.load(SeqCst))
+            && !is_cleared(row, self.index.table.header.cleared_batch.load(SeqCst))
             && !is_bug_planted("complete_after_eviction")
         {
-            self.index.is_complete.store(false, SeqCst);
+            self.index.table.header.is_complete.store(false, SeqCst);
         }
         self.subtract_usage(entry);
         self.table.remove(entry);
@@ -478,7 +514,7 @@ impl LockedIndex<'_, '_> {
         cursor: &mut Cursor,
         is_removed: impl Fn(Row<'_>) -> bool,
     ) -> Option<()> {
-        let (start, cleared_batch) = (*cursor, self.index.cleared_batch.load(SeqCst));
+        let (start, cleared_batch) = (*cursor, self.index.table.header.cleared_batch.load(SeqCst));
         let entries = self.table.advance_cursor(cursor, usize::MAX)?;
         self.prefetch_headers(&entries);
         for entry in entries {
@@ -500,6 +536,7 @@ impl LockedIndex<'_, '_> {
     ///
     /// A new row starts on probation. It is promoted if it is read before the hand reaches it, or if it
     /// returns soon after an eviction. So a scan or a backfill displaces only rows on probation.
+    /// A row that a read loaded is flagged, and the hand skips it once, so it stays for a full turn.
     pub(super) fn evict_rows(&mut self, is_on_probation: bool, max_bytes: usize) -> bool {
         let hand = &mut self.state.hands[usize::from(is_on_probation)];
         let start = *hand;
@@ -509,6 +546,7 @@ impl LockedIndex<'_, '_> {
             return false;
         };
         entries.retain(|entry| self.table.get_slot(*entry).is_on_probation() == is_on_probation);
+        entries.retain(|entry| !self.table.replace_flag(*entry, false));
         self.prefetch_headers(&entries);
         let target_bytes = self.state.usage.get_clean_bytes().saturating_sub(max_bytes);
         for entry in entries {
@@ -552,7 +590,7 @@ impl LockedIndex<'_, '_> {
     pub(super) fn close(&mut self) {
         self.state.is_closed = true;
         self.state.ghosts = Vec::new();
-        self.index.is_complete.store(false, SeqCst);
+        self.index.table.header.is_complete.store(false, SeqCst);
     }
 
     /// Releases the versions that unpublished batches replaced. The index must be closed and empty.

@@ -278,3 +278,17 @@ async fn concurrent_readers_never_see_a_replaced_torn_or_partial_batch() {
     });
     assert!(cache.get_statistics().hits_total > 10_000);
 }
+
+#[tokio::test]
+async fn rows_that_were_read_once_outlast_rows_that_were_only_written() {
+    let (cache, [index]) = create_cache(1 << 20);
+    (10_000..14_000).for_each(|key| write_record(&index, &create_record(key, &[0; 200]), 1));
+    index.update(|index| {
+        index.publish(1);
+        index.set_flushed_batch(1);
+    });
+    cache.evict_excess_rows().await;
+    let version = index.read(&cache.pin()).validate_runs(1).unwrap();
+    (0..1000).for_each(|key| _ = cache.fill(&index, version, create_record(key, &[0; 200]).view()));
+    assert!((0..1000).all(|key| read_through(&cache, &index, key)));
+}

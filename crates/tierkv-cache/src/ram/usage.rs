@@ -11,6 +11,7 @@ use crossbeam_utils::CachePadded;
 use tierkv_format::key::is_request;
 use tokio::sync::Notify;
 
+use super::buckets::prefetch_value;
 use super::version::Row;
 
 /// An index reports a change once it exceeds this fraction of the capacity.
@@ -78,6 +79,7 @@ impl CacheUsage {
 /// The rows of one index. The dirty ones are summed by batch, so a flush visits no row.
 #[derive(Default)]
 pub(super) struct IndexUsage {
+    total: Usage,
     clean: Usage,
     flushed_batch: u64,
     /// One for each batch from `first_dirty_batch` on.
@@ -97,9 +99,20 @@ impl IndexUsage {
         row.get_batch() <= self.flushed_batch
     }
 
-    /// Returns the sum that includes the rows of `batch`.
     #[inline]
-    pub fn get_sum(&mut self, batch: u64) -> &mut Usage {
+    pub fn prefetch_newest_sum(&self) {
+        self.dirty.back().into_iter().for_each(prefetch_value);
+    }
+
+    /// Calls `update` for the sums that include the rows of `batch`.
+    #[inline]
+    pub fn update_sums(&mut self, batch: u64, update: impl Fn(&mut Usage)) {
+        update(&mut self.total);
+        update(self.get_sum(batch));
+    }
+
+    #[inline]
+    fn get_sum(&mut self, batch: u64) -> &mut Usage {
         if batch <= self.flushed_batch {
             return &mut self.clean;
         } else if self.dirty.is_empty() {
@@ -117,10 +130,10 @@ impl IndexUsage {
     }
 
     pub fn sum_dirty_rows(&self, last_batch: u64) -> Usage {
-        let mut sum = Usage::default();
-        (self.first_dirty_batch..=last_batch)
-            .zip(&self.dirty)
-            .for_each(|(_, usage)| sum.add(*usage));
+        let mut sum = self.total;
+        sum.subtract(self.clean);
+        let included_count = (last_batch + 1).saturating_sub(self.first_dirty_batch) as usize;
+        self.dirty.iter().skip(included_count).for_each(|usage| sum.subtract(*usage));
         sum
     }
 

@@ -3,7 +3,6 @@
 //! [`OwnedRow`] is the only pointer to its version, [`SharedRow`] holds one reference, and [`Row`] is
 //! borrowed.
 
-use std::alloc::{self, Layout};
 use std::marker::PhantomData;
 use std::mem::ManuallyDrop;
 use std::ptr::{self, NonNull};
@@ -13,13 +12,12 @@ use bytes::Bytes;
 use tierkv_format::record::{RecordHeader, RecordPatch};
 use tierkv_format::{Expiry, Key, Record, RecordKind, RecordRef};
 
+use super::block_pool::{allocate_block, free_block, round_to_class};
 use super::buckets::prefetch_line;
 use super::sync::AtomicU32;
 
 /// Copying a longer record costs more than sharing it.
 const MAX_COPIED_BYTES: usize = 256;
-/// Debug builds write this batch into a version before they free it.
-const FREED_BATCH: u64 = u64::MAX;
 
 #[repr(C, align(8))]
 struct Header {
@@ -28,6 +26,7 @@ struct Header {
     batch: u64,
     reference_count: AtomicU32,
     record_length: u32,
+    /// Debug builds set it to zero before they free the version.
     allocated_bytes: u32,
     /// The writer's label, shifted left by one bit. Bit 0 is set if `previous` holds a reference.
     label: u32,
@@ -62,7 +61,7 @@ impl Link {
             let header = self.0.as_ptr();
             // SAFETY: The caller guarantees it.
             unsafe {
-                debug_assert!((*header).batch != FREED_BATCH, "a freed version was read");
+                debug_assert!((*header).allocated_bytes != 0, "a freed version was read");
                 if (*header).batch <= batch {
                     return Some(self.borrow());
                 }
@@ -104,7 +103,7 @@ impl<'a> Row<'a> {
     fn get_header(self) -> &'a Header {
         // SAFETY: This is the invariant of the type.
         let header = unsafe { self.0.0.as_ref() };
-        debug_assert!(header.batch != FREED_BATCH, "a freed version was read");
+        debug_assert!(header.allocated_bytes != 0, "a freed version was read");
         header
     }
 
@@ -202,24 +201,11 @@ impl Drop for SharedRow {
             let Header { previous, allocated_bytes, label, .. } = pointer.read();
             let _original = previous.filter(|_| label & 1 == 1).map(Self);
             if cfg!(debug_assertions) {
-                (&raw mut (*pointer).batch).write_volatile(FREED_BATCH);
+                (&raw mut (*pointer).allocated_bytes).write_volatile(0);
             }
-            alloc::dealloc(pointer.cast(), create_layout(allocated_bytes as usize));
+            free_block(self.0.0.cast(), allocated_bytes as usize);
         }
     }
-}
-
-#[inline]
-fn create_layout(byte_count: usize) -> Layout {
-    Layout::from_size_align(byte_count, align_of::<Header>()).expect("a version is below 4 GiB")
-}
-
-/// Returns the allocator's size class for a record: four classes for each power of two.
-#[inline]
-fn get_class_bytes(record_length: usize) -> usize {
-    let length = size_of::<Header>() + record_length;
-    let mask = (length.next_power_of_two() / 8).clamp(16, 64 << 10) - 1;
-    (length + mask) & !mask
 }
 
 /// A version that is in no index yet.
@@ -230,19 +216,19 @@ impl OwnedRow {
     #[inline]
     fn allocate<const COUNT: usize>(parts: [&[u8]; COUNT], min_capacity_bytes: usize) -> Self {
         let record_length: usize = parts.iter().map(|part| part.len()).sum();
-        let layout = create_layout(get_class_bytes(record_length.max(min_capacity_bytes)));
+        let (pointer, allocated_bytes) =
+            allocate_block(size_of::<Header>() + record_length.max(min_capacity_bytes));
         let header = Header {
             previous: None,
             batch: 0,
             reference_count: AtomicU32::new(1),
             record_length: record_length as u32,
-            allocated_bytes: layout.size().try_into().expect("a version is below 4 GiB"),
+            allocated_bytes: allocated_bytes.try_into().expect("a version is below 4 GiB"),
             label: 0,
         };
-        // SAFETY: `layout` is not empty, and has room for the header and all parts.
+        // SAFETY: The block is aligned, and has room for the header and all parts.
         unsafe {
-            let pointer = NonNull::new(alloc::alloc(layout).cast::<Header>());
-            let link = Link(pointer.unwrap_or_else(|| alloc::handle_alloc_error(layout)));
+            let link = Link(pointer.cast());
             link.0.write(header);
             let mut target = link.get_record_pointer();
             for part in parts {
@@ -276,7 +262,7 @@ impl OwnedRow {
         let record = self.get_record();
         let (old_length, new_length) = (record.as_bytes().len(), patch.get_record_length(record));
         let buffer_length = old_length.max(new_length);
-        let class_bytes = get_class_bytes(buffer_length);
+        let class_bytes = round_to_class(size_of::<Header>() + buffer_length);
         let allocated_bytes = self.0.view().get_header().allocated_bytes as usize;
         if !(class_bytes..=class_bytes * 3 / 2).contains(&allocated_bytes) {
             return false;

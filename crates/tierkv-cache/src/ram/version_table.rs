@@ -22,7 +22,9 @@ use tierkv_format::key::get_table_hash;
 use tierkv_format::record::RecordPatch;
 use tierkv_format::{Key, Position};
 
-use super::buckets::{Bucket, Buckets, CACHE_LINE_BYTES, Slot, SlotIndex, prefetch_line};
+use super::buckets::{
+    Bucket, Buckets, CACHE_LINE_BYTES, Slot, SlotIndex, prefetch_line, prefetch_value,
+};
 use super::reclaim::{Guard, Reclaimer};
 use super::sync::{
     AtomicU64, AtomicUsize, MAX_SEGMENT_BUCKET_COUNT, MIN_ENTRIES_PER_DIRECTORY_ENTRY, Mutex,
@@ -115,8 +117,11 @@ struct Root {
 }
 
 /// `State` is the caller's data under the same lock.
-pub(super) struct VersionTable<State> {
+#[repr(C)]
+pub(super) struct VersionTable<Header, State> {
     root: Root,
+    /// The caller's data for readers, in the same cache line as `root`.
+    pub header: Header,
     reclaimer: Arc<Reclaimer>,
     locked: CachePadded<Mutex<(Content, State)>>,
 }
@@ -139,8 +144,13 @@ fn create_slot(row: OwnedRow, batch: u64, frequency: u8, is_on_probation: bool) 
         .with_state(frequency, is_on_probation)
 }
 
-impl<State> VersionTable<State> {
-    pub fn new(reclaimer: Arc<Reclaimer>, published_batch: u64, state: State) -> Self {
+impl<Header, State> VersionTable<Header, State> {
+    pub fn new(
+        reclaimer: Arc<Reclaimer>,
+        published_batch: u64,
+        header: Header,
+        state: State,
+    ) -> Self {
         let root = Root { packed_directory: 0.into(), published_batch: published_batch.into() };
         let mut content = Content::default();
         content.segments =
@@ -149,7 +159,7 @@ impl<State> VersionTable<State> {
         table.replace_directory(vec![0.into()], vec![0]);
         table.rebuild_segment(0, &[], 1);
         content.garbage = Garbage::default();
-        Self { root, reclaimer, locked: CachePadded::new(Mutex::new((content, state))) }
+        Self { root, header, reclaimer, locked: CachePadded::new(Mutex::new((content, state))) }
     }
 
     /// Returns the published state as of this call.
@@ -157,6 +167,11 @@ impl<State> VersionTable<State> {
     pub fn read<'a>(&'a self, guard: &'a Guard<'_>) -> TableSnapshot<'a> {
         guard.assert_owner(&self.reclaimer);
         TableSnapshot { root: &self.root, batch: self.root.published_batch.load(SeqCst) }
+    }
+
+    #[inline]
+    pub fn prefetch_locked_state(&self) {
+        prefetch_value(&*self.locked);
     }
 
     /// Runs `update` under the lock.
@@ -387,11 +402,18 @@ impl LockedTable<'_> {
         }
     }
 
+    /// Starts loading the list that [`Self::push_version`] extends.
+    #[inline]
+    pub fn prefetch_replaced_rows(&self) {
+        self.content.replaced.back().into_iter().for_each(prefetch_value);
+    }
+
     /// Returns the replaced version. The new one inherits its eviction state.
     #[inline]
     fn replace_newest(&mut self, entry: Entry, row: OwnedRow, batch: u64) -> SharedRow {
         let old_slot = self.get_slot(entry);
-        let slot = create_slot(row, batch, old_slot.get_frequency(), old_slot.is_on_probation());
+        let slot = create_slot(row, batch, old_slot.get_frequency(), old_slot.is_on_probation())
+            .with_flag(old_slot.get_flag());
         self.get_buckets(entry.directory_index).replace(entry.slot_index, slot);
         // SAFETY: The slot owned this reference, and has been overwritten.
         unsafe { get_link(old_slot).take_reference() }
@@ -446,6 +468,15 @@ impl LockedTable<'_> {
     pub fn set_eviction_state(&mut self, entry: Entry, frequency: u8, is_on_probation: bool) {
         let slot = self.get_slot(entry).with_state(frequency, is_on_probation);
         self.get_buckets(entry.directory_index).replace(entry.slot_index, slot);
+    }
+
+    /// Sets a flag of the slot that later versions inherit, and returns its former value.
+    pub fn replace_flag(&mut self, entry: Entry, flag: bool) -> bool {
+        let slot = self.get_slot(entry);
+        if slot.get_flag() != flag {
+            self.get_buckets(entry.directory_index).replace(entry.slot_index, slot.with_flag(flag));
+        }
+        slot.get_flag()
     }
 
     /// Removes a key with all its versions. Other entries stay valid.

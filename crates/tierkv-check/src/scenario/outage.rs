@@ -54,13 +54,14 @@ pub fn run(args: &Args, report: &mut Report) -> anyhow::Result<()> {
     let count_rows = |node_bytes: u64| {
         (node_bytes * u64::from(node_count) / args.row_size).min(1_000_000_000) as u32
     };
-    // The hot rows fit in RAM. The cold rows are twice what a node's memtables and SSD cache can hold.
+    // The hot rows fit in RAM. The cold rows are twice what a node's unflushed rows and caches can hold.
     let hot_bytes = u64::from(key_count) * args.row_size / u64::from(node_count);
     let memtable_bytes = (args.write_queue_limit.as_u64() / 16).min(64 * MIB);
-    let cold_bytes = 2 * (3 * memtable_bytes + hot_bytes);
+    let memory_cache_bytes = (3 * hot_bytes).max(16 * MIB);
+    let cold_bytes = 2 * (3 * memtable_bytes + hot_bytes + memory_cache_bytes);
     let core_count = std::thread::available_parallelism()?.get();
     let settings = vec![
-        ("memory-cache", format_size((3 * hot_bytes).max(16 * MIB))),
+        ("memory-cache", format_size(memory_cache_bytes)),
         ("disk-cache", format_size(hot_bytes)),
         ("memtable-size", format_size(memtable_bytes)),
         ("write-queue-limit", args.write_queue_limit.as_u64().to_string()),

@@ -1,7 +1,6 @@
 //! The task that publishes every change of a namespace's manifest, one swap at a time.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use futures::FutureExt;
 use futures::future::{join_all, try_join};
@@ -19,7 +18,8 @@ use super::own_source::OwnSource;
 use crate::error::EngineError;
 use crate::maintenance::UploadScope;
 use crate::manifest::{Head, swap_manifest};
-use crate::namespace::{Namespace, Published};
+use crate::namespace::Namespace;
+use crate::published::Published;
 
 /// A change to the manifest other than a batch.
 pub(crate) enum Change {
@@ -124,8 +124,8 @@ impl Committer {
         attachment_change: Option<AttachmentChange>,
     ) -> Result<bool, EngineError> {
         let namespace = self.namespace.clone();
-        let barrier_count = namespace.barrier_count.load(Ordering::SeqCst);
-        let requests = std::mem::take(&mut *namespace.changes.lock());
+        let barrier_count = namespace.swap_requests.get_barrier_count();
+        let requests = namespace.swap_requests.take_changes();
         let mut tree = namespace.get_tree()?;
 
         // The clock is read after the batches are taken, so it covers every evaluation in them.

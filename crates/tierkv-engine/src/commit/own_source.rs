@@ -1,7 +1,6 @@
 //! What one namespace has to publish in its own manifest, and when it uses a stream instead.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -12,11 +11,11 @@ use super::driver::LogSource;
 use super::log_chain::{LogChain, PendingDigests};
 use super::own_log::OwnLog;
 use super::sequencer::{Demand, Sequencer};
-use crate::commit_port::NextBatch;
 use crate::engine::Engine;
 use crate::namespace::Namespace;
 use crate::stream::{EndedMembership, Membership, StreamHandle};
 use crate::write::Batch;
+use crate::write::NextBatch;
 
 /// A namespace attaches only after this long without a full batch.
 const ATTACH_DELAY: Duration = Duration::from_secs(2);
@@ -77,7 +76,7 @@ impl OwnSource {
             && sequencer.get_sent_count() == 1
             && namespace.has_feature(Feature::CommitStreams)
             && Instant::now() >= self.earliest_attach
-            && !self.needs_direct_commits(namespace.get_next_batch())
+            && !self.needs_direct_commits(namespace.writer.get_next_batch())
             // A namespace that cannot flush would keep a stream from deleting its logs.
             && !namespace.is_flush_overdue();
         let stream = is_eligible.then(|| namespace.engine.get_open_stream()).flatten()?;
@@ -135,19 +134,19 @@ impl LogSource for OwnSource {
     fn collect_demand(&mut self, _: &mut Sequencer, now: Instant) -> Option<Demand> {
         let (namespace, config) = (&self.namespace, &self.namespace.engine.config);
         namespace.start_due_flush();
-        let next_batch = namespace.get_next_batch();
+        let next_batch = namespace.writer.get_next_batch();
         if next_batch.is_some_and(|batch| batch.is_full) {
             self.earliest_attach = now + ATTACH_DELAY.min(config.commit_interval * 20);
         }
-        let has_barrier = namespace.barrier_count.load(Ordering::SeqCst)
-            > namespace.published.borrow().barrier_count;
+        let has_barrier =
+            namespace.swap_requests.get_barrier_count() > namespace.published.get_barrier_count();
         let lacks_features = !namespace.get_features().is_superset(namespace.engine.get_features());
-        let has_changes = has_barrier || lacks_features || !namespace.changes.lock().is_empty();
+        let has_changes = has_barrier || lacks_features || namespace.swap_requests.has_changes();
         let mut demand = Demand {
             offers: Vec::new(),
             swap_time: has_changes.then_some(now),
-            is_urgent: !namespace.is_accepting_writes(),
-            pause_end: Some(namespace.get_commit_pause_end()),
+            is_urgent: !namespace.writer.is_accepting(),
+            pause_end: Some(namespace.swap_requests.get_pause_end()),
         };
         match &self.mode {
             Mode::Direct => {
@@ -169,7 +168,7 @@ impl LogSource for OwnSource {
     }
 
     fn take_log(&mut self, batches: &[(NamespaceId, u64)]) -> Option<OwnLog> {
-        let batch = self.namespace.take_batch()?;
+        let batch = self.namespace.writer.take_batch()?;
         assert_eq!(batches, [(self.namespace.id, batch.number)], "another batch was offered");
         Some(self.create_log(batch))
     }

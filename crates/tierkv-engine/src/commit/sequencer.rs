@@ -7,8 +7,8 @@ use std::time::Duration;
 use tierkv_format::NamespaceId;
 use tokio::time::Instant;
 
-use crate::commit_port::NextBatch;
 use crate::config::{CommitMode, EngineConfig};
+use crate::write::NextBatch;
 
 /// The idle time after which an empty swap copies the last changes to the other manifest object.
 const MIRROR_DELAY: Duration = Duration::from_secs(1);

@@ -5,7 +5,7 @@ use tokio::time::Instant;
 
 use super::sequencer::{Action, Demand, LogPlan, Offer, Sequencer};
 use crate::EngineConfig;
-use crate::commit_port::NextBatch;
+use crate::write::NextBatch;
 
 const INTERVAL: Duration = Duration::from_millis(100);
 const FULL_BYTES: usize = 4 << 20;

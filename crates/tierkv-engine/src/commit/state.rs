@@ -8,10 +8,10 @@ use parking_lot::{Mutex, MutexGuard};
 use tierkv_runtime::instrument::is_bug_planted;
 
 use super::sequencer::Offer;
-use crate::commit_port::NextBatch;
 use crate::error::EngineError;
 use crate::manifest::Head;
 use crate::namespace::Namespace;
+use crate::write::NextBatch;
 
 #[derive(Default)]
 pub(crate) struct CommitState {
@@ -43,7 +43,7 @@ impl Namespace {
         let mut last_stream_batch = self.lock_publication();
         *last_stream_batch = batch;
         if !is_bug_planted("stream_commits_not_counted") {
-            self.advance_published_sequence();
+            self.published.advance_sequence();
         }
         self.publish_batch(batch);
         self.record_commit(batch, clock_ms);

@@ -39,8 +39,7 @@ impl Namespace {
     pub(crate) fn start_flush_if_due(self: &Arc<Self>, first_batch: u64, is_requested: bool) {
         if self.is_flush_due(is_requested) {
             let byte_count = self.rows.measure_unflushed().memory_bytes;
-            let last_batch =
-                self.writer.lock().queue.choose_flush_cut(|min_cut| self.rows.begin_flush(min_cut));
+            let last_batch = self.writer.begin_flush();
             let flush = self.clone().run_flush(first_batch, last_batch, byte_count);
             self.spawn_task(Placement::Background, flush.map(drop));
         }

@@ -22,7 +22,7 @@ use tierkv_tree::{LogContent, Tree};
 use self::dirty::DirtyBatches;
 pub(crate) use self::dirty::UnflushedSize;
 use self::loader::Loader;
-pub(crate) use self::view::{DirtyPage, Runs, Source};
+pub(crate) use self::view::{DirtyPage, Runs, Source, View};
 use crate::engine::Engine;
 use crate::error::{EngineError, ReadError};
 

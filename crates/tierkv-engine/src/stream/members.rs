@@ -262,7 +262,8 @@ impl LogSource for Members {
         let mut has_batches = false;
         for Member { membership, .. } in self.members.values() {
             let namespace = &membership.namespace;
-            let batch = namespace.get_next_batch().filter(|_| !membership.is_end_requested());
+            let batch =
+                namespace.writer.get_next_batch().filter(|_| !membership.is_end_requested());
             let Some(batch) = batch else { continue };
             if !batch.fits_stream() {
                 membership.request_end();
@@ -299,7 +300,7 @@ impl LogSource for Members {
         let take_batch = |&(id, number): &(NamespaceId, u64)| {
             let member = self.members.get_mut(&id).expect("only members make offers");
             let (membership, batch) =
-                (member.membership.clone(), member.membership.namespace.take_batch()?);
+                (member.membership.clone(), member.membership.namespace.writer.take_batch()?);
             assert!(batch.number == number && !batch.is_clearing, "another batch was offered");
             member.sent_batches.push_back(batch.clone());
             let clock_ms = membership.namespace.get_time_ms();

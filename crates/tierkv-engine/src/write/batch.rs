@@ -7,7 +7,7 @@
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use tierkv_cache::{LockedIndex, Lookup, OwnedRow, Row, RowIndex, SharedRow};
+use tierkv_cache::{LockedIndex, Lookup, OwnedRow, Row, RowIndex, SharedRow, prefetch_line};
 use tierkv_format::edit::Edit;
 use tierkv_format::ledger::LedgerEntry;
 use tierkv_format::record::RecordPatch;
@@ -112,6 +112,13 @@ impl Batch {
     pub(super) fn reserve_lengths(&mut self, (entry_count, buffer_bytes): (usize, usize)) {
         self.entries.reserve(entry_count * 5 / 4);
         self.buffer.reserve(buffer_bytes * 5 / 4);
+    }
+
+    #[inline]
+    pub(super) fn prefetch_next_entry(&self) {
+        prefetch_line(self.entries.as_ptr_range().end.addr() + size_of::<Entry>() - 1);
+        let end_address = self.buffer.as_ptr_range().end.addr();
+        [0, 64, 128].into_iter().for_each(|offset| prefetch_line(end_address + offset));
     }
 
     pub fn get_key_count(&self) -> usize {

@@ -9,6 +9,7 @@ use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use super::inputs::Input;
 use super::submit::WriteRequest;
 use super::transaction::Transaction;
+use super::writer::Writer;
 use crate::ledger::{Ledger, Source, SourceError};
 use crate::namespace::Namespace;
 
@@ -97,7 +98,9 @@ impl Namespace {
             });
         }
     }
+}
 
+impl Writer {
     /// Appends to `read_keys` the field entries that the loaded `inputs` show to be needed, and
     /// returns their count. A second call adds none.
     pub(super) fn add_field_entry_keys(
@@ -110,14 +113,16 @@ impl Namespace {
         let Some(first_index) = inputs.len().checked_sub(former_count) else { return 0 };
         for row in std::mem::take(&mut request.imported_fields) {
             let source = Source { accepts_lost_deletes: true, ..row.source };
-            let cutoff_ms = self.ledger.get_cutoff_ms(source, u64::MAX).unwrap_or(0);
+            let cutoff_ms = self.context.ledger.get_cutoff_ms(source, u64::MAX).unwrap_or(0);
             if self
+                .context
                 .ledger
                 .is_deleted_since(inputs[first_index + row.summary_index].record.view(), cutoff_ms)
             {
                 record_probe("engine.import_loads_field_entries");
                 request.read_keys.extend(row.list_names().map(|name| {
                     let entry_key = self
+                        .context
                         .ledger
                         .get_key()
                         .compute_entry_key(row.key.view(), Deletion::Field(name));

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::BytesMut;
 use smallvec::SmallVec;
-use tierkv_cache::{Lookup, RowIndex};
+use tierkv_cache::{Lookup, RowIndex, prefetch_line};
 use tierkv_format::record::RecordHeader;
 use tierkv_format::{Expiry, Key, Record, RecordKind, RequestId};
 use tierkv_runtime::instrument::is_bug_planted;
@@ -81,6 +81,12 @@ impl InputReader {
         &self.index
     }
 
+    #[inline]
+    pub fn prefetch_state(&self) {
+        self.index.prefetch_locked_state();
+        prefetch_line(self.buffer.as_ptr().addr());
+    }
+
     /// Frees the buffer, which holds copies of user data.
     pub fn release_buffer(&mut self) {
         self.buffer = BytesMut::new();
@@ -141,8 +147,10 @@ impl InputReader {
 
 #[inline]
 fn copy_record(buffer: &mut BytesMut, parts: [&[u8]; 2]) -> Record {
-    if buffer.capacity() < parts[0].len() + parts[1].len() {
-        buffer.reserve(2 * MAX_COPIED_BYTES);
+    // The start of the buffer is the part that is most likely in the CPU cache.
+    if !buffer.try_reclaim(MAX_COPIED_BYTES) && buffer.capacity() < parts[0].len() + parts[1].len()
+    {
+        buffer.reserve(MAX_COPIED_BYTES);
     }
     parts.into_iter().for_each(|part| buffer.extend_from_slice(part));
     Record::from_encoded(buffer.split().freeze())

@@ -17,13 +17,13 @@ use tokio::time::Instant;
 use super::admission::Admission;
 use super::batch::get_memory_bytes;
 use super::inputs::{Input, InputReader, collect_inputs};
-use super::submit::{WriteRequest, Writer};
+use super::submit::WriteRequest;
 use super::ticket::{Evaluation, Stage};
+use super::writer::{WriteState, Writer};
 use crate::error::{ReadError, TreeError, WriteError};
-use crate::namespace::Namespace;
 
 /// The memory of a waiting request and of its read, beyond `size_bytes`.
-const REQUEST_OVERHEAD_BYTES: usize = 2048;
+pub(super) const REQUEST_OVERHEAD_BYTES: usize = 2048;
 
 enum LoadState {
     Loading { load_id: u64, _task: Task<()> },
@@ -92,27 +92,29 @@ impl SlotQueue {
     }
 }
 
-impl Namespace {
+impl Writer {
     pub(super) fn enqueue_request(
         self: &Arc<Self>,
-        writer: &mut Writer,
+        state: &mut WriteState,
         request: WriteRequest,
         mut admission: Admission,
     ) -> Stage {
         record_probe("engine.write_waits_for_read");
         let slot = request.slot;
-        let pool = &self.engine.queue_memory;
+        let pool = &self.context.engine.queue_memory;
         let byte_count = request.size_bytes + REQUEST_OVERHEAD_BYTES;
         // A repeat of a queued request is never refused: the first attempt may still apply.
         let is_queued_repeat =
             request.request_id.as_ref().map(|request_id| request_id.get_key()).is_some_and(|key| {
-                writer.inputs.is_queued(key)
-                    || writer
+                state.inputs.is_queued(key)
+                    || state
                         .slot_queues
                         .get(&slot)
                         .is_some_and(|queue| queue.keys.contains_key(&key.to_owned_key()))
             });
-        if admission == Admission::Admitted && writer.overload.is_overloaded(self.get_time_ms()) {
+        if admission == Admission::Admitted
+            && state.overload.is_overloaded(self.context.clock.get_time().now_ms)
+        {
             record_probe("engine.write_refused_for_overload");
             admission = Admission::Refused;
         }
@@ -128,26 +130,38 @@ impl Namespace {
             admission = Admission::Continued;
         }
 
-        let slot_queue = self.start_loads(writer, &request, request.get_keys());
         let (sender, receiver) = oneshot::channel();
-        slot_queue.requests.push_back(WaitingRequest { request, admission, sender, reservation });
-        self.evaluate_loaded_requests(writer, slot);
+        self.add_waiting_request(state, request, admission, sender, reservation);
         Stage::Loading(receiver)
+    }
+
+    pub(super) fn add_waiting_request(
+        self: &Arc<Self>,
+        state: &mut WriteState,
+        request: WriteRequest,
+        admission: Admission,
+        sender: oneshot::Sender<Evaluation>,
+        reservation: Reservation,
+    ) {
+        let slot = request.slot;
+        let slot_queue = self.start_loads(state, &request, request.get_keys());
+        slot_queue.requests.push_back(WaitingRequest { request, admission, sender, reservation });
+        self.evaluate_loaded_requests(state, slot);
     }
 
     fn start_loads<'w, 'k>(
         self: &Arc<Self>,
-        writer: &'w mut Writer,
+        state: &'w mut WriteState,
         request: &WriteRequest,
         keys: impl Iterator<Item = Key<'k>>,
     ) -> &'w mut SlotQueue {
         let slot = request.slot;
-        let mut slot_queue = writer.slot_queues.remove(&slot).unwrap_or_default();
+        let mut slot_queue = state.slot_queues.remove(&slot).unwrap_or_default();
         for key in keys {
             let create_loaded_key = || LoadedKey {
-                state: self.start_load(writer, key, request),
+                state: self.start_load(state, key, request),
                 use_count: 0,
-                reservation: self.engine.queue_memory.force_reserve(0),
+                reservation: self.context.engine.queue_memory.force_reserve(0),
             };
             slot_queue
                 .keys
@@ -155,31 +169,31 @@ impl Namespace {
                 .or_insert_with(create_loaded_key)
                 .use_count += 1;
         }
-        writer.slot_queues.entry(slot).or_insert(slot_queue)
+        state.slot_queues.entry(slot).or_insert(slot_queue)
     }
 
     fn start_load(
         self: &Arc<Self>,
-        writer: &mut Writer,
+        state: &mut WriteState,
         key: Key<'_>,
         request: &WriteRequest,
     ) -> LoadState {
         // The key has no queued write, so every tree from now on holds its newest record, or a newer
         // one that `update_record` has already delivered.
-        let tree = match writer.inputs.get_input(key, request.request_id.as_ref()).transpose() {
+        let tree = match state.inputs.get_input(key, request.request_id.as_ref()).transpose() {
             Some(result) => return LoadState::Finished(result.map(|input| input.record)),
-            None => self.get_tree(),
+            None => self.context.rows.get_tree(),
         };
-        writer.next_load_id += 1;
-        let (namespace, key, load_id) = (self.clone(), key.to_owned_key(), writer.next_load_id);
-        let deadline = Instant::now() + self.engine.config.read_timeout;
-        let task = self.engine.env.spawn(Placement::Current, async move {
+        state.next_load_id += 1;
+        let (writer, key, load_id) = (self.clone(), key.to_owned_key(), state.next_load_id);
+        let deadline = Instant::now() + self.context.engine.config.read_timeout;
+        let task = self.context.engine.env.spawn(Placement::Current, async move {
             let load = async {
                 let record = tree?.load(key.view(), deadline).await?;
                 Ok(record.unwrap_or_else(|| Record::new_tombstone(key.view())))
             };
             let result = load.await;
-            namespace.finish_load(&key, load_id, result);
+            writer.finish_load(&key, load_id, result);
         });
         LoadState::Loading { load_id, _task: task }
     }
@@ -191,13 +205,13 @@ impl Namespace {
         result: Result<Record, ReadError>,
     ) {
         let slot = key.view().get_slot();
-        let mut writer = self.writer.lock();
+        let mut state = self.state.lock();
         if let Some(loaded) =
-            writer.slot_queues.get_mut(&slot).and_then(|queue| queue.keys.get_mut(key))
+            state.slot_queues.get_mut(&slot).and_then(|queue| queue.keys.get_mut(key))
             && matches!(loaded.state, LoadState::Loading { load_id, .. } if load_id == finished_load_id)
         {
             let length = result.as_ref().map_or(0, |record| record.as_bytes().len());
-            let (pool, byte_count) = (&self.engine.queue_memory, get_memory_bytes(length));
+            let (pool, byte_count) = (&self.context.engine.queue_memory, get_memory_bytes(length));
             loaded.state = LoadState::Finished(
                 match length <= REQUEST_OVERHEAD_BYTES / 2
                     || Admission::Continued.try_grow(pool, &mut loaded.reservation, byte_count)
@@ -206,25 +220,25 @@ impl Namespace {
                     false => Err(TreeError::Unavailable("the write queue is full".into()).into()),
                 },
             );
-            self.evaluate_loaded_requests(&mut writer, slot);
+            self.evaluate_loaded_requests(&mut state, slot);
         }
     }
 
-    pub(super) fn finish_all_loads(self: &Arc<Self>, writer: &mut Writer) {
-        for slot in writer.slot_queues.keys().copied().collect::<Vec<_>>() {
-            self.evaluate_loaded_requests(writer, slot);
+    pub(super) fn finish_all_loads(self: &Arc<Self>, state: &mut WriteState) {
+        for slot in state.slot_queues.keys().copied().collect::<Vec<_>>() {
+            self.evaluate_loaded_requests(state, slot);
         }
     }
 
     /// Evaluates the requests of `slot` up to the first that still lacks a record.
-    fn evaluate_loaded_requests(self: &Arc<Self>, writer: &mut Writer, slot: u16) {
-        while let Some(slot_queue) = writer.slot_queues.get(&slot) {
+    fn evaluate_loaded_requests(self: &Arc<Self>, state: &mut WriteState, slot: u16) {
+        while let Some(slot_queue) = state.slot_queues.get(&slot) {
             let Some(waiting) = slot_queue.requests.front() else {
-                writer.slot_queues.remove(&slot);
+                state.slot_queues.remove(&slot);
                 return;
             };
             let get_input = |key: Key<'_>| {
-                writer
+                state
                     .inputs
                     .get_queued_input(key)
                     .map_or_else(|| slot_queue.get_input(key), |input| Ok(Some(input)))
@@ -234,13 +248,13 @@ impl Namespace {
                 return;
             };
 
-            let slot_queue = writer.slot_queues.get_mut(&slot).expect("the queue was found above");
+            let slot_queue = state.slot_queues.get_mut(&slot).expect("the queue was found above");
             let mut waiting = slot_queue.requests.pop_front().expect("the request was found above");
             if let Ok(inputs) = &inputs
                 && let added_count @ 1.. = self.add_field_entry_keys(&mut waiting.request, inputs)
             {
                 let added_keys = waiting.request.read_keys.iter().rev().take(added_count);
-                self.start_loads(writer, &waiting.request, added_keys.map(OwnedKey::view))
+                self.start_loads(state, &waiting.request, added_keys.map(OwnedKey::view))
                     .requests
                     .push_front(waiting);
                 continue;
@@ -249,7 +263,7 @@ impl Namespace {
             drop(waiting.reservation);
             let evaluation = match inputs {
                 Ok(inputs) => {
-                    self.evaluate_request(writer, waiting.request, inputs, waiting.admission)
+                    self.evaluate_request(state, waiting.request, inputs, waiting.admission)
                 }
                 Err(error) => WriteError::Read(error).into(),
             };

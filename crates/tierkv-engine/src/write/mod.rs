@@ -3,6 +3,7 @@
 mod admission;
 mod batch;
 mod deletions;
+mod evaluation;
 mod inputs;
 mod loading;
 mod overload;
@@ -11,13 +12,14 @@ mod submit;
 mod ticket;
 mod transaction;
 mod watch;
+mod writer;
 
 pub use admission::Admission;
 pub(crate) use batch::Batch;
 pub use deletions::{ImportedFields, RowFilter};
-pub(crate) use queue::QueuedVersion;
+pub(crate) use queue::{NextBatch, QueuedVersion};
 pub use submit::WriteRequest;
-pub(crate) use submit::Writer;
 pub use ticket::{Evaluated, Outcome, Progress, Ticket};
 pub use transaction::Transaction;
 pub use watch::Watch;
+pub(crate) use writer::{WriteContext, Writer};

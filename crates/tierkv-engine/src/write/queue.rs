@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use tierkv_cache::RowIndex;
+use tierkv_cache::{RowIndex, prefetch_value};
 use tierkv_format::key::is_request;
 use tierkv_format::{Key, Record};
 use tierkv_runtime::MemoryPool;
@@ -11,7 +11,25 @@ use tierkv_runtime::instrument::is_bug_planted;
 
 use super::admission::Admission;
 use super::batch::Batch;
-use crate::commit_port::NextBatch;
+
+/// The oldest batch whose upload has not begun.
+#[derive(Clone, Copy)]
+pub(crate) struct NextBatch {
+    pub number: u64,
+    /// Its memory.
+    pub byte_count: usize,
+    pub is_full: bool,
+    /// It starts with a FLUSHALL.
+    pub is_clearing: bool,
+    pub has_records: bool,
+}
+
+impl NextBatch {
+    /// A FLUSHALL changes the namespace's manifest, and a full batch would delay other namespaces.
+    pub fn fits_stream(&self) -> bool {
+        self.has_records && !self.is_clearing && !self.is_full
+    }
+}
 
 /// A key's last version in one batch.
 pub(crate) struct QueuedVersion {
@@ -21,7 +39,7 @@ pub(crate) struct QueuedVersion {
     pub read_at_ms: Option<u64>,
 }
 
-pub(crate) struct Queue {
+pub(super) struct Queue {
     pool: MemoryPool,
     batch_bytes: usize,
     /// The batches whose upload has begun, oldest first.
@@ -101,6 +119,16 @@ impl Queue {
         open_batch.map_or(self.next_batch, |batch| batch.number)
     }
 
+    #[inline]
+    pub fn prefetch_open_batch(&self) {
+        self.unsent.back().into_iter().for_each(prefetch_value);
+    }
+
+    #[inline]
+    pub fn prefetch_next_entry(&self) {
+        self.unsent.back().into_iter().for_each(Batch::prefetch_next_entry);
+    }
+
     fn is_full(&self, batch: &Batch) -> bool {
         batch.get_memory_bytes() >= self.batch_bytes
     }
@@ -162,11 +190,7 @@ impl Queue {
         Some(batch)
     }
 
-    pub fn get_oldest_sent_batch(&self) -> Option<Arc<Batch>> {
-        self.sent.front().cloned()
-    }
-
-    /// Removes the oldest batch, which is now visible. The caller frees it after it has unlocked.
+    /// Removes the oldest batch, which is published. The caller frees it after it has unlocked.
     #[must_use]
     pub fn remove_visible_batch(&mut self) -> Option<Arc<Batch>> {
         self.sent.pop_front()
@@ -206,7 +230,7 @@ impl Queue {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum UnsentState {
+pub(super) enum UnsentState {
     Empty,
     Partial,
     Full,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hashbrown::HashTable;
-use tierkv_cache::OwnedRow;
+use tierkv_cache::{OwnedRow, prefetch_value};
 use tierkv_format::hash::HashEditor;
 use tierkv_format::key::get_table_hash;
 use tierkv_format::record::{MAX_KEY_BYTES, MAX_VALUE_BYTES, RecordPatch};
@@ -133,6 +133,11 @@ impl Transaction {
             has_watch_failed: false,
             misuse: None.into(),
         }
+    }
+
+    #[inline]
+    pub(super) fn prefetch_versions(&mut self) {
+        self.versions.spare_capacity_mut().first().into_iter().for_each(prefetch_value);
     }
 
     pub(super) fn begin(&mut self, slot: u16, time: TimeBounds) {

@@ -6,7 +6,7 @@ use std::sync::{Arc, Barrier};
 use std::task::{Context, Wake};
 use std::time::Duration;
 
-use tierkv_engine::{Ticket, WriteRequest};
+use tierkv_engine::{Admission, Ticket, WriteRequest};
 
 use crate::harness::{Cluster, Node, get_reply};
 
@@ -110,5 +110,34 @@ async fn key_that_a_scan_returned_is_visible_to_a_later_read() {
         let _ticket = submit_batch(&node, &keys, false);
         while node.namespace.scan(cursor, 1).await.unwrap().records.is_empty() {}
         assert_eq!(node.get(last_key).await.as_deref(), Some("v"));
+    }
+}
+
+#[tokio::test]
+async fn writes_behind_a_long_transaction_do_not_block_their_thread_and_keep_their_order() {
+    let node = Cluster::create(1).await.take_over().await;
+    let barrier = Barrier::new(2);
+    for has_later_write in [false, true] {
+        node.delete("key").await;
+        let deferred = std::thread::scope(|scope| {
+            scope.spawn(|| {
+                let hold_lock = |_: &mut _| (0..2).for_each(|_| _ = barrier.wait());
+                while node
+                    .namespace
+                    .try_write(0, Admission::Admitted, std::iter::empty(), hold_lock)
+                    .is_none()
+                {}
+            });
+            barrier.wait();
+            node.submit_append("key", "1", None);
+            let ticket = node.submit_append("key", "2", None);
+            barrier.wait();
+            ticket
+        });
+        if has_later_write {
+            get_reply(node.namespace.clear()).await.unwrap();
+        }
+        assert_eq!(get_reply(deferred).await.unwrap(), "12");
+        assert_eq!(node.get("key").await.is_none(), has_later_write);
     }
 }

@@ -1,0 +1,97 @@
+//! What the commits of a namespace have made durable.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+
+use tierkv_format::id::get_manifest_key;
+use tierkv_format::{FeatureSet, Manifest, NamespaceId};
+use tokio::sync::watch;
+
+use crate::manifest::Head;
+
+/// The last swap whose changes are visible.
+pub(crate) struct Published {
+    /// Without embedded copies, which are user data.
+    pub manifest: Arc<Manifest>,
+    etag: String,
+    /// The number of barriers that were requested before that swap was prepared.
+    pub barrier_count: u64,
+}
+
+impl Published {
+    pub fn new(head: &Head, barrier_count: u64) -> Self {
+        let mut manifest = Manifest::clone(&head.manifest);
+        manifest.logs.iter_mut().for_each(|log| log.embedded_copy = None);
+        Self { manifest: Arc::new(manifest), etag: head.etag.clone(), barrier_count }
+    }
+}
+
+/// The clock and the sequence number also cover the commits of a stream.
+pub(crate) struct PublishedState {
+    swap: watch::Sender<Published>,
+    clock_ms: AtomicU64,
+    sequence: AtomicU64,
+    /// The features that both manifest objects require.
+    feature_bits: AtomicU64,
+}
+
+impl PublishedState {
+    pub fn new(head: &Head) -> Self {
+        Self {
+            swap: watch::Sender::new(Published::new(head, 0)),
+            clock_ms: head.manifest.clock_ms.into(),
+            sequence: head.manifest.get_commit_sequence().into(),
+            feature_bits: head.get_common_features().to_bits().into(),
+        }
+    }
+
+    pub fn get_manifest(&self) -> Arc<Manifest> {
+        self.swap.borrow().manifest.clone()
+    }
+
+    pub fn get_barrier_count(&self) -> u64 {
+        self.swap.borrow().barrier_count
+    }
+
+    /// Returns the key and the ETag of the object that holds the manifest.
+    pub fn get_object(&self) -> (String, String) {
+        let Published { manifest, etag, .. } = &*self.swap.borrow();
+        (get_manifest_key(manifest.namespace as NamespaceId, manifest.sequence), etag.clone())
+    }
+
+    pub fn subscribe(&self) -> watch::Receiver<Published> {
+        self.swap.subscribe()
+    }
+
+    pub fn set_swap(&self, published: Published) {
+        self.swap.send_replace(published);
+    }
+
+    #[inline]
+    pub fn get_clock_ms(&self) -> u64 {
+        self.clock_ms.load(SeqCst)
+    }
+
+    pub fn advance_clock(&self, clock_ms: u64) {
+        self.clock_ms.fetch_max(clock_ms, SeqCst);
+    }
+
+    #[inline]
+    pub fn get_sequence(&self) -> u64 {
+        self.sequence.load(SeqCst)
+    }
+
+    pub fn advance_sequence(&self) {
+        self.sequence.fetch_add(1, SeqCst);
+    }
+
+    #[inline]
+    pub fn get_features(&self) -> FeatureSet {
+        FeatureSet::from_bits(self.feature_bits.load(SeqCst))
+    }
+
+    pub fn add_features(&self, features: FeatureSet) {
+        self.feature_bits.fetch_or(features.to_bits(), SeqCst);
+    }
+}

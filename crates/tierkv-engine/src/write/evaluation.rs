@@ -1,0 +1,218 @@
+//! Runs the commands of one request against its inputs, and adds their writes to the open batch.
+
+use tierkv_format::request::RequestRecord;
+use tierkv_format::{Feature, Record, RecordKind, RequestId};
+use tierkv_runtime::instrument::{is_bug_planted, record_probe};
+
+use super::admission::Admission;
+use super::inputs::{Input, Inputs, is_repeat};
+use super::submit::WriteRequest;
+use super::ticket::{Evaluation, Outcome};
+use super::transaction::Transaction;
+use super::watch::Watch;
+use super::writer::{WriteState, Writer};
+use crate::clock::TimeBounds;
+use crate::error::{ReadError, WriteError};
+use crate::snapshot::get_live_record;
+
+/// The fields of a [`WriteRequest`] that decide whether its commands run.
+#[derive(Clone, Copy)]
+pub(super) struct Conditions<'a> {
+    pub slot: u16,
+    pub request_id: Option<&'a RequestId>,
+    pub watches: &'a [Watch],
+    pub admission: Admission,
+}
+
+impl Writer {
+    pub(super) fn evaluate_request(
+        &self,
+        state: &mut WriteState,
+        request: WriteRequest,
+        inputs: Inputs,
+        admission: Admission,
+    ) -> Evaluation {
+        let WriteRequest { slot, request_id, watches, evaluate, .. } = request;
+        let conditions =
+            Conditions { slot, request_id: request_id.as_ref(), watches: &watches, admission };
+        self.context.clock.get_time();
+        self.evaluate_commands(state, conditions, inputs, evaluate)
+    }
+
+    pub(super) fn evaluate_commands(
+        &self,
+        state: &mut WriteState,
+        request: Conditions<'_>,
+        inputs: Inputs,
+        evaluate: impl FnOnce(&mut Transaction) -> Vec<u8>,
+    ) -> Evaluation {
+        for Input { record, .. } in &inputs {
+            if let Some(expiry_ms) = record.view().get_expiry().get_earliest_ms() {
+                let (batch, visible_batch) =
+                    (state.queue.get_open_batch(), self.context.progress.get_visible_batch());
+                self.context.expiry_index.record_input(
+                    record.get_position(),
+                    expiry_ms,
+                    batch,
+                    visible_batch,
+                );
+            }
+        }
+        let time = self.context.clock.get_observed_time();
+        let now_ms = time.now_ms;
+        if let Some(request_id) = request.request_id {
+            if is_repeat(&inputs[0]) {
+                return evaluate_repeat(request_id, &inputs[0]);
+            }
+            // The floor is read after the record, which compaction drops only below a published floor.
+            let floor_ms = self
+                .context
+                .engine
+                .get_settings()
+                .get_request_floor_ms(now_ms)
+                .max(self.context.published.get_manifest().request_floor_ms);
+            if request_id.id_time_ms.is_some_and(|time_ms| time_ms < floor_ms) {
+                return WriteError::ExpiredId.into();
+            }
+        }
+        state.transaction.begin(request.slot, time);
+        let evaluation =
+            self.run_transaction(state, request, inputs, evaluate).unwrap_or_else(Evaluation::from);
+        state.transaction.reset();
+        evaluation
+    }
+
+    fn run_transaction(
+        &self,
+        state: &mut WriteState,
+        request: Conditions<'_>,
+        inputs: Inputs,
+        evaluate: impl FnOnce(&mut Transaction) -> Vec<u8>,
+    ) -> Result<Evaluation, WriteError> {
+        let transaction = &mut state.transaction;
+        let TimeBounds { now_ms, latest_ms } = transaction.time.get_bounds();
+        let first_data_index = usize::from(request.request_id.is_some());
+        let input_batch = inputs.iter().map(|input| input.batch).max();
+        transaction.has_watch_failed = (request.watches.iter().zip(&inputs[first_data_index..]))
+            .any(|(watch, input)| {
+                let max_watch_ms = self.context.engine.get_settings().get_max_watch_ms();
+                watch.has_failed(self.context.epoch, &input.record, now_ms, max_watch_ms)
+            });
+        let (mut required_clock_ms, mut pruned_record) = (0, None);
+        let logs_edits = self.context.published.get_features().contains(Feature::LoggedEdits);
+        for Input { record, base_batch, .. } in inputs.into_iter().skip(first_data_index) {
+            if record.get_kind() != RecordKind::Damaged
+                && !record.view().has_expired_data(latest_ms)
+            {
+                transaction.add_read(
+                    record,
+                    base_batch.filter(|batch| logs_edits && state.queue.is_edit_base(*batch)),
+                );
+                continue;
+            } else if transaction.has_version(record.get_key()) {
+                continue;
+            }
+            let (live_record, clock_ms) =
+                get_live_record(&record, now_ms).map_err(WriteError::Read)?;
+            let record = live_record.unwrap_or_else(|| Record::new_tombstone(record.get_key()));
+            if record.view().has_expired_data(latest_ms) {
+                return Err(WriteError::Read(ReadError::for_disputed_time()));
+            } else if clock_ms > self.context.published.get_clock_ms() {
+                pruned_record = Some(record.clone());
+            }
+            required_clock_ms = required_clock_ms.max(clock_ms);
+            transaction.add_read(record, None);
+        }
+
+        state.queue.prefetch_next_entry();
+        let reply = evaluate(transaction);
+        if transaction.is_too_large {
+            return Err(WriteError::QueueFull);
+        } else if let Some(misuse) = transaction.misuse.get() {
+            return Err(WriteError::Internal(misuse));
+        } else if let Some(error) = transaction.deletions.get_source_error() {
+            return Err(WriteError::Source(error));
+        } else if transaction.time.depends_on_dispute() {
+            return Err(WriteError::Read(ReadError::for_disputed_time()));
+        }
+        // Any commit publishes the clock, so one record makes every expiry that was seen durable.
+        let has_changes = transaction.has_writes();
+        if let Some(record) = pruned_record
+            && !has_changes
+            && transaction.time.has_write_command()
+            && !is_bug_planted("delete_of_expired_key_writes_nothing")
+        {
+            record_probe("engine.expiry_stored");
+            transaction.add_write(record);
+        }
+        if let Some(request_id) = &request.request_id
+            && (transaction.has_writes() || !is_bug_planted("no_failure_record"))
+        {
+            let outcome = Some((&request_id.argument_digest, &reply[..]));
+            let record = RequestRecord {
+                id_time_ms: request_id.id_time_ms,
+                recorded_at_ms: now_ms,
+                outcome,
+            };
+            transaction.add_write(record.to_record(request_id.get_key()));
+        }
+        if !transaction.has_writes() {
+            let batch = input_batch.filter(|_| !is_bug_planted("early_failure_reply"));
+            let outcome = Outcome { reply, confirmation: Some(required_clock_ms) };
+            return Ok(Evaluation {
+                result: Ok(outcome),
+                batch: batch.unwrap_or(0),
+                may_apply: false,
+            });
+        } else if request.admission != Admission::Continued && state.overload.is_overloaded(now_ms)
+        {
+            record_probe("engine.write_refused_for_overload");
+            return Err(WriteError::QueueFull);
+        }
+
+        let former_state = state.queue.get_unsent_state();
+        let batch =
+            state.queue.try_reserve(transaction.get_memory_bytes(), now_ms, request.admission);
+        let batch = batch.ok_or(WriteError::QueueFull)?;
+        let mut slot_queue = state.slot_queues.get_mut(&request.slot);
+        let (versions, changes) = transaction.take_writes();
+        for version in versions {
+            if has_changes {
+                state.watches.mark_changed(version.get_key().position);
+            }
+            let key = slot_queue.is_some().then(|| version.get_key().to_owned_key());
+            batch.add_version(state.inputs.get_index(), version, changes, now_ms);
+            if let Some((slot_queue, key)) = slot_queue.as_mut().zip(key) {
+                slot_queue.update_record(&key, &mut state.inputs);
+            }
+        }
+        let batch = batch.number;
+        if state.queue.get_unsent_state() != former_state {
+            self.context.commit_wakeup.notify_one();
+        }
+        let batch = if is_bug_planted("ack_before_publish") { 0 } else { batch };
+        Ok(Evaluation { result: Ok(Outcome { reply, confirmation: None }), batch, may_apply: true })
+    }
+}
+
+/// Returns the recorded outcome of a request ID. It never changes, so it needs no confirmation.
+fn evaluate_repeat(request_id: &RequestId, input: &Input) -> Evaluation {
+    record_probe(if input.batch == 0 {
+        "engine.repeat_of_published_request"
+    } else {
+        "engine.repeat_of_queued_request"
+    });
+    let result = match RequestRecord::parse(input.record.get_value()).map(|record| record.outcome) {
+        Ok(Some((digest, reply))) if *digest == request_id.argument_digest => {
+            Ok(Outcome { reply: reply.to_vec(), confirmation: None })
+        }
+        Ok(Some(_)) => Err(WriteError::IdMismatch),
+        Ok(None) => Err(WriteError::Applied),
+        Err(error) => Err(WriteError::Read(error.into())),
+    };
+    Evaluation {
+        result,
+        batch: if is_bug_planted("early_duplicate_reply") { 0 } else { input.batch },
+        may_apply: true,
+    }
+}

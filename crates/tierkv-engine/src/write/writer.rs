@@ -1,0 +1,316 @@
+//! The write state of a namespace, and the operations that lock it.
+//!
+//! A request that finds the lock held for long is deferred, so that its thread can serve other
+//! connections. Every later operation that changes the order of writes runs the deferred ones first.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use crossbeam_utils::CachePadded;
+use parking_lot::{Mutex, MutexGuard};
+use tierkv_cache::prefetch_value;
+use tierkv_format::Key;
+use tierkv_runtime::{Reservation, TaskClass};
+use tokio::sync::{Notify, oneshot};
+
+use super::admission::Admission;
+use super::batch::Batch;
+use super::evaluation::Conditions;
+use super::inputs::{InputReader, collect_inputs};
+use super::loading::{REQUEST_OVERHEAD_BYTES, SlotQueue};
+use super::overload::OverloadDetector;
+use super::queue::{NextBatch, Queue, QueuedVersion};
+use super::submit::WriteRequest;
+use super::ticket::{Evaluation, Outcome, Progress, Stage};
+use super::transaction::Transaction;
+use super::watch::{Watch, WatchRegistry};
+use crate::clock::NamespaceClock;
+use crate::engine::Engine;
+use crate::error::{ReadError, WriteError};
+use crate::expiry::ExpiryIndex;
+use crate::ledger::Ledger;
+use crate::published::PublishedState;
+use crate::rows::{RowState, View};
+
+/// An ordinary request holds the lock for about a microsecond.
+const MAX_LOCK_WAIT: Duration = Duration::from_micros(200);
+const DEFERRED_POLL_INTERVAL: Duration = Duration::from_millis(1);
+
+/// The parts of a namespace that its writer shares with readers and commits.
+#[derive(Clone)]
+pub(crate) struct WriteContext {
+    pub engine: Arc<Engine>,
+    pub epoch: u64,
+    pub rows: Arc<RowState>,
+    pub clock: Arc<NamespaceClock>,
+    pub expiry_index: Arc<ExpiryIndex>,
+    pub ledger: Arc<Ledger>,
+    pub progress: Arc<Progress>,
+    pub published: Arc<PublishedState>,
+    pub commit_wakeup: Arc<Notify>,
+}
+
+pub(super) struct WriteState {
+    pub queue: Queue,
+    is_accepting: bool,
+    /// The requests that wait for a read, or for an earlier request of their slot.
+    pub slot_queues: BTreeMap<u16, SlotQueue>,
+    pub inputs: InputReader,
+    pub next_load_id: u64,
+    pub overload: OverloadDetector,
+    pub watches: WatchRegistry,
+    pub transaction: Transaction,
+}
+
+pub(crate) struct Writer {
+    pub(super) context: WriteContext,
+    pub(super) state: CachePadded<Mutex<WriteState>>,
+    deferred: Mutex<Vec<(WriteRequest, oneshot::Sender<Evaluation>, Reservation)>>,
+    has_deferred: AtomicBool,
+}
+
+impl Writer {
+    pub fn new(context: WriteContext) -> Self {
+        let (pool, config) = (&context.engine.queue_memory, &context.engine.config);
+        let next_batch = context.progress.get_visible_batch() + 1;
+        let state = WriteState {
+            queue: Queue::new(pool.clone(), config.batch_bytes, next_batch),
+            is_accepting: true,
+            slot_queues: BTreeMap::new(),
+            inputs: InputReader::new(context.rows.clone()),
+            next_load_id: 0,
+            overload: OverloadDetector::new(config.write_timeout),
+            watches: WatchRegistry::default(),
+            transaction: Transaction::new(context.ledger.clone(), pool.clone()),
+        };
+        let state = Mutex::new(state).into();
+        Self { context, state, deferred: Mutex::default(), has_deferred: false.into() }
+    }
+
+    /// Locks the state, and runs the deferred requests.
+    fn lock_in_order(self: &Arc<Self>) -> MutexGuard<'_, WriteState> {
+        let mut state = self.state.lock();
+        self.run_deferred_requests(&mut state);
+        state
+    }
+
+    /// Like [`Self::lock_in_order`], but gives up if a long transaction holds the lock.
+    #[inline]
+    fn try_lock_in_order(self: &Arc<Self>) -> Option<MutexGuard<'_, WriteState>> {
+        let mut state = match self.has_deferred.load(SeqCst) {
+            true => self.state.try_lock(),
+            false => self.state.try_lock_for(MAX_LOCK_WAIT),
+        }?;
+        state.inputs.prefetch_state();
+        state.queue.prefetch_open_batch();
+        state.transaction.prefetch_versions();
+        prefetch_value(&*self.context.published);
+        self.run_deferred_requests(&mut state);
+        Some(state)
+    }
+
+    #[inline]
+    fn run_deferred_requests(self: &Arc<Self>, state: &mut WriteState) {
+        if !self.has_deferred.load(SeqCst) {
+            return;
+        }
+        let mut deferred = self.deferred.lock();
+        let requests = std::mem::take(&mut *deferred);
+        self.has_deferred.store(false, SeqCst);
+        drop(deferred);
+        // A dropped sender means `NotOwner`.
+        if state.is_accepting {
+            for (request, sender, reservation) in requests {
+                self.add_waiting_request(state, request, Admission::Continued, sender, reservation);
+            }
+        }
+    }
+
+    fn defer_request(self: &Arc<Self>, request: WriteRequest, reservation: Reservation) -> Stage {
+        let ((sender, receiver), mut deferred) = (oneshot::channel(), self.deferred.lock());
+        deferred.push((request, sender, reservation));
+        if !self.has_deferred.swap(true, SeqCst) {
+            let writer = self.clone();
+            self.context.engine.env.spawn_detached(TaskClass::Control, async move {
+                while writer.has_deferred.load(SeqCst) {
+                    tokio::time::sleep(DEFERRED_POLL_INTERVAL).await;
+                    if let Some(mut state) = writer.state.try_lock() {
+                        writer.run_deferred_requests(&mut state);
+                    }
+                }
+            });
+        }
+        Stage::Loading(receiver)
+    }
+
+    pub(super) fn submit(
+        self: &Arc<Self>,
+        mut request: WriteRequest,
+        admission: Admission,
+    ) -> Stage {
+        let state = self.try_lock_in_order();
+        let (pool, byte_count) =
+            (&self.context.engine.queue_memory, request.size_bytes + REQUEST_OVERHEAD_BYTES);
+        if state.is_none()
+            && let Some(reservation) = admission.try_reserve(pool, byte_count)
+        {
+            return self.defer_request(request, reservation);
+        }
+        let state = &mut *state.unwrap_or_else(|| self.lock_in_order());
+        if !state.is_accepting {
+            return Stage::Evaluated(WriteError::NotOwner.into());
+        } else if state.slot_queues.contains_key(&request.slot) {
+            return self.enqueue_request(state, request, admission);
+        }
+        let request_id = request.request_id.as_ref();
+        match collect_inputs(request.get_keys(), |key| state.inputs.get_input(key, request_id)) {
+            Ok(Some(inputs)) if self.add_field_entry_keys(&mut request, &inputs) == 0 => {
+                Stage::Evaluated(self.evaluate_request(state, request, inputs, admission))
+            }
+            Ok(_) => self.enqueue_request(state, request, admission),
+            Err(error) => Stage::Evaluated(WriteError::Read(error).into()),
+        }
+    }
+
+    /// Returns `None`, and does nothing, if the request would have to wait.
+    #[inline]
+    pub(super) fn try_evaluate<'a>(
+        self: &Arc<Self>,
+        slot: u16,
+        admission: Admission,
+        read_keys: impl Iterator<Item = Key<'a>>,
+        evaluate: impl FnOnce(&mut Transaction) -> Vec<u8>,
+    ) -> Option<Evaluation> {
+        // With hundreds of namespaces, little of this one is in the CPU cache.
+        prefetch_value(&**self);
+        let mut state = self.try_lock_in_order()?;
+        if !state.is_accepting || state.slot_queues.contains_key(&slot) {
+            return None;
+        }
+        let inputs = collect_inputs(read_keys, |key| state.inputs.get_input(key, None));
+        let conditions = Conditions { slot, request_id: None, watches: &[], admission };
+        Some(self.evaluate_commands(&mut state, conditions, inputs.ok()??, evaluate))
+    }
+
+    pub(super) fn watch(self: &Arc<Self>, key: Key<'_>) -> Watch {
+        let mut state = self.lock_in_order();
+        let is_changed = match state.inputs.is_queued(key) {
+            true => Arc::new(AtomicBool::new(true)),
+            false => state.watches.register(key.position),
+        };
+        Watch {
+            key: key.to_owned_key(),
+            epoch: self.context.epoch,
+            pin: Arc::new(
+                self.context
+                    .expiry_index
+                    .pin_watch(key.position, || self.context.clock.get_time().now_ms),
+            ),
+            is_changed,
+            clear: state.watches.watch_clear(),
+        }
+    }
+
+    pub(super) fn clear(self: &Arc<Self>) -> Evaluation {
+        let mut state = self.lock_in_order();
+        if state.is_accepting {
+            let batch = state.queue.append_clear(self.context.clock.get_time().now_ms);
+            state.inputs.get_index().update(|index| index.queue_clear(batch));
+            state.watches.mark_cleared();
+            self.context.ledger.record_queued_clear(batch);
+            state.slot_queues.values_mut().for_each(SlotQueue::clear_records);
+            self.context.commit_wakeup.notify_one();
+            self.finish_all_loads(&mut state);
+            Evaluation {
+                result: Ok(Outcome { reply: Vec::new(), confirmation: None }),
+                batch,
+                may_apply: true,
+            }
+        } else {
+            WriteError::NotOwner.into()
+        }
+    }
+
+    /// Returns the queued versions of each of `keys`, and their published state of the same instant.
+    pub fn list_queued_versions(
+        &self,
+        keys: &[Key<'_>],
+    ) -> Result<(Vec<Vec<QueuedVersion>>, View), ReadError> {
+        let (state, rows) = (self.state.lock(), &self.context.rows);
+        let versions = keys.iter().map(|key| state.queue.list_versions(rows.get_index(), *key));
+        Ok((versions.collect(), rows.create_view(keys, |_| Ok(None))?))
+    }
+
+    pub fn get_oldest_evaluation_ms(&self) -> Option<u64> {
+        self.state.lock().queue.get_oldest_evaluation_ms()
+    }
+
+    pub fn get_unsent_bytes(&self) -> usize {
+        self.state.lock().queue.get_unsent_bytes()
+    }
+
+    pub fn get_last_batch(&self) -> u64 {
+        self.state.lock().queue.get_last_batch()
+    }
+
+    pub fn get_next_batch(&self) -> Option<NextBatch> {
+        self.state.lock().queue.get_next_batch()
+    }
+
+    /// Seals the next batch and marks it as sent. Returns `None` once the namespace is fenced.
+    pub fn take_batch(&self) -> Option<Arc<Batch>> {
+        self.state.lock().queue.take_batch()
+    }
+
+    /// Makes the oldest sent batch visible, and releases its replies (W4).
+    pub fn publish_batch(&self, number: u64) {
+        let mut state = self.state.lock();
+        // Fencing empties the queue.
+        let Some(batch) = state.queue.remove_visible_batch() else { return };
+        assert_eq!(batch.number, number, "batches must be published in order");
+        self.context.rows.publish_batch(number, batch.list_positions(), batch.get_replay_bytes());
+        drop(state);
+        self.context.progress.set_visible(number);
+    }
+
+    pub fn record_commit(&self, now_ms: u64) {
+        let state = &mut *self.state.lock();
+        state.inputs.release_buffer();
+        state.transaction.release_buffer();
+        state.overload.record_commit(state.queue.get_oldest_evaluation_ms(), now_ms);
+    }
+
+    /// Starts a flush, and returns its last batch. That is sent, but may be unpublished.
+    pub fn begin_flush(&self) -> u64 {
+        self.state.lock().queue.choose_flush_cut(|min_cut| self.context.rows.begin_flush(min_cut))
+    }
+
+    pub fn is_accepting(&self) -> bool {
+        self.state.lock().is_accepting
+    }
+
+    pub fn stop_accepting(self: &Arc<Self>) {
+        self.lock_in_order().is_accepting = false;
+    }
+
+    pub fn has_loading_requests(&self) -> bool {
+        !self.state.lock().slot_queues.is_empty()
+    }
+
+    /// Refuses further requests, and discards all rows and unpublished requests (W7). Returns their
+    /// batches, for the caller to free.
+    pub fn discard_requests(&self) -> impl Send + use<> {
+        let mut state = self.state.lock();
+        self.context.rows.close();
+        self.context.progress.set_fenced(state.queue.get_first_unsent_batch());
+        state.is_accepting = false;
+        state.slot_queues.values_mut().for_each(SlotQueue::refuse_requests);
+        state.slot_queues.clear();
+        state.inputs.release_buffer();
+        state.transaction.release_buffer();
+        state.queue.discard_batches()
+    }
+}
