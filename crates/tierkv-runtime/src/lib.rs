@@ -8,16 +8,19 @@ mod event_loop;
 pub mod instrument;
 mod memory;
 mod scheduling;
+mod shedding;
 mod slice;
 mod system;
 mod task;
 
 pub use env::{Clock, Env, Executor, Random, SeededRandom, TaskClass};
 pub use event_loop::{
-    BacklogReport, ByClass, EventLoopStatistics, EventLoops, spawn_beside_caller,
+    BacklogReport, ByClass, EventLoopStatistics, EventLoops, get_loop_task_time,
+    set_loop_checkpoint, spawn_beside_caller,
 };
 pub use memory::{MemoryPool, Reservation};
 pub use scheduling::{ThreadClass, set_thread_class};
+pub use shedding::ReadShedder;
 pub use slice::{SliceBudget, consume_slice, run_slice, yield_if_due, yield_slice};
 pub use task::Task;
 

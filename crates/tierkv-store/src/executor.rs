@@ -92,7 +92,7 @@ impl Executor {
     }
 
     pub fn enqueue_call(&self, call: &Call) -> Result<Ticket, StoreError> {
-        let ticket = self.traffic.enqueue_request(call.describe_request());
+        let ticket = self.traffic.enqueue_request(call.describe_request(), call.deadline);
         ticket.map_err(|refusal| StoreError::from_cause(call.key, refusal))
     }
 

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tierkv_runtime::{Env, ReadShedder};
 use tokio::time::Instant;
 
 use super::health::ReadCounts;
@@ -18,6 +19,7 @@ const QUEUEING_LOOKUP_COUNT: usize = 256;
 const WINDOW_DURATION: Duration = Duration::from_millis(100);
 /// A window with this many slow reads says nothing about the rate of the disk.
 const MIN_STALLED_READ_COUNT: u64 = 32;
+/// Beyond this delay, later fetches are refused. Beyond twice this delay, any lookup is.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(200);
 
 /// The measurement of a queue that has not emptied.
@@ -25,7 +27,7 @@ struct Window {
     start: Instant,
     start_counts: ReadCounts,
     lookup_limit: usize,
-    is_refusing: bool,
+    shedder: ReadShedder,
 }
 
 #[derive(Default)]
@@ -54,9 +56,13 @@ impl Admission {
     }
 
     #[inline]
-    pub fn try_admit(&self, get_counts: impl FnOnce() -> ReadCounts) -> Option<Permit<'_>> {
+    pub fn try_admit(
+        &self,
+        env: &Env,
+        get_counts: impl FnOnce() -> ReadCounts,
+    ) -> Option<Permit<'_>> {
         if self.is_queueing() {
-            if self.is_overloaded(get_counts()) {
+            if self.is_overloaded(env, get_counts()) {
                 return None;
             }
         } else if self.has_window.load(Relaxed) {
@@ -68,14 +74,14 @@ impl Admission {
         Some(Permit(self))
     }
 
-    fn is_overloaded(&self, counts: ReadCounts) -> bool {
+    fn is_overloaded(&self, env: &Env, counts: ReadCounts) -> bool {
         let (mut window, now) = (self.window.lock(), Instant::now());
         self.has_window.store(true, Relaxed);
         let window = window.get_or_insert(Window {
             start: now,
             start_counts: counts,
             lookup_limit: usize::MAX,
-            is_refusing: false,
+            shedder: ReadShedder::new(MAX_QUEUE_DELAY / 2),
         });
         let elapsed = now - window.start;
         if elapsed >= WINDOW_DURATION {
@@ -89,9 +95,10 @@ impl Admission {
             };
             (window.start, window.start_counts) = (now, counts);
         }
-        // Refusing in long runs fails whole fetches, instead of one key of every fetch.
-        let limit = if window.is_refusing { window.lookup_limit / 2 } else { window.lookup_limit };
-        window.is_refusing = self.lookup_count.load(Relaxed) > limit;
-        window.is_refusing
+        let lookup_count = self.lookup_count.load(Relaxed);
+        if lookup_count > window.lookup_limit {
+            window.shedder.record_overload(now, env.get_unix_ms());
+        }
+        window.shedder.is_refused(now) || lookup_count / 2 > window.lookup_limit
     }
 }

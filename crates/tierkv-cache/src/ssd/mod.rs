@@ -218,7 +218,7 @@ impl DiskCache {
         key: Key<'_>,
         access: AccessKind,
     ) -> RowLookup {
-        let Some(Storage { device, .. }) = self.get_storage() else { return RowLookup::Miss };
+        let Some(Storage { device, env, .. }) = self.get_storage() else { return RowLookup::Miss };
         let answer = 'answer: {
             let Some((_, segment)) = self.find_segment(namespace, id) else {
                 break 'answer RowLookup::Miss;
@@ -226,7 +226,8 @@ impl DiskCache {
             if let Some(answer) = segment.find_pending_row(key, access) {
                 break 'answer answer;
             }
-            let Some(_permit) = device.admission.try_admit(|| device.read_queue.get_read_counts())
+            let Some(_permit) =
+                device.admission.try_admit(env, || device.read_queue.get_read_counts())
             else {
                 record_probe("cache.lookup_refused");
                 break 'answer RowLookup::Overloaded;

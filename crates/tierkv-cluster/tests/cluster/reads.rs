@@ -48,6 +48,30 @@ async fn one_round_of_two_messages_confirms_all_waiting_reads() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn one_round_that_starts_before_the_lookups_confirms_160_namespaces() {
+    let cluster = TestCluster::create(1, 480).await;
+    cluster.start_nodes(0..3).await;
+    sleep(2 * SECOND).await;
+    let node = cluster.get_node(0);
+    let get_guard = |namespace| match node.worker.get_route(namespace) {
+        Route::Local(guard) => guard,
+        _ => panic!("namespace {namespace} is not local"),
+    };
+    let guards: Vec<_> = cluster.list_owned_namespaces(0).into_iter().map(get_guard).collect();
+    let results = join_all(guards.iter().map(|guard| guard.start_confirmation().wait(0))).await;
+    assert_eq!(results, [Ok(()); 160]);
+
+    let (ticket, datagram_count) = (node.worker.get_ticket(), cluster.network.get_datagram_count());
+    node.worker.request_round();
+    assert_eq!(cluster.network.get_datagram_count(), datagram_count + 1);
+    assert_eq!(guards[0].join_confirmation(ticket).wait(0).await, Ok(()));
+    assert!(
+        guards.iter().all(|guard| guard.join_confirmation(ticket).try_finish(0) == Some(Ok(())))
+    );
+    assert_eq!(guards[0].start_confirmation().try_finish(0), None);
+}
+
+#[tokio::test(start_paused = true)]
 async fn one_node_confirms_without_a_message_unless_it_was_paused() {
     let (cluster, namespace) = start_with_data(1).await;
     let Route::Local(guard) = cluster.get_node(0).worker.get_route(namespace) else {

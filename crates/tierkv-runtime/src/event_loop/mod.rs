@@ -17,7 +17,7 @@ use tokio::task::spawn_local;
 
 pub use self::backlog::BacklogReport;
 use self::scheduler::Scheduler;
-pub use self::scheduler::spawn_beside_caller;
+pub use self::scheduler::{get_loop_task_time, set_loop_checkpoint, spawn_beside_caller};
 pub use self::statistics::{ByClass, EventLoopStatistics};
 use crate::env::{Executor, TaskClass};
 use crate::scheduling::{ThreadClass, set_thread_class};

@@ -31,6 +31,18 @@ type Runnable = async_task::Runnable<&'static Location<'static>>;
 thread_local! {
     static CURRENT_LOOP: RefCell<Option<(Arc<Scheduler>, usize)>> = const { RefCell::new(None) };
     static RUNNING_CLASS: Cell<Option<QueueClass>> = const { Cell::new(None) };
+    static TASK_TIME: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    static CHECKPOINT: RefCell<Option<Box<dyn Fn()>>> = const { RefCell::new(None) };
+}
+
+/// Returns the total time for which the calling loop has run control and background tasks.
+pub fn get_loop_task_time() -> Duration {
+    TASK_TIME.get()
+}
+
+/// Makes the calling loop run `checkpoint` between two slices of one turn.
+pub fn set_loop_checkpoint(checkpoint: impl Fn() + 'static) {
+    CHECKPOINT.set(Some(Box::new(checkpoint)));
 }
 
 /// Starts a control task if the caller is on an event loop, and otherwise a task on the caller's
@@ -128,12 +140,9 @@ impl Scheduler {
                 [(QueueClass::Control, CONTROL_SHARE), (QueueClass::Background, background_share)]
             {
                 let duration = connection_time.mul_f64(share / (1.0 - share));
-                now = self.run_turn(
-                    state,
-                    class,
-                    now,
-                    duration.clamp(SLICE_DURATION, MAX_TURN_DURATION),
-                );
+                now = self
+                    .run_turn(state, class, now, duration.clamp(SLICE_DURATION, MAX_TURN_DURATION))
+                    .await;
             }
             let helper_index = {
                 let mut queue = self.queue.lock();
@@ -152,8 +161,31 @@ impl Scheduler {
         }
     }
 
+    /// Runs slices of `class` for a total of `remaining`, or until no task is left. Returns the time.
+    /// Between them the loop takes no new requests, but answers peers and finishes started requests.
+    async fn run_turn(
+        &self,
+        state: &LoopState,
+        class: QueueClass,
+        mut now: Instant,
+        mut remaining: Duration,
+    ) -> Instant {
+        loop {
+            let end_time = self.run_tasks(state, class, now, SLICE_DURATION);
+            remaining = remaining.saturating_sub(end_time - now);
+            if end_time < now + SLICE_DURATION || remaining < SLICE_DURATION / 2 {
+                return end_time;
+            }
+            CHECKPOINT.with_borrow(|checkpoint| checkpoint.iter().for_each(|run| run()));
+            for _ in 1..CONNECTION_TASK_DEPTH {
+                requeue_task().await;
+            }
+            now = Instant::now();
+        }
+    }
+
     /// Runs tasks of `class` for `duration` from `now`, or until none is left. Returns the time.
-    fn run_turn(
+    fn run_tasks(
         &self,
         state: &LoopState,
         class: QueueClass,

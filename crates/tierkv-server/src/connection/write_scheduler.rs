@@ -11,12 +11,13 @@ use std::task::{Context, Waker};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tierkv_runtime::{Env, Task, TaskClass};
+use tierkv_runtime::{Env, Task, TaskClass, get_loop_task_time};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
 const MIN_SLICE: Duration = Duration::from_micros(100);
-/// Up to this length, a slice equals the rest of the iteration. Beyond it, writes keep a quarter.
+/// Up to this length, a slice equals the time of the other requests in the iteration.
+/// Beyond it, writes keep a quarter.
 const MAX_EQUAL_SLICE: Duration = Duration::from_millis(1);
 /// Limits the slice that follows a pause of the thread.
 const MAX_SLICE: Duration = Duration::from_millis(50);
@@ -67,7 +68,7 @@ fn compute_slice(other_work: Duration) -> Duration {
 async fn grant_slices(state: Arc<SharedState>) {
     loop {
         state.has_waiters.notified().await;
-        let mut start_time = Instant::now();
+        let (mut start_time, mut task_time) = (Instant::now(), get_loop_task_time());
         state.used_ns.store(0, Relaxed);
         loop {
             tokio::task::yield_now().await;
@@ -75,7 +76,9 @@ async fn grant_slices(state: Arc<SharedState>) {
             if queue.waiters.is_empty() {
                 break;
             }
-            let used = Duration::from_nanos(state.used_ns.swap(0, Relaxed));
+            // The turns of commits and compaction grow with this slice, so they must not lengthen it.
+            let used = Duration::from_nanos(state.used_ns.swap(0, Relaxed))
+                + get_loop_task_time().saturating_sub(task_time);
             let slice = compute_slice((now - start_time).saturating_sub(used));
             let grant_count = queue.waiters.len().min(slice.div_duration_f32(MIN_GRANT) as usize);
             for Waiter { grant_ns, waker } in queue.waiters.drain(..grant_count) {
@@ -84,7 +87,7 @@ async fn grant_slices(state: Arc<SharedState>) {
                     waker.wake();
                 }
             }
-            (queue.grant_time, start_time) = (now, now);
+            (queue.grant_time, start_time, task_time) = (now, now, get_loop_task_time());
         }
     }
 }

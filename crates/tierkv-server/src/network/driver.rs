@@ -69,6 +69,12 @@ impl SocketDriver {
             driver_waker: None,
             checkpoint_time: Instant::now(),
         }));
+        let weak_driver = Rc::downgrade(&driver);
+        tierkv_runtime::set_loop_checkpoint(move || {
+            if let Some(driver) = weak_driver.upgrade() {
+                driver.borrow_mut().run_due_checkpoint(Instant::now());
+            }
+        });
         let (task_driver, mut timer) = (driver.clone(), tokio::time::interval(RING_POLL_INTERVAL));
         timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         tokio::task::spawn_local(poll_fn(move |context| {

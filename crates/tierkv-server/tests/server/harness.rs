@@ -20,6 +20,7 @@ pub const STORE_LATENCY: Duration = Duration::from_millis(20);
 
 pub struct Node {
     pub server: Arc<Server>,
+    pub engine: Arc<Engine>,
     pub cluster: Cluster,
     pub backend: MemoryBackend,
     pub address: String,
@@ -83,9 +84,9 @@ impl Deployment {
         let directory = CacheDirectory::open(&env, MemoryDisk::new(index.into())).await.unwrap();
         let context = ClusterContext { engine: engine.clone(), network, directory };
         let cluster = Cluster::start(context, config).await.unwrap();
-        let server = Server::new(env, engine, cluster.clone(), self.server_config.clone());
+        let server = Server::new(env, engine.clone(), cluster.clone(), self.server_config.clone());
         let worker = server.create_worker().await.unwrap();
-        Node { server, cluster, backend, address, peer_address, worker }
+        Node { server, engine, cluster, backend, address, peer_address, worker }
     }
 
     /// Returns once every namespace is at its final owner.

@@ -9,6 +9,7 @@ mod compatibility;
 mod erasure;
 mod expiry;
 mod failures;
+mod flow_control;
 mod harness;
 mod import;
 mod interleavings;

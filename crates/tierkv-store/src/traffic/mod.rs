@@ -117,8 +117,17 @@ impl Traffic {
     }
 
     /// Queues `request`, or sheds it at once.
-    pub fn enqueue_request(self: &Arc<Self>, request: RequestInfo) -> Result<Ticket, Refusal> {
-        let ticket = self.state.lock().enqueue_request(request, Instant::now())?;
+    pub fn enqueue_request(
+        self: &Arc<Self>,
+        request: RequestInfo,
+        deadline: Instant,
+    ) -> Result<Ticket, Refusal> {
+        let ticket = self.state.lock().enqueue_request(
+            request,
+            deadline,
+            Instant::now(),
+            self.env.get_unix_ms(),
+        )?;
         self.dispatch_queue();
         Ok(ticket)
     }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tierkv_runtime::ReadShedder;
 use tierkv_runtime::instrument::record_probe;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -20,7 +21,7 @@ use crate::statistics::StoreStatistics;
 
 /// For each priority.
 const MAX_QUEUE_LENGTH: usize = 4096;
-/// A rate-limited read is shed if it would wait longer.
+/// If a rate-limited read would wait longer, later fetches are shed. At twice this time, any read is.
 const MAX_READ_QUEUE_DELAY: Duration = Duration::from_millis(400);
 /// How long the store counts as throttling after its last SlowDown.
 const THROTTLE_MEMORY: Duration = Duration::from_secs(3);
@@ -60,6 +61,8 @@ pub(super) struct TrafficState {
     last_throttle: Option<Instant>,
     merge_limit: MergeLimit,
     queue: WaitQueue,
+    read_shedder: ReadShedder,
+    read_timeout: Duration,
     pub in_flight: InFlight,
     /// When a timer will next dispatch the queue.
     pub timer_time: Option<Instant>,
@@ -78,6 +81,8 @@ impl TrafficState {
             last_throttle: None,
             merge_limit: MergeLimit::new(),
             queue: WaitQueue::default(),
+            read_shedder: ReadShedder::new(MAX_READ_QUEUE_DELAY),
+            read_timeout: config.read_timeout,
             in_flight: InFlight::new(config),
             timer_time: None,
             statistics: StoreStatistics::default(),
@@ -117,7 +122,9 @@ impl TrafficState {
     pub fn enqueue_request(
         &mut self,
         request: RequestInfo,
+        deadline: Instant,
         now: Instant,
+        unix_ms: u64,
     ) -> Result<oneshot::Receiver<Permit>, Refusal> {
         let is_read = request.method.is_read();
         let rate_limiter = &mut self.get_direction(request.method).rate_limiter;
@@ -138,12 +145,20 @@ impl TrafficState {
                 self.statistics.breaker_refusals_total += 1;
                 return Err(Refusal::BreakerOpen);
             }
-            let is_too_long = |length: usize, rate: Option<f64>| {
-                rate.is_some_and(|rate| length as f64 > rate * MAX_READ_QUEUE_DELAY.as_secs_f64())
-            };
+            let get_delay_s =
+                |length: usize, rate: Option<f64>| rate.map_or(0.0, |rate| length as f64 / rate);
             let lane_length = self.queue.get_lane_length(request.priority, &lane);
-            is_overloaded |=
-                is_too_long(queue_length, bucket_rate) || is_too_long(lane_length, prefix_rate);
+            let delay_s =
+                get_delay_s(queue_length, bucket_rate).max(get_delay_s(lane_length, prefix_rate));
+            if delay_s > MAX_READ_QUEUE_DELAY.as_secs_f64() {
+                self.read_shedder.record_overload(now, unix_ms);
+            }
+            // A retry, or the second GET of a lookup, belongs to a fetch that was admitted earlier.
+            let start_time =
+                deadline.checked_sub(self.read_timeout).map_or(now, |time| time.min(now));
+            is_overloaded |= delay_s > 2.0 * MAX_READ_QUEUE_DELAY.as_secs_f64()
+                || (bucket_rate.or(prefix_rate).is_some()
+                    && self.read_shedder.is_refused(start_time));
         }
         if is_overloaded {
             record_probe("store.request_shed");

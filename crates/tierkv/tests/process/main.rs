@@ -12,6 +12,7 @@ mod generate;
 mod harness;
 mod ledger_key;
 mod lifecycle;
+mod logging;
 mod memory;
 mod model;
 mod repair;

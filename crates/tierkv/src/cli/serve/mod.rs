@@ -39,7 +39,7 @@ pub fn run_serve(args: ServeArgs, settings: Vec<(String, String)>) -> Result<()>
             settings.into_iter().map(|(flag, value)| (flag.replace('-', "_"), value.into()));
         return print_line(entries.collect::<toml::Table>().to_string().trim_end());
     }
-    install_logger(options.log_level, options.log_format);
+    let _log_guard = install_logger(options.log_level, options.log_format)?;
     for variable in list_unknown_variables() {
         tracing::warn!(variable, "ignoring a variable that names no setting");
     }

@@ -1,0 +1,61 @@
+//! Overload slows the connections that cause it, and fails no request.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tierkv_engine::{Backlog, EngineConfig};
+use tierkv_server::ServerConfig;
+use tokio::time::{Instant, sleep};
+
+use crate::harness::{Deployment, Node, start_single_node};
+
+/// Sends `row_count` writes of 4,000 bytes as one pipeline, and returns how long they took.
+async fn write_rows(node: &Node, prefix: usize, row_count: usize) -> Duration {
+    let (start_time, value) = (Instant::now(), "v".repeat(4000));
+    let commands: Vec<_> =
+        (0..row_count).map(|row| format!("SET {prefix}:{row} {value}")).collect();
+    let replies = node.connect().run_pipeline(&commands).await;
+    assert_eq!(replies.iter().find(|reply| *reply != "+OK"), None);
+    start_time.elapsed()
+}
+
+#[tokio::test(start_paused = true)]
+async fn backfill_of_many_times_the_write_queue_fails_no_write() {
+    let engine_config = EngineConfig { write_queue_bytes: 512 << 10, ..EngineConfig::default() };
+    let [node] = Deployment { engine_config, ..Deployment::default() }.start_nodes().await;
+    let durations = join_all((0..4).map(|prefix| write_rows(&node, prefix, 1500))).await;
+    assert!(durations.iter().max() > Some(&ServerConfig::default().write_timeout));
+    assert!(node.server.render_metrics().contains(r#"write_delays_total{cause="write_queue"}"#));
+}
+
+#[tokio::test(start_paused = true)]
+async fn compaction_backlog_slows_a_backfill_and_no_short_pipeline() {
+    let node = start_single_node(ServerConfig::default()).await;
+    let normal_duration = write_rows(&node, 0, 1000).await;
+    let _token = node.engine.slow_writers(Backlog::Compaction);
+    let write_later = async {
+        sleep(Duration::from_secs(1)).await;
+        write_rows(&node, 1, 5).await
+    };
+    let (backfill_duration, short_duration) = tokio::join!(write_rows(&node, 0, 1000), write_later);
+    assert!(backfill_duration > 10 * normal_duration, "{backfill_duration:?}");
+    assert!(short_duration < Duration::from_millis(200), "{short_duration:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn paused_readers_slow_no_other_client() {
+    // The second case leaves no room unless the readers are disconnected.
+    for (value_bytes, reader_count) in [(4000, 40), (4 << 20, 40)] {
+        let config = ServerConfig { client_buffer_bytes: 64 << 20, ..ServerConfig::default() };
+        let node = start_single_node(config).await;
+        node.connect().call(&format!("SET row {}", "v".repeat(value_bytes))).await;
+        let mut readers: Vec<_> = (0..reader_count).map(|_| node.connect()).collect();
+        for reader in &mut readers {
+            reader.send(&["GET row"; 2000]).await;
+        }
+        sleep(Duration::from_secs(3)).await;
+        let duration = write_rows(&node, 0, 1000).await;
+        assert!(duration < Duration::from_millis(400), "{value_bytes}: {duration:?}");
+        assert_eq!(node.connect().call(&format!("SET large {}", "v".repeat(200_000))).await, "+OK");
+    }
+}
