@@ -3,7 +3,8 @@ use crate::member::Member;
 
 /// Returns a tracker with three witnesses, and the coverage that the first two gave in round 1.
 fn create_tracker() -> (CoverageTracker, Coverage) {
-    let members: Vec<_> = (0..3).map(|index| Arc::new(Member::for_test(index, "z"))).collect();
+    let create_member = |index| Member { process_id: index as u64, ..Member::for_test(index, "z") };
+    let members: Vec<_> = (0..3).map(create_member).map(Arc::new).collect();
     let mut tracker = CoverageTracker::new();
     tracker.set_plan(Some(Arc::new(WitnessPlan::new(&members, &members))), 1);
     let [first, second] = [0, 1].map(|index| answer_round(&mut tracker, index, 1, 7).unwrap());
