@@ -9,6 +9,7 @@ use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tierkv_cache::prefetch_line;
 use tierkv_engine::Namespace;
 use tierkv_format::NamespaceId;
 use tierkv_runtime::{Task, TaskClass};
@@ -51,6 +52,8 @@ struct GuardState {
     namespace: Arc<Namespace>,
     activation_time: Instant,
     is_after_failover: bool,
+    /// An earlier coverage of `confirmation`. If it is outdated, a confirmation is joined, which resets it.
+    coverage: AtomicU64,
     confirmation: Arc<ConfirmationState>,
     /// A planned move waits until these receivers are dropped.
     _pin: watch::Receiver<()>,
@@ -94,6 +97,7 @@ impl NamespaceGuard {
     /// Starts a confirmation of the requests that had arrived when this guard's worker issued `ticket`.
     #[inline]
     pub fn join_confirmation(&self, ticket: RoundTicket) -> Confirmation {
+        self.0.coverage.store(Coverage::NONE.0, Ordering::Relaxed);
         let confirmation = Confirmation::new(&self.0.confirmation, ticket);
         confirmation.try_finish(0);
         confirmation
@@ -102,7 +106,22 @@ impl NamespaceGuard {
     /// Returns the argument for [`Worker::poll_coverage`]. Call it after the request has arrived.
     #[inline]
     pub fn get_coverage(&self) -> Coverage {
-        self.0.confirmation.get_coverage()
+        match Coverage(self.0.coverage.load(Ordering::Relaxed)) {
+            Coverage::NONE | Coverage::UNWITNESSED => {
+                let coverage = self.0.confirmation.get_coverage();
+                self.0.coverage.store(coverage.0, Ordering::Relaxed);
+                coverage
+            }
+            coverage => coverage,
+        }
+    }
+
+    #[inline]
+    pub fn prefetch_state(&self) {
+        let address = Arc::as_ptr(&self.0).addr();
+        // The two reference counts precede the state.
+        prefetch_line(address - 2 * size_of::<usize>());
+        prefetch_line(address + size_of::<GuardState>() - 1);
     }
 
     /// Sends the namespace's epoch, clock and manifest number to its witnesses.
@@ -120,6 +139,18 @@ struct CachedRoute {
 /// A worker's cached routes, for lookups without a lock. It delays every planned move, so drop it
 /// before suspending.
 pub struct RouteSnapshot(Arc<[CachedRoute]>);
+
+impl RouteSnapshot {
+    /// The guard may be outdated.
+    #[inline]
+    pub fn find_guard(&self, namespace: NamespaceId) -> Option<&NamespaceGuard> {
+        if let Route::Local(guard) = &self.0[usize::from(namespace)].route {
+            Some(guard)
+        } else {
+            None
+        }
+    }
+}
 
 struct WorkerState {
     node: Arc<Node>,
@@ -202,6 +233,11 @@ impl Worker {
         self.state.route_change_count.load(Ordering::Acquire)
     }
 
+    #[inline]
+    pub fn get_route_snapshot(&self) -> RouteSnapshot {
+        RouteSnapshot(self.state.routes.lock().clone())
+    }
+
     /// Like [`Self::get_route`]. Consecutive calls share `snapshot`, which starts as `None`.
     #[inline]
     pub fn get_route_in_batch(
@@ -209,8 +245,7 @@ impl Worker {
         snapshot: &mut Option<RouteSnapshot>,
         namespace: NamespaceId,
     ) -> Route {
-        let routes =
-            snapshot.get_or_insert_with(|| RouteSnapshot(self.state.routes.lock().clone()));
+        let routes = snapshot.get_or_insert_with(|| self.get_route_snapshot());
         if let CachedRoute { version, route: Route::Local(guard) } =
             &routes.0[usize::from(namespace)]
             && *version == self.state.node.routes.get_version(namespace)
@@ -282,6 +317,7 @@ impl WorkerState {
                     namespace: owned.namespace.clone(),
                     activation_time: owned.activation_time,
                     is_after_failover: owned.is_after_failover,
+                    coverage: AtomicU64::new(Coverage::NONE.0),
                     confirmation: ConfirmationState::new(owned.clone(), self.queue.clone()),
                     _pin: owned.pins.subscribe(),
                 })))

@@ -13,6 +13,7 @@ mod backpressure;
 mod clock;
 mod commit;
 mod config;
+mod cpu_prefetch;
 mod download_window;
 mod engine;
 mod error;

@@ -4,7 +4,6 @@ use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
-use tierkv_cache::Guard;
 use tierkv_commands::{
     Arguments, Command, CommandError, CommandId, Frame, ProtocolError, RequestLimits,
     RequestParser, Role, resolve_command,
@@ -12,14 +11,16 @@ use tierkv_commands::{
 use tierkv_format::{Key, KeyHasher, Position};
 use tokio::io::AsyncRead;
 
+use super::cpu_prefetch::CpuPrefetcher;
 use super::request_batch::RequestBatch;
-use crate::server::Server;
 
 const INITIAL_CAPACITY: usize = 4 * 1024;
 /// The buffer of a busy connection grows to this size, so that one read takes many requests.
 pub(super) const STREAMING_CAPACITY: usize = 64 * 1024;
 /// The number of requests whose index entries are prefetched before the first of them runs.
 const PREFETCH_WINDOW: usize = 64;
+/// A bucket is prefetched this many requests after its own was parsed.
+const BUCKET_PREFETCH_DELAY: usize = 3;
 /// A row is prefetched this many requests before its own.
 const ROW_PREFETCH_DISTANCE: usize = 12;
 
@@ -167,18 +168,13 @@ impl Input {
     pub fn fill_window(
         &mut self,
         is_authenticated: bool,
-        server: &Server,
-        cache_guard: &Guard<'_>,
+        prefetcher: &CpuPrefetcher<'_>,
     ) -> Result<bool, ProtocolError> {
         if self.next_index < self.window.len() {
-            self.prefetch_row(self.next_index + ROW_PREFETCH_DISTANCE, server, cache_guard);
+            self.prefetch_row(self.next_index + ROW_PREFETCH_DISTANCE, prefetcher);
             return Ok(true);
         }
-        self.parse_window(is_authenticated, server, cache_guard);
-        // The buckets were prefetched during parsing, and give the addresses of the rows.
-        for index in 0..self.window.len().min(ROW_PREFETCH_DISTANCE + 1) {
-            self.prefetch_row(index, server, cache_guard);
-        }
+        self.parse_window(is_authenticated, prefetcher);
         match self.protocol_error {
             Some(error) if self.window.is_empty() => Err(error),
             _ => Ok(!self.window.is_empty()),
@@ -186,20 +182,22 @@ impl Input {
     }
 
     #[inline]
-    fn prefetch_row(&self, index: usize, server: &Server, cache_guard: &Guard<'_>) {
+    fn prefetch_bucket(&self, index: usize, prefetcher: &CpuPrefetcher<'_>) {
+        self.window[index].first_position.inspect(|position| prefetcher.prefetch_bucket(*position));
+    }
+
+    #[inline]
+    fn prefetch_row(&self, index: usize, prefetcher: &CpuPrefetcher<'_>) {
         if let Some(ParsedRequest {
             command: Some(command), first_position: Some(position), ..
         }) = self.window.get(index)
         {
-            server.engine.get_row_cache().prefetch_row(cache_guard, *position);
-            if command.role == Role::Write {
-                server.recent_writes.prefetch_bucket(*position);
-            }
+            prefetcher.prefetch_row(*position, command.role == Role::Write);
         }
     }
 
-    #[inline]
-    fn parse_window(&mut self, is_authenticated: bool, server: &Server, cache_guard: &Guard<'_>) {
+    #[inline(never)]
+    fn parse_window(&mut self, is_authenticated: bool, prefetcher: &CpuPrefetcher<'_>) {
         self.window.clear();
         self.next_index = 0;
         self.parser.release_frames();
@@ -229,13 +227,22 @@ impl Input {
             {
                 parsed.command = Some(command);
                 if let Some(key) = command.get_keys(arguments).next() {
-                    let key = server.key_hasher.hash_key(key);
+                    let key = prefetcher.server.key_hasher.hash_key(key);
                     parsed.first_position = Some(key.position);
-                    server.engine.get_row_cache().prefetch(cache_guard, key.position);
+                    prefetcher.prefetch_route(key.position);
                 }
             }
             self.window.push(parsed);
             offset += frame.get_length();
+            if let Some(index) = self.window.len().checked_sub(BUCKET_PREFETCH_DELAY + 1) {
+                self.prefetch_bucket(index, prefetcher);
+            }
+        }
+        for index in self.window.len().saturating_sub(BUCKET_PREFETCH_DELAY)..self.window.len() {
+            self.prefetch_bucket(index, prefetcher);
+        }
+        for index in 0..self.window.len().min(ROW_PREFETCH_DISTANCE + 1) {
+            self.prefetch_row(index, prefetcher);
         }
     }
 
@@ -253,7 +260,7 @@ impl Input {
     }
 
     /// Returns the first request of a filled window.
-    #[inline]
+    #[inline(always)]
     pub fn peek_request<'a>(&'a self, batch: &'a RequestBatch) -> Next<'a> {
         let ParsedRequest { frame, command, first_position } = self.window[self.next_index];
         let arguments = self.parser.get_arguments(frame, &self.buffer[self.start..]);

@@ -8,6 +8,7 @@ mod backlog;
 mod byte_queue;
 mod commit_waits;
 mod confirmation_waits;
+mod cpu_prefetch;
 mod flow_control;
 mod forwarding;
 mod input;
@@ -45,6 +46,7 @@ use self::arrivals::ArrivalTracker;
 use self::backlog::Backlog;
 use self::byte_queue::ByteQueue;
 pub(crate) use self::commit_waits::Commit;
+use self::cpu_prefetch::CpuPrefetcher;
 use self::flow_control::FlowControl;
 pub(crate) use self::flow_control::{WriteDelay, create_commit_window};
 pub(crate) use self::forwarding::{Dispatcher, Executor, Forward, Merge, RemoteWatch};
@@ -412,6 +414,8 @@ impl<T: Transport> Connection<T> {
         let session = &mut self.session;
         let server = &self.worker.server;
         let cache_guard = server.engine.get_row_cache().pin();
+        let routes = self.worker.routes.get_route_snapshot();
+        let prefetcher = CpuPrefetcher { server, cache_guard: &cache_guard, routes };
         let unsent_bytes = self.output.get_length();
         let max_reply_bytes = (limits.reply_bytes.saturating_sub(unsent_bytes))
             .min(session.replies.get_reply_bytes() + REPLY_BYTES_PER_STEP);
@@ -422,7 +426,7 @@ impl<T: Transport> Connection<T> {
         arrivals.select_request(self.input.get_length() - 1);
         let (mut batch, mut has_write) = (create_batch(arrivals.get_arrival()), false);
         for command_count in 0.. {
-            match self.input.fill_window(session.is_authenticated(), server, &cache_guard) {
+            match self.input.fill_window(session.is_authenticated(), &prefetcher) {
                 Ok(true) => {}
                 Ok(false) => return Stall::Input,
                 Err(error) => {
