@@ -23,7 +23,7 @@ const CONNECTION_WINDOW_BYTES: usize = 32 * 1024;
 /// deadline no reply renews.
 const LATE_CONNECTION_WINDOW_BYTES: usize = 128 * 1024;
 /// The unacknowledged requests that a worker may always have.
-const MIN_COMMIT_WINDOW_BYTES: usize = 8 << 20;
+const MIN_COMMIT_WINDOW_BYTES: usize = 16 << 20;
 /// Shared state is read and updated at this granularity.
 const UPDATE_BYTES: usize = 16 * 1024;
 
@@ -40,9 +40,9 @@ pub enum WriteDelay {
     Compaction,
 }
 
-/// Limits a worker's unacknowledged writes to those that commit in an eighth of `write_timeout`.
+/// Limits a worker's unacknowledged writes to those that commit in a fifth of `write_timeout`.
 pub(crate) fn create_commit_window(write_timeout: Duration) -> Mutex<ThroughputWindow> {
-    Mutex::new(ThroughputWindow::new(write_timeout / 8, MIN_COMMIT_WINDOW_BYTES, Instant::now()))
+    Mutex::new(ThroughputWindow::new(write_timeout / 5, MIN_COMMIT_WINDOW_BYTES, Instant::now()))
 }
 
 pub(super) struct FlowControl {
