@@ -27,6 +27,7 @@ pub(crate) enum Failure {
     Unavailable(Arc<str>),
     /// A read used up `read_timeout` partly before it started.
     Overdue,
+    DiskOverloaded,
     /// A write used up `write_timeout` before it started, or follows one that did.
     WriteExpired,
     /// A later write to the key overtook a write whose client has closed the connection.
@@ -76,7 +77,11 @@ impl Failure {
         match self {
             Self::Redirect(Redirect::TryAgain) | Self::StaleConnection => 1,
             Self::Redirect(_) => 0,
-            Self::Unavailable(_) | Self::Overdue | Self::WriteExpired | Self::WriteSuperseded => 2,
+            Self::Unavailable(_)
+            | Self::Overdue
+            | Self::DiskOverloaded
+            | Self::WriteExpired
+            | Self::WriteSuperseded => 2,
             Self::Corrupt(_) => 3,
             Self::WriteQueueFull | Self::ClientBuffersFull => 4,
             Self::Indeterminate(_) | Self::PartialWrite => 5,
@@ -100,6 +105,7 @@ impl Failure {
                 },
                 Self::Unavailable(reason) => reason,
                 Self::Overdue => "the read did not finish within read_timeout of its arrival",
+                Self::DiskOverloaded => "too many SSD reads are queued",
                 Self::WriteExpired => {
                     "a write did not start within write_timeout of its arrival; reconnect"
                 }

@@ -41,6 +41,8 @@ pub struct Server {
     pub(crate) client_memory: MemoryPool,
     pub(crate) recent_writes: RecentWrites,
     pub(crate) links: LinkState,
+    /// Orders the fetches that wait for room in the queue of the SSD.
+    pub(crate) load_queue: tokio::sync::Mutex<()>,
     /// Limits the memory of the logs that scans of other nodes' namespaces replay.
     pub(crate) stored_scan_permits: Semaphore,
     pub(crate) draining: CancellationToken,
@@ -75,6 +77,7 @@ impl Server {
             cluster,
             start_time: Instant::now(),
             client_memory: MemoryPool::new(config.client_buffer_bytes),
+            load_queue: Default::default(),
             stored_scan_permits: Semaphore::new(1),
             draining: CancellationToken::new(),
             is_draining: AtomicBool::new(false),

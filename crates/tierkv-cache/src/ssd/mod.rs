@@ -559,6 +559,11 @@ impl DiskCache {
         if heat < MAX_HEAT && row_cache.is_some_and(is_hot) { MAX_HEAT } else { heat }
     }
 
+    /// Returns the number of lookups that are reading the disk or wait for it.
+    pub fn get_lookup_count(&self) -> usize {
+        self.get_storage().map_or(0, |storage| storage.device.admission.get_lookup_count())
+    }
+
     /// Returns whether reads bypass the disk, or its writes were slow lately.
     pub fn is_slow(&self) -> bool {
         self.get_storage().is_some_and(|storage| storage.device.is_slow())

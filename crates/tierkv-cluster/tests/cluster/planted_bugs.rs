@@ -82,7 +82,7 @@ async fn round_without_namespaces_reveals_a_revocation() {
         sleep(delay).await;
         cluster.execute(0, namespace, Request::Get).await;
         cluster.get_node(0).store_client.set_client_faults([FaultRule::new(Fault::Timeout)]);
-        cluster.network.partition(&list_peer_addresses([0]), &list_peer_addresses(1..4));
+        suspend_owner(&cluster);
         let is_successor =
             |index: &usize| cluster.list_owned_namespaces(*index).contains(&namespace);
         wait_until("the failover", || (1..4).any(|index| is_successor(&index))).await;

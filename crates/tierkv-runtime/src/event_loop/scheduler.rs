@@ -20,8 +20,12 @@ use crate::slice::{SliceBudget, requeue_task, run_slice};
 const SLICE_DURATION: Duration = Duration::from_micros(75);
 /// Clients wait for control tasks, so those get as much time as connections do.
 const CONTROL_SHARE: f64 = 0.5;
-/// The most time that one class gets in one iteration, however long connections took before it.
+/// The most time that one class gets in one iteration, unless connections took several times as long.
 const MAX_TURN_DURATION: Duration = Duration::from_millis(2);
+/// If connections take longer in one iteration, they saturate the loop. Tasks then keep half of their
+/// share, and queue behind the connections only once, or commits would time out.
+const SATURATED_ITERATION_DURATION: Duration = Duration::from_millis(3);
+const MAX_SATURATED_TURN_DURATION: Duration = Duration::from_millis(20);
 /// Input passes through this many tasks, each woken by the previous one, until its reply is sent.
 const CONNECTION_TASK_DEPTH: usize = 3;
 
@@ -53,6 +57,17 @@ pub fn spawn_beside_caller(future: impl Future<Output = ()> + Send + 'static) {
         Some((scheduler, _)) => scheduler.spawn(TaskClass::Control, future.boxed()),
         None => drop(tokio::spawn(future)),
     }
+}
+
+/// Lets started requests finish. Returns whether that has saturated the loop since `start_time`.
+async fn run_connection_tasks(start_time: Instant) -> bool {
+    for _ in 1..CONNECTION_TASK_DEPTH {
+        requeue_task().await;
+        if start_time.elapsed() > SATURATED_ITERATION_DURATION {
+            return true;
+        }
+    }
+    false
 }
 
 #[repr(align(128))]
@@ -134,15 +149,21 @@ impl Scheduler {
         loop {
             let mut now = Instant::now();
             let connection_time = now - wait_start;
+            let mut is_saturated = connection_time > SATURATED_ITERATION_DURATION;
             state.recorder.lock().record_delay(connection_time, now);
             let background_share = self.backlog.lock().compute_background_share(now);
             for (class, share) in
                 [(QueueClass::Control, CONTROL_SHARE), (QueueClass::Background, background_share)]
             {
                 let duration = connection_time.mul_f64(share / (1.0 - share));
-                now = self
-                    .run_turn(state, class, now, duration.clamp(SLICE_DURATION, MAX_TURN_DURATION))
-                    .await;
+                let duration = match is_saturated {
+                    true => duration
+                        .min(MAX_TURN_DURATION)
+                        .max(duration / 2)
+                        .min(MAX_SATURATED_TURN_DURATION),
+                    false => duration.clamp(SLICE_DURATION, MAX_TURN_DURATION),
+                };
+                now = self.run_turn(state, class, now, duration, &mut is_saturated).await;
             }
             let helper_index = {
                 let mut queue = self.queue.lock();
@@ -155,8 +176,8 @@ impl Scheduler {
             wait_start = now;
             // The runtime polls its sockets and timers before this returns.
             tokio::task::yield_now().await;
-            for _ in 1..CONNECTION_TASK_DEPTH {
-                requeue_task().await;
+            if !is_saturated {
+                run_connection_tasks(wait_start).await;
             }
         }
     }
@@ -169,6 +190,7 @@ impl Scheduler {
         class: QueueClass,
         mut now: Instant,
         mut remaining: Duration,
+        is_saturated: &mut bool,
     ) -> Instant {
         loop {
             let end_time = self.run_tasks(state, class, now, SLICE_DURATION);
@@ -177,9 +199,7 @@ impl Scheduler {
                 return end_time;
             }
             CHECKPOINT.with_borrow(|checkpoint| checkpoint.iter().for_each(|run| run()));
-            for _ in 1..CONNECTION_TASK_DEPTH {
-                requeue_task().await;
-            }
+            *is_saturated = *is_saturated || run_connection_tasks(end_time).await;
             now = Instant::now();
         }
     }

@@ -10,7 +10,7 @@ use tokio::time::Instant;
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Backlog {
     pub(super) start_time: Option<Instant>,
-    /// Since when the first request waits for an owner.
+    /// Since when the first request waits for an owner or for the SSD.
     held_since: Option<Instant>,
     held_duration: Duration,
     pub(super) is_store_overloaded: bool,
@@ -31,7 +31,7 @@ impl Backlog {
 
     /// Returns the deadline of a load that starts now, if waiting has shortened it.
     ///
-    /// While loads succeed, only the wait for an owner counts, so that a pipeline of any length can
+    /// While loads succeed, only `held_duration` counts, so that a pipeline of any length can
     /// finish. While the store is overloaded, all waiting counts, but a load keeps a fifth of the
     /// timeout. Once loads fail, they keep nothing, which sheds the backlog.
     pub fn get_load_deadline(

@@ -13,6 +13,7 @@ mod flow_control;
 mod forwarding;
 mod input;
 mod limits;
+mod load_gate;
 mod pending_writes;
 mod poll_monitor;
 mod recent_writes;
@@ -53,6 +54,7 @@ pub(crate) use self::forwarding::{Dispatcher, Executor, Forward, Merge, RemoteWa
 pub(crate) use self::input::Request;
 use self::input::{Input, Next, STREAMING_CAPACITY};
 use self::limits::{DEFAULT_LIMITS, Limits, RESTRICTED_LIMITS, select_limits};
+pub(crate) use self::load_gate::{LoadDecision, LoadGate};
 pub(crate) use self::pending_writes::KeyUse;
 pub(crate) use self::poll_monitor::PollMonitor;
 pub(crate) use self::recent_writes::RecentWrites;
@@ -212,6 +214,7 @@ impl<T: Transport> Connection<T> {
                 has_progress |=
                     proxy.dispatcher.poll_commands(context, replies, write_gate, &self.arrivals)?;
             }
+            has_progress |= self.session.load_gate.poll_wait(context);
             has_progress |= self.poll_waits(context);
             has_progress |= self.release_replies();
             has_progress |= self.poll_output(context);
@@ -296,7 +299,7 @@ impl<T: Transport> Connection<T> {
         let Poll::Ready(result) = self.input.poll_read(self.transport.get_stream(), context) else {
             self.arrivals.record_empty_socket(Instant::now);
             if self.stall == Stall::Input {
-                self.backlog = Backlog::default();
+                (self.backlog, self.session.load_gate) = Default::default();
             }
             return false;
         };
@@ -393,7 +396,8 @@ impl<T: Transport> Connection<T> {
         self.stall = self.run_requests(context, start_time, ticket);
         self.session.router.finish_batch();
         if self.stall == Stall::Commands {
-            self.backlog.record_stall(start_time, self.session.router.is_blocked());
+            let is_held = self.session.router.is_blocked() || self.session.load_gate.is_waiting();
+            self.backlog.record_stall(start_time, is_held);
         }
         let has_entries = self.session.replies.get_next_sequence() > old_sequence;
         if has_entries {

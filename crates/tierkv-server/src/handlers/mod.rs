@@ -35,7 +35,7 @@ use self::library::Library;
 use self::proxy::Proxy;
 use self::transaction::{OpenTransaction, WatchedKeys};
 use crate::connection::{
-    HeldNamespace, ReleaseCondition, ReplyQueue, Request, Router, Routing, WriteGate,
+    HeldNamespace, LoadGate, ReleaseCondition, ReplyQueue, Request, Router, Routing, WriteGate,
 };
 use crate::failure::Failure;
 use crate::monitoring::CommandLabel;
@@ -72,6 +72,7 @@ pub(crate) struct Session {
     pub write_gate: WriteGate,
     /// Present on the non-cluster endpoint.
     pub proxy: Option<Box<Proxy>>,
+    pub load_gate: LoadGate,
     /// No further command starts; the connection closes once the earlier ones are answered.
     pub is_closing: bool,
     /// Present until the client authenticates.
@@ -129,6 +130,7 @@ impl Session {
             peer_address,
             replies: ReplyQueue::default(),
             proxy: None,
+            load_gate: LoadGate::default(),
             is_closing: false,
             authentication_deadline: None,
             user: None,

@@ -9,7 +9,7 @@ use tierkv_format::{Key, Record, RecordRef};
 use tokio::time::{Instant, timeout_at};
 
 use super::{Flow, HandlerResult, Session, get_common_slot, route_request};
-use crate::connection::{Cost, KeyUse, Request};
+use crate::connection::{Cost, KeyUse, LoadDecision, Request};
 use crate::failure::Failure;
 use crate::monitoring::CommandLabel;
 
@@ -94,6 +94,17 @@ impl Session {
                 self.replies.push_read(CommandLabel::new(request, Some(slot)), &held.guard);
                 return Ok(Flow::Started);
             }
+            Read::Pending(_) => match self.load_gate.decide_load(&self.worker.server) {
+                None => return Ok(Flow::Blocked),
+                Some(LoadDecision::Admitted) => read,
+                Some(LoadDecision::Refused) => {
+                    self.replies.push_failure(
+                        CommandLabel::new(request, Some(slot)),
+                        Failure::DiskOverloaded,
+                    );
+                    return Ok(Flow::Started);
+                }
+            },
             read => read,
         };
         let confirmation = held.guard.join_confirmation(request.batch.ticket);
