@@ -1,0 +1,58 @@
+# The connection path for 160 namespaces a node
+
+## The problem
+
+With 480 namespaces, nearly every command of a fetch has its own. 0.1.0 paid per namespace and batch for a route lock, a clock
+read, two confirmation locks, a datagram entry (32 to a datagram), and for writes a future and a timer. So those became costs per
+command. A prototype with one loop per core had lost half its capacity to 0.85 µs more per command.
+
+Figures are from `tierkv bench compare` on an idle 8-core AMD EPYC virtual machine, with three nodes of one core, and builds without
+LTO. CPU time per operation includes the kernel, and falls as the rate rises. Differences under 5% are noise.
+
+## Rounds of constant size
+
+| Option | Verdict |
+|---|---|
+| List the namespaces that were read | Up to five datagrams for each witness, and no round before parsing |
+| Register a set of namespaces with each witness | State for each owner thread on the witness, with its own expiry |
+| Send a bitmap and a digest of the epochs | Linear on the witness, and one unreadable head blocks all namespaces |
+| **The witness counts revoked confirmations** | Chosen: one counter and one flag per namespace |
+
+Only the last was built. The former path remains for what a count cannot prove, so 0.1.0 witnesses need no special case. Witnesses
+now learn manifest numbers once a second instead of with each read. A command that was blocked takes a new ticket: a `GET` behind a
+`FLUSHALL` must not use a round from before it.
+
+## Each change by itself
+
+Seed 3 at 1.4 million operations/s, 9 namespaces, two alternating runs of 4 s.
+
+| Variant | Fetch p99, ms | µs per operation |
+|---|---|---|
+| **Default** | 2.00, 2.09 | 1.95, 1.93 |
+| The round starts after the lookups | 2.58, 2.34 | 2.02, 1.93 |
+| The peer thread waits for rounds | 2.52, 2.31 | 1.99, 2.00 |
+| Peers are answered every 300 µs | 2.27, 2.76 | 1.98, 1.96 |
+| No spacing of rounds | 2.11, 2.38 | 2.10, 2.02 |
+| Spacing of 1 ms | 2.40, 2.48 | 1.83, 1.90 |
+| epoll | 2.24, 2.19 | 1.94, 1.94 |
+
+The whole rewrite, on the former engine, at 400,000 operations/s and 9 namespaces; one run each, in µs per operation:
+
+| Variant | Seed 1 | Seed 3 | Seed 4 |
+|---|---|---|---|
+| Before | 4.94 | 7.18 | 4.77 |
+| **Deferred task work** | 4.33 | 7.17 | 3.78 |
+| Cooperative task work | 4.45 | 7.14 | 3.65 |
+| epoll | 4.32 | 7.05 | 3.83 |
+
+So once epoll also receives and sends in bursts, io_uring has no measurable lead. Deferred task work wakes no epoll waiter, which had
+caused stalls of 20 ms in `network-io.md`. The sockets are now also in an epoll set that only wakes the thread.
+
+## What remains
+
+In a profile of seed 5, the kernel has 37% and no function more than 6%. Almost all hot instructions wait for memory: the allocator's
+free list (7%), the hop to a row's previous version (3%), and the prefetches themselves (5%). Replacing Tokio's executor was not tried,
+because its task polls are below 2%. Connections prefetch only within their own input.
+
+The table of recent writes now needs one lock per write instead of three. Its buckets shrank from five cache lines to two, by storing
+times as 32-bit offsets. With its checks it takes 1.3% of the CPU time at 0.59 writes per read.

@@ -1,0 +1,40 @@
+# Overload
+
+## The problem
+
+0.1.0 answered overload with errors that spread. Saturating reads starved writers. A backfill filled the write queue until all writes
+timed out. A full SSD or store queue refused single keys, so almost no fetch completed. Paused readers throttled every client.
+
+Each figure is one run on an 8-core virtual machine. Those of 0.1.0 come from the same scripts on a busier machine, so compare counts.
+
+## Writes
+
+Stopping a writer is not possible: input that waits for `write_timeout` expires, and only a reply renews that deadline. So each
+connection keeps a small window, and gets replies with every commit. The thread's window is what it has recently committed in a target
+delay. A signal based on delay alone would let a fast CPU queue seconds of uploads before the first late commit.
+
+- **A window of 8 MiB and 375 ms was too small.** On seed 5 the loops idled for up to 190 ms, and write p99 was 2.2 s. It is now 16 MiB and 600 ms.
+- **Yielding to connections between the slices of a commit starved it.** With 512 busy readers each yield took 55 ms, and 43 of 1,500
+  writes/s succeeded. A saturated loop now runs its turns without yielding.
+
+## Reads
+
+| Store limited to 1,000 GET/s; offered cold rows/s | Complete fetches of 100, 0.1.0 | Now |
+|---|---|---|
+| 800 | 64 of 64 | 64 |
+| 2,000 | 57 of 160 | 122 |
+| 4,000 | 11 of 320 | 74 |
+| 8,000 | 14 of 640 | 118 |
+
+The limit allows 80 fetches without merged GETs. A decision for each pipeline would not be enough: three nodes that each admit a fifth
+complete under 1% of the fetches. So nodes refuse until a boundary on the wall clock. That part is tested only in a model of three queues.
+
+**The same mechanism failed for the SSD.** Refusing a lookup cost nearly as much CPU time as serving it. Clients that retry at once
+lowered the measured disk rate, which lowered the limit. Fetches now wait in front of the lookup, where they cost nothing.
+
+Reads beyond the CPU's capacity are not refused, for the same reason. They wait in the socket.
+
+## Paused readers
+
+Beside 140 readers that each request 20 MB and stop, other clients wrote 29,400 rows/s against 36,100 without them (0.1.0: 2,335
+against 38,950), and the buffers held 236 MB of 1 GiB.
