@@ -220,7 +220,8 @@ impl RowCache {
     /// Starts loading the root of the index that holds `position`.
     #[inline]
     pub fn prefetch_index(&self, guard: &Guard<'_>, position: Position) {
-        self.find_index(guard, position).inspect(|index| super::prefetch_line(std::ptr::from_ref(*index).addr()));
+        self.find_index(guard, position)
+            .inspect(|index| super::prefetch_line(std::ptr::from_ref(*index).addr()));
     }
 
     /// Starts loading the bucket of `position`. Call it for each key of a pipeline as it is parsed.

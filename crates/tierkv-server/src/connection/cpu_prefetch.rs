@@ -27,7 +27,7 @@ impl CpuPrefetcher<'_> {
 
     #[inline]
     pub fn prefetch_bucket(&self, position: Position) {
-        self.find_guard(position).inspect(|guard| guard.get_namespace().prefetch_state(false));
+        self.find_guard(position).inspect(|guard| guard.get_namespace().prefetch_pointers());
         self.server.engine.get_row_cache().prefetch(self.cache_guard, position);
     }
 
@@ -36,7 +36,7 @@ impl CpuPrefetcher<'_> {
         self.server.engine.get_row_cache().prefetch_row(self.cache_guard, position);
         if is_write {
             self.server.recent_writes.prefetch_bucket(position);
-            self.find_guard(position).inspect(|guard| guard.get_namespace().prefetch_state(true));
         }
+        self.find_guard(position).inspect(|guard| guard.get_namespace().prefetch_state(is_write));
     }
 }
