@@ -18,14 +18,20 @@ from reports import Json, merge_reports
 
 HOST_SCRIPT = Path(__file__).with_name("host.sh")
 STORE = "s3://benchmark/cold-data"
-NAMESPACES_PER_NODE = 3
 VALUE_BYTES = 1000
 # With the key and field names, approximately. The SSD holds rows uncompressed, unlike the tables.
 ROW_BYTES = {"hash": 1130, "string": 1030}
 
 
 class Deployment:
-    def __init__(self, options: argparse.Namespace, directory: Path, data_options: list[str]):
+    def __init__(
+        self,
+        options: argparse.Namespace,
+        directory: Path,
+        data_options: list[str],
+        namespaces_per_node: int = 3,
+    ):
+        self.namespaces_per_node = namespaces_per_node
         self.options = options
         self.directory = directory
         self.data_options = [
@@ -56,11 +62,17 @@ class Deployment:
         """Returns the sum of the nodes' metrics."""
         for port in self.node_ports:
             if self.get_pid_file(port).exists():
-                self.node_metrics[port] = read_metrics(port + 2000)
+                try:
+                    self.node_metrics[port] = read_metrics(port + 2000)
+                except OSError:
+                    # The node is still starting.
+                    self.node_metrics[port] = Counter()
         return sum(self.node_metrics.values(), Counter())
 
     def start_nodes(self, *arguments: str) -> None:
         for port in self.node_ports:
+            if self.get_pid_file(port).exists():
+                continue
             self.run_command(
                 *("start-node", self.endpoint, STORE, f"127.0.0.1:{port}", f"zone-{port}"),
                 self.directory / "cache" / str(port),
@@ -74,13 +86,10 @@ class Deployment:
             )
         start = time.monotonic()
         while time.monotonic() - start < 120:
-            time.sleep(0.02)
-            try:
-                self.get_metrics()
-            except OSError:
-                continue
+            time.sleep(0.2)
+            self.get_metrics()
             counts = {metrics["cluster_owned_namespaces"] for metrics in self.node_metrics.values()}
-            if counts == {NAMESPACES_PER_NODE}:
+            if counts == {self.namespaces_per_node}:
                 print(f"the nodes serve after {time.monotonic() - start:.2f} s", flush=True)
                 return
         raise TimeoutError("the nodes did not own their namespaces within 120 s")
@@ -110,7 +119,8 @@ class Deployment:
         address = f"127.0.0.1:{self.options.port}"
         self.run_command("start-store", address, self.directory / "store", self.options.latency)
         time.sleep(1)
-        self.run_command("init", self.endpoint, STORE, NAMESPACES_PER_NODE * self.options.nodes)
+        namespace_count = self.namespaces_per_node * self.options.nodes
+        self.run_command("init", self.endpoint, STORE, namespace_count)
         self.start_nodes()
         self.run_generator("load", "--phases=load")
         time.sleep(10)

@@ -111,6 +111,22 @@ groups:
         annotations:
           summary: >-
             Over 0.1% of the commands on {{ $labels.instance }} fail.
+      - alert: TierkvReadsWaitForStore
+        expr: >-
+          tierkv_tiers_recent_read_ratio{tier="store"} > 0.00025
+          and on (job, instance) tierkv_tiers_recent_reads > 10000
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            So many reads on {{ $labels.instance }} wait for the store that they set the p99 of a fetch of 40 rows.
+      - alert: TierkvHotSetNearSsdSize
+        expr: tierkv_tiers_hot_set_ratio > 0.8
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            Hot rows take over 80% of the SSD cache on {{ $labels.instance }}.
       - alert: TierkvCachedReadsSlow
         expr: >-
           histogram_quantile(0.99, sum by (job, instance, le)

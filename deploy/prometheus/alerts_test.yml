@@ -56,6 +56,18 @@ tests:
         values: 100x30
       - series: tierkv_server_erasure_deadline_seconds{job="tierkv", instance="healthy"}
         values: 100x30
+      - series: tierkv_tiers_recent_read_ratio{job="tierkv", instance="unhealthy", tier="store"}
+        values: 0.01x30
+      - series: tierkv_tiers_recent_read_ratio{job="tierkv", instance="healthy", tier="store"}
+        values: 0.0001x30
+      - series: tierkv_tiers_recent_reads{job="tierkv", instance="unhealthy"}
+        values: 60000x30
+      - series: tierkv_tiers_recent_reads{job="tierkv", instance="healthy"}
+        values: 60000x30
+      - series: tierkv_tiers_hot_set_ratio{job="tierkv", instance="unhealthy"}
+        values: 0.9x30
+      - series: tierkv_tiers_hot_set_ratio{job="tierkv", instance="healthy"}
+        values: 0.6x30
       - series: tierkv_server_errors_total{job="tierkv", instance="unhealthy", code="OOM"}
         values: 0+600x30
       - series: tierkv_server_errors_total{job="tierkv", instance="healthy", code="OOM"}
@@ -75,6 +87,8 @@ tests:
           - {labels: '{alertname="TierkvClocksDisagree", instance="unhealthy"}', value: 1}
           - {labels: '{alertname="TierkvNamespaceClockInFuture", instance="unhealthy"}', value: 1}
           - {labels: '{alertname="TierkvErasureLate", instance="unhealthy"}', value: 1}
+          - {labels: '{alertname="TierkvReadsWaitForStore", instance="unhealthy"}', value: 1}
+          - {labels: '{alertname="TierkvHotSetNearSsdSize", instance="unhealthy"}', value: 1}
           - {labels: '{alertname="TierkvObjectUnreadable", instance="unhealthy"}', value: 1}
           - {labels: '{alertname="TierkvRequestsFailing", instance="unhealthy"}', value: 1}
           - {labels: '{alertname="TierkvWriteQueueFilling", instance="unhealthy"}', value: 1}

@@ -7,10 +7,13 @@ mod export;
 mod export_manifest;
 mod generate;
 mod import;
+mod slot_owners;
 mod snapshot_file;
 mod sorter;
+mod warm;
 
 pub use export::export_cluster;
 pub use generate::{GenerateOptions, generate_runs};
 pub use import::{ImportOptions, ImportSummary, import_files};
 pub use sorter::{RecordSorter, SortedRecords};
+pub use warm::{WarmSummary, warm_prefix};

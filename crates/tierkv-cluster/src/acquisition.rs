@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tierkv_engine::{Activation, EngineError, Head};
+use tierkv_engine::{Activation, EngineError, ForeignCache, Head, WarmUpRole};
 use tierkv_format::NamespaceId;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::time::{Instant, sleep, timeout};
@@ -87,6 +87,10 @@ pub(crate) async fn manage_namespace(node: Arc<Node>, namespace: NamespaceId) {
                 let start_time = Instant::now();
                 manager.served_epoch = Some(owned.namespace.get_epoch());
                 serve_namespace(&node, &owned, witnesses).await;
+                if owned.is_read_only.load(Ordering::SeqCst) && node.is_target(namespace) {
+                    // The successor of a planned move has failed, so no claimant needs time.
+                    continue;
+                }
                 if start_time.elapsed() > MAX_RECLAIM_DELAY {
                     reclaim_delay = FIRST_RECLAIM_DELAY;
                 }
@@ -151,7 +155,7 @@ impl Manager {
             tokio::join!(biased; self.read_head(), self.inspect(expected_owner));
         self.is_owner_idle = early_report.is_some_and(|report| !report.is_serving);
         let mut head = head?;
-        let mut is_failover = false;
+        let (mut is_failover, mut is_owner_read_only, mut warm_cache) = (false, false, None);
         match head.manifest.owner.clone().filter(|_| !head.manifest.is_released) {
             _ if !node.is_target(namespace) => return Err(AcquireError::Deferred),
             None if head.manifest.owner.is_none() => {
@@ -170,12 +174,28 @@ impl Manager {
                     self.inspect(Some(key)).await
                 };
                 match (report, node.get_member(key)) {
+                    (Some(report), _) if report.is_read_only => is_owner_read_only = true,
                     (Some(report), Some(member)) if report.is_serving => {
-                        if !handover::request_handover(node, namespace, &member).await {
+                        let cache = ForeignCache::new(
+                            node.engine.clone(),
+                            namespace,
+                            WarmUpRole::Successor,
+                        );
+                        if !handover::request_handover(
+                            node,
+                            namespace,
+                            &member,
+                            warm_cache.insert(cache),
+                        )
+                        .await
+                        {
                             return Err(AcquireError::Deferred);
                         }
                         self.is_owner_idle = true;
-                        head = self.read_head().await?;
+                        let (new_head, report) =
+                            tokio::join!(biased; self.read_head(), self.inspect(Some(key)));
+                        head = new_head?;
+                        is_owner_read_only = report.is_some_and(|report| report.is_read_only);
                         if head.manifest.owner != Some(owner) {
                             return Err(AcquireError::Deferred);
                         }
@@ -193,7 +213,10 @@ impl Manager {
         if Instant::now() < earliest_claim_time && !head.manifest.is_released {
             return Err(AcquireError::Deferred);
         }
-        let result = self.take_over(head).await?;
+        let result = self.take_over(head, is_owner_read_only, warm_cache.as_mut()).await?;
+        if let Some(cache) = warm_cache {
+            cache.transfer_to(&result.0.namespace);
+        }
         if is_failover {
             record_probe("cluster.failover");
             self.node.counters.failovers_total.increment();
@@ -229,6 +252,8 @@ impl Manager {
     async fn take_over(
         &mut self,
         head: Head,
+        is_owner_read_only: bool,
+        warm_cache: Option<&mut ForeignCache>,
     ) -> Result<(Arc<OwnedNamespace>, Vec<Arc<Member>>), AcquireError> {
         let (node, namespace) = (&self.node, self.namespace);
         let state = node.get_witness_state(namespace);
@@ -266,9 +291,13 @@ impl Manager {
                     .is_ok());
         let start_time = Instant::now();
         let is_after_failover = !head.manifest.is_released
+            && !is_owner_read_only
             && (head.manifest.owner.as_ref())
                 .is_some_and(|owner| owner.node_id != node.config.node_id);
-        let claim = node.engine.claim(head).await?;
+        let claim = match is_owner_read_only {
+            true => handover::claim_from_read_only_owner(node, head, warm_cache).await?,
+            false => node.engine.claim(head).await?,
+        };
         let claim_ms = start_time.elapsed().as_millis();
         let manifest = claim.get_manifest();
         let epoch = manifest.epoch;

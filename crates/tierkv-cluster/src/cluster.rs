@@ -125,7 +125,7 @@ impl Cluster {
         running.spawn_task(rollback::save_periodically(node.clone(), directory));
         running.spawn_task(purge::purge_periodically(node.clone(), unpurged));
         if let Some(interval) = node.config.standby_interval {
-            running.spawn_task(purge::warm_standbys(node.clone(), interval));
+            running.spawn_task(crate::standby::warm_standbys(node.clone(), interval));
         }
         Ok(Self(Arc::new(running)))
     }

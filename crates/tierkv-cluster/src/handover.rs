@@ -1,12 +1,15 @@
-//! Planned moves. The target warms its caches and asks the owner, which finishes the pipelines that
-//! have started, commits its queue and releases the namespace. The target then claims it.
+//! Planned moves. The target loads the hot rows and asks the owner, which finishes the pipelines that
+//! have started and commits its queue. The owner serves reads until the target, having claimed the
+//! namespace and read its logs, revokes it as in a failover (T2).
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
+use tierkv_engine::{Claim, EngineError, ForeignCache, Head, WarmUpOutcome};
 use tierkv_format::NamespaceId;
+use tierkv_runtime::TaskClass;
 use tierkv_runtime::instrument::record_probe;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -27,6 +30,16 @@ const REBALANCE_SETTLE_TIME: Duration = Duration::from_millis(500);
 const EVACUATION_SETTLE_TIME: Duration = Duration::from_millis(100);
 /// A leaving node has little time, and its successors are standbys.
 const EVACUATION_WARM_UP_TIMEOUT: Duration = Duration::from_secs(2);
+/// A move waits for coverage at most `warm_up_timeout`, plus the time to download the tree at this rate.
+const MIN_WARM_UP_BYTES_PER_SECOND: f64 = 4e6;
+/// Coverage suffices once the changes since the previous round load this fast, or after this many rounds.
+const CATCH_UP_DURATION: Duration = Duration::from_secs(1);
+const MAX_CATCH_UP_COUNT: usize = 4;
+/// Writes wait at most this long for the target to load the owner's last flush.
+const LAST_CATCH_UP_TIMEOUT: Duration = Duration::from_millis(200);
+const WARM_UP_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A read-only owner releases the namespace if no successor has revoked it by then.
+const READ_ONLY_TIMEOUT: Duration = Duration::from_secs(1);
 const HANDOVER_ATTEMPTS: Attempts = Attempts::new(120, 250);
 const OWNER_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// After this long a namespace is released with batches in its stream, which the node then replaces.
@@ -38,16 +51,16 @@ const RELEASE_TIMEOUT: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub(crate) struct MoveLimiter(watch::Sender<usize>);
 
-struct MovePermit<'a>(&'a MoveLimiter);
+struct MovePermit(watch::Sender<usize>);
 
-impl Drop for MovePermit<'_> {
+impl Drop for MovePermit {
     fn drop(&mut self) {
-        self.0.0.send_modify(|count| *count -= 1);
+        self.0.send_modify(|count| *count -= 1);
     }
 }
 
 impl MoveLimiter {
-    async fn acquire(&self, node: &Node) -> MovePermit<'_> {
+    async fn acquire(&self, node: &Node) -> MovePermit {
         // A node with many namespaces moves an eighth of its share at a time.
         let share = node.list_namespaces().len() / node.get_layout().live_count.max(1);
         let limit = node.config.concurrent_move_limit.max(share / 8);
@@ -60,19 +73,24 @@ impl MoveLimiter {
         while !self.0.send_if_modified(try_increment) {
             changes.changed().await.expect("the limiter holds the sender");
         }
-        MovePermit(self)
+        MovePermit(self.0.clone())
     }
 }
 
-/// The target's side. Returns whether `owner` has stopped serving `namespace`.
-pub(crate) async fn request_handover(node: &Node, namespace: NamespaceId, owner: &Member) -> bool {
+/// The target's side. Returns whether `owner` has stopped taking writes for `namespace`.
+pub(crate) async fn request_handover(
+    node: &Node,
+    namespace: NamespaceId,
+    owner: &Member,
+    cache: &mut ForeignCache,
+) -> bool {
     node.routes.set_local(namespace, LocalState::Idle);
     let get_owner =
         || node.get_member(owner.key).filter(|latest| latest.process_id == owner.process_id);
     let is_obsolete =
         || !node.is_target(namespace) || !get_owner().is_some_and(|owner| owner.is_live());
     let is_evacuation = || get_owner().is_some_and(|owner| owner.state != NodeState::Active);
-    let prepare_rebalance = async {
+    let wait_for_rebalance = async {
         let earliest_move_time = node.health.lock().get_earliest_move_time();
         if let Some(earliest_move_time) = earliest_move_time {
             sleep_until(earliest_move_time).await;
@@ -82,6 +100,11 @@ pub(crate) async fn request_handover(node: &Node, namespace: NamespaceId, owner:
     let has_lost_store =
         || get_owner().is_some_and(|owner| owner.state == NodeState::StoreUnreachable);
     let prepare_move = async {
+        let prepare_rebalance = async {
+            wait_for_rebalance.await;
+            let _permit = node.incoming_warm_ups.acquire(node).await;
+            wait_for_coverage(node, namespace, cache).await;
+        };
         tokio::select! {
             biased;
             _ = node.wait_for_layout(|_| is_evacuation()) => {
@@ -90,11 +113,9 @@ pub(crate) async fn request_handover(node: &Node, namespace: NamespaceId, owner:
             () = prepare_rebalance => {}
         }
         let permit = node.incoming_moves.acquire(node).await;
-        let limit = if is_evacuation() { EVACUATION_WARM_UP_TIMEOUT } else { Duration::MAX };
-        let warm_up =
-            timeout(limit.min(node.config.warm_up_timeout), node.engine.warm_standby(namespace));
-        if let Ok(Err(error)) = warm_up.await {
-            tracing::warn!(namespace, %error, "cannot warm the caches before a move");
+        if is_evacuation() {
+            let _ = timeout(EVACUATION_WARM_UP_TIMEOUT, wait_for_coverage(node, namespace, cache))
+                .await;
         }
         permit
     };
@@ -116,7 +137,53 @@ pub(crate) async fn request_handover(node: &Node, namespace: NamespaceId, owner:
     }
 }
 
-/// A move can be delayed for a minute. An owner that stops serving in that time, and is no longer the
+/// Returns once the SSD holds the hot rows of a recent head, or further waiting is useless.
+async fn wait_for_coverage(node: &Node, namespace: NamespaceId, cache: &mut ForeignCache) {
+    let (start_time, stall_timeout) = (Instant::now(), node.config.warm_up_timeout);
+    let (mut progress_time, mut catch_up_count) = (start_time, 0);
+    while catch_up_count < MAX_CATCH_UP_COUNT {
+        let step = async {
+            cache.refresh_tree().await?;
+            let step_start_time = Instant::now();
+            Ok((cache.run_step().await?, step_start_time.elapsed()))
+        };
+        match timeout(stall_timeout, step)
+            .await
+            .unwrap_or(Err(EngineError::Timeout("a warm-up step")))
+        {
+            Ok((WarmUpOutcome::Complete, duration)) if duration <= CATCH_UP_DURATION => return,
+            Ok((outcome, _)) => {
+                catch_up_count += usize::from(outcome == WarmUpOutcome::Complete);
+                progress_time = Instant::now();
+            }
+            Err(error) if progress_time.elapsed() >= stall_timeout => {
+                return tracing::warn!(namespace, %error, "cannot warm the caches before a move");
+            }
+            Err(_) => sleep(WARM_UP_RETRY_DELAY).await,
+        }
+        let download_seconds = cache.get_table_bytes() as f64 / MIN_WARM_UP_BYTES_PER_SECOND;
+        if start_time.elapsed() > stall_timeout + Duration::from_secs_f64(download_seconds) {
+            return tracing::warn!(namespace, "a move starts before the caches are warm");
+        }
+    }
+}
+
+/// Does all of a takeover that can precede the revocation, from which on reads wait.
+pub(crate) async fn claim_from_read_only_owner(
+    node: &Node,
+    head: Head,
+    cache: Option<&mut ForeignCache>,
+) -> Result<Claim, EngineError> {
+    let catch_up = async {
+        let cache = cache?;
+        cache.adopt_head(&head).await.ok()?;
+        cache.run_step().await.ok()
+    };
+    let claim = async { node.engine.claim(head.clone()).await?.wait_for_logs().await };
+    tokio::join!(biased; claim, timeout(LAST_CATCH_UP_TIMEOUT, catch_up)).0
+}
+
+/// A move can be delayed for hours. An owner that stops serving in that time, and is no longer the
 /// target, does not claim the namespace again.
 async fn wait_until_owner_is_idle(node: &Node, namespace: NamespaceId, owner: &Member) {
     loop {
@@ -129,10 +196,10 @@ async fn wait_until_owner_is_idle(node: &Node, namespace: NamespaceId, owner: &M
     }
 }
 
-/// The owner's side. Returns whether this node has stopped serving `namespace`.
+/// The owner's side. Returns whether this node has stopped taking writes for `namespace`.
 pub(crate) async fn hand_over(node: Arc<Node>, namespace: NamespaceId, requester: NodeKey) -> bool {
     let has_lost_store = || node.get_local_member().state == NodeState::StoreUnreachable;
-    let _permit = match has_lost_store() {
+    let permit = match has_lost_store() {
         true => None,
         false => Some(node.outgoing_moves.acquire(&node).await),
     };
@@ -151,23 +218,69 @@ pub(crate) async fn hand_over(node: Arc<Node>, namespace: NamespaceId, requester
     }
     if is_store_unreachable {
         owned.namespace.fence();
-    } else {
-        release_namespace(&node, &owned).await;
+    } else if make_read_only(&node, &owned).await {
+        let node = node.clone();
+        node.env.clone().spawn_detached(TaskClass::Control, async move {
+            release_unless_revoked(&node, &owned, requester).await;
+            drop(permit);
+        });
     }
     node.counters.handovers_total.increment();
     true
 }
 
-/// Holds new requests, lets started pipelines finish, and releases the namespace.
-pub(crate) async fn release_namespace(node: &Node, owned: &OwnedNamespace) {
-    let namespace = owned.namespace.get_id();
+/// Holds new requests, and lets started pipelines finish. Returns false if a move has already begun.
+async fn start_move(node: &Node, owned: &OwnedNamespace) -> bool {
     let _ = timeout(RELEASE_FLUSH_TIMEOUT, owned.namespace.prepare_release()).await;
-    if node.routes.update(namespace, |_| owned.is_moving.swap(true, Ordering::SeqCst)) {
-        return owned.namespace.wait_until_fenced().await;
+    if node
+        .routes
+        .update(owned.namespace.get_id(), |_| owned.is_moving.swap(true, Ordering::SeqCst))
+    {
+        return false;
     }
-    let start_time = Instant::now();
     if timeout(node.config.pipeline_timeout, owned.pins.closed()).await.is_err() {
         record_probe("cluster.pipeline_timeout");
+    }
+    true
+}
+
+/// Commits the last writes, and keeps serving reads for a successor's takeover. After `false`, the
+/// namespace is fenced.
+async fn make_read_only(node: &Node, owned: &OwnedNamespace) -> bool {
+    let (namespace, start_time) = (owned.namespace.get_id(), Instant::now());
+    owned.keeps_serving_reads.store(true, Ordering::SeqCst);
+    if !start_move(node, owned).await {
+        owned.namespace.wait_until_fenced().await;
+        return false;
+    }
+    let stop = timeout(RELEASE_TIMEOUT, owned.namespace.prepare_for_claim(READ_ONLY_TIMEOUT));
+    let is_published = matches!(stop.await, Ok(Ok(())));
+    let total_ms = start_time.elapsed().as_millis();
+    tracing::info!(namespace, is_published, total_ms, "stopped the writes of a namespace");
+    match is_published {
+        true => owned.is_read_only.store(true, Ordering::SeqCst),
+        false => owned.namespace.fence(),
+    }
+    is_published
+}
+
+async fn release_unless_revoked(node: &Node, owned: &OwnedNamespace, successor: NodeKey) {
+    let namespace = owned.namespace.get_id();
+    tokio::select! {
+        biased;
+        () = owned.namespace.wait_until_fenced() => return,
+        _ = node.wait_for_layout(|layout| layout.get_target(namespace) != Some(successor)) => {}
+        () = sleep(READ_ONLY_TIMEOUT) => {}
+    }
+    record_probe("cluster.read_only_owner_released");
+    let _ = timeout(RELEASE_TIMEOUT, owned.namespace.release()).await;
+}
+
+/// Stops serving, and publishes that no successor needs to revoke this owner.
+pub(crate) async fn release_namespace(node: &Node, owned: &OwnedNamespace) {
+    let (namespace, start_time) = (owned.namespace.get_id(), Instant::now());
+    if !start_move(node, owned).await {
+        return owned.namespace.wait_until_fenced().await;
     }
     let pipeline_ms = start_time.elapsed().as_millis();
     let is_published =

@@ -47,6 +47,7 @@ mod routing;
 mod rpc;
 mod service;
 mod slowness;
+mod standby;
 mod status;
 mod store_access;
 mod tally;

@@ -215,6 +215,12 @@ pub(crate) struct NamespaceReport {
     pub is_serving: bool,
     #[prost(bool, tag = "8")]
     pub has_read_head: bool,
+    /// It has committed its last write, and serves reads until a successor revokes it.
+    #[prost(bool, tag = "20")]
+    pub is_read_only: bool,
+    /// From the owner only. It changes when the tree names other objects.
+    #[prost(fixed64, optional, tag = "21")]
+    pub tree_digest: Option<u64>,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]

@@ -87,6 +87,7 @@ pub(crate) struct Node {
     pub fatal_error: watch::Sender<Option<ClusterError>>,
 
     pub acquisitions: Semaphore,
+    pub incoming_warm_ups: MoveLimiter,
     pub incoming_moves: MoveLimiter,
     pub outgoing_moves: MoveLimiter,
 }
@@ -142,6 +143,7 @@ impl Node {
             is_stopped: AtomicBool::new(false),
             fatal_error: watch::Sender::new(None),
             acquisitions: Semaphore::new(ACQUISITION_CONCURRENCY),
+            incoming_warm_ups: MoveLimiter::default(),
             incoming_moves: MoveLimiter::default(),
             outgoing_moves: MoveLimiter::default(),
         }

@@ -85,6 +85,10 @@ pub(crate) struct OwnedNamespace {
     plan: Mutex<Arc<WitnessPlan>>,
     pub has_witnesses: AtomicBool,
     pub is_moving: AtomicBool,
+    /// Reads continue while `is_moving`.
+    pub keeps_serving_reads: AtomicBool,
+    /// All writes are published, and no further one is accepted.
+    pub is_read_only: AtomicBool,
     pub activation_time: Instant,
     /// The previous owner was another node, and did not release the namespace.
     pub is_after_failover: bool,
@@ -105,6 +109,8 @@ impl OwnedNamespace {
             plan: Mutex::new(Arc::new(WitnessPlan::new(witnesses, witnesses))),
             has_witnesses: AtomicBool::new(!witnesses.is_empty()),
             is_moving: AtomicBool::new(false),
+            keeps_serving_reads: AtomicBool::new(false),
+            is_read_only: AtomicBool::new(false),
             pins: watch::Sender::new(()),
         }
     }

@@ -1,4 +1,4 @@
-//! The caches of namespaces that other nodes own: purged for erasure, and warmed on standbys.
+//! Purges the caches of namespaces that other nodes own, for erasure.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -9,7 +9,7 @@ use tierkv_engine::ClusterSettings;
 use tierkv_engine::PeerPurger;
 use tierkv_format::NamespaceId;
 use tierkv_runtime::instrument::record_probe;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::member::{Member, NodeState};
 use crate::message::Body;
@@ -22,9 +22,6 @@ const PEER_ATTEMPTS: Attempts = Attempts::new(60, 500);
 const LOCAL_CONCURRENCY: usize = 128;
 const MAX_PURGE_INTERVAL: Duration = Duration::from_secs(60 * 60);
 const PURGE_RETRY_DELAY: Duration = Duration::from_secs(10);
-/// One standby that is slow to warm does not keep the others cold for longer than this.
-const STANDBY_WARM_UP_TIMEOUT: Duration = Duration::from_secs(10 * 60);
-const STANDBY_SETTLE_TIME: Duration = Duration::from_secs(2);
 
 pub(crate) struct Purger(pub Weak<Node>);
 
@@ -115,29 +112,5 @@ pub(crate) async fn purge_periodically(node: Arc<Node>, mut failed_namespaces: V
         }
         let foreign = node.list_namespaces().filter(|&namespace| !node.routes.is_held(namespace));
         failed_namespaces = purge_local_caches(&node, foreign.collect()).await;
-    }
-}
-
-/// Warms the namespaces that this node receives if their owner fails, one at a time.
-pub(crate) async fn warm_standbys(node: Arc<Node>, interval: Duration) {
-    loop {
-        node.wait_for_stable_layout(STANDBY_SETTLE_TIME).await;
-        let layout = node.get_layout();
-        let local_index = layout.roster.get_keys().iter().position(|key| *key == node.key);
-        let namespaces =
-            local_index.map(|index| layout.roster.list_standby_namespaces(&layout.targets, index));
-        let namespaces: Vec<_> =
-            namespaces.into_iter().flatten().map(|index| index as NamespaceId).collect();
-        node.standby_namespaces.lock().clone_from(&namespaces);
-        for namespace in namespaces.into_iter().filter(|&namespace| !node.routes.is_held(namespace))
-        {
-            if let Ok(Err(error)) =
-                timeout(STANDBY_WARM_UP_TIMEOUT, node.engine.refresh_standby(namespace)).await
-            {
-                tracing::debug!(namespace, %error, "cannot warm a standby cache");
-            }
-        }
-        let change = node.wait_for_layout(|latest| latest.targets != layout.targets);
-        let _ = timeout(node.env.apply_jitter(interval), change).await;
     }
 }

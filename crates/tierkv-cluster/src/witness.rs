@@ -106,6 +106,7 @@ impl Node {
     pub fn create_report(&self, namespace: NamespaceId) -> NamespaceReport {
         self.record_owned_progress(namespace);
         let state = self.get_witness_state(namespace);
+        let owned = self.routes.get_owned(namespace).filter(|owned| owned.namespace.is_serving());
         NamespaceReport {
             process_id: self.process_id,
             disk_id: self.disk_id,
@@ -115,6 +116,8 @@ impl Node {
             clock_ms: state.clock_ms.load(SeqCst),
             is_serving: self.routes.is_held(namespace),
             has_read_head: state.has_read_head(),
+            is_read_only: owned.as_ref().is_some_and(|owned| owned.is_read_only.load(SeqCst)),
+            tree_digest: owned.and_then(|owned| owned.namespace.get_tree_digest()),
         }
     }
 

@@ -55,8 +55,8 @@ struct GuardState {
     /// An earlier coverage of `confirmation`. If it is outdated, a confirmation is joined, which resets it.
     coverage: AtomicU64,
     confirmation: Arc<ConfirmationState>,
-    /// A planned move waits until these receivers are dropped.
-    _pin: watch::Receiver<()>,
+    /// A planned move waits until these receivers are dropped. Its read-only guards have none.
+    pin: Option<watch::Receiver<()>>,
 }
 
 /// Access to a namespace that this node owns. It is also the pipeline guard: a planned move stops
@@ -86,7 +86,13 @@ impl NamespaceGuard {
     /// Returns whether a planned move waits for this guard.
     #[inline]
     pub fn is_moving(&self) -> bool {
-        self.0.confirmation.owned.is_moving.load(Ordering::Relaxed)
+        !self.is_read_only() && self.0.confirmation.owned.is_moving.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether a planned move has begun, so that only plain reads may use this guard.
+    #[inline]
+    pub fn is_read_only(&self) -> bool {
+        self.0.pin.is_none()
     }
 
     /// Starts a confirmation (R1) that covers every request that has arrived so far.
@@ -238,7 +244,8 @@ impl Worker {
         RouteSnapshot(self.state.routes.lock().clone())
     }
 
-    /// Like [`Self::get_route`]. Consecutive calls share `snapshot`, which starts as `None`.
+    /// Like [`Self::get_route`], but may return a read-only guard. Consecutive calls share `snapshot`,
+    /// which starts as `None`.
     #[inline]
     pub fn get_route_in_batch(
         &self,
@@ -254,10 +261,17 @@ impl Worker {
             return Route::Local(guard.clone());
         }
         *snapshot = None;
-        self.get_route(namespace)
+        self.get_read_route(namespace)
     }
 
     pub fn get_route(&self, namespace: NamespaceId) -> Route {
+        match self.get_read_route(namespace) {
+            Route::Local(guard) if guard.is_read_only() => Route::Pending,
+            route => route,
+        }
+    }
+
+    fn get_read_route(&self, namespace: NamespaceId) -> Route {
         let version = self.state.node.routes.get_version(namespace);
         let (mut routes, index) = (self.state.routes.lock(), usize::from(namespace));
         if routes[index].version != version {
@@ -312,14 +326,18 @@ impl WorkerState {
     #[cold]
     fn load_route(&self, namespace: NamespaceId) -> Route {
         self.node.routes.read(namespace, |entry| match (&entry.local, &entry.remote) {
-            (LocalState::Serving(owned), _) if !owned.is_moving.load(Ordering::SeqCst) => {
+            (LocalState::Serving(owned), _) => {
+                let is_moving = owned.is_moving.load(Ordering::SeqCst);
+                if is_moving && !owned.keeps_serving_reads.load(Ordering::SeqCst) {
+                    return Route::Pending;
+                }
                 Route::Local(NamespaceGuard(Arc::new(GuardState {
                     namespace: owned.namespace.clone(),
                     activation_time: owned.activation_time,
                     is_after_failover: owned.is_after_failover,
                     coverage: AtomicU64::new(Coverage::NONE.0),
                     confirmation: ConfirmationState::new(owned.clone(), self.queue.clone()),
-                    _pin: owned.pins.subscribe(),
+                    pin: (!is_moving).then(|| owned.pins.subscribe()),
                 })))
             }
             // The copy keeps the reference count local to this worker.

@@ -107,6 +107,7 @@ define_commands! {
         Multi        "multi"         1, Server, Connection, None,  FAST;
         Exec         "exec"          1, Server, Connection, None,  0;
         Discard      "discard"       1, Server, Connection, None,  FAST;
+        Prefetch     "prefetch"     -2, Server, Read,       All,   FAST;
         Watch        "watch"        -2, Server, Read,       All,   FAST;
         Unwatch      "unwatch"       1, Server, Connection, None,  FAST;
     }

@@ -10,15 +10,17 @@ use tierkv_format::id::{CLUSTER_RECORD_KEY, get_manifest_key};
 use tierkv_format::{ClusterRecord, Feature, FeatureSet, NamespaceId};
 use tierkv_runtime::{Env, MemoryPool};
 use tierkv_store::Store;
-use tierkv_tree::{Tree, TreeContext};
+use tierkv_tree::TreeContext;
 use tokio::sync::Semaphore;
 
 use crate::backpressure::Backpressure;
 use crate::clock::TimeSource;
+use crate::cold_rows::BackgroundLoads;
 use crate::config::EngineConfig;
 use crate::error::EngineError;
+use crate::foreign_cache::ForeignTrees;
 use crate::maintenance::flush_limit::FlushLimit;
-use crate::manifest::{Head, read_head};
+use crate::manifest::Head;
 use crate::namespace::Namespace;
 use crate::settings::{ClusterSettings, CurrentRevision};
 use crate::statistics::{Counters, EngineStatistics};
@@ -34,6 +36,8 @@ pub struct Engine {
     pub(crate) queue_memory: MemoryPool,
     pub(crate) memtable_memory: MemoryPool,
     pub(crate) read_memory: MemoryPool,
+    pub(crate) background_loads: BackgroundLoads,
+    pub(crate) foreign_trees: ForeignTrees,
     pub(crate) compaction_permits: Semaphore,
     pub(crate) flush_limit: FlushLimit,
     pub(crate) counters: Counters,
@@ -66,6 +70,8 @@ impl Engine {
             queue_memory: MemoryPool::new(config.write_queue_bytes),
             memtable_memory: MemoryPool::new(config.memtable_memory_bytes),
             read_memory: MemoryPool::new(config.read_memory_bytes),
+            background_loads: BackgroundLoads::default(),
+            foreign_trees: ForeignTrees::default(),
             compaction_permits: Semaphore::new(config.compaction_concurrency),
             revision: CurrentRevision::new(&cluster_record, config.default_settings),
             config,
@@ -176,62 +182,5 @@ impl Engine {
                 head.manifest.sequence,
             ),
         })
-    }
-
-    /// Reads the head of a namespace, and fences this node's instance of it if that is superseded.
-    /// Returns the head's tree unless this node is the owner.
-    async fn open_foreign_tree(
-        &self,
-        namespace: NamespaceId,
-    ) -> Result<Option<Arc<Tree>>, EngineError> {
-        let head = read_head(&self.store, namespace).await?;
-        self.check_cluster_id(&head)?;
-        match self.get_namespace(namespace) {
-            Some(local) if local.get_epoch() >= head.manifest.epoch => return Ok(None),
-            Some(local) => local.fence(),
-            None => {}
-        }
-        let tree = Tree::open(self.tree_context.clone(), namespace, head.manifest.tree.clone());
-        tree.mark_as_unpinned();
-        Ok(Some(tree))
-    }
-
-    /// Removes from RAM and SSD all data of a namespace that its head no longer names. It sends no
-    /// request if this node never held the namespace. An owner purges its own caches.
-    pub async fn purge_caches(&self, namespace: NamespaceId) -> Result<(), EngineError> {
-        let holds_data = self.get_namespace(namespace).is_some()
-            || self.tree_context.disk_cache.has_namespace(namespace).await;
-        if holds_data && let Some(tree) = self.open_foreign_tree(namespace).await? {
-            self.retain_cached_segments(namespace, &tree).await?;
-        }
-        self.row_cache.free_removed_rows().await;
-        Ok(())
-    }
-
-    pub(crate) async fn retain_cached_segments(
-        &self,
-        namespace: NamespaceId,
-        tree: &Tree,
-    ) -> Result<(), EngineError> {
-        let live = tree.list_objects().await?;
-        self.tree_context.metadata_cache.retain_segments(namespace, &live);
-        (self.tree_context.disk_cache.retain_segments(namespace, &live).await)
-            .map_err(|error| EngineError::Cache(error.to_string()))
-    }
-
-    /// Loads the metadata and the hottest rows of another node's namespace into the SSD cache.
-    pub async fn warm_standby(&self, namespace: NamespaceId) -> Result<(), EngineError> {
-        if let Some(tree) = self.open_foreign_tree(namespace).await? {
-            self.retain_cached_segments(namespace, &tree).await?;
-            tree.warm_standby().await?;
-        }
-        Ok(())
-    }
-
-    /// The periodic form of [`Self::warm_standby`]: see [`Tree::refresh_standby`].
-    pub async fn refresh_standby(&self, namespace: NamespaceId) -> Result<(), EngineError> {
-        let Some(tree) = self.open_foreign_tree(namespace).await? else { return Ok(()) };
-        self.retain_cached_segments(namespace, &tree).await?;
-        Ok(tree.refresh_standby().await?)
     }
 }

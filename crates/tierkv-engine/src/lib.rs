@@ -11,6 +11,7 @@
 mod backoff;
 mod backpressure;
 mod clock;
+mod cold_rows;
 mod commit;
 mod config;
 mod cpu_prefetch;
@@ -20,6 +21,7 @@ mod error;
 mod expiring_keys;
 mod expiry;
 mod following_logs;
+mod foreign_cache;
 mod ledger;
 mod log;
 mod log_reader;
@@ -44,11 +46,13 @@ mod write;
 
 pub use backpressure::{Backlog, BackpressureToken};
 pub use clock::{MAX_CLOCK_LEAD_MS, PeerClock, TimeBounds, TimeSource};
+pub use cold_rows::CLIENT_TIMEOUT_REASON;
 pub use config::{CommitMode, EngineConfig};
 pub use engine::Engine;
 pub use error::{EngineError, ReadError, TreeError, WriteError};
 pub use expiry::TransactionTime;
 pub use following_logs::{FollowingLogs, has_following_logs, list_following_logs};
+pub use foreign_cache::ForeignCache;
 pub use ledger::{ErasureState, Source, SourceError};
 pub use log_reader::LogReader;
 pub use log_replay::{LogReread, read_logs, reread_source_logs};
@@ -66,6 +70,7 @@ pub use snapshot::{LoadedRead, Snapshot};
 pub use statistics::{EngineStatistics, NamespaceStatistics};
 pub use stream::StreamTail;
 pub use takeover::{Activation, Claim};
+pub use tierkv_tree::{WarmUpOutcome, WarmUpRole, WarmUpStatistics};
 pub use write::{
     Admission, Evaluated, ImportedFields, Outcome, Progress, RowFilter, Ticket, Transaction, Watch,
     WriteRequest,

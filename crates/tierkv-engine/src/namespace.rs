@@ -326,6 +326,29 @@ impl Namespace {
         result.map_err(|_| EngineError::Timeout("confirming ownership"))?
     }
 
+    async fn stop_writes(&self) -> Result<(), EngineError> {
+        self.writer.stop_accepting();
+        while self.writer.has_loading_requests() {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        self.commit_wakeup.notify_one();
+        self.wait_for_queued_writes().await?;
+        self.leave_streams().await?;
+        Ok(())
+    }
+
+    /// Refuses further writes and commits the queued ones, while reads continue. It then starts no
+    /// swap for `pause`, so that a successor's claim wins. The caller bounds the wait.
+    pub async fn prepare_for_claim(&self, pause: Duration) -> Result<(), EngineError> {
+        self.stop_writes().await?;
+        if !self.get_published().logs.is_empty() {
+            // The successor would otherwise upload the last embedded batch while reads wait.
+            self.publish_barrier().await?;
+        }
+        self.swap_requests.set_pause_end(Instant::now() + pause);
+        Ok(())
+    }
+
     /// Commits the queued writes, stops serving, and publishes that a successor need not revoke this
     /// owner. The namespace is fenced when the call ends or is cancelled. The caller bounds the wait.
     pub async fn release(&self) -> Result<(), EngineError> {
@@ -336,13 +359,8 @@ impl Namespace {
             }
         }
         let _guard = FenceOnDrop(self);
-        self.writer.stop_accepting();
-        while self.writer.has_loading_requests() {
-            tokio::time::sleep(Duration::from_millis(5)).await;
-        }
-        self.commit_wakeup.notify_one();
-        self.wait_for_queued_writes().await?;
-        self.leave_streams().await?;
+        self.swap_requests.set_pause_end(Instant::now());
+        self.stop_writes().await?;
         self.is_serving.store(false, Ordering::SeqCst);
         self.publish_change(Change::Release).await
     }

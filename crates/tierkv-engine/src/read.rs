@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use smallvec::SmallVec;
-use tierkv_cache::{Guard, Lookup, RowSnapshot};
+use tierkv_cache::{AccessKind, Guard, Lookup, RowSnapshot};
 use tierkv_format::{Key, Record, RecordKind, RecordRef};
 use tierkv_runtime::instrument::record_probe;
 use tokio::time::Instant;
@@ -187,7 +187,7 @@ impl Namespace {
     ) -> Result<Record, ReadError> {
         match source {
             Source::Ram(record) => Ok(record),
-            Source::Tree(key) => self.rows.load_row(runs, key, deadline).await,
+            Source::Tree(key) => self.rows.load_row(runs, key, deadline, AccessKind::Read).await,
         }
     }
 }

@@ -34,6 +34,8 @@ pub(crate) struct Counters {
     pub replaced_table_objects: Counter,
     pub deleted_objects: Counter,
     pub orphans: Counter,
+    pub prefetched_keys: Counter,
+    pub timed_out_reads: Counter,
     pub write_delay_ms: Counter,
     pub maintenance_errors: Counter,
 }
@@ -58,6 +60,10 @@ pub struct EngineStatistics {
     pub replaced_table_objects_total: u64,
     pub deleted_objects_total: u64,
     pub orphans_total: u64,
+    /// Keys of `PREFETCH` that were not in RAM.
+    pub prefetched_keys_total: u64,
+    /// Loads that outlasted a connection's read timeout.
+    pub timed_out_reads_total: u64,
     /// The time by which commits were delayed so that compaction could catch up.
     pub write_delay_ms_total: u64,
     pub maintenance_errors_total: u64,
@@ -82,6 +88,8 @@ impl EngineStatistics {
             compaction_steps_total: counters.compaction_steps.get(),
             replaced_table_objects_total: counters.replaced_table_objects.get(),
             deleted_objects_total: counters.deleted_objects.get(),
+            prefetched_keys_total: counters.prefetched_keys.get(),
+            timed_out_reads_total: counters.timed_out_reads.get(),
             orphans_total: counters.orphans.get(),
             write_delay_ms_total: counters.write_delay_ms.get(),
             maintenance_errors_total: counters.maintenance_errors.get(),

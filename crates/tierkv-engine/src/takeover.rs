@@ -1,5 +1,6 @@
 //! Claiming and activating a namespace (T1, T3). The caller revokes the former owner in between (T2).
 
+use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -100,6 +101,15 @@ impl Claim {
     /// Returns the claim's manifest, which has the new epoch and the former owner and witnesses.
     pub fn get_manifest(&self) -> &Manifest {
         &self.head.manifest
+    }
+
+    /// Waits for the reads that [`Self::activate`] would wait for.
+    pub async fn wait_for_logs(self) -> Result<Self, EngineError> {
+        let (env, (manifest, replay)) = (&self.engine.env, self.recovery.await?);
+        let replay = env.spawn(TaskClass::Control, ready(replay.await));
+        let recovery = env.spawn(TaskClass::Control, ready(Ok((manifest, replay))));
+        let adoption = env.spawn(TaskClass::Control, ready(self.adoption.await));
+        Ok(Self { recovery, adoption, ..self })
     }
 
     /// Publishes this process as the owner (T3), and starts the namespace's tasks.

@@ -44,9 +44,15 @@ pub struct HeatSection {
     pub rows: Bytes,
 }
 
+impl HeatSection {
+    pub fn get_positions(&self) -> RangeInclusive<Position> {
+        self.first_position..=self.last_position
+    }
+}
+
 #[derive(Clone, PartialEq, Eq, prost::Message)]
 pub struct HeatSummary {
-    /// In position order, without overlap. Each can be decoded by itself.
+    /// In position order; neighbors overlap by at most one truncated position. Each can be decoded by itself.
     #[prost(message, repeated, tag = "1")]
     pub sections: Vec<HeatSection>,
 }

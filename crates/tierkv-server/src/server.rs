@@ -20,7 +20,7 @@ use crate::config::ServerConfig;
 use crate::connection::{PollMonitor, RecentWrites, WriteScheduler, create_commit_window};
 use crate::handlers::{ClientInfo, DetachedClients};
 use crate::link::{LinkState, accept_links};
-use crate::monitoring::{SlowLog, WorkerMetrics};
+use crate::monitoring::{ReadHistory, SlowLog, WorkerMetrics, sample_read_counts};
 use crate::worker::Worker;
 
 /// Counts one connection against `max_connections`.
@@ -57,6 +57,7 @@ pub struct Server {
     pub(crate) last_client_id: AtomicU64,
     pub(crate) clients: Mutex<BTreeMap<u64, ClientInfo>>,
     pub(crate) detached_clients: Mutex<DetachedClients>,
+    pub(crate) read_history: Mutex<ReadHistory>,
     pub(crate) slow_log: Mutex<SlowLog>,
     pub(crate) worker_metrics: Mutex<Vec<Arc<Mutex<WorkerMetrics>>>>,
 }
@@ -67,7 +68,7 @@ impl Server {
         if config.allow_flush {
             cluster.get_client_support().allow_flush();
         }
-        Arc::new(Self {
+        let server = Arc::new(Self {
             env,
             key_hasher: engine.get_cluster_record().get_hasher(),
             slot_map: engine.get_cluster_record().get_slot_map(),
@@ -89,10 +90,13 @@ impl Server {
             last_client_id: AtomicU64::new(0),
             clients: Mutex::default(),
             detached_clients: Mutex::default(),
+            read_history: Mutex::default(),
             slow_log: Mutex::default(),
             worker_metrics: Mutex::default(),
             config,
-        })
+        });
+        server.env.spawn_detached(TaskClass::Control, sample_read_counts(Arc::downgrade(&server)));
+        server
     }
 
     /// Creates the state of one worker thread. Call it on that thread's runtime.

@@ -41,7 +41,7 @@ impl Source {
         };
         let is_warm = fill.write_rows(BlockRecords::new(blocks).zip(heats), source).await;
         if is_warm && self.warm_up.lock().is_finished {
-            self.mark_as_warm(segment.id, 0);
+            self.mark_as_warm(segment.id);
         }
         Ok(())
     }

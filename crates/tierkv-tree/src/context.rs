@@ -10,6 +10,7 @@ use tierkv_store::Store;
 
 use crate::compaction::MergePolicy;
 use crate::statistics::{Counters, TreeStatistics};
+use crate::warm_up::WarmUpRegistry;
 
 /// The largest GET of a sequential read.
 pub(crate) const MAX_CHUNK_BYTES: usize = 4 << 20;
@@ -79,8 +80,7 @@ pub struct TreeContext {
     has_paged_filters: AtomicBool,
     pub(crate) filter_load_permits: Arc<tokio::sync::Semaphore>,
     pub(crate) deferred_heat_memory: MemoryPool,
-    /// Has one receiver for each owner's warm-up step that is running.
-    pub(crate) owner_warm_ups: tokio::sync::watch::Sender<()>,
+    pub(crate) warm_ups: WarmUpRegistry,
 }
 
 impl TreeContext {
@@ -105,7 +105,7 @@ impl TreeContext {
             has_paged_filters: AtomicBool::new(false),
             filter_load_permits: Arc::new(tokio::sync::Semaphore::new(FILTER_LOAD_CONCURRENCY)),
             memory_queue: Default::default(),
-            owner_warm_ups: Default::default(),
+            warm_ups: WarmUpRegistry::default(),
         })
     }
 

@@ -1,13 +1,13 @@
 //! The changes that turn one version of a tree into the next.
 
 use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use tierkv_format::heat_summary::HeatInfo;
-use tierkv_format::{DamageInfo, Position, SegmentId};
+use tierkv_format::{DamageInfo, SegmentId};
 
 use crate::error::EditConflict;
+use crate::heat::HeatPurge;
 use crate::probe::find_latest_request_id_ms;
 use crate::run::Run;
 use crate::tree::Tree;
@@ -28,8 +28,9 @@ pub(crate) enum Change {
     ReplaceHeat {
         info: HeatInfo,
         purge_count: usize,
+        removed_ids: Vec<SegmentId>,
     },
-    PurgeHeat(RangeInclusive<Position>),
+    PurgeHeat(HeatPurge),
 }
 
 /// A change to a tree. It commutes with flushes, clears, and edits of other runs.
@@ -91,10 +92,10 @@ impl Tree {
                     );
                     tree.runs.splice(indexes[0]..indexes[0] + old.len(), new.iter().cloned());
                 }
-                Change::ReplaceHeat { info, purge_count } => {
-                    Arc::make_mut(&mut tree.heat).replace(info, *purge_count)
+                Change::ReplaceHeat { info, purge_count, removed_ids } => {
+                    Arc::make_mut(&mut tree.heat).replace(info, *purge_count, removed_ids)
                 }
-                Change::PurgeHeat(positions) => Arc::make_mut(&mut tree.heat).purge(positions),
+                Change::PurgeHeat(purge) => Arc::make_mut(&mut tree.heat).apply_purge(purge),
                 Change::Clear { through_batch } => {
                     tree.cleared_through_batch =
                         tree.cleared_through_batch.max(Some(*through_batch));

@@ -51,4 +51,5 @@ pub use scan::ScanPage;
 pub use scrub::{DamagedObject, ScrubCursor, ScrubStep};
 pub use statistics::{TreeShape, TreeStatistics};
 pub use tree::Tree;
+pub use warm_up::{WarmUpOutcome, WarmUpRole, WarmUpStatistics, WarmedRange};
 pub use writer::FlushInput;

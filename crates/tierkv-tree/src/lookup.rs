@@ -242,6 +242,7 @@ impl Tree {
         let block_index = partition.find_block(key.position);
         let range = partition.get_extent(block_index..block_index + 1).bytes;
         source.context.counters.block_fetches_total.add(1);
+        source.context.counters.read_fetches_total.add((access.kind == AccessKind::Read).into());
         let verify = |bytes: &[u8]| is_frame_intact(id, range.start, bytes);
         let frame = source.fetch(id, range.clone(), access, verify).await?;
         let block = decode_block(id, range.start, &frame)

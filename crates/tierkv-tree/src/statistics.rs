@@ -37,6 +37,8 @@ macro_rules! define_statistics {
 define_statistics! {
     /// Blocks that lookups read from the object store.
     block_fetches_total,
+    /// The fetched blocks that were for a client's read, not for a write or a prefetch.
+    read_fetches_total,
     /// The fetched blocks that did not hold the key.
     false_positive_fetches_total,
     /// Filters and indexes read from the object store.

@@ -46,6 +46,30 @@ impl Tree {
         })
     }
 
+    /// Opens another version of a tree that this node does not edit. It shares the loaded run indexes.
+    pub fn open_version(&self, manifest: TreeManifest) -> Arc<Self> {
+        let (context, namespace) = (self.source.context.clone(), self.source.namespace);
+        let mut tree = Arc::unwrap_or_clone(Self::open(context, namespace, manifest));
+        tree.source = self.source.clone();
+        for part in tree.runs.iter_mut().flat_map(|run| &mut Arc::make_mut(run).parts) {
+            let mut old_parts = self.runs.iter().flat_map(|run| &run.parts);
+            if let Some(old_part) = old_parts.find(|old_part| old_part.info == part.info) {
+                *part = old_part.clone();
+            }
+        }
+        Arc::new(tree)
+    }
+
+    /// Returns a number that differs between versions that name different objects.
+    pub fn get_digest(&self) -> u64 {
+        let part_ids = self.runs.iter().flat_map(|run| &run.parts).flat_map(|part| {
+            part.list_index_ids().chain(part.info.inline_segments.iter().map(|segment| segment.id))
+        });
+        let ids = part_ids.chain(self.heat.infos.iter().map(|info| info.object.id));
+        let cursors = self.runs.iter().map(|run| run.first_position);
+        ids.map(|id| id.random).chain(cursors).fold(0, u64::wrapping_add)
+    }
+
     /// Declares that another node owns the namespace, so a missing object is not reported as damage.
     pub fn mark_as_unpinned(&self) {
         self.source.is_unpinned.store(true, std::sync::atomic::Ordering::Relaxed);

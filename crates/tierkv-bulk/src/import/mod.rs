@@ -29,9 +29,10 @@ use self::columns::RowMapper;
 use self::inputs::{InputFile, open_inputs};
 pub use self::options::ImportOptions;
 use self::options::{Format, Mapping};
-use self::sender::{Connect, Sender};
+use self::sender::Sender;
 use self::state::ImportState;
 pub use self::summary::ImportSummary;
+use crate::slot_owners::Connect;
 
 fn read_file(file: &InputFile, mapping: &Mapping, mapper: &mut RowMapper<'_>) -> Result<()> {
     file.check_unchanged()?;

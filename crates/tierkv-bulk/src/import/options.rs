@@ -107,6 +107,10 @@ fn parse_unix_ms(text: &str) -> Result<u64, &'static str> {
 }
 
 impl ImportOptions {
+    pub fn get_key_prefix(&self) -> &str {
+        &self.mapping.key_prefix
+    }
+
     /// Returns the options of IMPORT that relax its filter.
     pub(super) fn list_filter_keywords(&self) -> Vec<&'static [u8]> {
         let keywords = [

@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
-use redis::{Connection, Value};
+use redis::Value;
 
 use super::chunk::{BadRow, Chunk, Transaction};
 use super::state::Target;
 use super::summary::{ImportSummary, RowOutcome};
+use crate::slot_owners::{Connect, fetch_owners};
 
 const CONNECTIONS_PER_NODE: u16 = 4;
 const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
@@ -16,9 +17,6 @@ const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// The import stops after this long without one applied transaction.
 const STALL_TIMEOUT: Duration = Duration::from_secs(120);
 const RETRIED_CODES: [&str; 5] = ["MOVED", "TRYAGAIN", "OOM", "UNAVAILABLE", "INDETERMINATE"];
-
-/// Opens a connection to an address, with a reply timeout.
-pub type Connect<'a> = dyn Fn(&str, Duration) -> Result<Connection> + Sync + 'a;
 
 enum Outcome {
     /// Holds the reply to each IMPORT command, or nil if the cluster no longer has it.
@@ -43,7 +41,7 @@ impl<'a> Sender<'a> {
             owners: BTreeMap::new(),
             may_have_written: false,
         };
-        sender.owners = sender.fetch_owners(address)?;
+        sender.owners = fetch_owners(connect, address)?;
         Ok(sender)
     }
 
@@ -59,25 +57,6 @@ impl<'a> Sender<'a> {
 
     pub fn may_have_written(&self) -> bool {
         self.may_have_written
-    }
-
-    fn fetch_owners(&self, address: &str) -> Result<BTreeMap<u16, String>> {
-        let ranges: Vec<Value> = redis::cmd("CLUSTER")
-            .arg("SLOTS")
-            .query(&mut (self.connect)(address, REPLY_TIMEOUT)?)?;
-        let parse_range = |range: &Value| {
-            let (Value::Int(first_slot), Value::Array(owner)) =
-                (range.as_sequence()?.first()?, range.as_sequence()?.get(2)?)
-            else {
-                return None;
-            };
-            let [Value::BulkString(host), Value::Int(port), ..] = &owner[..] else { return None };
-            Some((*first_slot as u16, format!("{}:{port}", String::from_utf8_lossy(host))))
-        };
-        let owners: Option<BTreeMap<_, _>> = ranges.iter().map(parse_range).collect();
-        owners
-            .filter(|owners| owners.contains_key(&0))
-            .context("the reply to CLUSTER SLOTS is malformed")
     }
 
     /// Counts the rows in `summary`, except those that the server refused, which it returns.
@@ -120,7 +99,8 @@ impl<'a> Sender<'a> {
             std::thread::sleep(RETRY_DELAY);
             let addresses: std::collections::BTreeSet<_> =
                 self.owners.values().chain([&self.seed_address]).collect();
-            let owners = addresses.into_iter().find_map(|address| self.fetch_owners(address).ok());
+            let owners =
+                addresses.into_iter().find_map(|address| fetch_owners(self.connect, address).ok());
             if let Some(owners) = owners {
                 self.owners = owners;
             }

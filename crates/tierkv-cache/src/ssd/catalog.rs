@@ -27,6 +27,8 @@ const CONCURRENT_REMOVAL_COUNT: usize = 8;
 #[derive(Default)]
 struct NamespaceState {
     owned_epoch: Option<u64>,
+    /// A planned move to this node waits for its hot rows.
+    is_incoming: bool,
     /// If set, only these segments and those of `owned_epoch` are admitted.
     live: Option<BTreeSet<SegmentId>>,
 }
@@ -49,7 +51,9 @@ impl State {
     }
 
     fn is_standby(&self, namespace: NamespaceId) -> bool {
-        self.namespaces.get(&namespace).is_some_and(|state| state.owned_epoch.is_none())
+        self.namespaces
+            .get(&namespace)
+            .is_some_and(|state| state.owned_epoch.is_none() && !state.is_incoming)
     }
 
     fn has_role(&self, key: SegmentKey, is_standby: Option<bool>) -> bool {
@@ -209,6 +213,10 @@ impl Catalog {
             // The new owner's manifest may name segments that were written after the last purge.
             namespace.live.take_if(|_| epoch.is_some());
         });
+    }
+
+    pub fn set_incoming(&self, namespace: NamespaceId, is_incoming: bool) {
+        self.update_namespace(namespace, |namespace| namespace.is_incoming = is_incoming);
     }
 
     /// Refuses later inserts for `keys`.

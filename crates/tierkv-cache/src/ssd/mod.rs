@@ -621,6 +621,13 @@ impl DiskCache {
         }
     }
 
+    /// Gives a namespace that this node is about to own the space of an owned one.
+    pub fn set_incoming(&self, namespace: NamespaceId, is_incoming: bool) {
+        if let Some(storage) = self.get_storage() {
+            storage.catalog.set_incoming(namespace, is_incoming);
+        }
+    }
+
     /// Declares that the published tree no longer names `ids`. Their files count as free space, serve
     /// lookups for another moment, and are then deleted in the background.
     pub fn retire_segments(&self, namespace: NamespaceId, ids: &[SegmentId]) {

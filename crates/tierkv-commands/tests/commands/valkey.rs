@@ -42,6 +42,7 @@ fn command_table_matches_valkey() {
         CommandId::Erase,
         CommandId::Erasure,
         CommandId::Import,
+        CommandId::Prefetch,
         CommandId::Tierkv,
     ];
     for command in COMMANDS.iter().filter(|command| !extensions.contains(&command.id)) {

@@ -14,6 +14,8 @@ use crate::namespace::Namespace;
 
 const FIRST_SCRUB_DELAY: Duration = Duration::from_secs(600);
 const MANIFEST_CHECK_INTERVAL: Duration = Duration::from_secs(600);
+/// The first interval lets the node's standby namespaces claim their space.
+const SPARE_SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(20);
 
 impl Namespace {
     pub(super) fn start_upkeep(self: &Arc<Self>) {
@@ -22,7 +24,7 @@ impl Namespace {
         self.spawn_task(Placement::Control, self.clone().run_cache_warming());
     }
 
-    /// Warms the caches, and then keeps the heat summary current for the next owner.
+    /// Warms the caches, and then keeps them warm and the heat summaries current.
     async fn run_cache_warming(self: Arc<Self>) {
         // Removes what was compacted away while this node was down or was not the owner.
         let purge = async || self.engine.retain_cached_segments(self.id, &*self.get_tree()?).await;
@@ -31,11 +33,24 @@ impl Namespace {
         }
         let warm_up = || async { Ok(self.get_tree()?.warm_up_step().await?) };
         while self.retry_until_done("warm-up", warm_up).await {}
+        self.spawn_task(Placement::Control, self.clone().run_spare_space_filling());
         while let Ok(interval) = self.get_tree().map(|tree| tree.get_heat_interval()) {
-            sleep(interval).await;
-            if let Err(error) = self.save_heat().await {
+            sleep(self.engine.env.apply_jitter(interval)).await;
+            // Rows that the SSD has lost must return before a save forgets them.
+            while self.retry_until_done("warm-up", warm_up).await {}
+            if self.get_tree().is_ok_and(|tree| tree.try_take_save_turn())
+                && let Err(error) = self.save_heat().await
+            {
                 self.report_error("heat summary", &error, 1);
             }
+        }
+    }
+
+    async fn run_spare_space_filling(self: Arc<Self>) {
+        let fill = || async { Ok(self.get_tree()?.fill_spare_space().await?) };
+        loop {
+            sleep(self.engine.env.apply_jitter(SPARE_SPACE_CHECK_INTERVAL)).await;
+            while self.retry_until_done("warm-up", fill).await {}
         }
     }
 

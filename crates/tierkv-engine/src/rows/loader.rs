@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, WeakShared};
 use parking_lot::Mutex;
-use tierkv_cache::FillVersion;
+use tierkv_cache::{AccessKind, FillVersion};
 use tierkv_format::{Key, OwnedKey, Record};
 use tierkv_runtime::instrument::record_probe;
 use tierkv_runtime::{MemoryPool, Reservation};
@@ -28,8 +28,13 @@ pub(crate) async fn read_from_tree(
     tree: &Tree,
     key: Key<'_>,
     deadline: Instant,
+    kind: AccessKind,
 ) -> Result<Record, ReadError> {
-    Ok(tree.get(key, deadline).await?.unwrap_or_else(|| Record::new_tombstone(key)))
+    let record = match kind {
+        AccessKind::Read => tree.get(key, deadline).await?,
+        AccessKind::Load => tree.load(key, deadline).await?,
+    };
+    Ok(record.unwrap_or_else(|| Record::new_tombstone(key)))
 }
 
 pub(super) struct Loader {
@@ -88,10 +93,11 @@ impl RowState {
         runs: &Runs,
         key: OwnedKey,
         deadline: Instant,
+        kind: AccessKind,
     ) -> Result<Record, ReadError> {
         let key = Arc::new((key, runs.version));
         loop {
-            let (load, load_deadline) = self.join_load(runs, &key, deadline);
+            let (load, load_deadline) = self.join_load(runs, &key, deadline, kind);
             if load_deadline > deadline {
                 let timeout = TreeError::Unavailable("the read exceeded read_timeout".into());
                 return Box::pin(tokio::time::timeout_at(deadline, load))
@@ -110,6 +116,7 @@ impl RowState {
         runs: &Runs,
         key: &LoadKey,
         deadline: Instant,
+        kind: AccessKind,
     ) -> (Shared<Load>, Instant) {
         let mut running = self.loader.running.lock();
         if let Some((load, load_deadline)) = running.get(key)
@@ -122,7 +129,7 @@ impl RowState {
             (Registration { rows: self.clone(), key: key.clone() }, runs.clone());
         let load = async move {
             let Registration { rows, key } = &registration;
-            let record = read_from_tree(&runs.tree, key.0.view(), deadline).await?;
+            let record = read_from_tree(&runs.tree, key.0.view(), deadline, kind).await?;
             rows.fill_row(&runs, &record);
             rows.loader.reserve_record(record)
         };

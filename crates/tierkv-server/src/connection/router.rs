@@ -6,7 +6,7 @@
 //! - The first redirect of a pipeline names a node that has just answered.
 //! - After a redirect, later commands on that slot are redirected until the pipeline ends.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -14,6 +14,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tierkv_cluster::{NamespaceGuard, Route, RouteSnapshot};
+use tierkv_engine::CLIENT_TIMEOUT_REASON;
 use tierkv_format::{NamespaceId, SlotMap};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::time::{Instant, timeout_at};
@@ -55,7 +56,10 @@ pub(crate) struct Router {
     /// The results of finished waits, so that a pipeline is held once and not once per command.
     wait_results: BTreeMap<NamespaceId, Failure>,
     has_wait_timed_out: bool,
-    wait: Option<BoxFuture<'static, (NamespaceId, Route)>>,
+    /// The namespaces for which a read has waited for all of `read_timeout`.
+    late_namespaces: BTreeSet<NamespaceId>,
+    /// It yields no route after `read_timeout`.
+    wait: Option<BoxFuture<'static, (NamespaceId, Option<Route>)>>,
     is_blocked: bool,
     /// The latest activation after a failover among the namespaces that the connection has used.
     pub failover_time: Option<Instant>,
@@ -83,41 +87,61 @@ impl Router {
             failover_time: None,
             has_extended_hold: false,
             read_timeout: None,
+            late_namespaces: BTreeSet::new(),
         }
     }
 
     #[inline]
     pub fn route_command(&mut self, batch: &RequestBatch, slot: u16) -> Routing<'_> {
+        self.route_to_slot(batch, slot, false)
+    }
+
+    /// Routes a read outside a transaction. It continues during a planned move, and waits for an
+    /// owner only within `read_timeout`.
+    #[inline]
+    pub fn route_read(&mut self, batch: &RequestBatch, slot: u16) -> Routing<'_> {
+        self.route_to_slot(batch, slot, true)
+    }
+
+    #[inline]
+    pub fn get_read_deadline(&self, batch: &RequestBatch) -> Option<Instant> {
+        self.read_timeout.map(|timeout| batch.arrival.time + timeout)
+    }
+
+    #[inline]
+    fn route_to_slot(&mut self, batch: &RequestBatch, slot: u16, is_read: bool) -> Routing<'_> {
         let namespace = self.slot_map.get_namespace(slot);
         if !self.redirects.is_empty()
             && let Some(redirect) = self.repeat_redirect(namespace, slot)
         {
             return Routing::Refused(Failure::Redirect(redirect));
         }
-        match self.hold_namespace(namespace) {
+        match self.hold_namespace(namespace, is_read) {
             Ok(index) => {
                 let held = &mut self.held[index];
                 self.wait = None;
+                held.is_closed |= !is_read && held.guard.is_read_only();
                 self.is_blocked = held.is_closed || !held.guard.get_namespace().is_serving();
                 if self.is_blocked { Routing::Blocked } else { Routing::Local(held) }
             }
-            Err(route) => self.refuse_or_wait(batch, namespace, slot, route),
+            Err(route) => self.refuse_or_wait(batch, namespace, slot, route, is_read),
         }
     }
 
     /// Returns the epoch in which commands on `slot` would run now.
     pub(super) fn find_served_epoch(&mut self, slot: u16) -> Option<u64> {
-        let index = self.hold_namespace(self.slot_map.get_namespace(slot)).ok()?;
+        let index = self.hold_namespace(self.slot_map.get_namespace(slot), false).ok()?;
         Some(self.held[index].guard.get_namespace().get_epoch())
     }
 
     /// Returns the namespace's index in `held`, or its route if that is not local.
     #[inline]
-    fn hold_namespace(&mut self, namespace: NamespaceId) -> Result<usize, Route> {
+    fn hold_namespace(&mut self, namespace: NamespaceId, is_read: bool) -> Result<usize, Route> {
         let index = &mut self.held_indexes[usize::from(namespace)];
         if *index == NOT_HELD {
             let guard = match self.worker.routes.get_route_in_batch(&mut self.snapshot, namespace) {
-                Route::Local(guard) => guard,
+                Route::Local(guard) if is_read || !guard.is_read_only() => guard,
+                Route::Local(_) => return Err(Route::Pending),
                 route => return Err(route),
             };
             if guard.is_after_failover() {
@@ -152,14 +176,21 @@ impl Router {
         namespace: NamespaceId,
         slot: u16,
         route: Route,
+        is_read: bool,
     ) -> Routing<'_> {
+        let read_deadline = self.get_read_deadline(batch).filter(|_| is_read);
+        let is_late =
+            |deadline| Instant::now() >= deadline || self.late_namespaces.contains(&namespace);
         let failure = match (route, self.wait_results.get(&namespace)) {
             (Route::Moved(address), Some(Failure::Redirect(Redirect::Moved(_)))) => {
                 Failure::Redirect(Redirect::Moved(address))
             }
             (_, Some(failure)) => failure.clone(),
+            (_, None) if read_deadline.is_some_and(is_late) => {
+                Failure::unavailable(CLIENT_TIMEOUT_REASON)
+            }
             (_, None) => {
-                self.start_wait(batch, namespace);
+                self.start_wait(batch, namespace, read_deadline);
                 return Routing::Blocked;
             }
         };
@@ -170,7 +201,12 @@ impl Router {
         Routing::Refused(failure)
     }
 
-    fn start_wait(&mut self, batch: &RequestBatch, namespace: NamespaceId) {
+    fn start_wait(
+        &mut self,
+        batch: &RequestBatch,
+        namespace: NamespaceId,
+        read_deadline: Option<Instant>,
+    ) {
         self.is_blocked = true;
         if self.wait.is_none() {
             record_probe("server.request_held");
@@ -188,7 +224,7 @@ impl Router {
             let wait = async move {
                 let is_overloaded = || worker.server.engine.get_store().is_overloaded();
                 let mut wait = Box::pin(worker.wait_for_route(namespace, now + hold_timeout));
-                let route = match timeout_at(short_deadline, &mut wait).await {
+                match timeout_at(short_deadline, &mut wait).await {
                     Ok(route) => route,
                     Err(_) if is_overloaded() => {
                         // It may hold the lock of a liveness check.
@@ -196,10 +232,14 @@ impl Router {
                         worker.wait_for_route(namespace, Instant::now()).await
                     }
                     Err(_) => wait.await,
-                };
-                (namespace, route)
+                }
             };
-            self.wait = Some(wait.boxed());
+            self.wait = Some(match read_deadline {
+                Some(deadline) => {
+                    timeout_at(deadline, wait).map(move |route| (namespace, route.ok())).boxed()
+                }
+                None => wait.map(move |route| (namespace, Some(route))).boxed(),
+            });
         }
     }
 
@@ -209,6 +249,10 @@ impl Router {
         let Some(wait) = &mut self.wait else { return false };
         let Poll::Ready((namespace, route)) = wait.poll_unpin(context) else { return false };
         self.wait = None;
+        let Some(route) = route else {
+            self.late_namespaces.insert(namespace);
+            return true;
+        };
         self.has_wait_timed_out |= matches!(route, Route::Pending | Route::Unavailable(_));
         let failure = match route {
             Route::Local(_) => return true,
@@ -230,12 +274,15 @@ impl Router {
 
     #[inline]
     pub(super) fn has_refusals(&self) -> bool {
-        !self.redirects.is_empty() || !self.wait_results.is_empty()
+        !self.redirects.is_empty()
+            || !self.wait_results.is_empty()
+            || !self.late_namespaces.is_empty()
     }
 
     /// Makes the next command for a namespace without an owner wait again.
     pub(super) fn clear_wait_results(&mut self) {
         self.wait_results.clear();
+        self.late_namespaces.clear();
         self.has_wait_timed_out = false;
     }
 

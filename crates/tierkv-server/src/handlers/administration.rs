@@ -110,7 +110,10 @@ impl Session {
                     Ok(b"+OK\r\n".to_vec())
                 }))
             }
-            (subcommand, _) => Err(refuse_subcommand("tierkv", subcommand, &["status", "drain"])),
+            ("warm", 4) => self.start_prefix_warming(request),
+            (subcommand, _) => {
+                Err(refuse_subcommand("tierkv", subcommand, &["status", "drain", "warm"]))
+            }
         }
     }
 }

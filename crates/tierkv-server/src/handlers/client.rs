@@ -3,6 +3,7 @@
 use std::fmt::Write;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use tierkv_commands::{Arguments, CommandError, CommandId, Protocol, ReplyWriter, parse_integer};
 use tokio::time::Instant;
@@ -10,7 +11,7 @@ use tokio::time::Instant;
 use super::library::Library;
 use super::{HandlerResult, Refusal, Session, get_keyword, refuse_subcommand};
 use crate::monitoring::{COMPATIBLE_REDIS_VERSION, get_mode_name};
-use crate::security::{DEFAULT_USER_NAME, User, UserRole};
+use crate::security::{DEFAULT_USER_NAME, MAX_READ_TIMEOUT, User, UserRole};
 use crate::worker::Worker;
 
 /// The connection closes after this many wrong passwords, so that guesses cannot be pipelined.
@@ -163,6 +164,7 @@ impl Session {
         self.update_client_info(|info| {
             info.user_name = user.as_ref().map(|user| user.name.clone())
         });
+        self.router.read_timeout = user.as_ref().and_then(|user| user.read_timeout);
         self.user = user;
     }
 
@@ -259,8 +261,16 @@ impl Session {
     }
 
     pub(super) fn run_client_command(&mut self, arguments: Arguments<'_>) -> HandlerResult<()> {
-        const SUBCOMMANDS: [&str; 7] =
-            ["id", "getname", "setname", "setinfo", "info", "list", "maint_notifications"];
+        const SUBCOMMANDS: [&str; 8] = [
+            "id",
+            "getname",
+            "setname",
+            "setinfo",
+            "info",
+            "list",
+            "maint_notifications",
+            "readtimeout",
+        ];
         let (client_id, mut text) = (self.client_id, String::new());
         match (&*get_keyword(arguments, 1), arguments.len()) {
             ("id", 2) => self.get_writer().write_integer(client_id as i64),
@@ -307,6 +317,16 @@ impl Session {
                 self.get_writer().write_ok();
             }
             ("tracking" | "caching", _) => return Err(Refusal::Fixed(NO_TRACKING_ERROR)),
+            ("readtimeout", 3) => {
+                let timeout = (parse_integer(arguments.get(2)))
+                    .and_then(|timeout_ms| Some(Duration::from_millis(timeout_ms.try_into().ok()?)))
+                    .filter(|timeout| *timeout <= MAX_READ_TIMEOUT)
+                    .ok_or(Refusal::Fixed(
+                        "ERR the timeout must be from 0 to 3600000 milliseconds",
+                    ))?;
+                self.router.read_timeout = Some(timeout).filter(|timeout| !timeout.is_zero());
+                self.get_writer().write_ok();
+            }
             ("info", 2) => {
                 self.update_client_info(|info| info.write_line(client_id, &mut text));
                 self.get_writer().write_verbatim(text);

@@ -4,6 +4,7 @@
 
 mod administration;
 mod client;
+mod cold_rows;
 mod erasure;
 mod forwarded;
 mod import;
@@ -227,6 +228,7 @@ impl Session {
             _ if request.command.is_write() => self.start_write(request),
             CommandId::Once => self.start_once(request),
             CommandId::Erasure => self.start_erasure_query(request),
+            CommandId::Prefetch => self.start_prefetch(request),
             CommandId::Multi => self.open_transaction(request),
             CommandId::Exec => Err(Refusal::Fixed("ERR EXEC without MULTI")),
             CommandId::Discard => Err(Refusal::Fixed("ERR DISCARD without MULTI")),
@@ -321,7 +323,28 @@ fn route_request<'a>(
     request: Request<'_>,
     slot: u16,
 ) -> Result<&'a mut HeldNamespace, Flow> {
-    match router.route_command(request.batch, slot) {
+    resolve_routing(router.route_command(request.batch, slot), replies, request, slot)
+}
+
+/// Like [`route_request`], for a read outside a transaction.
+#[inline]
+fn route_read<'a>(
+    router: &'a mut Router,
+    replies: &mut ReplyQueue,
+    request: Request<'_>,
+    slot: u16,
+) -> Result<&'a mut HeldNamespace, Flow> {
+    resolve_routing(router.route_read(request.batch, slot), replies, request, slot)
+}
+
+#[inline]
+fn resolve_routing<'a>(
+    routing: Routing<'a>,
+    replies: &mut ReplyQueue,
+    request: Request<'_>,
+    slot: u16,
+) -> Result<&'a mut HeldNamespace, Flow> {
+    match routing {
         Routing::Local(held) => Ok(held),
         Routing::Blocked => Err(Flow::Blocked),
         Routing::Refused(failure) => {

@@ -8,7 +8,7 @@ use tierkv_engine::{Read, Snapshot};
 use tierkv_format::{Key, Record, RecordRef};
 use tokio::time::{Instant, timeout_at};
 
-use super::{Flow, HandlerResult, Session, get_common_slot, route_request};
+use super::{Flow, HandlerResult, Session, get_common_slot, route_read};
 use crate::connection::{Cost, KeyUse, LoadDecision, Request};
 use crate::failure::Failure;
 use crate::monitoring::CommandLabel;
@@ -31,7 +31,7 @@ impl Session {
         cache_guard: &Guard,
     ) -> HandlerResult {
         let slot = get_common_slot(request)?;
-        let held = match route_request(&mut self.router, &mut self.replies, request, slot) {
+        let held = match route_read(&mut self.router, &mut self.replies, request, slot) {
             Ok(held) => held,
             Err(flow) => return Ok(flow),
         };
@@ -67,7 +67,7 @@ impl Session {
             Some(KeyUse::Read) => return Ok(Flow::Blocked),
             _ => {}
         }
-        let held = match route_request(&mut self.router, &mut self.replies, request, slot) {
+        let held = match route_read(&mut self.router, &mut self.replies, request, slot) {
             Ok(held) => held,
             Err(flow) => return Ok(flow),
         };
@@ -122,12 +122,20 @@ impl Session {
         &mut self,
         request: Request<'_>,
         slot: u16,
-        StartedRead { read, confirmation, guard }: StartedRead,
+        StartedRead { mut read, confirmation, guard }: StartedRead,
         cost: Cost,
         render: impl Fn(&Snapshot, &mut ReplyWriter<'_>) + Send + Sync + 'static,
     ) {
         let (worker, protocol) = (self.worker.clone(), self.protocol);
         let label = CommandLabel::new(request, Some(slot));
+        if let Some(deadline) = self.router.get_read_deadline(request.batch) {
+            read = guard.get_namespace().limit_read(
+                read,
+                cost.read_count,
+                cost.request_bytes,
+                deadline,
+            );
+        }
         let read_timeout = worker.server.config.read_timeout;
         let deadline =
             request.batch.backlog.get_load_deadline(read_timeout, self.replies.last_load_failure);

@@ -105,6 +105,7 @@ impl Server {
             "cluster": self.cluster.get_statistics(),
             "engine": self.engine.get_statistics(),
             "tree": tree_context.get_statistics(),
+            "tiers": self.get_tier_statistics(),
             "row_cache": self.engine.get_row_cache().get_statistics(),
             "metadata_cache": tree_context.metadata_cache.get_statistics(),
             "disk_cache": tree_context.disk_cache.get_statistics(),

@@ -4,4 +4,5 @@ mod tls;
 mod users;
 
 pub use tls::{TlsConfig, TlsError};
+pub(crate) use users::MAX_READ_TIMEOUT;
 pub use users::{DEFAULT_USER_NAME, User, UserRole, Users, UsersError};

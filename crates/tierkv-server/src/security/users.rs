@@ -6,11 +6,13 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::Deserialize;
 
 /// The user that `AUTH password` selects.
 pub const DEFAULT_USER_NAME: &str = "default";
+pub(crate) const MAX_READ_TIMEOUT: Duration = Duration::from_secs(3600);
 
 /// What a user may do. Each role includes the ones before it.
 #[derive(Clone, Copy, Debug, Deserialize, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,6 +30,8 @@ pub struct User {
     pub role: UserRole,
     /// Overrides the node's setting of this name.
     pub split_transactions: Option<bool>,
+    /// What `CLIENT READTIMEOUT` starts as on this user's connections.
+    pub read_timeout: Option<Duration>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -36,7 +40,7 @@ pub enum UsersError {
     Read { path: PathBuf, source: std::io::Error },
     #[error(
         "{path}, line {line_number}: expected [users.NAME] tables, each with role = \"read\", \
-         \"write\" or \"admin\" and passwords = [\"...\"]"
+         \"write\" or \"admin\" and passwords = [\"...\"], and optionally read_timeout = \"20ms\""
     )]
     Syntax { path: PathBuf, line_number: usize },
     #[error("{path} defines no users")]
@@ -47,6 +51,10 @@ pub enum UsersError {
     Duplicate { name: String },
     #[error("user name {name:?} must consist of printable ASCII characters without spaces")]
     InvalidName { name: String },
+    #[error(
+        "the read_timeout of user {name:?} must be a duration from 1ms to 1h, such as \"20ms\""
+    )]
+    InvalidReadTimeout { name: String },
 }
 
 #[derive(Deserialize)]
@@ -62,6 +70,7 @@ struct UserDefinition {
     split_transactions: Option<bool>,
     role: UserRole,
     passwords: Vec<String>,
+    read_timeout: Option<String>,
 }
 
 #[derive(Clone)]
@@ -96,9 +105,21 @@ impl Users {
                 users.add_user(&name, definition.role, &definition.passwords)?;
                 let account = users.0.get_mut(name.as_bytes()).expect("the user was just added");
                 account.user.split_transactions = definition.split_transactions;
+                if let Some(text) = definition.read_timeout {
+                    users.set_read_timeout(name, &text)?;
+                }
             }
         }
         Ok(users)
+    }
+
+    fn set_read_timeout(&mut self, name: String, text: &str) -> Result<(), UsersError> {
+        let range = Duration::from_millis(1)..=MAX_READ_TIMEOUT;
+        let timeout =
+            humantime::parse_duration(text).ok().filter(|timeout| range.contains(timeout));
+        let account = self.0.get_mut(name.as_bytes()).expect("the user was just added");
+        account.user.read_timeout = Some(timeout.ok_or(UsersError::InvalidReadTimeout { name })?);
+        Ok(())
     }
 
     /// Adds a user. Several passwords allow a rotation without downtime.
@@ -119,7 +140,7 @@ impl Users {
         }
         let password_digests =
             passwords.iter().map(|password| blake3::hash(password.as_ref().as_bytes())).collect();
-        let user = User { name: name.into(), role, split_transactions: None };
+        let user = User { name: name.into(), role, split_transactions: None, read_timeout: None };
         self.0.insert(name.as_bytes().to_vec(), Account { user, password_digests });
         Ok(())
     }
@@ -134,6 +155,7 @@ impl Users {
             name: DEFAULT_USER_NAME.into(),
             role: UserRole::Admin,
             split_transactions: None,
+            read_timeout: None,
         })
     }
 
@@ -211,6 +233,8 @@ mod tests {
             "[users.a]\nrole = 'read'\npasswords = [hunter2]",
             "[users.a]\nrole = 'hunter2'\npasswords = ['x']",
             "[users.a]\nrole = 'read'\npasswords = ['hunter2', '']",
+            "[users.a]\nrole = 'read'\npasswords = ['x']\nread_timeout = 'hunter2'",
+            "[users.a]\nrole = 'read'\npasswords = ['x']\nread_timeout = '0s'",
             "[users.'a b']\nrole = 'read'\npasswords = ['hunter2']",
         ] {
             let error = load_users_file(text).unwrap_err();

@@ -4,7 +4,9 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tierkv_cache::{CacheDirectory, DiskCache, MemoryDisk, MetadataCache, RowCache};
+use tierkv_cache::{
+    CacheDirectory, DiskCache, DiskCacheConfig, MemoryDisk, MetadataCache, RowCache,
+};
 use tierkv_cluster::{Cluster, ClusterConfig, ClusterContext, MemoryNetwork};
 use tierkv_engine::{Engine, EngineConfig, initialize_cluster};
 use tierkv_format::{NamespaceId, SlotMap, get_slot};
@@ -35,6 +37,7 @@ pub struct Deployment {
     pub engine_config: EngineConfig,
     pub tree_config: TreeConfig,
     pub row_cache_bytes: usize,
+    pub disk_cache_bytes: u64,
     /// Shared by all nodes. Otherwise each uses its element of `node_envs`.
     pub env: Option<Env>,
     /// Created with the store, so that their clocks agree with it.
@@ -52,6 +55,7 @@ impl Default for Deployment {
             engine_config: EngineConfig::default(),
             tree_config: TreeConfig::default(),
             row_cache_bytes: 64 << 20,
+            disk_cache_bytes: 0,
             env: None,
             node_envs: (0..16).map(Env::for_test).collect(),
         }
@@ -67,11 +71,16 @@ impl Deployment {
             initialize_cluster(&env, &store, NAMESPACE_COUNT, tierkv_format::FeatureSet::STABLE)
                 .await
                 .unwrap();
+        let directory = CacheDirectory::open(&env, MemoryDisk::new(index.into())).await.unwrap();
+        let disk_cache = match self.disk_cache_bytes {
+            0 => DiskCache::disabled(),
+            size => DiskCache::open(&env, directory.clone(), DiskCacheConfig::new(size, 1)),
+        };
         let tree_context = TreeContext::new(
             env.clone(),
             store,
             MetadataCache::new(&env, 16 << 20),
-            DiskCache::disabled(),
+            disk_cache,
             MemoryPool::new(256 << 20),
             self.tree_config.clone(),
         );
@@ -81,7 +90,6 @@ impl Deployment {
         let peer_address = SocketAddr::from(([127, 0, 0, 1], 8000 + index));
         let config = ClusterConfig::new(format!("node-{index}"), &address, peer_address);
         let network = self.network.create_endpoint(peer_address);
-        let directory = CacheDirectory::open(&env, MemoryDisk::new(index.into())).await.unwrap();
         let context = ClusterContext { engine: engine.clone(), network, directory };
         let cluster = Cluster::start(context, config).await.unwrap();
         let server = Server::new(env, engine.clone(), cluster.clone(), self.server_config.clone());

@@ -3,6 +3,7 @@
 mod abandoned_writes;
 mod admission;
 mod client;
+mod cold_rows;
 mod collisions;
 mod commands;
 mod compatibility;
@@ -24,3 +25,4 @@ mod security;
 mod sockets;
 mod threads;
 mod transactions;
+mod warm_up;

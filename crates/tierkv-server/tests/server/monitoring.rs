@@ -9,7 +9,7 @@ use promql_parser::parser::{Expr, LabelModifier, MatrixSelector};
 use promql_parser::util::{ExprVisitor, walk_expr};
 use tierkv_server::ServerConfig;
 
-use crate::harness::start_single_node;
+use crate::harness::{Deployment, start_single_node};
 use crate::pipelines::create_cold_deployment;
 
 #[tokio::test(start_paused = true)]
@@ -47,7 +47,8 @@ fn read_deploy_file(path: &str) -> String {
 
 /// Returns the metrics of a node that has served each tier.
 async fn collect_metrics() -> String {
-    let [node] = create_cold_deployment().start_nodes().await;
+    let deployment = Deployment { disk_cache_bytes: 1 << 20, ..create_cold_deployment() };
+    let [node] = deployment.start_nodes().await;
     let mut client = node.connect();
     client.call(&format!("SET key {}", "v".repeat(100_000))).await;
     tokio::time::sleep(Duration::from_secs(5)).await;

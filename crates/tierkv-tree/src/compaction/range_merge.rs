@@ -8,6 +8,7 @@ use tierkv_runtime::instrument::record_probe;
 
 use crate::damage::{DamagedRange, is_withdrawable};
 use crate::error::ReadError;
+use crate::heat::DiscardedKeys;
 use crate::merge::{DamagePolicy, Merger, Status};
 use crate::merged_heat::MergedHeat;
 use crate::reader::READ_AHEAD_COUNT;
@@ -46,8 +47,7 @@ pub(super) struct MergeOutput {
     pub segments: Vec<Arc<SegmentInfo>>,
     /// The ranges that the run of `segments` must carry.
     pub damage: Vec<DamagedRange>,
-    /// Whether the inputs may have held a key of which the output has no record.
-    pub has_discarded_keys: bool,
+    pub discarded_keys: DiscardedKeys,
 }
 
 impl RangeMerge<'_> {
@@ -77,7 +77,8 @@ impl RangeMerge<'_> {
         .await?;
         let input_ids = self.inputs.iter().map(|(run, _)| run.id).collect();
         let mut heats = MergedHeat::new(source, input_ids, self.positions.clone());
-        let mut has_discarded_keys = self.inputs.iter().any(|(_, is_cleared)| *is_cleared);
+        let mut discarded_keys = DiscardedKeys::default();
+        discarded_keys.has_unknown_keys = self.inputs.iter().any(|(_, is_cleared)| *is_cleared);
         while merger.advance().await? {
             let replacement = match merger.get_status() {
                 Status::Current => apply_retention(merger.get_record(), self.retention),
@@ -92,14 +93,14 @@ impl RangeMerge<'_> {
             if record.get_kind() == RecordKind::Tombstone
                 && self.can_drop_tombstone(&merger, position)
             {
-                has_discarded_keys = true;
+                discarded_keys.add_position(position);
                 continue;
             }
             let heat = heats.get_heat(position, merger.list_versions()).await;
             writer.add(record, heat).await?;
         }
         let mut damage: Vec<DamagedRange> = merger.list_damage().cloned().collect();
-        has_discarded_keys |= damage.iter().any(|range| range.info.is_dropped);
+        discarded_keys.has_unknown_keys |= damage.iter().any(|range| range.info.is_dropped);
         // A dropped range is needed only while it hides older runs or older damage, or `Damaged`
         // records that restoring the object of a newer range would otherwise reveal.
         while let [newer @ .., oldest] = &damage[..]
@@ -122,7 +123,7 @@ impl RangeMerge<'_> {
         }
         let segments = writer.finish().await?;
         heats.replay_marks(&segments);
-        Ok(MergeOutput { segments, damage, has_discarded_keys })
+        Ok(MergeOutput { segments, damage, discarded_keys })
     }
 
     /// G2. Within a damaged range, a tombstone is also the proof that its key is absent.

@@ -8,7 +8,7 @@ use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 
 use super::range_merge::{MergeOutput, RangeMerge, upload_filters};
 use crate::damage::append_ranges;
-use crate::edit::{Change, TreeEdit};
+use crate::edit::TreeEdit;
 use crate::error::ReadError;
 use crate::merge::DamagePolicy;
 use crate::run::Run;
@@ -68,7 +68,7 @@ pub(super) async fn run_step(
             older_bytes: older_runs.map(|run| run.get_record_bytes()).sum(),
         },
     };
-    let MergeOutput { segments, mut damage, has_discarded_keys } = merge.write_segments().await?;
+    let MergeOutput { segments, mut damage, discarded_keys } = merge.write_segments().await?;
     let written_bytes = segments.iter().map(|segment| segment.length).sum();
 
     let mut removable: BTreeSet<SegmentId> =
@@ -100,10 +100,7 @@ pub(super) async fn run_step(
     };
     let old_runs = previous_output.into_iter().chain(inputs).collect();
     let mut edit = TreeEdit::replace_runs(&tree, old_runs, new_runs, added, removable);
-    if has_discarded_keys {
-        edit.removed.extend(tree.heat.list_objects_in(&(first..=last)));
-        edit.changes.push(Change::PurgeHeat(first..=last));
-    }
+    tree.purge_heat(&uploader, first..=last, discarded_keys, &mut edit).await?;
     Ok(Some(edit))
 }
 

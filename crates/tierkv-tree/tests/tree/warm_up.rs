@@ -1,11 +1,13 @@
 //! The heat summary, and the warm-up of owners and standbys.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use tierkv_cache::MemoryDisk;
+use tierkv_cache::{COLD_HEAT, MemoryDisk, SegmentHeat};
+use tierkv_format::heat_summary::HeatSummary;
 use tierkv_format::{Record, TreeManifest};
 use tierkv_store::{Latency, Method};
-use tierkv_tree::Tree;
+use tierkv_tree::{Tree, WarmUpOutcome, WarmUpRole};
 
 use crate::caching::*;
 use crate::harness::*;
@@ -24,6 +26,42 @@ async fn create_tree_with_heat(hot_count: usize) -> (Harness, Vec<Record>, Arc<M
     while harness.save_heat().await {}
     assert!(harness.tree.get_manifest().heat_summaries.len() > 1);
     (harness, hot_rows, disk)
+}
+
+async fn warm_standby(tree: &Arc<Tree>) -> WarmUpOutcome {
+    loop {
+        match tree.run_warm_up_step(WarmUpRole::Standby).await.unwrap() {
+            WarmUpOutcome::Unfinished => {}
+            outcome => return outcome,
+        }
+    }
+}
+
+/// Returns another node on the store of `owner`.
+async fn create_standby(owner: &Harness, capacity_bytes: u64) -> Harness {
+    let mut standby = Harness::new(2, create_medium_config());
+    (standby.backend, standby.tree) = (owner.backend.create_client(), owner.tree.clone());
+    standby.reopen_on_disk(&MemoryDisk::new(2), capacity_bytes).await;
+    standby.context.disk_cache.set_owned_epoch(NAMESPACE, None);
+    standby
+}
+
+/// Returns the outcome and the bytes downloaded.
+async fn refresh_standby(standby: &mut Harness, owner: &Harness) -> (WarmUpOutcome, u64) {
+    let initial_bytes = get_fetched_bytes(standby);
+    standby.tree = standby.tree.open_version(owner.tree.get_manifest());
+    let live = standby.tree.list_objects().await.unwrap();
+    standby.context.disk_cache.retain_segments(NAMESPACE, &live).await.unwrap();
+    (warm_standby(&standby.tree).await, get_fetched_bytes(standby) - initial_bytes)
+}
+
+fn get_fetched_bytes(harness: &Harness) -> u64 {
+    harness.context.get_statistics().warm_up_fetched_bytes_total
+}
+
+async fn read_and_save_heat(owner: &mut Harness, rows: &[Record]) {
+    owner.assert_records(rows).await;
+    while owner.save_heat().await {}
 }
 
 #[tokio::test(start_paused = true)]
@@ -78,7 +116,7 @@ async fn standby_keeps_the_hottest_rows_and_fetches_only_new_segments() {
     let disk = MemoryDisk::new(2);
     harness.reopen_on_disk(&disk, SMALL_CAPACITY_BYTES).await;
     harness.context.disk_cache.set_owned_epoch(NAMESPACE, None);
-    harness.tree.warm_standby().await.unwrap();
+    assert_eq!(warm_standby(&harness.tree).await, WarmUpOutcome::Complete);
     assert!(disk.get_used_bytes() < SMALL_CAPACITY_BYTES / 2);
     assert_eq!(harness.context.metadata_cache.get_statistics().entries, 0);
 
@@ -87,22 +125,99 @@ async fn standby_keeps_the_hottest_rows_and_fetches_only_new_segments() {
     harness.flush(new_rows.clone()).await;
     harness.reopen_on_disk(&disk, SMALL_CAPACITY_BYTES).await;
     harness.context.disk_cache.set_owned_epoch(NAMESPACE, None);
-    harness.tree.warm_standby().await.unwrap();
+    assert_eq!(warm_standby(&harness.tree).await, WarmUpOutcome::Complete);
     assert!(harness.context.get_statistics().warm_up_fetched_bytes_total < 10_000);
     assert_eq!(harness.count_gets(&[hot_rows, new_rows].concat()).await, 0);
 }
 
 #[tokio::test(start_paused = true)]
-async fn standby_loads_only_the_rows_of_segments_that_outlive_a_refresh() {
-    let (mut harness, disk) = (Harness::new(1, create_medium_config()), MemoryDisk::new(1));
-    let rows = create_rows("value");
-    harness.flush(rows.clone()).await;
-    harness.reopen_on_disk(&disk, LARGE_CAPACITY_BYTES).await;
-    harness.context.disk_cache.set_owned_epoch(NAMESPACE, None);
-    harness.tree.refresh_standby().await.unwrap();
-    assert!(harness.context.get_statistics().warm_up_fetched_bytes_total < 500_000);
-    harness.tree.refresh_standby().await.unwrap();
-    assert_eq!(harness.count_gets(&rows).await, 0);
+async fn standby_follows_flushes_compactions_and_newly_hot_rows() {
+    let (mut owner, mut hot_rows, _) = create_tree_with_heat(2000).await;
+    let mut standby = create_standby(&owner, SMALL_CAPACITY_BYTES).await;
+    let (outcome, byte_count) = refresh_standby(&mut standby, &owner).await;
+    assert!(outcome == WarmUpOutcome::Complete && byte_count <= owner.tree.get_shape().byte_count);
+    let read_count = standby.context.disk_cache.get_statistics().reads_total;
+    assert_eq!(refresh_standby(&mut standby, &owner).await, (WarmUpOutcome::Complete, 0));
+    assert_eq!(standby.context.disk_cache.get_statistics().reads_total, read_count);
+
+    // This run is too large to be loaded whole. It replaces hot and cold rows.
+    let new_rows = create_rows("newer");
+    owner.flush(new_rows[1000..4000].to_vec()).await;
+    hot_rows[1000..].clone_from_slice(&new_rows[1000..2000]);
+    refresh_standby(&mut standby, &owner).await;
+    let level_bytes = standby.context.disk_cache.get_usage().standby.level_bytes;
+    let hot_bytes: usize = level_bytes[COLD_HEAT.into()..].iter().sum();
+    assert!(hot_bytes < 1_300_000, "replaced versions are hot: {hot_bytes} bytes");
+
+    hot_rows.extend([&new_rows[3000..3020], &create_rows("value")[5000..5020]].concat());
+    read_and_save_heat(&mut owner, &hot_rows).await;
+    let (outcome, byte_count) = refresh_standby(&mut standby, &owner).await;
+    assert!(outcome == WarmUpOutcome::Complete && byte_count < 600_000, "{byte_count} bytes");
+    assert_eq!(standby.count_gets(&hot_rows).await, 0);
+
+    owner.flush(create_tombstones([0])).await;
+    owner.compact_fully().await;
+    refresh_standby(&mut standby, &owner).await;
+    assert_eq!(standby.count_gets(&hot_rows[1..]).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn standby_of_a_growing_hot_set_downloads_the_tree_at_most_once_in_two_minutes() {
+    let (mut owner, _, _) = create_tree_with_heat(10).await;
+    let (mut standby, rows) =
+        (create_standby(&owner, SMALL_CAPACITY_BYTES).await, create_rows("value"));
+    refresh_standby(&mut standby, &owner).await;
+    for (index, new_rows) in rows[..2100].chunks(700).enumerate() {
+        read_and_save_heat(&mut owner, new_rows).await;
+        let (outcome, byte_count) = refresh_standby(&mut standby, &owner).await;
+        assert_eq!((outcome == WarmUpOutcome::Deferred, byte_count == 0), (index > 0, index > 0));
+    }
+    tokio::time::sleep(Duration::from_secs(120)).await;
+    assert_eq!(refresh_standby(&mut standby, &owner).await.0, WarmUpOutcome::Complete);
+    // Two rows can share one entry of a summary.
+    let get_count = standby.count_gets(&rows[..2100]).await;
+    assert!(get_count <= 2, "{get_count} GETs");
+}
+
+#[tokio::test(start_paused = true)]
+async fn standby_without_space_downloads_in_proportion_to_what_it_keeps() {
+    let (owner, _, _) = create_tree_with_heat(4000).await;
+    let mut standby = create_standby(&owner, 2 << 20).await;
+    let (outcome, byte_count) = refresh_standby(&mut standby, &owner).await;
+    assert!(outcome == WarmUpOutcome::Deferred && byte_count < 8_000_000, "{byte_count} bytes");
+    assert_eq!(refresh_standby(&mut standby, &owner).await, (WarmUpOutcome::Deferred, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn owner_fills_a_larger_ssd_once_and_keeps_its_hot_rows() {
+    let (mut harness, hot_rows, disk) = create_tree_with_heat(1000).await;
+    for (capacity_bytes, max_get_count) in [(10 << 20, 8500), (LARGE_CAPACITY_BYTES, 0)] {
+        harness.reopen_on_disk(&disk, capacity_bytes).await;
+        harness.warm_up().await;
+        while harness.tree.fill_spare_space().await.unwrap() {}
+        let fetched_bytes = get_fetched_bytes(&harness);
+        assert!(!harness.tree.fill_spare_space().await.unwrap());
+        assert_eq!(get_fetched_bytes(&harness), fetched_bytes);
+        assert!(fetched_bytes < capacity_bytes, "{fetched_bytes} bytes");
+        assert_eq!(harness.count_gets(&hot_rows).await, 0);
+        let sample = Vec::from_iter(create_rows("value").into_iter().step_by(10));
+        let get_count = 10 * harness.count_gets(&sample).await;
+        assert!(get_count <= max_get_count, "{get_count} GETs");
+    }
+    assert_eq!(harness.count_gets(&create_rows("value")).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn owner_reloads_the_hot_rows_of_files_that_its_disk_could_not_write() {
+    let (mut harness, hot_rows, disk) = create_tree_with_heat(1000).await;
+    disk.set_faults(tierkv_cache::DiskFaults { error_probability: 1.0, ..Default::default() });
+    harness.compact_fully().await;
+    disk.set_faults(Default::default());
+    tokio::time::sleep(Duration::from_secs(60)).await;
+    let initial_bytes = get_fetched_bytes(&harness);
+    harness.warm_up().await;
+    assert!(get_fetched_bytes(&harness) > initial_bytes);
+    assert_eq!(harness.count_gets(&hot_rows).await, 0);
 }
 
 #[tokio::test(start_paused = true)]
@@ -146,12 +261,18 @@ async fn idle_namespace_saves_nothing_and_a_damaged_summary_is_only_a_hint() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn erasure_removes_each_summary_that_may_name_a_deleted_key() {
+async fn erasure_removes_a_deleted_key_from_the_summaries_and_keeps_the_other_rows() {
     let (mut harness, hot_rows, _) = create_tree_with_heat(500).await;
     let position = hot_rows[0].get_position();
-    let count_summaries = |harness: &Harness| {
-        let summaries = harness.tree.get_manifest().heat_summaries;
-        summaries.iter().filter(|info| info.get_positions().contains(&position)).count()
+    let is_summarized = |harness: &Harness| {
+        harness.tree.get_manifest().heat_summaries.iter().any(|info| {
+            let bytes = harness.backend.read_object(&get_table_key(info.object.id)).unwrap().bytes;
+            HeatSummary::from_bytes(&bytes)
+                .unwrap()
+                .sections
+                .iter()
+                .any(|section| SegmentHeat::from_bytes(&section.rows).unwrap().get(position) > 0)
+        })
     };
     harness.flush(create_tombstones([0])).await;
     // These summaries are computed before the erasure, and published after it.
@@ -160,12 +281,17 @@ async fn erasure_removes_each_summary_that_may_name_a_deleted_key() {
     while let Some(edit) = harness.tree.save_heat(harness.allocator.clone()).await.unwrap() {
         late_edits.push(edit);
     }
-    assert_eq!(count_summaries(&harness), 1);
+    assert!(is_summarized(&harness));
+    let old_infos = harness.tree.get_manifest().heat_summaries;
+    let old_info = old_infos.iter().find(|info| info.get_positions().contains(&position)).unwrap();
     harness.compact_fully().await;
-    assert_eq!(count_summaries(&harness), 0);
-    late_edits.iter().for_each(|edit| harness.publish(edit));
     assert!(
-        count_summaries(&harness) == 0 && !harness.tree.get_manifest().heat_summaries.is_empty()
+        !is_summarized(&harness) && !harness.list_stored_objects().contains(&old_info.object.id)
     );
-    assert!(harness.save_heat().await && count_summaries(&harness) == 1);
+    late_edits.iter().for_each(|edit| harness.publish(edit));
+    assert!(!is_summarized(&harness));
+
+    harness.reopen_on_disk(&MemoryDisk::new(2), SMALL_CAPACITY_BYTES).await;
+    harness.warm_up().await;
+    assert_eq!(harness.count_gets(&hot_rows[1..]).await, 0);
 }

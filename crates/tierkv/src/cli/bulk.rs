@@ -1,9 +1,10 @@
-//! `tierkv import` and `export`.
+//! `tierkv import`, `warm` and `export`.
 
 use std::path::PathBuf;
 
-use anyhow::Result;
-use tierkv_bulk::{ImportOptions, export_cluster, import_files};
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use tierkv_bulk::{ImportOptions, export_cluster, import_files, warm_prefix};
 use tierkv_runtime::Env;
 
 use super::client::ClientOptions;
@@ -17,6 +18,21 @@ pub struct ImportArgs {
     address: String,
     #[command(flatten)]
     options: ImportOptions,
+    /// Afterwards, load all keys with --key-prefix into the SSD caches, as `tierkv warm` does
+    #[arg(long)]
+    warm: bool,
+    #[command(flatten, next_help_heading = "Connection")]
+    client: ClientOptions,
+}
+
+#[derive(clap::Args)]
+pub struct WarmArgs {
+    /// Any node of the cluster
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7000")]
+    address: String,
+    /// The text that the keys start with; an empty one selects all keys
+    #[arg(long, value_name = "PREFIX")]
+    prefix: String,
     #[command(flatten, next_help_heading = "Connection")]
     client: ClientOptions,
 }
@@ -31,10 +47,25 @@ pub struct ExportArgs {
 }
 
 pub fn run_import(args: ImportArgs) -> Result<()> {
+    let prefix = args.options.get_key_prefix();
+    ensure!(
+        !args.warm || !prefix.is_empty(),
+        "--warm needs --key-prefix; otherwise import first, and then run `tierkv warm --prefix PREFIX`"
+    );
     let connect = |address: &str, timeout| args.client.connect(address, timeout);
     let summary = import_files(&args.options, &args.address, &connect)?;
     print_line(summary)?;
+    if args.warm {
+        run_warm(&WarmArgs { address: args.address, prefix: prefix.into(), client: args.client })
+            .context("the import has finished, but its rows are not warm; run `tierkv warm`")?;
+    }
     summary.check_success()
+}
+
+pub fn run_warm(args: &WarmArgs) -> Result<()> {
+    let connect = |address: &str, timeout| args.client.connect(address, timeout);
+    let summary = warm_prefix(args.prefix.as_bytes(), &args.address, &connect)?;
+    print_line(format!("Warmed {} rows ({}).", summary.row_count, ByteSize(summary.row_bytes)))
 }
 
 pub async fn run_export(args: ExportArgs) -> Result<()> {

@@ -56,6 +56,8 @@ enum Command {
     Repair(admin::RepairArgs),
     /// Load Parquet, CSV or JSON Lines files into hashes or strings
     Import(bulk::ImportArgs),
+    /// Load the keys with a prefix into the SSD caches, as hot rows
+    Warm(bulk::WarmArgs),
     /// Write a snapshot of each namespace to Parquet files
     Export(bulk::ExportArgs),
     /// Run the fraud-scoring job against a Redis-protocol server or cluster, and check every answer
@@ -94,6 +96,7 @@ pub fn run_command(arguments: Vec<OsString>) -> Result<()> {
         Command::Inspect(args) => block_on(admin::run_inspect(args)),
         Command::Repair(args) => block_on(admin::run_repair(args)),
         Command::Import(args) => bulk::run_import(args),
+        Command::Warm(args) => bulk::run_warm(&args),
         Command::Export(args) => block_on(bulk::run_export(args)),
         Command::Bench(args) => tierkv_bench::run(*args),
         Command::Generate(args) => generate::run_generate(args),

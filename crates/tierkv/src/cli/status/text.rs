@@ -11,6 +11,8 @@ use super::report::{NodeReport, Report};
 
 /// In a larger cluster, only the namespaces that need attention are listed.
 const MAX_LISTED_NAMESPACE_COUNT: usize = 24;
+/// Above this share of the SSD, writes soon displace hot rows.
+const MAX_HOT_SET_RATIO: f64 = 0.8;
 
 fn format_value(value: &Value) -> String {
     match value {
@@ -22,6 +24,10 @@ fn format_value(value: &Value) -> String {
 
 fn format_size(value: &Value) -> String {
     value.as_u64().map_or("-".into(), |byte_count| ByteSize(byte_count).to_string())
+}
+
+fn format_ratio(value: &Value, precision: usize) -> String {
+    value.as_f64().map_or("-".into(), |ratio| format!("{:.precision$}%", ratio * 100.0))
 }
 
 fn format_age(age_ms: u64) -> String {
@@ -40,10 +46,9 @@ fn format_table<const N: usize>(
     table.trim_fmt()
 }
 
-fn format_node(node: &NodeReport) -> [String; 11] {
+fn format_node(node: &NodeReport) -> [String; 13] {
     let NodeReport { statistics, rates, .. } = node;
-    let format_ratio =
-        |ratio: Option<f64>| ratio.map_or("-".into(), |ratio| format!("{:.1}%", ratio * 100.0));
+    let read_ratios = &statistics["tiers"]["recent_read_ratio_by_tier"];
     [
         node.node_id.clone(),
         node.address.clone(),
@@ -54,9 +59,25 @@ fn format_node(node: &NodeReport) -> [String; 11] {
         format_size(&statistics["engine"]["queue_bytes"]),
         format_size(&statistics["process"]["resident_memory_bytes"]),
         format_size(&statistics["disk_cache"]["used_bytes"]),
-        format_ratio(rates.ram_hit_ratio),
-        format_ratio(rates.ssd_hit_ratio),
+        format_ratio(&statistics["tiers"]["hot_set_ratio"], 0),
+        format_ratio(&read_ratios["ram"], 1),
+        format_ratio(&read_ratios["ssd"], 1),
+        format_ratio(&read_ratios["store"], 3),
     ]
+}
+
+/// Returns what an operator should know about the SSD cache of a node.
+fn list_tier_notes(tiers: &Value) -> Vec<String> {
+    let mut notes = Vec::new();
+    if tiers["hot_set_ratio"].as_f64().is_some_and(|ratio| ratio > MAX_HOT_SET_RATIO) {
+        let share = format_ratio(&tiers["hot_set_ratio"], 0);
+        notes
+            .push(format!("hot rows take {share} of the SSD cache; raise disk_cache or add nodes"));
+    }
+    if let Some(count @ 1..) = tiers["warming_namespaces"].as_u64() {
+        notes.push(format!("namespaces whose hot rows are still loading: {count}"));
+    }
+    notes
 }
 
 fn format_namespace(entry: &Value) -> [String; 9] {
@@ -86,8 +107,10 @@ impl fmt::Display for Report {
             "QUEUE",
             "MEMORY",
             "SSD",
-            "RAM HITS",
-            "SSD HITS",
+            "HOT SET",
+            "FROM RAM",
+            "FROM SSD",
+            "FROM STORE",
         ];
         writeln!(formatter, "{}\n", format_table(header, self.nodes.iter().map(format_node)))?;
         let is_listed = |entry: &&Value| {
@@ -115,6 +138,9 @@ impl fmt::Display for Report {
             writeln!(formatter, "Node {}: {error}", node.node_id)?;
         }
         for node in &self.nodes {
+            for note in list_tier_notes(&node.statistics["tiers"]) {
+                writeln!(formatter, "Node {}: {note}.", node.node_id)?;
+            }
             let server = &node.statistics["server"];
             if let Some(count @ 1..) = server["abandoned_write_connections_total"].as_u64() {
                 writeln!(
@@ -168,6 +194,12 @@ impl fmt::Display for Report {
                     format_age(lead_ms)
                 )?;
             }
+        }
+        if self.nodes.len() > 1 {
+            let counts =
+                self.nodes.iter().map(|node| &node.statistics["tiers"]["warm_standby_namespaces"]);
+            let warm_count: u64 = counts.filter_map(Value::as_u64).sum();
+            writeln!(formatter, "Namespaces with a second copy of all hot rows: {warm_count}.")?;
         }
         let put_rate: f64 = self.nodes.iter().map(|node| node.rates.store_puts_per_second).sum();
         let get_rate: f64 = self.nodes.iter().map(|node| node.rates.store_gets_per_second).sum();

@@ -4,6 +4,7 @@ mod deletes;
 mod exports;
 mod parquet_files;
 mod text_files;
+mod warming;
 
 use std::os::unix::fs::FileExt;
 use std::path::Path;

@@ -1,0 +1,123 @@
+//! Fills the SSD cache from the store in the background. See `docs/warm-up.md`.
+
+mod loader;
+mod pass;
+mod prefix;
+mod space;
+mod spare;
+mod sweep;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use tierkv_format::SegmentId;
+use tierkv_runtime::TaskClass;
+use tokio::time::Instant;
+
+use self::pass::Pass;
+pub use self::prefix::WarmedRange;
+use self::space::Registration;
+pub(crate) use self::space::WarmUpRegistry;
+pub use self::space::WarmUpStatistics;
+use self::sweep::SweepProgress;
+use crate::error::ReadError;
+use crate::tree::Tree;
+
+/// A step starts no further segment after this time, because it pins one version of the tree.
+const STEP_DURATION: Duration = Duration::from_secs(5);
+
+/// What this node is to the namespace that it warms.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WarmUpRole {
+    Owner,
+    /// The target of a planned move.
+    Successor,
+    /// The node that takes over if the owner fails.
+    Standby,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum WarmUpOutcome {
+    /// The SSD holds the metadata and the hot rows of this version of the tree.
+    Complete,
+    /// A standby lacks rows, and has no space, download budget or priority to load them now.
+    Deferred,
+    /// The step ran out of time. The caller continues on its latest version of the tree.
+    Unfinished,
+}
+
+/// What the steps on all versions of one tree have done.
+#[derive(Default)]
+pub(crate) struct WarmUpProgress {
+    registration: Option<Arc<Registration>>,
+    /// For each [`loader::Stage`], the segments that have passed it.
+    loaded_segments: [BTreeSet<SegmentId>; 4],
+    /// By the ID of the heat summary.
+    sweeps: BTreeMap<SegmentId, SweepProgress>,
+    /// A standby's sweeps download nothing, and an owner repeats none, before this time.
+    next_sweep_time: Option<Instant>,
+    /// The SSD cache's loss count at the owner's last pass, and at its last pass with sweeps.
+    loss_counts: [u64; 2],
+    /// The version that has no rows left for spare space.
+    filled_tree: Weak<Tree>,
+    /// A checksum of the prefix that [`Tree::warm_prefix`] is loading.
+    prefix_checksum: u64,
+    /// From now on, flush and compaction carry the cache over, and their outputs need no warm-up.
+    pub is_finished: bool,
+}
+
+impl Tree {
+    /// Loads missing metadata and hot rows for a few seconds. It may be cancelled at any time.
+    pub async fn run_warm_up_step(
+        self: &Arc<Self>,
+        role: WarmUpRole,
+    ) -> Result<WarmUpOutcome, ReadError> {
+        if role != WarmUpRole::Owner && !self.source.context.has_disk_cache() {
+            return Ok(WarmUpOutcome::Complete);
+        }
+        self.source.context.env.spawn(TaskClass::Background, Pass::run(self.clone(), role)).await
+    }
+
+    /// The owner's step, which returns true if more remains. After the first complete pass, it does
+    /// nothing until the SSD loses rows.
+    pub async fn warm_up_step(self: &Arc<Self>) -> Result<bool, ReadError> {
+        if !self.prepare_owner_pass() {
+            return Ok(false);
+        }
+        let has_more = self.run_warm_up_step(WarmUpRole::Owner).await? == WarmUpOutcome::Unfinished;
+        self.source.warm_up.lock().is_finished |= !has_more;
+        Ok(has_more)
+    }
+
+    /// Returns whether a pass is due.
+    fn prepare_owner_pass(&self) -> bool {
+        let disk = self.source.context.disk_cache.get_statistics();
+        let loss_count = disk.skipped_bytes_total
+            + disk.checksum_failures_total
+            + disk.errors_total
+            + disk.bypasses_total;
+        let (mut progress, now) = (self.source.warm_up.lock(), Instant::now());
+        if !progress.is_finished {
+            progress.loss_counts = match progress.registration {
+                Some(_) => progress.loss_counts,
+                None => [loss_count; 2],
+            };
+            return true;
+        }
+        if progress.registration.as_ref().is_some_and(|registration| !registration.is_complete()) {
+            return true;
+        }
+        let mut is_due = std::mem::replace(&mut progress.loss_counts[0], loss_count) != loss_count;
+        if progress.loss_counts[1] != loss_count && progress.next_sweep_time <= Some(now) {
+            // A sweep reads as much of the SSD as a save of all summaries.
+            progress.next_sweep_time = Some(now + self.get_heat_cycle_duration());
+            progress.loss_counts[1] = loss_count;
+            progress.sweeps.clear();
+            is_due = true;
+        }
+        drop(progress);
+        self.register_demand(WarmUpRole::Owner).set_complete(!is_due);
+        is_due
+    }
+}

@@ -1,0 +1,197 @@
+//! One step of a warm-up: loads the segments that are new to the SSD, and then sweeps the others.
+
+use std::sync::Arc;
+
+use tierkv_cache::{COLD_HEAT, DEAD_HEAT, READ_HEAT, UNREAD_HEAT, UNUSED_HEAT};
+use tierkv_format::{Position, RecordRef};
+use tokio::time::Instant;
+
+use super::loader::{Stage, Target};
+use super::space::Plan;
+use super::sweep::Sweep;
+use super::{STEP_DURATION, WarmUpOutcome, WarmUpRole};
+use crate::error::{ReadError, catch_damage};
+use crate::heat::{HeatCursor, HeatReader};
+use crate::source::Access;
+use crate::tree::Tree;
+
+/// The segments of the newest runs within this fraction of the tree span so many positions that
+/// reading their summaries would cost more than keeping all of their rows.
+const SPARSE_TREE_DIVISOR: u64 = 256;
+
+pub(super) struct Pass {
+    tree: Arc<Tree>,
+    role: WarmUpRole,
+    plan: Plan,
+    deadline: Instant,
+    recent_run_count: usize,
+    sparse_run_count: usize,
+    heat_reader: HeatReader,
+}
+
+impl Pass {
+    pub async fn run(tree: Arc<Tree>, role: WarmUpRole) -> Result<WarmUpOutcome, ReadError> {
+        let (registration, context) = (tree.register_demand(role), tree.source.context.clone());
+        let _token = context.warm_ups.start_step(role);
+        // Damage to an index is reported, and must not keep the other parts cold.
+        catch_damage(tree.load_indexes(Access::WARM_UP).await)?;
+        context.disk_cache.flush().await;
+        let plan = context.create_plan(&registration);
+        let sparse_bytes = tree.get_record_bytes() / SPARSE_TREE_DIVISOR;
+        let recent_bytes = sparse_bytes.max(plan.recent_bytes);
+        let pass = Arc::new(Self {
+            role,
+            plan,
+            deadline: Instant::now() + STEP_DURATION,
+            recent_run_count: count_newest_runs(&tree, recent_bytes),
+            sparse_run_count: count_newest_runs(&tree, sparse_bytes),
+            heat_reader: HeatReader::default(),
+            tree,
+        });
+        let has_all_segments = pass.load_new_segments().await?;
+        let is_complete = pass.sweep_summaries().await? && has_all_segments;
+        let has_time = pass.has_time();
+        context.disk_cache.flush().await;
+        let outcome = match is_complete {
+            true if !pass.is_standby() || plan.min_heat == COLD_HEAT => WarmUpOutcome::Complete,
+            _ if pass.is_standby() && has_time => WarmUpOutcome::Deferred,
+            _ => WarmUpOutcome::Unfinished,
+        };
+        registration.set_complete(outcome == WarmUpOutcome::Complete);
+        Ok(outcome)
+    }
+
+    fn is_standby(&self) -> bool {
+        self.role == WarmUpRole::Standby
+    }
+
+    fn has_time(&self) -> bool {
+        Instant::now() < self.deadline
+    }
+
+    fn may_continue(&self) -> bool {
+        let context = &self.tree.source.context;
+        let must_yield = || context.warm_ups.has_urgent_step() || context.disk_cache.is_slow();
+        self.has_time() && !(self.is_standby() && must_yield())
+    }
+
+    /// Returns whether more rows fit without displacing a row that this node has read.
+    fn has_space(&self) -> bool {
+        let (disk_cache, namespace) =
+            (&self.tree.source.context.disk_cache, self.tree.source.namespace);
+        let level_bytes = disk_cache.get_namespace_usage(namespace).level_bytes;
+        let hot_bytes: usize = level_bytes[COLD_HEAT.into()..].iter().sum();
+        disk_cache.get_warmup_bytes(namespace) > 0
+            && (self.plan.includes_all_rows || (hot_bytes as u64) < self.plan.budget_bytes)
+    }
+
+    /// Returns whether no segment remains.
+    async fn load_new_segments(self: &Arc<Self>) -> Result<bool, ReadError> {
+        let (source, is_urgent) = (&self.tree.source, !self.is_standby());
+        let targets = self.tree.list_targets(&(0..=Position::MAX)).await?;
+        let split_targets = |remaining: Vec<Target>| {
+            let is_recent = |target: &Target| target.run_index < self.recent_run_count;
+            <[Vec<_>; 2]>::from(remaining.into_iter().partition(is_recent))
+        };
+        let metadata_targets =
+            split_targets(source.list_remaining(Stage::Metadata, &targets).await);
+        let row_targets = split_targets(source.list_remaining(Stage::HotRows, &targets).await);
+        let mut is_complete = true;
+        // After a failover, the recent runs are what the standby lacks, so they wait for nothing.
+        for (metadata_targets, row_targets) in metadata_targets.into_iter().zip(row_targets) {
+            let may_start = || {
+                self.may_continue()
+                    && (is_urgent
+                        || source.context.disk_cache.get_warmup_bytes(source.namespace) > 0)
+            };
+            let load = |target| self.clone().load_metadata(target);
+            is_complete &= source
+                .load_targets(Stage::Metadata, is_urgent, metadata_targets, may_start, load)
+                .await?;
+            if source.context.has_disk_cache() {
+                let may_start = || self.may_continue() && (is_urgent || self.has_space());
+                let load = |target| self.clone().load_hot_rows(target);
+                is_complete &= source
+                    .load_targets(Stage::HotRows, is_urgent, row_targets, may_start, load)
+                    .await?;
+            }
+        }
+        Ok(is_complete)
+    }
+
+    /// A standby keeps filters and indexes on the SSD only.
+    async fn load_metadata(self: Arc<Self>, target: Target) -> Result<(), ReadError> {
+        if !self.is_standby() {
+            self.tree.register_filter_demand();
+        }
+        self.tree.source.warm_metadata(&target.segment, !self.is_standby()).await
+    }
+
+    async fn load_hot_rows(self: Arc<Self>, target: Target) -> Result<(), ReadError> {
+        let (Target { run_index, segment }, tree, source) = (target, &self.tree, &self.tree.source);
+        if source.is_warm(segment.id).await {
+            return Ok(());
+        }
+        let positions = segment.get_positions();
+        let unused_heat = if self.plan.includes_all_rows { UNUSED_HEAT } else { DEAD_HEAT };
+        let (mut block_cursor, default_heat) = if run_index < self.sparse_run_count {
+            (HeatCursor::default(), COLD_HEAT)
+        } else {
+            let heat = if run_index < self.recent_run_count { UNREAD_HEAT } else { unused_heat };
+            (self.heat_reader.open_cursor(tree, &positions).await?, heat)
+        };
+        let (mut row_cursor, min_heat) = (block_cursor.clone(), self.plan.min_heat);
+        let mut is_needed = |positions: &_| {
+            default_heat != DEAD_HEAT || block_cursor.find_max_heat(positions) >= min_heat
+        };
+        let mut get_heat = |record: RecordRef<'_>| {
+            let position = record.get_position();
+            let saved_heat = row_cursor.find_max_heat(&(position..=position));
+            let heat = if saved_heat >= min_heat { saved_heat } else { default_heat };
+            let is_shadowed = heat > unused_heat && tree.is_probably_shadowed(run_index, position);
+            if is_shadowed { unused_heat } else { heat }
+        };
+        source.load_rows(&segment, &mut is_needed, &mut get_heat).await?;
+        source.mark_as_warm(segment.id);
+        if run_index >= self.sparse_run_count {
+            // Another sweep finds the versions that these rows replace.
+            let mut progress = source.warm_up.lock();
+            tree.heat
+                .list_objects_in(&positions)
+                .iter()
+                .for_each(|id| _ = progress.sweeps.remove(id));
+        }
+        Ok(())
+    }
+
+    /// Returns whether the SSD lacks none of the planned rows.
+    async fn sweep_summaries(&self) -> Result<bool, ReadError> {
+        let (tree, source) = (&self.tree, &self.tree.source);
+        if !source.context.has_disk_cache() {
+            return Ok(true);
+        }
+        let has_download_budget = source.warm_up.lock().next_sweep_time <= Some(Instant::now());
+        let choose_min_heat = || match (self.is_standby(), self.has_space()) {
+            (true, has_space) => (has_space && has_download_budget).then_some(self.plan.min_heat),
+            (false, true) => Some(self.plan.min_heat),
+            // Rows that are being read displace idle rows, even in a full cache.
+            (false, false) => Some(READ_HEAT),
+        };
+        let mut sweep = Sweep::new(tree, &self.heat_reader, self.is_standby());
+        let max_missing_heat = sweep.run(&|| self.may_continue(), &choose_min_heat).await;
+        if self.is_standby() && sweep.fetched_bytes > 0 {
+            let share = sweep.fetched_bytes as f64 / tree.get_shape().byte_count.max(1) as f64;
+            let pause = self.plan.sweep_cycle.mul_f64(share.min(1.0));
+            source.warm_up.lock().next_sweep_time = Some(Instant::now() + pause);
+        }
+        Ok(max_missing_heat?.is_some_and(|heat| !self.is_standby() || heat < self.plan.min_heat))
+    }
+}
+
+/// Returns how many of the newest runs fit `byte_count` together.
+fn count_newest_runs(tree: &Tree, mut byte_count: u64) -> usize {
+    let sizes = tree.runs.iter().map(|run| run.get_record_bytes());
+    sizes
+        .take_while(|size| byte_count.checked_sub(*size).map(|rest| byte_count = rest).is_some())
+        .count()
+}
