@@ -246,6 +246,7 @@ impl Source {
         if is_first {
             record_probe("tree.filter_fetched");
             self.context.counters.metadata_fetches_total.add(1);
+            self.count_non_read_fetch(access);
             let (source, info, slot) = (self.clone(), info.clone(), slot.clone());
             let (sender, receiver) = tokio::sync::oneshot::channel();
             self.context.env.spawn_detached(TaskClass::Current, async move {

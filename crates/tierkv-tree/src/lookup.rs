@@ -239,6 +239,7 @@ impl Tree {
         let (source, id) = (&self.source, segment.id);
         let partition =
             source.load_partition(segment, segment.find_partition(key.position), access).await?;
+        source.count_non_read_fetch(access);
         let block_index = partition.find_block(key.position);
         let range = partition.get_extent(block_index..block_index + 1).bytes;
         source.context.counters.block_fetches_total.add(1);

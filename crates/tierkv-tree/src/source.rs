@@ -155,11 +155,16 @@ impl Source {
             return Ok(bytes);
         }
         self.context.counters.metadata_fetches_total.add(1);
+        self.count_non_read_fetch(access);
         let bytes = self.fetch(id, range.clone(), access, verify).await?;
         if access.fills_caches {
             self.cache_metadata(id, range.start, &bytes);
         }
         Ok(bytes)
+    }
+
+    pub fn count_non_read_fetch(&self, access: Access) {
+        self.context.counters.non_read_fetches_total.add((access.kind != AccessKind::Read).into());
     }
 
     pub fn cache_metadata(&self, id: SegmentId, offset: u64, bytes: &[u8]) {

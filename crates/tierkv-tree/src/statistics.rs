@@ -43,6 +43,8 @@ define_statistics! {
     false_positive_fetches_total,
     /// Filters and indexes read from the object store.
     metadata_fetches_total,
+    /// The block and metadata fetches that no client's read waited for.
+    non_read_fetches_total,
     /// Filter pages that lookups read from the SSD.
     filter_page_reads_total,
     flushes_total,

@@ -112,7 +112,8 @@ impl PhaseResult {
     fn new(system: &System, phase: String, trial: Trial) -> Self {
         let (usage, counts) = (&trial.usage, &trial.run.total.counts);
         let store_read_count = usage.get_counter("tree.block_fetches_total")
-            + usage.get_counter("tree.metadata_fetches_total");
+            + usage.get_counter("tree.metadata_fetches_total")
+            - usage.get_counter("tree.non_read_fetches_total");
         let node_days = usage.server_cores.len() as f64 * trial.run.total.duration_s / 86_400.0;
         Self {
             system: system.label.clone(),

@@ -16,6 +16,7 @@ use super::device::ReadClass;
 use super::eviction::Evictor;
 use super::file::MAX_LOG_BYTES;
 use super::item::Item;
+use super::level::COLD_HEAT;
 use super::log::LogIndex;
 use super::rewrite::Changes;
 use super::segment::{PendingKey, Segment, SegmentKey};
@@ -23,6 +24,10 @@ use super::storage::Storage;
 use super::victims::VictimFinder;
 
 const MAX_PENDING_BYTES: usize = 32 << 20;
+/// Rows are dropped once the buffer is this full, so that a backfill leaves room for the rows that
+/// are read, and those for metadata.
+const UNREAD_ROW_PERCENT: usize = 3;
+const READ_ROW_PERCENT: usize = 85;
 /// The heap memory of a buffered insert beyond its bytes.
 const PENDING_OVERHEAD_BYTES: usize = 128;
 /// Lets inserts into one segment share a page write.
@@ -80,7 +85,15 @@ impl Appender {
 
     /// Buffers a frame body, or drops it if the buffer is full.
     pub fn insert(&self, key: SegmentKey, pending_key: PendingKey, body: Vec<u8>, level: u8) {
-        let memory = self.memory.try_reserve(body.len() + PENDING_OVERHEAD_BYTES);
+        let max_percent = match (pending_key, level) {
+            (PendingKey::Metadata(_), _) => 100,
+            (_, COLD_HEAT..) => READ_ROW_PERCENT,
+            _ => UNREAD_ROW_PERCENT,
+        };
+        let has_room = self.memory.get_used_bytes() <= MAX_PENDING_BYTES / 100 * max_percent;
+        let memory = has_room
+            .then(|| self.memory.try_reserve(body.len() + PENDING_OVERHEAD_BYTES))
+            .flatten();
         let Some((memory, segment)) = memory.zip(self.storage.catalog.admit_segment(key)) else {
             return self.storage.device.counts.dropped_inserts.add(1);
         };

@@ -89,12 +89,15 @@ async fn read_frame(
 
 /// Applies `LOAD_TIMEOUT` to a load that a client, a flush or a compaction waits for.
 pub(super) async fn limit_load<T>(
+    device: &Device,
     class: ReadClass,
     load: impl Future<Output = io::Result<T>>,
 ) -> io::Result<T> {
     match class {
         ReadClass::Maintenance => load.await,
-        _ => tokio::time::timeout(LOAD_TIMEOUT, load).await?,
+        _ => tokio::time::timeout(LOAD_TIMEOUT, load)
+            .await
+            .inspect_err(|_| device.read_queue.record_delay())?,
     }
 }
 
@@ -196,7 +199,7 @@ impl CacheFile {
             log.add_frames(&self.levels, frames.map(|(location, body)| (location, body, None)));
             Ok(Mutex::new(log))
         };
-        Box::pin(limit_load(class, self.log.get_or_try_init(load))).await
+        Box::pin(limit_load(device, class, self.log.get_or_try_init(load))).await
     }
 
     async fn read_log(&self, device: &Device, class: ReadClass) -> io::Result<Vec<u8>> {

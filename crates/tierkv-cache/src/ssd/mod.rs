@@ -65,8 +65,9 @@ use self::write_buffer::WriteBuffer;
 use crate::directory::CacheDirectory;
 use crate::ram::RowCache;
 
-/// How long a compaction tries to read the levels of a file from a disk that has just stalled.
-const LEVEL_READ_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a compaction tries to read the levels of a file while the disk is not slow, but the
+/// queue or the CPU is busy.
+const LEVEL_READ_TIMEOUT: Duration = Duration::from_secs(10);
 const LEVEL_READ_RETRY_DELAY: Duration = Duration::from_millis(20);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 

@@ -205,7 +205,8 @@ impl ReadQueue {
         result
     }
 
-    fn record_delay(&self) {
+    /// Records that an operation is overdue, which starts a bypass if few reads complete.
+    pub fn record_delay(&self) {
         let mut health = self.health.lock();
         if health.record_delay(Instant::now(), self.get_read_counts()) {
             record_probe("cache.disk_bypassed");

@@ -234,7 +234,9 @@ impl Segment {
         match file {
             FileState::Open(file) => Ok(Some(file)),
             FileState::Missing => Ok(None),
-            FileState::Unopened => Box::pin(limit_load(class, self.open_file(device, class))).await,
+            FileState::Unopened => {
+                Box::pin(limit_load(device, class, self.open_file(device, class))).await
+            }
         }
     }
 
