@@ -5,6 +5,7 @@ use std::io::{self, Read, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Once, Weak};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
@@ -13,6 +14,7 @@ use tierkv_runtime::Env;
 use tokio::sync::Semaphore;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::busy_clock::BusyClock;
 use super::local_file::{
     OpenFile, ReopenedFile, create_private_options, open_direct, run_blocking,
 };
@@ -44,6 +46,7 @@ pub struct LocalDisk {
     limit_warning: Once,
     lock_file: Mutex<Weak<File>>,
     reclaimer: Reclaimer,
+    write_clock: BusyClock,
 }
 
 impl LocalDisk {
@@ -74,6 +77,7 @@ impl LocalDisk {
             limit_warning: Once::new(),
             lock_file: Mutex::default(),
             reclaimer: Reclaimer::start(),
+            write_clock: BusyClock::default(),
         })
     }
 
@@ -190,7 +194,13 @@ impl Disk for LocalDisk {
             return Ok(Arc::new(run_blocking(move || ReopenedFile::new(path, read_method)).await?));
         };
         let file = run_blocking(move || open_direct(&path, false)).await?;
-        Ok(Arc::new(OpenFile::new(file, self.read_method, self.reclaimer.clone(), Some(permit))))
+        Ok(Arc::new(OpenFile::new(
+            file,
+            self.read_method,
+            self.reclaimer.clone(),
+            self.write_clock.clone(),
+            Some(permit),
+        )))
     }
 
     async fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
@@ -199,7 +209,13 @@ impl Disk for LocalDisk {
             ignore_not_found(fs::remove_file(&path))?;
             open_direct(&path, true)
         });
-        Ok(Arc::new(OpenFile::new(file.await?, self.read_method, self.reclaimer.clone(), None)))
+        Ok(Arc::new(OpenFile::new(
+            file.await?,
+            self.read_method,
+            self.reclaimer.clone(),
+            self.write_clock.clone(),
+            None,
+        )))
     }
 
     async fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
@@ -209,6 +225,10 @@ impl Disk for LocalDisk {
 
     async fn remove_file(&self, name: &str) -> io::Result<()> {
         self.unlink_file(name, |path| ignore_not_found(fs::remove_file(path))).await
+    }
+
+    fn get_write_duration(&self) -> Duration {
+        self.write_clock.get_duration()
     }
 
     async fn sync_directory(&self) -> io::Result<()> {

@@ -11,6 +11,7 @@ use async_trait::async_trait;
 use rustix::fs::OFlags;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
+use super::busy_clock::BusyClock;
 use super::reclaimer::Reclaimer;
 use super::{DiskFile, PAGE_BYTES, PageBuffer, PageRead, ReadMethod, ReadPermit};
 
@@ -99,6 +100,7 @@ pub(super) struct OpenFile {
     file: ManuallyDrop<Arc<File>>,
     read_method: ReadMethod,
     reclaimer: Reclaimer,
+    write_clock: BusyClock,
     _permit: Option<OwnedSemaphorePermit>,
 }
 
@@ -107,9 +109,16 @@ impl OpenFile {
         file: File,
         read_method: ReadMethod,
         reclaimer: Reclaimer,
+        write_clock: BusyClock,
         permit: Option<OwnedSemaphorePermit>,
     ) -> Self {
-        Self { file: ManuallyDrop::new(file.into()), read_method, reclaimer, _permit: permit }
+        Self {
+            file: ManuallyDrop::new(file.into()),
+            read_method,
+            reclaimer,
+            write_clock,
+            _permit: permit,
+        }
     }
 }
 
@@ -129,8 +138,12 @@ impl DiskFile for OpenFile {
     }
 
     async fn write_pages(&self, first_page: u64, pages: PageBuffer) -> io::Result<()> {
-        let file = Arc::clone(&self.file);
-        run_blocking(move || write_pages(&file, first_page, &pages)).await
+        let (file, write_clock) = (Arc::clone(&self.file), self.write_clock.clone());
+        run_blocking(move || {
+            let _busy = write_clock.start_write();
+            write_pages(&file, first_page, &pages)
+        })
+        .await
     }
 
     async fn sync(&self) -> io::Result<()> {

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use tierkv_runtime::{Random, SeededRandom};
 use tokio::time::Instant;
 
+use super::busy_clock::BusyClock;
 use super::{Disk, DiskFile, DiskLock, PAGE_BYTES, PageBuffer, PageRead, ReadPermit};
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -41,6 +42,7 @@ struct Shared {
     faults: Mutex<DiskFaults>,
     files: Mutex<BTreeMap<String, Content>>,
     busy_until: Mutex<Option<Instant>>,
+    write_clock: BusyClock,
     lock_identity: AtomicU64,
     /// Refers to the guard of the current lock, if there is one.
     lock_holder: Mutex<Weak<()>>,
@@ -94,6 +96,7 @@ impl MemoryDisk {
             faults: Mutex::default(),
             files: Mutex::default(),
             busy_until: Mutex::default(),
+            write_clock: BusyClock::default(),
             lock_holder: Mutex::default(),
         })))
     }
@@ -185,6 +188,10 @@ impl Disk for MemoryDisk {
         Ok(())
     }
 
+    fn get_write_duration(&self) -> Duration {
+        self.0.write_clock.get_duration()
+    }
+
     async fn sync_directory(&self) -> io::Result<()> {
         self.0.begin_operation().await.map(drop)
     }
@@ -222,6 +229,7 @@ impl DiskFile for MemoryFile {
     }
 
     async fn write_pages(&self, first_page: u64, pages: PageBuffer) -> io::Result<()> {
+        let _busy = self.disk.write_clock.start_write();
         let faults = self.disk.begin_operation().await?;
         if !faults.page_write_time.is_zero() {
             tokio::time::sleep(faults.page_write_time * (pages.len() / PAGE_BYTES) as u32).await;

@@ -3,6 +3,7 @@
 #[cfg(target_os = "linux")]
 mod aio;
 mod buffer;
+mod busy_clock;
 #[cfg(target_os = "linux")]
 mod driver;
 mod local;
@@ -20,6 +21,7 @@ use std::io::ErrorKind::{NotADirectory, NotFound};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use async_trait::async_trait;
 pub use buffer::PageBuffer;
@@ -53,6 +55,8 @@ pub trait Disk: Send + Sync {
     async fn remove_file(&self, name: &str) -> io::Result<()>;
     /// Makes earlier renames and removals durable.
     async fn sync_directory(&self) -> io::Result<()>;
+    /// Returns the total time during which a write was in the device.
+    fn get_write_duration(&self) -> Duration;
 }
 
 /// An open file. After its name is removed or replaced, it either keeps its content or fails.

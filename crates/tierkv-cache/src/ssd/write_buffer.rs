@@ -24,9 +24,9 @@ use super::storage::Storage;
 
 /// Unread rows wait for the buffer, in total, only as long as a disk of this speed would need.
 const FAST_BYTES_PER_SECOND: f64 = 200e6;
-const FAST_FILE_DURATION: Duration = Duration::from_millis(1);
+const FAST_FILE_DURATION: Duration = Duration::from_millis(2);
 const MAX_CREDIT: Duration = Duration::from_millis(400);
-/// How long a compaction waits for a working disk, so that it loses no row that was read.
+/// Bounds any wait. A compaction waits this long for a working disk, so that it loses no row that was read.
 const MAX_WAIT: Duration = Duration::from_secs(10);
 /// A disk that completes fewer operations in `PROGRESS_INTERVAL` is slow. In chunks, that is 33 MB/s.
 const MIN_OPERATION_COUNT: u64 = 32;
@@ -49,17 +49,19 @@ struct BufferedFile {
     memory: Reservation,
 }
 
-/// The time that unread rows may still wait. Concurrent waits count once.
+/// The time that unread rows may still wait. Concurrent waits count once, and only while the disk
+/// writes: a wait for the CPU is needed to fill the cache at all.
 struct WaitCredit {
     remaining: Duration,
-    charged_until: Instant,
+    /// A value of [`crate::Disk::get_write_duration`].
+    charged_until: Duration,
 }
 
 impl WaitCredit {
-    /// Charges a wait that began at `start`, and returns what remains.
-    fn charge_wait(&mut self, start: Instant) -> Duration {
-        let now = Instant::now();
-        let duration = now - start.max(std::mem::replace(&mut self.charged_until, now));
+    /// Charges a wait during which the disk's write duration went from `start` to `end`. Returns what remains.
+    fn charge_wait(&mut self, start: Duration, end: Duration) -> Duration {
+        let duration = end.saturating_sub(start.max(self.charged_until));
+        self.charged_until = self.charged_until.max(end);
         self.remaining = self.remaining.saturating_sub(duration);
         self.remaining
     }
@@ -88,7 +90,7 @@ impl WriteBuffer {
         let memory = [(); 2].map(|()| MemoryPool::new(limit_bytes / 2));
         let (queues, file_added, file_written, write_lock) = Default::default();
         let credits = [(); 2]
-            .map(|()| WaitCredit { remaining: MAX_CREDIT, charged_until: Instant::now() }.into());
+            .map(|()| WaitCredit { remaining: MAX_CREDIT, charged_until: Duration::ZERO }.into());
         Self { storage, evictor, memory, credits, queues, file_added, file_written, write_lock }
     }
 
@@ -107,7 +109,12 @@ impl WriteBuffer {
         let (storage, segment, pool) =
             (&self.storage, guard.get_segment(), &self.memory[source as usize]);
         let limit_bytes = pool.get_limit_bytes();
-        let charge_wait = |start| self.credits[source as usize].lock().charge_wait(start);
+        let (disk, credit) = (storage.device.get_disk(), &self.credits[source as usize]);
+        let initial_duration = disk.get_write_duration();
+        let charge_wait = |start: Instant| {
+            let remaining = credit.lock().charge_wait(initial_duration, disk.get_write_duration());
+            remaining.min(MAX_WAIT.saturating_sub(start.elapsed()))
+        };
         let skipped_level_count = if self.wait_for_memory(pool, limit_bytes / 2, charge_wait).await
         {
             0
