@@ -20,7 +20,10 @@ const MIN_EVICTABLE_PERMILLE: usize = 15;
 const MIN_DEAD_PERMILLE: usize = 150;
 /// The least size of a generation of unread rows.
 const MIN_GENERATION_PERMILLE: usize = 15;
-/// Generations grow only as far as this much garbage remains, which keeps rewrites cheap.
+/// While unread rows get read, a generation holds this multiple of their size, up to the limit.
+const GENERATION_BYTES_PER_FIRST_READ: usize = 4;
+const MAX_READ_GENERATION_PERMILLE: usize = 80;
+/// Otherwise generations grow only as far as this much garbage remains, which keeps rewrites cheap.
 const SPARE_GARBAGE_PERMILLE: usize = 120;
 /// The newly read rows between two agings of read rows.
 const AGING_INTERVAL_PERMILLE: usize = 15;
@@ -137,9 +140,13 @@ impl DiskUsage {
     /// Returns the aging that is due.
     pub(super) fn choose_aging(&self) -> Option<Aging> {
         let get_bytes = |level: u8| self.owned.level_bytes[usize::from(level)];
+        let generation_bytes = (self.first_read_bytes * GENERATION_BYTES_PER_FIRST_READ).clamp(
+            self.get_share(MIN_GENERATION_PERMILLE),
+            self.get_share(MAX_READ_GENERATION_PERMILLE),
+        );
         let unread_limit = (self.get_spare_bytes())
             .saturating_sub(self.get_share(SPARE_GARBAGE_PERMILLE) + self.reserved_bytes)
-            .max(self.get_share(2 * MIN_GENERATION_PERMILLE));
+            .max(2 * generation_bytes);
         if get_bytes(UNREAD_HEAT) > unread_limit / 2
             || self.owned.count_bytes(LevelSet::UNREAD)
                 > unread_limit + self.get_share(MIN_GENERATION_PERMILLE)

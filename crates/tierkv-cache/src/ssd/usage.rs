@@ -32,6 +32,8 @@ pub struct DiskUsage {
     pub newly_read_bytes: usize,
     /// The part of `newly_read_bytes` that was fetched.
     pub fetched_bytes: usize,
+    /// Cached rows that were first read since the current generation of unread rows began.
+    pub first_read_bytes: usize,
     pub file_count: usize,
     /// The RAM of the indexes and levels that are loaded.
     pub index_bytes: usize,
@@ -132,6 +134,8 @@ impl Totals {
         self.age[aging as usize].fetch_add(1, Relaxed);
         if aging == Aging::ReadRows {
             (state.usage.newly_read_bytes, state.usage.fetched_bytes) = (0, 0);
+        } else {
+            state.usage.first_read_bytes = 0;
         }
     }
 
@@ -148,6 +152,7 @@ impl Totals {
         change.advance_to(self.get_age());
         state.add(namespace, change);
         state.usage.newly_read_bytes += newly_read_bytes;
+        state.usage.first_read_bytes += newly_read_bytes;
     }
 
     pub fn record_fetch(&self, byte_count: usize) {
