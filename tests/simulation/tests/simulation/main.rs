@@ -14,6 +14,7 @@ mod overload;
 mod planted_bugs;
 mod proxy;
 mod public_bugs;
+mod row_index;
 mod seeds;
 mod stage;
 mod streams;

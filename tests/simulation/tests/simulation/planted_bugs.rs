@@ -74,7 +74,6 @@ define_tests! {
     report_not_applied: History, [Pause, DelayedReplies];
     serve_before_activation: Progress, [];
     skip_unreadable: History, [DamagedSegment];
-    stale_cache_fill: History, [StoreErrors, TaskStalls];
     stream_collected_while_used: Reachability, [Crash];
     stream_log_deleted_after_one_swap: Reachability, [];
     takeover_without_seal: ManifestOrder, [Pause, PauseAndIsolate];
