@@ -16,6 +16,12 @@ delay. A signal based on delay alone would let a fast CPU queue seconds of uploa
 - **A window of 8 MiB and 375 ms was too small.** On seed 5 the loops idled for up to 190 ms, and write p99 was 2.2 s. It is now 16 MiB and 600 ms.
 - **Yielding to connections between the slices of a commit starved it.** With 512 busy readers each yield took 55 ms, and 43 of 1,500
   writes/s succeeded. A saturated loop now runs its turns without yielding.
+- **The connections' windows together could fill the write queue.** Above three quarters of it, every write now waits, unless the store is down.
+
+| 512 readers saturate one thread, beside 1,500 writes/s on | 1 connection | 64 | 512 |
+|---|---|---|---|
+| 0.1.0: writes/s, and median latency | 1,473; 0.2 s | 974; 1.1 s | 633; 3.7 s |
+| Now, without an error | 1,459; 0.24 s | 1,457; 0.23 s | 1,432; 0.28 s |
 
 ## Reads
 
@@ -31,6 +37,12 @@ complete under 1% of the fetches. So nodes refuse until a boundary on the wall c
 
 **The same mechanism failed for the SSD.** Refusing a lookup cost nearly as much CPU time as serving it. Clients that retry at once
 lowered the measured disk rate, which lowered the limit. Fetches now wait in front of the lookup, where they cost nothing.
+
+| Complete fetches of 200 SSD rows in 6 s, with this many in flight | 20 | 100 | 1,000 |
+|---|---|---|---|
+| 0.1.0 | 2,240 | 1,627 | 909 |
+| Refusing until a boundary | 2,150 | 351 | 2 |
+| **Waiting in order** | 1,777 | 2,468 | 2,588 |
 
 Reads beyond the CPU's capacity are not refused, for the same reason. They wait in the socket.
 

@@ -37,8 +37,14 @@ impl Engine {
         }
     }
 
+    /// Returns the used fraction of the write queue's memory.
+    #[inline]
+    pub fn get_write_queue_share(&self) -> f64 {
+        self.queue_memory.get_used_bytes() as f64 / self.queue_memory.get_limit_bytes() as f64
+    }
+
     pub fn find_backlog(&self) -> Option<Backlog> {
-        if self.queue_memory.get_used_bytes() > self.queue_memory.get_limit_bytes() / 2 {
+        if self.get_write_queue_share() > 0.5 {
             return Some(Backlog::WriteQueue);
         }
         let has_token =

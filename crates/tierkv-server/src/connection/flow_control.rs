@@ -10,6 +10,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::Serialize;
 use tierkv_engine::Backlog;
+use tierkv_store::Method;
 use tokio::time::Instant;
 
 use super::request_batch::RequestBatch;
@@ -17,13 +18,17 @@ use super::throughput_window::ThroughputWindow;
 use super::write_scheduler::WriteTurn;
 use crate::worker::Worker;
 
-/// The unacknowledged requests that a connection may always have.
+/// The unacknowledged requests that a connection may have until the write queue is nearly full.
 const CONNECTION_WINDOW_BYTES: usize = 32 * 1024;
 /// The same once a write has waited for a quarter of `write_timeout`. It exceeds the input whose
 /// deadline no reply renews.
 const LATE_CONNECTION_WINDOW_BYTES: usize = 128 * 1024;
 /// The unacknowledged requests that a worker may always have.
 const MIN_COMMIT_WINDOW_BYTES: usize = 16 << 20;
+/// Above this share of the write queue, only late writes start. Above the second, none does.
+const MAX_QUEUE_SHARE: f64 = 0.75;
+const MAX_LATE_QUEUE_SHARE: f64 = 0.875;
+const QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// Shared state is read and updated at this granularity.
 const UPDATE_BYTES: usize = 16 * 1024;
 
@@ -38,6 +43,11 @@ pub enum WriteDelay {
     WriteQueue,
     Flush,
     Compaction,
+}
+
+impl WriteDelay {
+    pub(crate) const ALL: [Self; 5] =
+        [Self::TimeSlice, Self::Commits, Self::WriteQueue, Self::Flush, Self::Compaction];
 }
 
 /// Limits a worker's unacknowledged writes to those that commit in a fifth of `write_timeout`.
@@ -65,7 +75,7 @@ impl FlowControl {
     /// `is_caught_up` states that no input was left over from the previous batch.
     #[inline]
     pub fn begin_batch(&mut self, start_time: Instant, is_caught_up: bool) {
-        (self.allowed_bytes, self.resume_time) = (CONNECTION_WINDOW_BYTES, None);
+        (self.allowed_bytes, self.resume_time) = (0, None);
         self.turn.begin_batch(start_time, is_caught_up);
     }
 
@@ -101,13 +111,25 @@ impl FlowControl {
         batch: &RequestBatch,
         unacknowledged_bytes: usize,
     ) -> Option<WriteDelay> {
+        let queue_share = self.worker.server.engine.get_write_queue_share();
+        if unacknowledged_bytes < CONNECTION_WINDOW_BYTES && queue_share <= MAX_QUEUE_SHARE {
+            return None;
+        }
         self.report_unacknowledged_bytes(unacknowledged_bytes);
         let (server, now) = (&self.worker.server, batch.start_time);
         let write_timeout = server.config.write_timeout;
         // Only a failing store delays a write this long. The write queue then takes or refuses it.
         let resume_time = batch.arrival.time + write_timeout * 2 / 3;
         let is_late = now >= batch.arrival.time + write_timeout / 4;
-        if now >= resume_time || (is_late && unacknowledged_bytes < LATE_CONNECTION_WINDOW_BYTES) {
+        if now >= resume_time {
+            return None;
+        } else if queue_share > if is_late { MAX_LATE_QUEUE_SHARE } else { MAX_QUEUE_SHARE } {
+            // In an outage no commit frees memory, so the write queue decides at once.
+            let unanswered_since = server.engine.get_store().get_unanswered_since(Method::Put);
+            unanswered_since.is_none_or(|time| now < time + write_timeout / 3).then_some(())?;
+            self.resume_time = Some(resume_time.min(now + QUEUE_POLL_INTERVAL));
+            return Some(WriteDelay::WriteQueue);
+        } else if is_late && unacknowledged_bytes < LATE_CONNECTION_WINDOW_BYTES {
             return None;
         }
         let delay = match server.engine.find_backlog() {

@@ -67,6 +67,8 @@ impl Session {
             Some(KeyUse::Read) => return Ok(Flow::Blocked),
             _ => {}
         }
+        // Such a client could not wait for the SSD. The engine bounds its loads.
+        let has_own_timeout = self.router.get_read_deadline(request.batch).is_some();
         let held = match route_read(&mut self.router, &mut self.replies, request, slot) {
             Ok(held) => held,
             Err(flow) => return Ok(flow),
@@ -94,17 +96,19 @@ impl Session {
                 self.replies.push_read(CommandLabel::new(request, Some(slot)), &held.guard);
                 return Ok(Flow::Started);
             }
-            Read::Pending(_) => match self.load_gate.decide_load(&self.worker.server) {
-                None => return Ok(Flow::Blocked),
-                Some(LoadDecision::Admitted) => read,
-                Some(LoadDecision::Refused) => {
-                    self.replies.push_failure(
-                        CommandLabel::new(request, Some(slot)),
-                        Failure::DiskOverloaded,
-                    );
-                    return Ok(Flow::Started);
+            Read::Pending(_) if !has_own_timeout => {
+                match self.load_gate.decide_load(&self.worker.server) {
+                    None => return Ok(Flow::Blocked),
+                    Some(LoadDecision::Admitted) => read,
+                    Some(LoadDecision::Refused) => {
+                        self.replies.push_failure(
+                            CommandLabel::new(request, Some(slot)),
+                            Failure::DiskOverloaded,
+                        );
+                        return Ok(Flow::Started);
+                    }
                 }
-            },
+            }
             read => read,
         };
         let confirmation = held.guard.join_confirmation(request.batch.ticket);

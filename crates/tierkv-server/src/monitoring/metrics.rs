@@ -113,8 +113,9 @@ impl WorkerMetrics {
         total.abandoned_write_connections_total += counters.abandoned_write_connections_total;
         total.expired_writes_total += counters.expired_writes_total;
         total.superseded_writes_total += counters.superseded_writes_total;
-        for (cause, count) in &counters.write_delays_total_by_cause {
-            *total.write_delays_total_by_cause.entry(*cause).or_default() += count;
+        for cause in WriteDelay::ALL {
+            *total.write_delays_total_by_cause.entry(cause).or_default() +=
+                counters.write_delays_total_by_cause.get(&cause).unwrap_or(&0);
         }
         add_counts(&mut self.failure_counts, &other.failure_counts);
         let totals = self.histograms.as_flattened_mut().iter_mut();

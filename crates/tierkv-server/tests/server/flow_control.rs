@@ -1,13 +1,15 @@
-//! Overload slows the connections that cause it, and fails no request.
+//! Overload slows the connections that cause it, and fails no request of the others.
 
 use std::time::Duration;
 
 use futures::future::join_all;
+use tierkv_cache::DiskFaults;
 use tierkv_engine::{Backlog, EngineConfig};
 use tierkv_server::ServerConfig;
 use tokio::time::{Instant, sleep};
 
 use crate::harness::{Deployment, Node, start_single_node};
+use crate::pipelines::create_cold_deployment;
 
 /// Sends `row_count` writes of 4,000 bytes as one pipeline, and returns how long they took.
 async fn write_rows(node: &Node, prefix: usize, row_count: usize) -> Duration {
@@ -58,4 +60,37 @@ async fn paused_readers_slow_no_other_client() {
         assert!(duration < Duration::from_millis(400), "{value_bytes}: {duration:?}");
         assert_eq!(node.connect().call(&format!("SET large {}", "v".repeat(200_000))).await, "+OK");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn ssd_at_five_times_its_capacity_completes_whole_fetches() {
+    const ROW_COUNT: usize = 8000;
+    let deployment = Deployment { disk_cache_bytes: 256 << 20, ..create_cold_deployment() };
+    let [node] = deployment.start_nodes().await;
+    write_rows(&node, 0, ROW_COUNT).await;
+    sleep(Duration::from_secs(10)).await;
+    let fetch_rows = async |index: usize| {
+        let rows = (100 * index..).take(100).map(|row| format!("STRLEN 0:{}", row % ROW_COUNT));
+        let replies = node.connect().run_pipeline(&rows.collect::<Vec<_>>()).await;
+        replies.iter().all(|reply| reply == ":4000")
+    };
+    for index in 0..ROW_COUNT / 100 {
+        assert!(fetch_rows(index).await);
+    }
+    sleep(Duration::from_secs(5)).await;
+    let service_time = Duration::from_micros(50);
+    node.disk.set_faults(DiskFaults { service_time, ..DiskFaults::default() });
+    let start_time = Instant::now();
+    assert!(!join_all((0..8).map(&fetch_rows)).await.contains(&false));
+    let (fetch_duration, start_time) = (start_time.elapsed() / 8, Instant::now());
+
+    let results = join_all((0..1200).map(async |index| {
+        sleep(fetch_duration * index / 5).await;
+        fetch_rows(index as usize).await
+    }))
+    .await;
+    let capacity = start_time.elapsed().div_duration_f64(fetch_duration);
+    let complete_count = results.iter().filter(|is_complete| **is_complete).count();
+    assert!(results.contains(&false));
+    assert!(complete_count as f64 > 0.8 * capacity, "{complete_count} of {capacity}");
 }

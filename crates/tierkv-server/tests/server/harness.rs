@@ -24,6 +24,7 @@ pub struct Node {
     pub server: Arc<Server>,
     pub engine: Arc<Engine>,
     pub cluster: Cluster,
+    pub disk: Arc<MemoryDisk>,
     pub backend: MemoryBackend,
     pub address: String,
     pub peer_address: SocketAddr,
@@ -71,7 +72,8 @@ impl Deployment {
             initialize_cluster(&env, &store, NAMESPACE_COUNT, tierkv_format::FeatureSet::STABLE)
                 .await
                 .unwrap();
-        let directory = CacheDirectory::open(&env, MemoryDisk::new(index.into())).await.unwrap();
+        let disk = MemoryDisk::new(index.into());
+        let directory = CacheDirectory::open(&env, disk.clone()).await.unwrap();
         let disk_cache = match self.disk_cache_bytes {
             0 => DiskCache::disabled(),
             size => DiskCache::open(&env, directory.clone(), DiskCacheConfig::new(size, 1)),
@@ -94,7 +96,7 @@ impl Deployment {
         let cluster = Cluster::start(context, config).await.unwrap();
         let server = Server::new(env, engine.clone(), cluster.clone(), self.server_config.clone());
         let worker = server.create_worker().await.unwrap();
-        Node { server, engine, cluster, backend, address, peer_address, worker }
+        Node { server, engine, cluster, disk, backend, address, peer_address, worker }
     }
 
     /// Returns once every namespace is at its final owner.
