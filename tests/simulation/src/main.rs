@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use parking_lot::Mutex;
-use tierkv_simulation::{Report, run_seed};
+use tierkv_simulation::nemesis::FaultKind;
+use tierkv_simulation::parameters::Parameters;
+use tierkv_simulation::{Report, run_random_scenario, run_scenario};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -28,6 +30,9 @@ struct Arguments {
     /// Disables the protocol rule with this flag.
     #[arg(long)]
     bug: Option<String>,
+    /// Injects these kinds of faults, instead of those that each seed draws.
+    #[arg(long, value_delimiter = ',')]
+    faults: Option<Vec<FaultKind>>,
     /// Runs each seed twice, and fails if the runs differ.
     #[arg(long)]
     replay: bool,
@@ -72,6 +77,11 @@ impl Totals {
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let bug = arguments.bug.map(|name| &*name.leak());
+    let run_seed = |seed| {
+        let mut parameters = Parameters::draw(seed);
+        parameters.fault_kinds = arguments.faults.clone().unwrap_or(parameters.fault_kinds);
+        run_scenario(seed, parameters, bug, run_random_scenario)
+    };
     let (next_seed, end_seed) =
         (AtomicU64::new(arguments.first), arguments.first + arguments.count);
     let (totals, start_time) = (Mutex::new(Totals::default()), Instant::now());
@@ -80,8 +90,8 @@ fn main() -> ExitCode {
             scope.spawn(|| {
                 let seeds = std::iter::repeat_with(|| next_seed.fetch_add(1, Ordering::Relaxed));
                 for seed in seeds.take_while(|seed| *seed < end_seed) {
-                    let report = run_seed(seed, bug);
-                    let is_replay_equal = !arguments.replay || run_seed(seed, bug) == report;
+                    let report = run_seed(seed);
+                    let is_replay_equal = !arguments.replay || run_seed(seed) == report;
                     totals.lock().add_report(seed, report, is_replay_equal);
                 }
             });

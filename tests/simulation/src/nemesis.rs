@@ -23,7 +23,7 @@ mod head_overwrite;
 mod identity;
 mod processes;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum FaultKind {
     Crash,
     /// A crash after which the disk is empty, or is an earlier copy.

@@ -241,3 +241,18 @@ async fn commits_continue_while_flushes_fail() {
     assert_eq!(cluster.list_objects(&stream.get_log_prefix()).len(), 0);
     assert_round(&start_process(&cluster, 0..2).await, 100, Some("value")).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn damaged_upload_of_an_embedded_log_is_replaced() {
+    let cluster = Cluster::create_with_namespaces(9, NAMESPACE_COUNT).await;
+    cluster.backend.set_latency(Latency::Fixed(Duration::from_millis(8)));
+    let nodes = start_attached_process(&cluster).await;
+    let fault = FaultRule::new(Fault::TornWrite { is_acknowledged: true });
+    cluster.backend.set_faults([fault.with_key("/log/").with_count(1)]);
+    for index in [1, 2] {
+        write_round(&nodes, index, "value").await;
+    }
+    assert_eq!(read_stream(&cluster, 0).await.logs[0].attempt, 1);
+    crash_process(nodes);
+    assert_round(&start_process(&cluster, 0..NAMESPACE_COUNT).await, 1, Some("value")).await;
+}

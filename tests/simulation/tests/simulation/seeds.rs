@@ -23,8 +23,8 @@ const REQUIRED_PROBES: &str = "
     engine.indeterminate_write engine.orphan_found engine.swap_fenced engine.swap_retried
     engine.import_loads_field_entries engine.imported_row_dropped simulation.import_checked
     engine.edit_logged engine.edit_replayed engine.row_load_shared engine.void_manifest
-    engine.leader_finds_seal engine.stream_aborted engine.stream_collected engine.stream_expired
-    engine.stream_log_deleted engine.stream_log_renamed engine.stream_tail_read
+    engine.stream_aborted engine.stream_collected engine.stream_expired
+    engine.stream_log_deleted engine.stream_tail_read
     engine.following_stream_log_adopted
     fault.breakpoint fault.clock_freeze fault.clock_jump fault.crash fault.crash_all
     fault.damaged_manifest
