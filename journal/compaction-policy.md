@@ -46,6 +46,17 @@ Two problems appeared in review rather than in tests:
 - Each takeover started the merge of an erasure again, so daily restarts would keep a 21-hour merge
   from finishing. The output run now records the erasure's time, and `plan_erasure` resumes it.
 
+## Small namespaces
+
+With 480 namespaces and a few GB, one or two flushes reach half of the oldest run, so by calculation each flushed byte is
+rewritten 1.5 to 2 times. A due merge now waits until the namespace has 8 to 12 runs, for at most a minute, and only while the runs fit
+half of its share of the SSD. The extra space is thus at most a minute of writes, and an idle tree has the same shape as before.
+A higher `oldest_size_ratio` would have cost that space for ever. The price is more filter probes while writes are heavy.
+
+A merge also used to choose its inputs before it waited for a permit, so a backlog became many narrow merges. It now plans again when it
+has the permit, and overload makes merges wider. In the long run of [event-loops.md](event-loops.md), merges wrote about 0.67 bytes for each flushed one.
+The two changes were not measured separately. They replace the pause of compaction during a backlog of writes.
+
 ## Not done
 
 Compaction reads its inputs from the store even if the SSD holds them whole. That would save GETs, but

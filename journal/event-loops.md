@@ -1,0 +1,63 @@
+# Event loops and the allocator
+
+## Problem
+
+0.1.0 ran commits on threads of normal priority and compaction on threads with nice 10. Scheduler traces of fetches above 5 ms showed
+the commit thread on the core for 26-46% of their time, against a mean share of 8-16%. Low priority fails the other way: an event loop
+fills its core with smaller batches, so a prototype with a background thread kept only 0.40-0.75 of its capacity. Huge page faults of
+9 ms and allocator collections of 2-10 ms added stalls of their own.
+
+The figures below are, unless stated otherwise, single runs of `tierkv bench compare` on one idle 8-core virtual machine (AMD EPYC), with 3 nodes of 1 core, the
+stand-in's `s3` latency, and builds without LTO. Other parts changed between the tables, so compare only within one.
+CPU per operation falls as the rate rises, because batches grow.
+
+## Scheduler
+
+Tasks are in two queues that all loops share, and each loop takes slices from them between its connections' turns. Pinning each task to a
+loop would be simpler, but would leave a merge on a busy loop while another is idle. The last commit with separate threads is 6ae1199.
+
+| Seed 6, 520,000 operations/s, 480 namespaces; two alternating runs of 10 s | Fetch p99, ms | Write p99, ms |
+|---|---|---|
+| A control thread, and a background thread with nice 10 | 7.2, 8.4 | 334, 293 |
+| On the loops; control tasks get half of a busy loop | 4.5, 5.3 | 306, 343 |
+| **Their share starts at 20%, and grows by 10 points every 60 ms** | **3.5, 3.2** | 349, 357 |
+| The same from 8% | 3.8, 4.6 | 321, 343 |
+
+A fixed half was a wrong guess. Control tasks need only 13% on average, but they need it in bursts, during which connections that need 55% fall behind.
+
+The first version made the tail worse, not better (p99 117 ms on seed 2): a cooperative loop waits for every task that lacks a yield
+point. Logging each slice of over 1 ms, and matching its time with profile samples, named them: page faults, the SSD fill's lookups in the
+row index (19 ms), heat summaries (11 ms), and checksums of a whole segment (3 ms), which the builder now computes block by block.
+hyper's connection tasks run as control tasks, and send or receive 128 KiB at a time.
+
+## Page faults
+
+The hypervisor maps guest memory on demand, so the first touch of 2 MiB takes 8.8 ms as one huge page and 10.9 ms as small pages
+(medians of 500). Small pages are no cheaper, but they can be divided into slices.
+
+| Seed 2, 250,000 operations/s, 9 namespaces | Fetch p99, ms | µs per operation |
+|---|---|---|
+| Freed memory returns after 20 s; huge pages at any time | 73.7 | 8.7 |
+| Keep freed memory, touch up to 512 MiB in advance, and take no slow huge page while clients read | 11.1 | 6.6 |
+
+The three changes were not measured separately on that workload. The third has a cost where the heap grows beside readers: unthrottled
+writes on 4 cores ran at 304,000/s with it and 378,000/s without. It applies only where faults were measured to be slow.
+There is no buffer pool: an allocator that keeps its memory is one, and it cannot be hoarded by one user.
+
+mimalloc's allocation function was the top symbol on the SSD workload, through cache misses on its free lists. Each loop therefore keeps up to 8 KiB of
+freed blocks for each size up to 1 KiB. On a shared machine, that lowered the allocator's share of the samples from 6.4-6.7% to 4.0-4.9%.
+The total CPU time per operation did not change measurably (8.90 against 8.99 µs on seed 2).
+
+## Bytes
+
+- Uploads were already proven by CRC-64 alone. MD5 was in the stand-in, where it took 34% of the CPU time; `--opaque-etags` removes it.
+- CRC-64 and the record hashes of the output verification are each under 1% of the samples on seed 2, so they stay as they are.
+  Merging their passes was the wrong guess: cache misses on rows and namespaces cost far more than passes over bytes.
+- Only runs with at least 3% of a namespace's bytes are compressed, and after four incompressible blocks only one in 16 is tried. Neither was measured.
+- Compaction still reads its inputs from the store.
+
+## Many small namespaces
+
+With 480 namespaces on one node, hundreds of flushes started together, shared the CPU, and freed no memory until all had finished.
+Unthrottled writes then timed out: 590,000 of 15 million failed in 60 s. With flushes in order of arrival, 64 MiB at a time, and a four times
+longer stream before a flush is due, none of 14 million failed. The merge delay is in [compaction-policy.md](compaction-policy.md).
