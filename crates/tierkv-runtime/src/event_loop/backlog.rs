@@ -1,4 +1,4 @@
-//! The share of a busy loop's time that background tasks get.
+//! The shares of a busy loop's time that control and background tasks get.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -9,6 +9,12 @@ const MIN_SHARE: f64 = 0.1;
 /// Beyond this share, slowing the writers costs reads less than taking more of their time.
 const MAX_SHARE: f64 = 0.75;
 const MAX_SHARE_AGE: Duration = Duration::from_secs(2);
+
+/// Returns the share of control tasks that have been runnable for `age`. Connections fall behind
+/// if each commit takes half of the loop, but writes time out if commits never get that much.
+pub(super) fn compute_control_share(age: Duration) -> f64 {
+    (0.2 + age.div_duration_f64(Duration::from_millis(600))).min(0.5)
+}
 
 #[derive(Default)]
 pub(super) struct Backlog {

@@ -45,6 +45,10 @@ impl<T> RunQueue<T> {
         self.tasks.get_mut(class).pop_front()
     }
 
+    pub fn is_empty(&mut self, class: QueueClass) -> bool {
+        self.tasks.get_mut(class).is_empty()
+    }
+
     /// Returns false if tasks are queued.
     pub fn try_deactivate_loop(&mut self, loop_index: usize) -> bool {
         let is_empty = self.count_tasks() == 0;

@@ -11,15 +11,13 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::task::coop::has_budget_remaining;
 
-use super::backlog::{Backlog, BacklogReport};
+use super::backlog::{Backlog, BacklogReport, compute_control_share};
 use super::run_queue::{QueueClass, RunQueue};
 use super::statistics::{EventLoopStatistics, LONG_SLICE, Recorder};
 use crate::env::TaskClass;
 use crate::slice::{SliceBudget, requeue_task, run_slice};
 
 const SLICE_DURATION: Duration = Duration::from_micros(75);
-/// Clients wait for control tasks, so those get as much time as connections do.
-const CONTROL_SHARE: f64 = 0.5;
 /// The most time that one class gets in one iteration, unless connections took several times as long.
 const MAX_TURN_DURATION: Duration = Duration::from_millis(2);
 /// If connections take longer in one iteration, they saturate the loop. Tasks then keep half of their
@@ -146,14 +144,16 @@ impl Scheduler {
     async fn run_until_idle(&self, loop_index: usize) {
         let state = &self.loops[loop_index];
         let mut wait_start = *state.activation_time.lock();
+        let mut control_idle_time = wait_start;
         loop {
             let mut now = Instant::now();
             let connection_time = now - wait_start;
             let mut is_saturated = connection_time > SATURATED_ITERATION_DURATION;
             state.recorder.lock().record_delay(connection_time, now);
             let background_share = self.backlog.lock().compute_background_share(now);
+            let control_share = compute_control_share(now - control_idle_time);
             for (class, share) in
-                [(QueueClass::Control, CONTROL_SHARE), (QueueClass::Background, background_share)]
+                [(QueueClass::Control, control_share), (QueueClass::Background, background_share)]
             {
                 let duration = connection_time.mul_f64(share / (1.0 - share));
                 let duration = match is_saturated {
@@ -169,6 +169,9 @@ impl Scheduler {
                 let mut queue = self.queue.lock();
                 if queue.try_deactivate_loop(loop_index) {
                     return;
+                }
+                if queue.is_empty(QueueClass::Control) {
+                    control_idle_time = now;
                 }
                 queue.share_tasks(connection_time > SLICE_DURATION)
             };
