@@ -14,7 +14,7 @@ use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use tierkv_cache::{DiskCache, MetadataCache};
 use tierkv_engine::{LogReader, StoredSnapshot, read_cluster_record};
 use tierkv_format::NamespaceId;
-use tierkv_runtime::{Env, MemoryPool, Placement};
+use tierkv_runtime::{Env, MemoryPool, TaskClass};
 use tierkv_store::{Priority, Store};
 use tierkv_tree::{TreeConfig, TreeContext};
 use tokio::time::Instant;
@@ -55,7 +55,7 @@ pub async fn export_cluster(env: Env, store: Store, output_directory: &Path) -> 
     let start_export = |namespace| {
         let (context, output_directory) = (context.clone(), output_directory.to_owned());
         let reader = reader.clone();
-        env.spawn(Placement::Background, async move {
+        env.spawn(TaskClass::Background, async move {
             let name = format!("namespace-{namespace:05}.parquet");
             let file = export_namespace(context, &reader, namespace, &output_directory.join(&name))
                 .await?;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use tierkv_cache::CacheDirectory;
 use tierkv_engine::{Engine, Namespace};
-use tierkv_runtime::{Placement, Task};
+use tierkv_runtime::{Task, TaskClass};
 use tierkv_store::Method;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
@@ -45,7 +45,7 @@ struct Running {
 
 impl Running {
     fn spawn_task(&mut self, task: impl Future<Output = ()> + Send + 'static) {
-        self.tasks.push(self.node.env.spawn(Placement::Control, task));
+        self.tasks.push(self.node.env.spawn(TaskClass::Control, task));
     }
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tierkv_format::NamespaceId;
-use tierkv_runtime::Placement;
+use tierkv_runtime::TaskClass;
 use tokio::time::{Instant, sleep};
 
 use crate::acquisition;
@@ -157,7 +157,7 @@ pub(crate) async fn manage_namespaces(node: Arc<Node>) {
         for namespace in node.list_namespaces() {
             if is_responsible(&node, namespace) && managed.insert(namespace) {
                 let manager = acquisition::manage_namespace(node.clone(), namespace);
-                tasks.push(node.env.spawn(Placement::Control, async move {
+                tasks.push(node.env.spawn(TaskClass::Control, async move {
                     manager.await;
                     namespace
                 }));

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tierkv_runtime::instrument::record_probe;
-use tierkv_runtime::{Placement, Task};
+use tierkv_runtime::{Task, TaskClass};
 use tokio::time::sleep;
 
 use crate::gossip;
@@ -31,7 +31,7 @@ pub(crate) async fn monitor_peers(node: Arc<Node>) {
         monitors.retain(|key, _| layout.monitored.contains(key));
         for &key in &layout.monitored {
             let start_monitor =
-                || node.env.spawn(Placement::Current, monitor_peer(node.clone(), key));
+                || node.env.spawn(TaskClass::Current, monitor_peer(node.clone(), key));
             monitors.entry(key).or_insert_with(start_monitor);
         }
     }

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tierkv_format::NamespaceId;
-use tierkv_runtime::Placement;
+use tierkv_runtime::TaskClass;
 use tierkv_runtime::instrument::record_probe;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
@@ -163,7 +163,7 @@ pub(crate) fn announce_member(node: &Node, member: &Member) {
 /// The same from a control task, so that the peer thread never sends a datagram for each node.
 pub(crate) fn announce_member_later(node: &Arc<Node>, member: Member) {
     let sender = node.clone();
-    node.env.spawn_detached(Placement::Control, async move { announce_member(&sender, &member) });
+    node.env.spawn_detached(TaskClass::Control, async move { announce_member(&sender, &member) });
 }
 
 /// Changes this node's record under a new incarnation, and returns it.

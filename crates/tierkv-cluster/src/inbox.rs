@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
-use tierkv_runtime::{Placement, Task};
+use tierkv_runtime::{Task, TaskClass};
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
@@ -158,7 +158,7 @@ impl Inbox {
         }
         self.held.insert(process, Vec::new());
         let (node, permits) = (self.node.clone(), self.read_permits.clone());
-        self.checks.push(self.node.env.spawn(Placement::Control, async move {
+        self.checks.push(self.node.env.spawn(TaskClass::Control, async move {
             let is_admitted = || node.admission.lock().is_admitted(process.0, process.1);
             let permit = permits.acquire().await;
             if !is_admitted() {

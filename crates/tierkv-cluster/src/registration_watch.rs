@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
-use tierkv_runtime::{Placement, Task};
+use tierkv_runtime::{Task, TaskClass};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -95,7 +95,7 @@ pub(crate) async fn poll_registration(node: Arc<Node>) {
     let mut overdue_read: Option<Task<()>> = None;
     while !node.is_stopped() {
         let start_time = Instant::now();
-        let mut read = node.env.spawn(Placement::Control, check_registration(node.clone()));
+        let mut read = node.env.spawn(TaskClass::Control, check_registration(node.clone()));
         if !wait_for_read(&mut read).await
             && overdue_read.as_mut().is_none_or(|read| read.now_or_never().is_some())
         {

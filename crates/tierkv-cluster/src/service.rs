@@ -12,7 +12,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tierkv_format::NamespaceId;
 use tierkv_runtime::instrument::is_bug_planted;
-use tierkv_runtime::{Placement, Task};
+use tierkv_runtime::{Task, TaskClass};
 use tierkv_store::Method;
 use tokio::sync::mpsc;
 
@@ -39,9 +39,9 @@ pub(crate) struct PeerService {
 
 impl PeerService {
     pub async fn run(node: Arc<Node>, gossip: mpsc::Sender<(Origin, Body)>) {
-        let _detector = node.env.spawn(Placement::Current, detector::monitor_peers(node.clone()));
-        let _ticker = node.env.spawn(Placement::Current, health::run_ticker(node.clone()));
-        let _slowness = node.env.spawn(Placement::Current, slowness::watch_slowness(node.clone()));
+        let _detector = node.env.spawn(TaskClass::Current, detector::monitor_peers(node.clone()));
+        let _ticker = node.env.spawn(TaskClass::Current, health::run_ticker(node.clone()));
+        let _slowness = node.env.spawn(TaskClass::Current, slowness::watch_slowness(node.clone()));
         let mut service = Self {
             node: node.clone(),
             gossip,
@@ -111,14 +111,14 @@ impl PeerService {
             Body::Probe(key) => {
                 self.start_task(
                     origin,
-                    Placement::Current,
+                    TaskClass::Current,
                     detector::probe_peer(node.clone(), key),
                 );
             }
             Body::Handover(number) => {
                 let namespace = node.parse_namespace(number)?;
                 let handover = handover::hand_over(node.clone(), namespace, origin.sender.key);
-                self.start_task(origin, Placement::Control, handover);
+                self.start_task(origin, TaskClass::Control, handover);
             }
             Body::Purge(number) => {
                 let (namespace, engine) = (node.parse_namespace(number)?, node.engine.clone());
@@ -128,17 +128,17 @@ impl PeerService {
                 let purge = async move {
                     !is_claiming && engine.purge_caches(namespace).await.is_ok() && is_complete
                 };
-                self.start_task(origin, Placement::Control, purge);
+                self.start_task(origin, TaskClass::Control, purge);
             }
             Body::Client(request) => match clients::handle_request(node, origin, request)? {
                 PeerReply::Immediate(reply) => return Some(reply),
-                PeerReply::Deferred(task) => self.start_task(origin, Placement::Control, task),
+                PeerReply::Deferred(task) => self.start_task(origin, TaskClass::Control, task),
             },
             Body::CheckStore(()) | Body::CheckUpload(()) => {
                 let method =
                     if matches!(body, Body::CheckStore(())) { Method::Get } else { Method::Put };
                 let check = store_access::answer_store_check(node.clone(), method);
-                self.start_task(origin, Placement::Control, check);
+                self.start_task(origin, TaskClass::Control, check);
             }
             _ => {}
         }
@@ -166,7 +166,7 @@ impl PeerService {
             return;
         }
         let node = self.node.clone();
-        self.head_read_tasks.push(self.node.env.spawn(Placement::Control, async move {
+        self.head_read_tasks.push(self.node.env.spawn(TaskClass::Control, async move {
             let permit = node.acquisitions.acquire().await;
             let result = node.read_checked_head(namespace).await;
             drop(permit);
@@ -181,13 +181,13 @@ impl PeerService {
     fn start_task(
         &mut self,
         origin: Origin,
-        placement: Placement,
+        class: TaskClass,
         handler: impl Future<Output = bool> + Send + 'static,
     ) {
-        let limit = RUNNING_REQUEST_LIMIT / if placement == Placement::Current { 1 } else { 2 };
+        let limit = RUNNING_REQUEST_LIMIT / if class == TaskClass::Current { 1 } else { 2 };
         if self.running_requests.len() < limit && self.running_requests.insert(origin) {
             let node = self.node.clone();
-            self.request_tasks.push(self.node.env.spawn(placement, async move {
+            self.request_tasks.push(self.node.env.spawn(class, async move {
                 let outcome = handler.await;
                 node.rpc.reply(origin, Body::Outcome(outcome));
                 origin

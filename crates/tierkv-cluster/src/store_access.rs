@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tierkv_runtime::Placement;
+use tierkv_runtime::TaskClass;
 use tierkv_runtime::instrument::record_probe;
 use tierkv_store::Method;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -80,7 +80,7 @@ async fn compare_with_witnesses(
         let start_time = Instant::now();
         for _ in 0..if round == 0 { 1 } else { PROBES_PER_ROUND } {
             let probe = probe_store(node.clone(), method, PROBE_TIMEOUT);
-            node.env.spawn_detached(Placement::Control, async move {
+            node.env.spawn_detached(TaskClass::Control, async move {
                 probe.await;
             });
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::Once;
 use tierkv_cache::RowIndex;
 use tierkv_format::{Feature, FeatureSet, Manifest, NamedProcess, NamespaceId};
-use tierkv_runtime::Placement;
+use tierkv_runtime::TaskClass;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_store::Priority;
 use tierkv_tree::Tree;
@@ -217,11 +217,11 @@ impl Namespace {
     #[track_caller]
     pub(crate) fn spawn_task(
         &self,
-        placement: Placement,
+        class: TaskClass,
         future: impl Future<Output = ()> + Send + 'static,
     ) {
         let fenced = self.fenced.clone();
-        self.engine.env.spawn_detached(placement, async move {
+        self.engine.env.spawn_detached(class, async move {
             fenced.run_until_cancelled_owned(future).await;
         });
     }
@@ -246,7 +246,7 @@ impl Namespace {
             self.engine.tree_context.disk_cache.set_owned_epoch(self.id, None);
         }
         // Freeing the queue takes milliseconds, and the caller may be answering a peer.
-        self.engine.env.spawn_detached(Placement::Control, async move { drop(batches) });
+        self.engine.env.spawn_detached(TaskClass::Control, async move { drop(batches) });
     }
 
     /// Starts no swap for `duration`. An owner that swaps continuously wins every race with a claim (T1).

@@ -23,6 +23,3 @@ pub use scheduling::{ThreadClass, set_thread_class};
 pub use shedding::ReadShedder;
 pub use slice::{SliceBudget, consume_slice, run_slice, yield_if_due, yield_slice};
 pub use task::Task;
-
-/// The former name of [`TaskClass`].
-pub type Placement = TaskClass;

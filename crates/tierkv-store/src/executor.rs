@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tierkv_runtime::instrument::record_probe;
-use tierkv_runtime::{Env, Placement};
+use tierkv_runtime::{Env, TaskClass};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
@@ -248,7 +248,7 @@ impl Executor {
         self.traffic.update_statistics(|statistics| {
             statistics.record_request(call.method, call.byte_count)
         });
-        self.env.spawn_detached(Placement::Control, async move {
+        self.env.spawn_detached(TaskClass::Control, async move {
             let sent_at = Instant::now();
             let result = timeout(duration, request).await;
             let outcome = match &result {

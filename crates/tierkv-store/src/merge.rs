@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tierkv_runtime::Placement;
+use tierkv_runtime::TaskClass;
 use tierkv_runtime::instrument::record_probe;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -146,7 +146,7 @@ impl Merger {
                 .update_statistics(|statistics| statistics.merged_reads_total += 1);
         }
         for task in new_tasks {
-            self.executor.env.spawn_detached(Placement::Control, self.clone().run_fetch(task));
+            self.executor.env.spawn_detached(TaskClass::Control, self.clone().run_fetch(task));
         }
         parts
     }

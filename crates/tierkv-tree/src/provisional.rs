@@ -13,7 +13,7 @@ use tierkv_format::segment::DamageFilter;
 use tierkv_format::{
     DamageInfo, Expiry, LogEntry, Position, Record, RecordKind, SegmentId, SegmentKind,
 };
-use tierkv_runtime::Placement;
+use tierkv_runtime::TaskClass;
 use tierkv_runtime::instrument::record_probe;
 
 use crate::context::SegmentAllocator;
@@ -163,7 +163,7 @@ impl Tree {
             }
             Ok(((!run.is_empty()).then_some(run), added))
         };
-        self.source.context.env.spawn(Placement::Background, task).await
+        self.source.context.env.spawn(TaskClass::Background, task).await
     }
 }
 

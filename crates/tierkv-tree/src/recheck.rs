@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 
 use tierkv_format::{SegmentId, SegmentKind};
-use tierkv_runtime::Placement;
+use tierkv_runtime::TaskClass;
 use tierkv_runtime::instrument::record_probe;
 use tierkv_store::Priority;
 use tokio::time::{Instant, timeout_at};
@@ -46,7 +46,7 @@ impl Tree {
         let (source, tree) = (&self.source, self.clone());
         let Some((_, id, check)) = source.suspects.lock().find_next_check() else { return };
         let task = async move { tree.run_check(id, check).await };
-        let result = match source.context.env.spawn(Placement::Background, task).await {
+        let result = match source.context.env.spawn(TaskClass::Background, task).await {
             Ok(true) => CheckResult::Passed,
             Ok(false) => CheckResult::Failed,
             Err(_) => CheckResult::Unanswered,

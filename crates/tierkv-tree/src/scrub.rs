@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use tierkv_format::checksum::Checksum;
 use tierkv_format::{ObjectInfo, Position, SegmentId};
-use tierkv_runtime::{Placement, yield_if_due};
+use tierkv_runtime::{TaskClass, yield_if_due};
 use tokio::time::Instant;
 
 use crate::error::{ReadError, catch_damage};
@@ -63,7 +63,7 @@ impl Tree {
             return Ok(ScrubStep::default());
         };
         let source = self.source.clone();
-        let verification = self.source.context.env.spawn(Placement::Background, async move {
+        let verification = self.source.context.env.spawn(TaskClass::Background, async move {
             let _memory = source.context.reserve_memory(object.length as usize).await;
             let bytes =
                 source.fetch(object.id, 0..object.length, Access::COMPACTION, |_| true).await?;

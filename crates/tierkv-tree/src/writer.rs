@@ -10,7 +10,7 @@ use tierkv_format::{
     SegmentBuilder, SegmentId, SegmentInfo, SegmentKind, SegmentOptions,
 };
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
-use tierkv_runtime::{Placement, Task, yield_if_due};
+use tierkv_runtime::{Task, TaskClass, yield_if_due};
 use tierkv_store::{Priority, StoreError};
 
 use crate::compaction::choose_filter_bits;
@@ -305,7 +305,7 @@ impl RunWriter {
             let (digest, heats) =
                 (std::mem::take(&mut self.digest), std::mem::take(&mut self.heats));
             let upload = self.uploader.clone().upload_segment(builder, self.options, digest, heats);
-            self.uploader.source.context.env.spawn(Placement::Background, upload)
+            self.uploader.source.context.env.spawn(TaskClass::Background, upload)
         }));
         Ok(())
     }
@@ -337,7 +337,7 @@ impl Tree {
     ) -> Result<TreeEdit, ReadError> {
         let (tree, uploader) = (self.clone(), Uploader::for_flush(self.source.clone(), allocator));
         let task = async move { write_run(&tree, &uploader, input).await };
-        let (run, added) = self.source.context.env.spawn(Placement::Background, task).await?;
+        let (run, added) = self.source.context.env.spawn(TaskClass::Background, task).await?;
         let changes = if run.is_empty() { vec![] } else { vec![Change::AddRun(Arc::new(run))] };
         Ok(TreeEdit { added, removed: Vec::new(), changes })
     }

@@ -32,7 +32,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tierkv_history::{Options, check_history};
-use tierkv_runtime::Placement;
+use tierkv_runtime::TaskClass;
 use tierkv_runtime::instrument::{plant_bug, take_probe_counts};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -81,14 +81,14 @@ pub fn run_scenario<F: Future<Output = ()> + Send + 'static>(
     let is_finished = Arc::new(AtomicBool::new(false));
     let (scenario, finished_flag) = (scenario(world.clone()), is_finished.clone());
     let failures = world.failures.clone();
-    world.env.spawn_detached(Placement::Current, async move {
+    world.env.spawn_detached(TaskClass::Current, async move {
         if tokio::time::timeout(SCENARIO_TIMEOUT, scenario).await.is_err() {
             failures.report(Check::Progress, "the scenario did not finish".into());
         }
         finished_flag.store(true, Ordering::Relaxed);
     });
-    world.env.spawn_detached(Placement::Current, memory::watch_memory(world.clone()));
-    world.env.spawn_detached(Placement::Current, expiry::watch_namespace_clocks(world.clone()));
+    world.env.spawn_detached(TaskClass::Current, memory::watch_memory(world.clone()));
+    world.env.spawn_detached(TaskClass::Current, expiry::watch_namespace_clocks(world.clone()));
     let is_done = || is_finished.load(Ordering::Relaxed) || world.failures.get_failure().is_some();
     let run = AssertUnwindSafe(|| runtime.block_on(world.scheduler.run_until(is_done)));
     if let Err(payload) = catch_unwind(run) {

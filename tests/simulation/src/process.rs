@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tierkv_cache::MemoryDisk;
 use tierkv_node::node::Node;
 use tierkv_runtime::instrument::record_probe;
-use tierkv_runtime::{Clock, Env, Executor, Placement};
+use tierkv_runtime::{Clock, Env, Executor, TaskClass};
 use tierkv_server::{Port, Worker};
 use tierkv_store::{
     Backend, BackendError, Condition, ListPage, MemoryBackend, Method, Object, ObjectMetadata,
@@ -186,7 +186,7 @@ impl Process {
         let worker = service.workers[worker_choice % service.workers.len()].clone();
         let (client_stream, server_stream) = tokio::io::duplex(SOCKET_BUFFER_BYTES);
         let serve = worker.serve_on_port(port, server_stream, "client:1".into());
-        self.spawn(Placement::Current, serve.boxed());
+        self.spawn(TaskClass::Current, serve.boxed());
         Some(client_stream)
     }
 
@@ -202,7 +202,7 @@ impl Process {
 }
 
 impl Executor for Process {
-    fn spawn(&self, _placement: Placement, future: BoxFuture<'static, ()>) {
+    fn spawn(&self, _class: TaskClass, future: BoxFuture<'static, ()>) {
         self.scheduler.spawn(self.group, future);
     }
 }

@@ -14,7 +14,7 @@ use tierkv_format::{ClusterRecord, NamespaceId};
 use tierkv_history::Event;
 use tierkv_node::node::{Node, NodeConfig};
 use tierkv_runtime::instrument::record_probe;
-use tierkv_runtime::{Env, Executor, Placement, SeededRandom, Task};
+use tierkv_runtime::{Env, Executor, SeededRandom, Task, TaskClass};
 use tierkv_store::MemoryBackend;
 use tokio::time::{Instant, sleep};
 
@@ -45,7 +45,7 @@ pub struct Machine {
 struct HarnessExecutor(Arc<Scheduler>);
 
 impl Executor for HarnessExecutor {
-    fn spawn(&self, _placement: Placement, future: BoxFuture<'static, ()>) {
+    fn spawn(&self, _class: TaskClass, future: BoxFuture<'static, ()>) {
         self.0.spawn(HARNESS_GROUP, future);
     }
 }
@@ -157,7 +157,7 @@ impl World {
         &self,
         future: impl Future<Output = T> + Send + 'static,
     ) -> Task<T> {
-        self.env.spawn(Placement::Current, future)
+        self.env.spawn(TaskClass::Current, future)
     }
 
     /// Returns the process that holds the addresses of node `index`, unless it is dead.
@@ -211,9 +211,9 @@ impl World {
             tracing::warn!(error, "exiting");
             record_probe("simulation.node_exited");
             main_process.kill();
-            world.env.spawn_detached(Placement::Current, world.clone().restart_node(main_process));
+            world.env.spawn_detached(TaskClass::Current, world.clone().restart_node(main_process));
         };
-        process.spawn(Placement::Control, run_main.boxed());
+        process.spawn(TaskClass::Control, run_main.boxed());
         process
     }
 
@@ -242,7 +242,7 @@ impl World {
             world.run_node(env, config, &main_process).await;
             main_process.kill();
         };
-        process.spawn(Placement::Control, run_main.boxed());
+        process.spawn(TaskClass::Control, run_main.boxed());
         process
     }
 
@@ -295,7 +295,7 @@ impl World {
                 let _sender = sender;
                 node.shut_down().await;
             };
-            process.spawn(Placement::Control, shut_down.boxed());
+            process.spawn(TaskClass::Control, shut_down.boxed());
             let _ = receiver.await;
         }
         self.kill_node(index);

@@ -8,7 +8,7 @@ use std::time::Duration;
 use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
 use tierkv_runtime::instrument::record_probe;
-use tierkv_runtime::{Env, Placement, Task};
+use tierkv_runtime::{Env, Task, TaskClass};
 use tokio::sync::Notify;
 
 use super::buckets::Buckets;
@@ -63,7 +63,7 @@ impl<E: Entry> Table<E> {
             garbage_added: Notify::new(),
         });
         let task_table = table.clone();
-        let task = env.spawn(Placement::Background, async move {
+        let task = env.spawn(TaskClass::Background, async move {
             loop {
                 task_table.garbage_added.notified().await;
                 tokio::time::sleep(RECLAIM_DELAY).await;

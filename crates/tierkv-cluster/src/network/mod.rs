@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use futures::future::BoxFuture;
-use tierkv_runtime::{Env, Placement, Task};
+use tierkv_runtime::{Env, Task, TaskClass};
 use tokio::io::{AsyncRead, AsyncWrite};
 
 pub use self::memory::{MemoryNetwork, NetworkFaults};
@@ -58,6 +58,6 @@ pub trait Network: Send + Sync {
 
     /// Runs the task that serves the peer socket where commits and compaction cannot delay it.
     fn spawn_peer_service(&self, env: &Env, service: BoxFuture<'static, ()>) -> Task<()> {
-        env.spawn(Placement::Control, service)
+        env.spawn(TaskClass::Control, service)
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use tierkv_runtime::{Env, Executor, Placement, Task};
+use tierkv_runtime::{Env, Executor, Task, TaskClass};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::runtime::{Builder, Handle};
@@ -142,7 +142,7 @@ impl Socket for PeerSocket {
 struct PeerThread(Handle);
 
 impl Executor for PeerThread {
-    fn spawn(&self, _placement: Placement, future: BoxFuture<'static, ()>) {
+    fn spawn(&self, _class: TaskClass, future: BoxFuture<'static, ()>) {
         self.0.spawn(future);
     }
 }
@@ -234,7 +234,7 @@ impl Network for UdpNetwork {
     }
 
     fn spawn_peer_service(&self, _env: &Env, service: BoxFuture<'static, ()>) -> Task<()> {
-        self.peer_thread.spawn(Placement::Current, service)
+        self.peer_thread.spawn(TaskClass::Current, service)
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tierkv_cluster::{ConfirmError, NamespaceGuard, Route};
 use tierkv_engine::{WriteError, WriteRequest};
 use tierkv_format::{Expiry, NamespaceId, OwnedKey, RecordKind, RecordRef};
-use tierkv_runtime::{Placement, Task};
+use tierkv_runtime::{Task, TaskClass};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::harness::{SECOND, TestCluster, parse_node_index};
@@ -106,7 +106,7 @@ impl TestCluster {
     ) -> Task<Reply> {
         let (node, key) = (self.get_node(index), self.get_key(namespace));
         let worker = node.worker.clone();
-        node.env.spawn(Placement::Current, async move {
+        node.env.spawn(TaskClass::Current, async move {
             let deadline = Instant::now() + SECOND * 3 / 2;
             loop {
                 match worker.wait_for_route(namespace, deadline).await {

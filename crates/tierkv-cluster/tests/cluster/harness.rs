@@ -16,7 +16,7 @@ use tierkv_cluster::{
 };
 use tierkv_engine::{Engine, EngineConfig, initialize_cluster};
 use tierkv_format::{ClusterRecord, FeatureSet, NamespaceId};
-use tierkv_runtime::{Env, MemoryPool, Placement};
+use tierkv_runtime::{Env, MemoryPool, TaskClass};
 use tierkv_store::{Fault, FaultRule, Latency, MemoryBackend};
 use tierkv_tree::{TreeConfig, TreeContext};
 use tokio::time::{Instant, sleep};
@@ -229,7 +229,7 @@ impl TestCluster {
     pub async fn shut_down_node(&self, index: usize) {
         let node = self.get_node(index);
         let cluster = node.cluster.clone();
-        node.env.spawn(Placement::Control, async move { cluster.shut_down().await }).await;
+        node.env.spawn(TaskClass::Control, async move { cluster.shut_down().await }).await;
         self.kill_node(index);
     }
 

@@ -8,7 +8,7 @@ use std::task::{Poll, Waker};
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use tierkv_runtime::{Clock, Env, Executor, Placement, SeededRandom};
+use tierkv_runtime::{Clock, Env, Executor, SeededRandom, TaskClass};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub enum RunState {
@@ -62,7 +62,7 @@ impl Clock for Process {
 }
 
 impl Executor for Process {
-    fn spawn(&self, _placement: Placement, mut future: BoxFuture<'static, ()>) {
+    fn spawn(&self, _class: TaskClass, mut future: BoxFuture<'static, ()>) {
         let tasks = self.tasks.clone();
         let id = {
             let mut tasks = tasks.lock();

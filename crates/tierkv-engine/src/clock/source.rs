@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use tierkv_runtime::instrument::record_probe;
-use tierkv_runtime::{Env, Placement};
+use tierkv_runtime::{Env, TaskClass};
 use tierkv_store::{ClockSample, Store};
 use tokio::time::{Instant, sleep};
 
@@ -60,7 +60,7 @@ impl TimeSource {
                 next_warning_ms: 0,
             }),
         });
-        env.spawn_detached(Placement::Control, Self::run_updates(Arc::downgrade(&source)));
+        env.spawn_detached(TaskClass::Control, Self::run_updates(Arc::downgrade(&source)));
         source
     }
 

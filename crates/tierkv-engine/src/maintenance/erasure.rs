@@ -14,7 +14,7 @@ use async_trait::async_trait;
 use tierkv_format::key::get_table_hash;
 use tierkv_format::manifest::ErasureProgress;
 use tierkv_format::{Manifest, NamespaceId, StreamId};
-use tierkv_runtime::Placement;
+use tierkv_runtime::TaskClass;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::sync::{mpsc, oneshot};
 
@@ -187,7 +187,7 @@ impl Namespace {
     async fn purge_local_caches(&self) -> Result<(), EngineError> {
         let (rows, now_ms) = (self.rows.clone(), self.get_retention().now_ms);
         let purge = async move { rows.remove_dead_rows(now_ms).await };
-        self.engine.env.spawn(Placement::Background, purge).await;
+        self.engine.env.spawn(TaskClass::Background, purge).await;
         self.engine.retain_cached_segments(self.id, &*self.get_tree()?).await
     }
 }

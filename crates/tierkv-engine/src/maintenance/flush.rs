@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
-use tierkv_runtime::Placement;
+use tierkv_runtime::TaskClass;
 use tierkv_tree::FlushInput;
 
 use crate::commit::Change;
@@ -41,7 +41,7 @@ impl Namespace {
             let byte_count = self.rows.measure_unflushed().memory_bytes;
             let last_batch = self.writer.begin_flush();
             let flush = self.clone().run_flush(first_batch, last_batch, byte_count);
-            self.spawn_task(Placement::Background, flush.map(drop));
+            self.spawn_task(TaskClass::Background, flush.map(drop));
         }
     }
 

@@ -20,7 +20,7 @@ pub(crate) use collector::{Collector, UploadScope};
 pub(crate) use deleter::Deleter;
 pub use erasure::PeerPurger;
 use futures::FutureExt;
-use tierkv_runtime::Placement;
+use tierkv_runtime::TaskClass;
 use tierkv_tree::TreeEdit;
 
 use crate::backoff::Backoff;
@@ -31,20 +31,20 @@ use crate::namespace::Namespace;
 impl Namespace {
     pub(crate) fn start_maintenance(self: &Arc<Self>, purger: Arc<dyn PeerPurger>) {
         let (full_compaction_sender, full_compaction_receiver) = tokio::sync::mpsc::channel(1);
-        self.spawn_task(Placement::Control, self.clone().run_idle_flushes());
-        self.spawn_task(Placement::Control, self.clone().run_compactions(full_compaction_receiver));
-        self.spawn_task(Placement::Control, self.clone().run_deletions());
-        self.spawn_task(Placement::Control, self.clone().run_orphan_scans());
+        self.spawn_task(TaskClass::Control, self.clone().run_idle_flushes());
+        self.spawn_task(TaskClass::Control, self.clone().run_compactions(full_compaction_receiver));
+        self.spawn_task(TaskClass::Control, self.clone().run_deletions());
+        self.spawn_task(TaskClass::Control, self.clone().run_orphan_scans());
         self.spawn_task(
-            Placement::Control,
+            TaskClass::Control,
             self.clone().run_erasure_merges(full_compaction_sender),
         );
-        self.spawn_task(Placement::Control, self.clone().run_log_recovery());
-        self.spawn_task(Placement::Control, self.clone().run_erasure_confirmations(purger));
-        self.spawn_task(Placement::Control, self.clone().start_ledger().map(drop));
+        self.spawn_task(TaskClass::Control, self.clone().run_log_recovery());
+        self.spawn_task(TaskClass::Control, self.clone().run_erasure_confirmations(purger));
+        self.spawn_task(TaskClass::Control, self.clone().start_ledger().map(drop));
         self.start_upkeep();
         if self.id == 0 {
-            self.spawn_task(Placement::Control, self.clone().run_stream_scans());
+            self.spawn_task(TaskClass::Control, self.clone().run_stream_scans());
         }
         let manifest = self.get_published();
         if manifest.logs.iter().any(|log| log.segment.id.get_stream().is_some()) {
@@ -52,7 +52,7 @@ impl Namespace {
         }
         for stream in manifest.list_streams(u64::MAX) {
             let engine = self.engine.clone();
-            self.spawn_task(Placement::Control, async move {
+            self.spawn_task(TaskClass::Control, async move {
                 // The other namespaces of the stream need that long for their takeovers and flushes.
                 tokio::time::sleep(engine.get_gc_grace().min(Duration::from_secs(5))).await;
                 engine.collect_stream(stream).await;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tierkv_runtime::Placement;
+use tierkv_runtime::TaskClass;
 use tierkv_runtime::instrument::record_probe;
 use tierkv_tree::ScrubCursor;
 use tokio::time::sleep;
@@ -19,9 +19,9 @@ const SPARE_SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(20);
 
 impl Namespace {
     pub(super) fn start_upkeep(self: &Arc<Self>) {
-        self.spawn_task(Placement::Control, self.clone().run_manifest_checks());
-        self.spawn_task(Placement::Control, self.clone().run_scrubber());
-        self.spawn_task(Placement::Control, self.clone().run_cache_warming());
+        self.spawn_task(TaskClass::Control, self.clone().run_manifest_checks());
+        self.spawn_task(TaskClass::Control, self.clone().run_scrubber());
+        self.spawn_task(TaskClass::Control, self.clone().run_cache_warming());
     }
 
     /// Warms the caches, and then keeps them warm and the heat summaries current.
@@ -33,7 +33,7 @@ impl Namespace {
         }
         let warm_up = || async { Ok(self.get_tree()?.warm_up_step().await?) };
         while self.retry_until_done("warm-up", warm_up).await {}
-        self.spawn_task(Placement::Control, self.clone().run_spare_space_filling());
+        self.spawn_task(TaskClass::Control, self.clone().run_spare_space_filling());
         while let Ok(interval) = self.get_tree().map(|tree| tree.get_heat_interval()) {
             sleep(self.engine.env.apply_jitter(interval)).await;
             // Rows that the SSD has lost must return before a save forgets them.

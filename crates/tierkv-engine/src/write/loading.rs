@@ -10,7 +10,7 @@ use std::sync::Arc;
 use tierkv_format::key::is_request;
 use tierkv_format::{Key, OwnedKey, Record};
 use tierkv_runtime::instrument::record_probe;
-use tierkv_runtime::{Placement, Reservation, Task};
+use tierkv_runtime::{Reservation, Task, TaskClass};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
@@ -187,7 +187,7 @@ impl Writer {
         state.next_load_id += 1;
         let (writer, key, load_id) = (self.clone(), key.to_owned_key(), state.next_load_id);
         let deadline = Instant::now() + self.context.engine.config.read_timeout;
-        let task = self.context.engine.env.spawn(Placement::Current, async move {
+        let task = self.context.engine.env.spawn(TaskClass::Current, async move {
             let load = async {
                 let record = tree?.load(key.view(), deadline).await?;
                 Ok(record.unwrap_or_else(|| Record::new_tombstone(key.view())))

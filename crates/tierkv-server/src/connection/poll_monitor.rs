@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tierkv_runtime::instrument::is_bug_planted;
-use tierkv_runtime::{Env, Placement, Task};
+use tierkv_runtime::{Env, Task, TaskClass};
 use tokio::time::{Instant, sleep};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(25);
@@ -25,7 +25,7 @@ impl PollMonitor {
     /// Monitors the calling thread.
     pub fn start(env: &Env) -> Self {
         let poll_time = Arc::new(Mutex::new(Instant::now()));
-        let task = env.spawn(Placement::Current, advance_poll_time(poll_time.clone()));
+        let task = env.spawn(TaskClass::Current, advance_poll_time(poll_time.clone()));
         Self { poll_time, _task: task }
     }
 

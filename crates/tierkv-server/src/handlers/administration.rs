@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tierkv_commands::{Arguments, GlobPattern, parse_integer};
-use tierkv_runtime::Placement;
+use tierkv_runtime::TaskClass;
 use tokio::sync::oneshot;
 
 use super::{HandlerResult, Refusal, Session, get_keyword, refuse_subcommand};
@@ -97,7 +97,7 @@ impl Session {
                 Ok(self.start_behind_barrier(request, |worker, _| async move {
                     let (server, (sender, receiver)) = (worker.server.clone(), oneshot::channel());
                     // Detached, so that the drain finishes even if the client disconnects.
-                    worker.server.env.spawn_detached(Placement::Control, async move {
+                    worker.server.env.spawn_detached(TaskClass::Control, async move {
                         let result = server.cluster.drain().await;
                         if result.is_ok() {
                             server.drain_request.cancel();

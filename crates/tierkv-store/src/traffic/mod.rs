@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tierkv_runtime::{Env, Placement};
+use tierkv_runtime::{Env, TaskClass};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
 
@@ -150,7 +150,7 @@ impl Traffic {
             *timer_time = Some(ready_time);
         }
         let traffic = self.clone();
-        self.env.spawn_detached(Placement::Control, async move {
+        self.env.spawn_detached(TaskClass::Control, async move {
             sleep_until(ready_time).await;
             traffic.state.lock().timer_time.take_if(|time| *time == ready_time);
             traffic.dispatch_queue();

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 pub use policy::{MergePolicy, choose_filter_bits};
 use tierkv_format::{Retention, SegmentId};
-use tierkv_runtime::Placement;
+use tierkv_runtime::TaskClass;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 
 use crate::context::SegmentAllocator;
@@ -79,7 +79,7 @@ impl Compaction {
                 restore::withdraw_damage(tree.clone(), uploader, self.output_id, object).boxed()
             }
         };
-        let result = tree.source.context.env.spawn(Placement::Background, task).await;
+        let result = tree.source.context.env.spawn(TaskClass::Background, task).await;
         if let (Job::Merge, Err(error)) = (self.job, &result) {
             tree.source.report_failed_merge(error);
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tierkv_format::{Retention, SegmentId};
-use tierkv_runtime::Placement;
+use tierkv_runtime::TaskClass;
 use tierkv_runtime::instrument::record_probe;
 
 use super::range_merge::{RangeMerge, upload_filters};
@@ -32,7 +32,7 @@ impl Tree {
         }
         let uploader = Uploader::new(self.source.clone(), allocator);
         let task = repair_object(self.clone(), uploader, object, true);
-        self.source.context.env.spawn(Placement::Background, task).await
+        self.source.context.env.spawn(TaskClass::Background, task).await
     }
 
     /// Returns the run that reads from `object`.

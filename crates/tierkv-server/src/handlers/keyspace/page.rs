@@ -4,7 +4,7 @@ use tierkv_cluster::NamespaceGuard;
 use tierkv_engine::{ReadError, ScanResult};
 use tierkv_format::{NamespaceId, Position, Record};
 use tierkv_runtime::instrument::record_probe;
-use tierkv_runtime::{Placement, Reservation};
+use tierkv_runtime::{Reservation, TaskClass};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::cursor::round_position;
@@ -54,7 +54,7 @@ pub(super) async fn read_owned_page<T: Send + 'static>(
 ) -> Result<Page<T>, Failure> {
     let _reservation = reserve_memory(&worker.server, request).await?;
     let namespace = guard.get_namespace().clone();
-    let scan = worker.server.env.spawn(Placement::Background, async move {
+    let scan = worker.server.env.spawn(TaskClass::Background, async move {
         let read = |start| namespace.scan(start, request.byte_limit);
         let page = read_to_boundary(request.start, read).await?;
         Ok((summarize(&page.records), page.next, page.required_clock_ms))
@@ -92,7 +92,7 @@ pub(super) async fn read_stored_page<T: Send + 'static>(
     };
     let scan = async {
         let _permit = server.stored_scan_permits.acquire().await;
-        server.env.spawn(Placement::Background, scan).await
+        server.env.spawn(TaskClass::Background, scan).await
     };
     // Nothing pins the objects, so a missing one is no evidence of damage.
     let reason = match timeout_at(deadline, scan).await {
