@@ -553,6 +553,13 @@ impl DiskCache {
         }
     }
 
+    /// Prepares [`Self::apply_ram_heat`] for a few dozen `positions`.
+    pub fn prefetch_ram_heat(&self, positions: impl Iterator<Item = Position> + Clone) {
+        if let Some(cache) = self.get_storage().and_then(|storage| storage.row_cache.as_deref()) {
+            cache.prefetch_rows(positions);
+        }
+    }
+
     /// Returns `heat`, or the maximum for a row whose reads the RAM tier absorbs.
     pub fn apply_ram_heat(&self, position: Position, heat: u8) -> u8 {
         let row_cache = self.get_storage().and_then(|storage| storage.row_cache.as_deref());

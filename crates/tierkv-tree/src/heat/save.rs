@@ -217,7 +217,12 @@ impl Tree {
                 {
                     // A summary of a disk that cannot be read would forget the hot rows.
                     let cached_rows = source.list_cached_heats(segment.id).await?;
-                    for (position, heat) in cached_rows {
+                    for (index, &(position, heat)) in cached_rows.iter().enumerate() {
+                        const PREFETCH_COUNT: usize = 32;
+                        if index % PREFETCH_COUNT == 0 {
+                            let next_rows = cached_rows[index..].iter().take(PREFETCH_COUNT);
+                            source.context.disk_cache.prefetch_ram_heat(next_rows.map(|row| row.0));
+                        }
                         if heat != DEAD_HEAT && positions.contains(&position) {
                             let heat = source.context.disk_cache.apply_ram_heat(position, heat);
                             rows.extend((heat >= COLD_HEAT).then_some((position, heat)));
