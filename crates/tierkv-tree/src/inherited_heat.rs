@@ -120,6 +120,7 @@ impl Tree {
 
         let mut failed_searches = Vec::new();
         for (heat, search) in heats.iter_mut().filter(|heat| **heat == UNREAD_HEAT).zip(searches) {
+            let position = search.position;
             *heat = match search.old_heat {
                 // An earlier attempt of this flush has taken the heat.
                 Some(DEAD_HEAT) => COLD_HEAT,
@@ -130,6 +131,10 @@ impl Tree {
                 }
                 None => UNREAD_HEAT,
             };
+            // The reads of an unflushed row never reach the SSD.
+            if *heat <= COLD_HEAT {
+                *heat = context.disk_cache.apply_ram_heat(position, *heat);
+            }
             if failed_searches.len() == BATCH_ROW_COUNT {
                 self.defer_searches(std::mem::take(&mut failed_searches));
             }

@@ -106,7 +106,7 @@ impl Harness {
     }
 
     /// Opens the encoded manifest with empty RAM and `disk_cache`.
-    fn reopen_with(&mut self, disk_cache: Arc<DiskCache>) {
+    pub fn reopen_with(&mut self, disk_cache: Arc<DiskCache>) {
         let manifest = TreeManifest::decode(&self.tree.get_manifest().encode_to_vec()[..]).unwrap();
         let config = self.context.config.clone();
         let (env, cache_bytes) = (&self.context.env, self.metadata_cache_bytes);

@@ -3,8 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tierkv_cache::{DiskFaults, MAX_HEAT, MemoryDisk};
-use tierkv_format::Record;
+use tierkv_cache::{
+    CacheDirectory, DiskCache, DiskCacheConfig, DiskFaults, MAX_HEAT, MemoryDisk, RowCache,
+};
+use tierkv_format::{Record, SlotMap};
 use tokio::time::{Instant, sleep};
 
 use crate::caching::{
@@ -104,4 +106,26 @@ async fn rows_that_were_read_once_survive_updates_and_a_backfill_of_loaded_rows(
         sleep(Duration::from_millis(200)).await;
     }
     assert_eq!(harness.count_gets(&rows[..hot_count]).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_that_were_read_from_ram_are_flushed_as_hot() {
+    let mut harness = Harness::new(1, create_medium_config());
+    let env = harness.context.env.clone();
+    let row_cache = RowCache::new(&env, 1 << 20);
+    let config = DiskCacheConfig {
+        row_cache: Some(row_cache.clone()),
+        ..DiskCacheConfig::new(LARGE_CAPACITY_BYTES, 1)
+    };
+    let directory = CacheDirectory::open(&env, MemoryDisk::new(1)).await.unwrap();
+    harness.reopen_with(DiskCache::open(&env, directory, config));
+    let (index, rows) =
+        (row_cache.create_index(SlotMap::new(1), 0, 0, false), &create_rows("new")[..200]);
+    for row in &rows[..HOT_ROW_COUNT] {
+        row_cache.fill(&index, Default::default(), row.view());
+        index.read(&row_cache.pin()).get(row.get_key()).into_row().unwrap();
+    }
+    harness.flush(rows.to_vec()).await;
+    harness.context.disk_cache.flush().await;
+    assert_only_new_versions_are_hot(&harness, rows).await;
 }
