@@ -15,10 +15,23 @@ All figures are from a shared virtual machine; `docs/performance/cache.md` has t
 | io_uring, `DEFER_TASKRUN` | 109,000 to 116,000 | 6.2 to 6.7 µs |
 
 The io_uring rows are three alternating runs. With 16 reads in flight the three are equal. We did not try `pread` on the worker
-itself, which would stall all its connections for each read. The pool remains as the fallback.
+itself, which would stall all its connections for each read. The pool remains as the last fallback.
 
 Each worker has a ring, owned by a task on the worker's runtime. That task runs after the connections that queued reads, so one
 system call submits a whole batch, and it owns the buffers, so a cancelled lookup is safe.
+
+## Linux AIO
+
+Containers deny io_uring and allow native AIO, so the same driver task now runs on either. Completions arrive through an eventfd that is never
+read, because each write is a new edge for epoll. `RWF_NOWAIT` sends a read that would block to the pool. At 20,000 uniform reads/s, a whole node took
+24.0 µs per read with io_uring and 23.5 µs with AIO, in one run each.
+
+## Stalls with many small files
+
+On one virtual disk, three nodes reached a capacity of 103,000 operations/s with 36 namespaces, and none with 480: stalls of 10 to 40 ms broke the p99 at any rate,
+without a store read. With `fsync` disabled by a preloaded library, 480 namespaces reached 51,000/s. These are single runs on a noisy host. The suspected cause
+is that each sync commits the journal, with all file creations and deletions since the last one. Deletions now share one sync in 10 s, which those runs
+include. The rollback guard still syncs twice a second.
 
 ## Deferred completion stalled twice
 

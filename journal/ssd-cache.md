@@ -108,6 +108,34 @@ bytes per row. Two-byte hashes would be smaller, but the row cache needs the exa
 - Writing an extract alternated between encoding and waiting, at 420 to 520 MB/s. One overlapped write gives 750 MB/s, where fio
   writes 1,390 MB/s.
 
-## Known limits
+## Eight levels
 
-Counters are saved only when a file is rewritten, and rows in a log restart cold.
+A hot set of 75% of the SSD missed 2% to 6% of its reads under writes. Counter 0 meant dead, unread, just fetched and aged alike, and
+reclaiming dead versions aged the live rows. A prototype measured each change in simulated time:
+
+| Change | Steady | During a backfill |
+|---|---|---|
+| Two-bit counters | 0.74% | 2.8% |
+| A level for dead rows, by itself | 0.005% | 2.3% |
+| A level for unread rows, by itself | 0.74% | 0.74% |
+| Both | 0.005% | 0.020% |
+| Both, with a mark for every flushed row, wider filters and paced aging | 0.0002% | 0.0002% |
+
+Caches keyed by row were calculated and rejected: 4 KiB sets overflow for 27% of 1 KiB rows, a log needs 15 to 67 GB of index, and either can be stale.
+
+The constants were then tuned with `measure hit-ratio`, on a 48 MiB cache, one run each, with the seed that is reported.
+
+| Change, by itself | Zipf 0.99, times the ideal | Misses if 5% of writes are new keys |
+|---|---|---|
+| None: 8% cold rows, 3% garbage, 1% free, generations of 1.5% | 1.249 | 0.083% |
+| Generations of 0.5% / 2.5% | 1.239 / | / 0.105% |
+| Four to twenty times the aging interval | 1.249 | 0.090% |
+| 1.5% garbage and 0.4% free (2% and 0.5% were chosen) | 1.231, with 10% more writes | |
+| 3% cold rows | 1.231 | 0.029% |
+
+Fewer cold rows looked free until the hot set moved: 1.254 and 1.152 for a slow and a fast one, against 1.226 and 1.106. So the limit is 8% while
+newly read rows are mostly misses, and 3% while they are hits.
+
+With fixed generations a larger SSD hardly helped a fast turnover, because abandoned rows took the space and new ones left before their
+first read. A generation now grows with the first reads in it. With 25% new keys, misses fell from 3.0% to 2.1% on an SSD of 1.5 times the hot set, from
+2.0% to 0.47% at 2 times, and from 1.1% to 0.12% at 3 times. The other traces changed by at most 0.004 times the ideal.
