@@ -139,3 +139,17 @@ newly read rows are mostly misses, and 3% while they are hits.
 With fixed generations a larger SSD hardly helped a fast turnover, because abandoned rows took the space and new ones left before their
 first read. A generation now grows with the first reads in it. With 25% new keys, misses fell from 3.0% to 2.1% on an SSD of 1.5 times the hot set, from
 2.0% to 0.47% at 2 times, and from 1.1% to 0.12% at 3 times. The other traces changed by at most 0.004 times the ideal.
+
+## On real nodes
+
+`tierkv bench tiers`, with 200 MiB caches, on an 8-core virtual machine with one disk. Each is one run, with phases of 10 to 15 s.
+
+| Case | Store reads per fetch: steady, backfill, after | Fetch p99 |
+|---|---|---|
+| Three nodes, 200 rows of 1 KiB, SET backfill; 2,250 fetches per phase | 0.044%, 0, 0 | 9 to 12 ms |
+| The same with an HSET backfill, whose loads overloaded the nodes and failed requests | 0.046%, 0, 0.22% | 13 and 17 ms outside the backfill |
+| One node with 100 MiB, 200 uniform rows of 200 B; 720 fetches per phase | 0, 0, 0 | 8 to 11 ms |
+| One node, 20 rows, 1% new keys | 0, 0 in two steady phases | 3.9 and 1.4 ms |
+
+The last case first missed 2.4% of its reads, which no simulated trace showed. We had removed the flush's check of the row cache, thinking that eviction's check was enough.
+But a row that is read only while unflushed has left RAM by the time eviction asks. The two middle rows were measured before that fix.
