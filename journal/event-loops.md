@@ -61,3 +61,22 @@ The total CPU time per operation did not change measurably (8.90 against 8.99 µ
 With 480 namespaces on one node, hundreds of flushes started together, shared the CPU, and freed no memory until all had finished.
 Unthrottled writes then timed out: 590,000 of 15 million failed in 60 s. With flushes in order of arrival, 64 MiB at a time, and a four times
 longer stream before a flush is due, none of 14 million failed. The merge delay is in [compaction-policy.md](compaction-policy.md).
+
+## Results with 480 namespaces
+
+One capacity search each. Valkey ran earlier, on another machine of the same type and with an earlier search that can understate it.
+
+| Seed | Valkey, thousand operations/s | tierkv | Ratio |
+|---|---|---|---|
+| 2: strings of 2-3 KB | 694 | 518 | 0.75 |
+| 4: a backfill | 829 | 1,612 | 1.9 |
+| 6: both | 1,288 | 507 | 0.39 |
+
+One node of 4 cores took 225,000 writes/s for 15 minutes (256-byte values, 10 million keys, 65,536 in flight, `gc_grace` of 3 s), and none failed.
+The slowest second had 129,000 writes; p99.9 was 0.94 s and the slowest write 1.7 s. From the third minute, tables stayed at 4.9-5.4 GB, with at most 17 runs.
+Tuned SlateDB took 123,000/s for 60 s with twice as many in flight, and its slowest write was also 1.7 s; a longer run filled the stand-in's 16 GB.
+Before the row index and the commit stream, 3 namespaces took 495,000/s for 50 s, while compaction fell behind. Connections now take half of the CPU time,
+concentrated on few instructions, which suggests cache misses on the state of namespaces.
+
+Seed 0 with `--caches ssd` on 3 nodes of 2 cores failed requests at 460,000 and at 230,000 operations/s. The generator had too few cores in these runs.
+With 9 namespaces at the full rate, the one virtual disk served 47,000 reads/s and the SSD cache refused more. The cause was not isolated.
