@@ -161,6 +161,12 @@ class Cluster:
         status = node.wait(timeout=timeout)
         assert status == (0 if stop_signal == signal.SIGTERM else -stop_signal)
 
+    @contextmanager
+    def pause_node(self, index: int) -> Iterator[None]:
+        self._nodes[index].send_signal(signal.SIGSTOP)
+        yield
+        self._nodes[index].send_signal(signal.SIGCONT)
+
     def wait_until_converged(self) -> None:
         """Wait until every running node owns slots, and all of them report the same owners."""
         expected_ports = {self.ports[index] for index in self._nodes}

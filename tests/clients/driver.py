@@ -31,6 +31,8 @@ _PROGRAMS = {
     "redis-crate-async": _RUST,
 }
 LIBRARIES = list(_PROGRAMS)
+STANDALONE_LIBRARIES = [f"{name}/standalone" for name in LIBRARIES if _PROGRAMS[name] != _RUST]
+"""Non-cluster clients. They have the modes `command` and `pipeline`."""
 
 
 class ClientError(Exception):
@@ -55,11 +57,12 @@ class Driver:
 @contextmanager
 def start_driver(library: str, ports: Sequence[int]) -> Iterator[Driver]:
     import_paths = [REPOSITORY / "examples/once"]
-    if library == "redis-py-8":
+    name = library.removesuffix("/standalone")
+    if name == "redis-py-8":
         # Feast requires redis-py 7, so version 8 is installed outside the virtual environment.
         import_paths.append(TOOLS / "redis-py-8")
     process = subprocess.Popen(
-        [*_PROGRAMS[library], library, *map(str, ports)],
+        [*_PROGRAMS[name], library, *map(str, ports)],
         env={**os.environ, "PYTHONPATH": os.pathsep.join(map(str, import_paths))},
         stdin=subprocess.PIPE,
         stdout=subprocess.PIPE,

@@ -1,4 +1,4 @@
-"""Unmodified Feast with its Redis Cluster online store."""
+"""Unmodified Feast with its Redis online store, on both ports."""
 
 import signal
 from datetime import datetime, timedelta, timezone
@@ -26,11 +26,12 @@ def create_features(version: int) -> dict[str, list[object]]:
     }
 
 
-def create_store(cluster: Cluster, directory: Path) -> FeatureStore:
+def create_store(cluster: Cluster, directory: Path, redis_type: str) -> FeatureStore:
+    ports = cluster.ports if redis_type == "redis_cluster" else cluster.proxy_ports[-1:]
     online_store = {
         "type": "redis",
-        "redis_type": "redis_cluster",
-        "connection_string": ",".join(f"{HOST}:{port}" for port in cluster.ports),
+        "redis_type": redis_type,
+        "connection_string": ",".join(f"{HOST}:{port}" for port in ports),
         "key_ttl_seconds": 86_400,
     }
     config = RepoConfig(
@@ -83,15 +84,20 @@ def count_keys(port: int) -> int:
         return len(set(client.scan_iter()))
 
 
-@pytest.mark.parametrize("object_store", ["s3sim", "minio"])
-def test_features_survive_a_failover_until_teardown(tmp_path: Path, object_store: str) -> None:
+@pytest.mark.parametrize(
+    ("object_store", "redis_type"),
+    [("s3sim", "redis_cluster"), ("minio", "redis_cluster"), ("s3sim", "redis")],
+)
+def test_features_survive_a_failover_until_teardown(
+    tmp_path: Path, object_store: str, redis_type: str
+) -> None:
     with run_cluster(tmp_path, object_store) as cluster:
-        store = create_store(cluster, tmp_path)
+        store = create_store(cluster, tmp_path, redis_type)
         materialize_version(store, 0)
         check_online_features(store, 0)
         assert count_keys(cluster.ports[0]) == ROW_COUNT
 
-        # Feast's client still routes a third of the keys to the killed node.
+        # A cluster client still routes a third of the keys to the killed node.
         cluster.stop_node(0, signal.SIGKILL)
         cluster.wait_until_converged()
         check_online_features(store, 0)

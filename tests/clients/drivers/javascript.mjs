@@ -1,8 +1,8 @@
 // The driver for ioredis and node-redis. tests/clients/driver.py describes the protocol.
 
 import { createInterface } from "node:readline";
-import { Cluster } from "ioredis";
-import { createCluster } from "redis";
+import { Cluster, Redis } from "ioredis";
+import { createClient, createCluster } from "redis";
 import { executeOnce } from "../../../examples/once/javascript.mjs";
 
 /**
@@ -11,21 +11,34 @@ import { executeOnce } from "../../../examples/once/javascript.mjs";
  * @property {(commands: string[][], isAtomic: boolean) => Promise<unknown[]>} sendBatch
  */
 
+/** @type {(client: Cluster | Redis) => Adapter} */
+function adaptIoRedis(client) {
+  client.on("error", console.error);
+  return {
+    sendCommand: ([name, ...rest]) => client.call(name, ...rest),
+    async sendBatch(commands, isAtomic) {
+      const batch = isAtomic ? client.multi() : client.pipeline();
+      for (const [name, ...rest] of commands) batch.call(name.toLowerCase(), ...rest);
+      return ((await batch.exec()) ?? []).map(([error, reply]) => {
+        if (error) throw error;
+        return reply;
+      });
+    },
+  };
+}
+
 /** @type {Record<string, (port: number) => Promise<Adapter>>} */
 const CONNECT_FUNCTIONS = {
-  async ioredis(port) {
-    const cluster = new Cluster([{ host: "127.0.0.1", port }]);
-    cluster.on("error", console.error);
+  ioredis: async (port) => adaptIoRedis(new Cluster([{ host: "127.0.0.1", port }])),
+  "ioredis/standalone": async (port) => adaptIoRedis(new Redis(port, "127.0.0.1")),
+  async "node-redis/standalone"(port) {
+    const client = createClient({ url: `redis://127.0.0.1:${port}` });
+    client.on("error", console.error);
+    await client.connect();
     return {
-      sendCommand: ([name, ...rest]) => cluster.call(name, ...rest),
-      async sendBatch(commands, isAtomic) {
-        const batch = isAtomic ? cluster.multi() : cluster.pipeline();
-        for (const [name, ...rest] of commands) batch.call(name.toLowerCase(), ...rest);
-        return ((await batch.exec()) ?? []).map(([error, reply]) => {
-          if (error) throw error;
-          return reply;
-        });
-      },
+      sendCommand: (command) => client.sendCommand(command),
+      // Concurrent calls form a pipeline.
+      sendBatch: (commands) => Promise.all(commands.map((command) => client.sendCommand(command))),
     };
   },
   async "node-redis"(port) {
