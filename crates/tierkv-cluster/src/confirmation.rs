@@ -74,7 +74,7 @@ impl ConfirmationQueue {
         coverage: Coverage,
         waker: Option<&Waker>,
     ) -> Poll<bool> {
-        if is_bug_planted("no_confirmation") {
+        if ticket == RoundTicket::DELEGATED || is_bug_planted("no_confirmation") {
             return Poll::Ready(true);
         } else if coverage == Coverage::UNWITNESSED {
             return Poll::Ready(self.node.registration.can_serve_alone());

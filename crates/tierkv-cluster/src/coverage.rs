@@ -18,6 +18,11 @@ use crate::owned::WitnessPlan;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct RoundTicket(pub(crate) u64);
 
+impl RoundTicket {
+    /// The entry node runs the round (F1). See [`NamespaceGuard::check_delegation`](crate::NamespaceGuard::check_delegation).
+    pub const DELEGATED: Self = Self(u64::MAX);
+}
+
 /// A generation, and the witnesses that have confirmed each of some namespaces in it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Coverage(pub(crate) u64);

@@ -3,8 +3,8 @@
 //! The locks and reference counts on these paths belong to one worker, so a request writes to no
 //! cache line that another thread uses.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
@@ -19,6 +19,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::confirmation::{Confirmation, ConfirmationQueue, ConfirmationState};
 use crate::confirmer::Confirmer;
 use crate::coverage::{Coverage, RoundTicket};
+use crate::entry_rounds::{EntryRounds, RemoteWitnesses, WitnessList};
 use crate::error::ClusterError;
 use crate::node::Node;
 use crate::responder::receive_peer_datagrams;
@@ -130,6 +131,23 @@ impl NamespaceGuard {
         prefetch_line(address + size_of::<GuardState>() - 1);
     }
 
+    /// Returns whether an entry node's round with the witnesses of `digest` confirms the lookups that
+    /// have finished (F2).
+    pub fn check_delegation(&self, digest: u64) -> bool {
+        let state = &self.0.confirmation;
+        state.owned.get_plan().compute_digest() == digest
+            && self.0.namespace.is_serving()
+            && state.queue.node.registration.has_recent_read()
+    }
+
+    /// Returns the witnesses for entry nodes to ask, unless this node's reads need no round.
+    pub fn list_witnesses(&self) -> Option<WitnessList> {
+        let state = &self.0.confirmation;
+        let plan = state.owned.get_plan();
+        (state.queue.node.config.read_lease.is_none() && !plan.has_empty_set())
+            .then(|| plan.to_list())
+    }
+
     /// Sends the namespace's epoch, clock and manifest number to its witnesses.
     pub(crate) fn refresh_witnesses(&self) {
         self.0.confirmation.request_attempt();
@@ -163,6 +181,7 @@ struct WorkerState {
     queue: Arc<ConfirmationQueue>,
     routes: Mutex<Arc<[CachedRoute]>>,
     route_change_count: AtomicU64,
+    entry_rounds: OnceLock<EntryRounds>,
 }
 
 /// The handle of one worker thread. Clone it for each connection of that thread.
@@ -184,6 +203,7 @@ impl Worker {
             queue,
             routes: Mutex::new(routes.collect()),
             route_change_count: AtomicU64::new(0),
+            entry_rounds: OnceLock::new(),
         });
         let eviction_task = node.env.spawn(TaskClass::Current, evict_stale_routes(state.clone()));
         Ok(Self { state, confirmer, tasks: vec![confirmer_task.into(), eviction_task.into()] })
@@ -231,6 +251,23 @@ impl Worker {
         waker: Option<&Waker>,
     ) -> Poll<bool> {
         self.state.queue.poll_coverage(ticket, coverage, waker)
+    }
+
+    pub fn resolve_witnesses(&self, list: &WitnessList) -> Option<RemoteWitnesses> {
+        RemoteWitnesses::resolve(&self.state.node, list)
+    }
+
+    /// Starts a round for another node's namespaces (F1). Each of `epochs` must have been active.
+    pub fn start_entry_round(
+        &self,
+        witnesses: &RemoteWitnesses,
+        epochs: &[(NamespaceId, u64)],
+    ) -> impl Future<Output = bool> + use<> {
+        let node = &self.state.node;
+        self.state
+            .entry_rounds
+            .get_or_init(|| EntryRounds::start(node))
+            .start_round(node, witnesses, epochs)
     }
 
     /// Returns a number that increases soon after any route changes.

@@ -82,7 +82,7 @@ def connect_glide(port: int) -> Modes:
 
 
 def convert_reply(reply: object) -> object:
-    if isinstance(reply, list):
+    if isinstance(reply, list | tuple):
         return [convert_reply(item) for item in reply]
     if isinstance(reply, bytes):
         return reply.decode()

@@ -35,6 +35,17 @@ pub fn list_cases() -> Vec<Case> {
             RepeatReadBeforeLostWrite,
         ]
     }));
+    cases.extend(list_small_cases("entry reads", crate::entry_reads::EntryReads, {
+        use crate::entry_reads::Defect::*;
+        &[
+            RoundBeforeArrival,
+            LookupBeforeArrival,
+            CheckBeforeLookup,
+            CachedWitnessSet,
+            ProposedSetOnly,
+            OneWitnessSuffices,
+        ]
+    }));
     cases.extend(list_identity_cases());
     cases.extend(list_small_cases("admission", admission::Admission, {
         use admission::Defect::*;

@@ -9,6 +9,7 @@ mod checker;
 mod clock;
 mod damage;
 mod edits;
+mod entry_reads;
 mod following_logs;
 mod forwarding;
 mod identity;

@@ -50,7 +50,9 @@ pub(crate) use self::commit_waits::Commit;
 use self::cpu_prefetch::CpuPrefetcher;
 use self::flow_control::FlowControl;
 pub(crate) use self::flow_control::{WriteDelay, create_commit_window};
-pub(crate) use self::forwarding::{Dispatcher, Executor, Forward, Merge, RemoteWatch};
+pub(crate) use self::forwarding::{
+    Dispatcher, Executor, Forward, Merge, RemoteWatch, WitnessCache,
+};
 pub(crate) use self::input::Request;
 use self::input::{Input, Next, STREAMING_CAPACITY};
 use self::limits::{DEFAULT_LIMITS, Limits, RESTRICTED_LIMITS, select_limits};
@@ -393,6 +395,7 @@ impl<T: Transport> Connection<T> {
         self.flow_control.begin_batch(start_time, backlog.start_time.is_none());
         let ticket = *self.ticket.get_or_insert_with(|| self.worker.routes.get_ticket());
         self.transport.prepare_batch(start_time);
+        let is_behind_write = self.session.write_gate.has_unanswered_write(&self.session.replies);
         self.stall = self.run_requests(context, start_time, ticket);
         self.session.router.finish_batch();
         if self.stall == Stall::Commands {
@@ -401,7 +404,12 @@ impl<T: Transport> Connection<T> {
         }
         let has_entries = self.session.replies.get_next_sequence() > old_sequence;
         if has_entries {
-            self.transport.record_batch(self.session.replies.finish_batch(start_time, ticket));
+            let has_reads = self.session.replies.finish_batch(start_time, ticket);
+            self.transport.record_batch(has_reads);
+            // A batch that continues a backlog belongs to the same pipeline as the write.
+            if has_reads && is_behind_write && old_stall == Stall::Input {
+                self.worker.metrics.lock().counters.read_batches_behind_writes_total += 1;
+            }
             self.timers.last_command_time = start_time;
         }
         has_entries || self.input.get_length() < old_length || self.stall != old_stall

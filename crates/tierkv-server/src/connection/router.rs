@@ -321,6 +321,10 @@ impl Router {
         had_guards
     }
 
+    pub(super) fn list_guards(&self) -> impl Iterator<Item = &NamespaceGuard> {
+        self.held.iter().map(|held| &held.guard)
+    }
+
     /// Returns the guard with which the unanswered commands on `namespace` were routed.
     #[inline]
     pub(super) fn get_guard(&self, namespace: NamespaceId) -> &NamespaceGuard {

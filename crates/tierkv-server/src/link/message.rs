@@ -1,7 +1,7 @@
 //! The frames of a peer link. See `docs/formats/peer-link.md`.
 
 use bytes::Bytes;
-use tierkv_cluster::LinkIdentity;
+use tierkv_cluster::{LinkIdentity, WitnessList};
 
 use super::clock::ClockOffset;
 
@@ -33,6 +33,9 @@ pub(crate) struct Message {
     /// The response states that no further command of this link will start.
     #[prost(fixed64, optional, tag = 6)]
     pub fenced_link_id: Option<u64>,
+    /// All commands are reads, and the entry node asks the witnesses that have this digest (F1).
+    #[prost(fixed64, optional, tag = 7)]
+    pub witness_digest: Option<u64>,
 }
 
 #[derive(Clone, prost::Message)]
@@ -98,6 +101,12 @@ pub(crate) struct Response {
     /// The owner slows its writers.
     #[prost(bool, tag = 4)]
     pub has_backlog: bool,
+    /// The message's `witness_digest` is no longer valid, so its results must be discarded.
+    #[prost(bool, tag = 5)]
+    pub is_delegation_refused: bool,
+    /// The witnesses to ask in later entry rounds.
+    #[prost(message, optional, tag = 6)]
+    pub witnesses: Option<WitnessList>,
 }
 
 #[derive(Clone, prost::Message)]

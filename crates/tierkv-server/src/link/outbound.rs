@@ -19,7 +19,7 @@ use super::clock::{OffsetEstimator, encode_time};
 use super::framing::{FrameReader, FrameWriter, split_stream};
 use super::inbound::IDLE_HEARTBEAT_INTERVAL;
 use super::message::{Hello, Message, Outcome, Response};
-use crate::connection::Executor;
+use crate::connection::{Executor, WitnessCache};
 use crate::server::Server;
 use crate::worker::Worker;
 
@@ -44,6 +44,7 @@ pub(crate) struct Link {
     pub id: u64,
     /// `None` for this node.
     pub process_id: Option<u64>,
+    pub witness_cache: WitnessCache,
     pub(super) creation_time: Instant,
     messages: mpsc::UnboundedSender<(Message, Option<ResponseSender>)>,
 }
@@ -62,7 +63,13 @@ impl Link {
             }
         }
         let process_id = peer.map(|peer| peer.identity.process_id);
-        Arc::new(Self { id, process_id, creation_time: Instant::now(), messages })
+        Arc::new(Self {
+            id,
+            process_id,
+            witness_cache: WitnessCache::default(),
+            creation_time: Instant::now(),
+            messages,
+        })
     }
 
     pub(super) fn is_closed(&self) -> bool {

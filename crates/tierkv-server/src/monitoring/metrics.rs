@@ -80,6 +80,10 @@ pub struct ConnectionCounters {
     pub expired_writes_total: u64,
     /// Writes of closed connections that were dropped because a later write had overtaken them.
     pub superseded_writes_total: u64,
+    /// Groups of reads whose replies had to wait for an earlier write of their connection.
+    pub read_batches_behind_writes_total: u64,
+    /// Forwarded messages that were repeated because the owner's witnesses did not confirm them.
+    pub failed_entry_rounds_total: u64,
     /// How often flow control made a connection wait before a write.
     pub write_delays_total_by_cause: BTreeMap<WriteDelay, u64>,
 }
@@ -113,6 +117,8 @@ impl WorkerMetrics {
         total.abandoned_write_connections_total += counters.abandoned_write_connections_total;
         total.expired_writes_total += counters.expired_writes_total;
         total.superseded_writes_total += counters.superseded_writes_total;
+        total.read_batches_behind_writes_total += counters.read_batches_behind_writes_total;
+        total.failed_entry_rounds_total += counters.failed_entry_rounds_total;
         for cause in WriteDelay::ALL {
             *total.write_delays_total_by_cause.entry(cause).or_default() +=
                 counters.write_delays_total_by_cause.get(&cause).unwrap_or(&0);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tierkv_cluster::NetworkFaults;
 use tierkv_server::{Port, ServerConfig, Users};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::client::Client;
 use crate::harness::{Deployment, Node};
@@ -180,4 +180,40 @@ async fn deletes_apply_after_their_client_closed_without_reading() {
     nodes[1].connect_to_port(Port::Proxy).send(&["PING", "DEL a", "DEL b c"]).await;
     sleep(Duration::from_secs(1)).await;
     assert_eq!(client.call("EXISTS a b c").await, ":0");
+}
+
+#[tokio::test(start_paused = true)]
+async fn fetch_from_all_owners_takes_one_round_trip() {
+    let (deployment, latency) = (Deployment::default(), Duration::from_millis(2));
+    deployment.network.set_faults(NetworkFaults { latency, ..NetworkFaults::default() });
+    // With three witnesses, the entry node's own vote is no quorum.
+    let nodes: [Node; 4] = deployment.start_nodes().await;
+    sleep(Duration::from_secs(5)).await;
+    let mut client = nodes[0].connect_to_port(Port::Proxy);
+    let reads = nodes.each_ref().map(|node| format!("GET {}", node.find_owned_key()));
+    // The entry node learns the epochs, the witnesses and the round-trip time.
+    for _ in 0..20 {
+        client.run_pipeline(&reads).await;
+    }
+    let start_time = Instant::now();
+    assert_eq!(client.run_pipeline(&reads).await, ["$null"; 4]);
+    assert_eq!(start_time.elapsed(), 2 * latency);
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_behind_an_unanswered_write_is_counted_on_both_ports() {
+    let (nodes, _) = start_cluster(ServerConfig::default()).await;
+    let key = nodes[0].find_owned_key();
+    let commands = [format!("SET {key}1 value"), format!("GET {key}2")];
+    for (port, expected_count) in [(Port::Cluster, 1), (Port::Proxy, 2)] {
+        let mut client = nodes[0].connect_to_port(port);
+        client.run_pipeline(&commands).await;
+        for command in &commands {
+            client.send(&[command]).await;
+            sleep(Duration::from_millis(1)).await;
+        }
+        assert_eq!(client.receive_replies(2).await, ["+OK", "$null"]);
+        let counters = nodes[0].server.get_statistics().counters;
+        assert_eq!(counters.read_batches_behind_writes_total, expected_count);
+    }
 }

@@ -1,4 +1,4 @@
-//! Directed scenarios for the non-cluster endpoint (F4, F5). The random seeds use both ports.
+//! Directed scenarios for the non-cluster endpoint (F1-F5). The random seeds use both ports.
 
 use std::sync::Arc;
 
@@ -158,4 +158,60 @@ fn watch_fails_its_transaction_after_a_write_on_the_next_owner() {
         expect_reply(&mut stage, "INCR counter", Reply::Integer(2)).await;
     }
     check_rule("lost_forwarded_watch_passes", create_parameters(3), run);
+}
+
+/// Reads key 0 through node `index` until that node knows the epoch and the owner's witnesses.
+async fn create_entry_client(world: &Arc<World>, index: usize) -> Client {
+    let mut client = Client::new(world);
+    client.port = Port::Proxy;
+    for _ in 0..3 {
+        client.run_request(&world.get_process(index), Request::new(0, Operation::Read)).await;
+    }
+    client
+}
+
+/// Cuts the owner and `minority` off from the other nodes and the store, overwrites the key on the
+/// successor, and reads through the first node of `minority`.
+async fn read_from_minority(stage: &mut Stage, client: &mut Client, minority: &[usize]) {
+    let cut_off_nodes = [minority, &[stage.owner]].concat();
+    stage.others.retain(|index| !minority.contains(index));
+    stage.partition(&cut_off_nodes, &stage.others);
+    for index in &cut_off_nodes {
+        stage.cut_off_store(*index);
+        stage.world.get_process(*index).pause();
+    }
+    let Some(successor) = stage.wait_for_successor().await else { return };
+    // The first write can meet a connection from before the failover.
+    let _ = stage.write_at(successor).await || stage.write_at(successor).await;
+    cut_off_nodes.iter().for_each(|index| stage.world.get_process(*index).resume());
+    sleep(SECOND / 1000).await;
+    let process = stage.world.get_process(minority[0]);
+    client.run_request(&process, Request::new(0, Operation::Read)).await;
+}
+
+#[test]
+fn entry_node_beside_a_former_owner_releases_no_stale_read() {
+    async fn run(world: Arc<World>) {
+        let mut stage = Stage::start(world.clone()).await;
+        let entry_index = stage.others[0];
+        let mut client = create_entry_client(&world, entry_index).await;
+        read_from_minority(&mut stage, &mut client, &[entry_index]).await;
+    }
+    check_rule("no_entry_round", create_parameters(5), run);
+}
+
+/// The entry node and another node stop being witnesses, so a successor does not revoke them.
+#[test]
+fn former_witnesses_confirm_no_read() {
+    async fn run(world: Arc<World>) {
+        let mut stage = Stage::start(world.clone()).await;
+        let minority = [stage.others[0], stage.others[1]];
+        let mut client = create_entry_client(&world, minority[0]).await;
+        for index in minority {
+            world.get_process(index).get_node().unwrap().cluster.drain().await.unwrap();
+        }
+        sleep(2 * SECOND).await;
+        read_from_minority(&mut stage, &mut client, &minority).await;
+    }
+    check_rule("no_delegation_check", create_parameters(6), run);
 }

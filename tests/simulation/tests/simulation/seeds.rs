@@ -38,6 +38,7 @@ const REQUIRED_PROBES: &str = "
     fault.store_unavailable fault.task_stalls
     reply.applied reply.corrupt reply.expired_id reply.indeterminate reply.oom reply.unavailable
     server.confirmation_after_unreadable_segment server.ownership_lost_during_request
+    server.delegation_refused server.entry_round_confirmed server.entry_round_failed
     server.forwarded_command_held server.forwarded_watch_lost server.forwarded_write_overtaken
     server.link_of_failed_incarnation server.lost_write_fenced_by_epoch
     server.lost_write_fenced_by_owner server.disconnect_for_unsettled_write

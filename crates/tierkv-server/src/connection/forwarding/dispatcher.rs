@@ -11,11 +11,12 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use smallvec::SmallVec;
-use tierkv_commands::Protocol;
+use tierkv_commands::{CommandKind, Protocol};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::encode_arrival;
+use super::entry_round::send_reads;
 use super::lost_writes::wait_until_settled;
 use super::merge::Merge;
 use super::remote_watch::RemoteWatch;
@@ -67,6 +68,8 @@ struct Part {
     protocol: Protocol,
     /// The epoch that the latest attempt named.
     epoch: u64,
+    /// It is a plain read, and no entry round has failed for it.
+    allows_entry_round: bool,
     hold_deadline: Instant,
     read_deadline: Option<Instant>,
     write: Option<Box<WriteState>>,
@@ -173,6 +176,7 @@ impl Dispatcher {
         let backlog_start_time = batch.backlog.start_time.filter(|_| self.has_hold_timed_out);
         self.has_hold_timed_out = backlog_start_time.is_some();
         let hold_deadline = backlog_start_time.unwrap_or(batch.start_time) + HOLD_TIMEOUT;
+        let allows_entry_round = request.command.kind == CommandKind::Read;
         let read_deadline = read_timeout.map(|timeout| batch.start_time + timeout);
         for (index, (slot, request)) in parts.into_iter().enumerate() {
             let create_write_state = || WriteState {
@@ -188,6 +192,7 @@ impl Dispatcher {
                 request: request.into(),
                 protocol,
                 epoch: 0,
+                allows_entry_round,
                 hold_deadline: read_deadline.map_or(hold_deadline, |time| time.min(hold_deadline)),
                 read_deadline,
                 write: is_write.then(|| Box::new(create_write_state())),
@@ -281,7 +286,13 @@ impl Dispatcher {
         for (link, parts) in messages.into_values() {
             let encode = |part| self.encode_part(part, &link, arrivals, now);
             let (client_id, commands) = (self.client_id, parts.iter().map(encode).collect());
-            let response = link.send_message(Message { client_id, commands, ..Message::default() });
+            let message = Message { client_id, commands, ..Message::default() };
+            let response = match link.process_id.is_some()
+                && parts.iter().all(|part| part.allows_entry_round)
+            {
+                true => send_reads(worker.clone(), link.clone(), message).left_future(),
+                false => link.send_message(message).right_future(),
+            };
             self.events.push(wait_for_event(worker.clone(), link, parts, response, now).boxed());
         }
     }
@@ -345,6 +356,7 @@ impl Dispatcher {
                 Decision::Finish(Err(failure.unwrap_or(Failure::WriteExpired)))
             }
             (Outcome::Deferred, _) | (Outcome::Overtaken | Outcome::Expired, None) => {
+                part.allows_entry_round = false;
                 Decision::RetryNow
             }
         }

@@ -12,6 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tierkv_cache::Guard;
+use tierkv_cluster::RoundTicket;
 use tierkv_commands::{Protocol, RequestLimits, RequestParser};
 use tierkv_format::SLOT_COUNT;
 use tierkv_runtime::Reservation;
@@ -93,6 +94,17 @@ impl Executor {
         response.results = run.collect_results();
         response.has_backlog =
             message.commands[0].arrival.is_some() && server.engine.find_backlog().is_some();
+        match message.witness_digest {
+            Some(digest) => {
+                response.is_delegation_refused = !is_bug_planted("no_delegation_check")
+                    && !session.router.list_guards().all(|guard| guard.check_delegation(digest));
+            }
+            None if message.commands[0].arrival.is_none() => {
+                response.witnesses =
+                    session.router.list_guards().next().and_then(|guard| guard.list_witnesses());
+            }
+            None => {}
+        }
         session.router.release_guards();
         session.router.end_pipeline();
         session.replies.shrink_to(IDLE_BUFFER_BYTES);
@@ -162,7 +174,11 @@ impl MessageRun<'_> {
             return false;
         }
         let (worker, now) = (&self.executor.worker, Instant::now());
-        let (server, ticket) = (&worker.server, worker.routes.get_ticket());
+        let server = &worker.server;
+        let ticket = match message.witness_digest {
+            Some(_) => RoundTicket::DELEGATED,
+            None => worker.routes.get_ticket(),
+        };
         let (is_link_open, cache_guard) =
             (self.executor.fence.lock(), server.engine.get_row_cache().pin());
         let first_sequence = self.session.replies.get_next_sequence();

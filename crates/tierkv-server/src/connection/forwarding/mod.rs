@@ -1,6 +1,7 @@
-//! Runs the commands of the non-cluster endpoint on their owners (F4, F5). See `docs/endpoint.md`.
+//! Runs the commands of the non-cluster endpoint on their owners (F1-F5). See `docs/endpoint.md`.
 
 mod dispatcher;
+mod entry_round;
 mod executor;
 mod lost_writes;
 mod merge;
@@ -10,6 +11,7 @@ mod slot_queues;
 use tokio::time::Instant;
 
 pub(crate) use self::dispatcher::{Dispatcher, Forward};
+pub(crate) use self::entry_round::WitnessCache;
 pub(crate) use self::executor::Executor;
 pub(crate) use self::merge::Merge;
 pub(crate) use self::remote_watch::RemoteWatch;

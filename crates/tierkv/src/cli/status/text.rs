@@ -142,6 +142,14 @@ impl fmt::Display for Report {
                 writeln!(formatter, "Node {}: {note}.", node.node_id)?;
             }
             let server = &node.statistics["server"];
+            if let Some(count @ 1..) = server["read_batches_behind_writes_total"].as_u64() {
+                writeln!(
+                    formatter,
+                    "Node {}: groups of reads that waited for a write on the same connection: \
+                     {count}. A commit takes far longer than a read; use a second client for writes.",
+                    node.node_id
+                )?;
+            }
             if let Some(count @ 1..) = server["abandoned_write_connections_total"].as_u64() {
                 writeln!(
                     formatter,
