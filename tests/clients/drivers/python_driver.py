@@ -16,7 +16,7 @@ Modes = dict[str, Callable[[list[list[Any]]], object]]
 GLIDE_TIMEOUT_MS = 5000
 
 
-def create_redis_py_modes(client: redis.Redis | redis.RedisCluster) -> Modes:
+def create_redis_py_modes(client: Any) -> Modes:
     def send_pipeline(commands: list[list[Any]]) -> object:
         with client.pipeline(transaction=False) as pipeline:
             for command in commands:

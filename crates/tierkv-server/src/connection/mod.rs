@@ -405,7 +405,8 @@ impl<T: Transport> Connection<T> {
         let has_entries = self.session.replies.get_next_sequence() > old_sequence;
         if has_entries {
             let has_reads = self.session.replies.finish_batch(start_time, ticket);
-            self.transport.record_batch(has_reads);
+            // A round of this node would start too early for the reads that it forwards to itself.
+            self.transport.record_batch(has_reads && self.session.proxy.is_none());
             // A batch that continues a backlog belongs to the same pipeline as the write.
             if has_reads && is_behind_write && old_stall == Stall::Input {
                 self.worker.metrics.lock().counters.read_batches_behind_writes_total += 1;

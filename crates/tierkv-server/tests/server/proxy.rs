@@ -31,6 +31,7 @@ async fn commands_span_slots_and_keep_their_order() {
         ("MGET b a c {a}2 b", "*[$3 $2 $null $null $3]"),
         ("EXISTS a b a d", ":3"),
         ("GET c", "-WRONGTYPE"),
+        ("PREFETCH a b d", "+OK"),
         ("MSET a 1 b 2", "-CROSSSLOT MSET and MULTI are atomic only"),
         ("MSETNX a 1 b 2", "-CROSSSLOT Keys"),
         ("MSET a 1 b 2 c", "-ERR wrong number"),
@@ -216,4 +217,20 @@ async fn read_behind_an_unanswered_write_is_counted_on_both_ports() {
         let counters = nodes[0].server.get_statistics().counters;
         assert_eq!(counters.read_batches_behind_writes_total, expected_count);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_timeout_bounds_the_wait_for_a_stalled_link() {
+    let deployment = Deployment::default();
+    let nodes: [Node; 3] = deployment.start_nodes().await;
+    let mut client = nodes[0].connect_to_port(Port::Proxy);
+    let reads = nodes.each_ref().map(|node| format!("GET {}", node.find_owned_key()));
+    client.run_pipeline(&reads).await;
+    assert_eq!(client.call("CLIENT READTIMEOUT 20").await, "+OK");
+    deployment.network.block_streams(nodes[0].peer_address, nodes[1].peer_address);
+    let start_time = Instant::now();
+    client
+        .check_pipeline(&[(&reads[0], "$null"), (&reads[1], "-UNAVAILABLE"), (&reads[2], "$null")])
+        .await;
+    assert!(start_time.elapsed() <= Duration::from_millis(30));
 }

@@ -26,7 +26,7 @@ use crate::connection::backlog::Backlog;
 use crate::connection::byte_queue::ByteQueue;
 use crate::connection::limits::DEFAULT_LIMITS;
 use crate::connection::{
-    COMMANDS_PER_STEP, CONNECTION_OVERHEAD_BYTES, Request, RequestBatch, WriteGate,
+    COMMANDS_PER_STEP, CONNECTION_OVERHEAD_BYTES, LoadGate, Request, RequestBatch, WriteGate,
     resize_reservation,
 };
 use crate::handlers::{Flow, LinkWatches, Session};
@@ -107,6 +107,7 @@ impl Executor {
         }
         session.router.release_guards();
         session.router.end_pipeline();
+        session.load_gate = LoadGate::default();
         session.replies.shrink_to(IDLE_BUFFER_BYTES);
         let mut idle_sessions = self.idle_sessions.lock();
         if idle_sessions.len() < MAX_IDLE_SESSION_COUNT {
@@ -144,6 +145,7 @@ impl MessageRun<'_> {
         let step_end_index = self.starts.len() + COMMANDS_PER_STEP;
         loop {
             let mut has_progress = self.start_commands(step_end_index);
+            has_progress |= self.session.load_gate.poll_wait(context);
             let Session { replies, router, worker, peer_address, .. } = &mut *self.session;
             has_progress |= replies.poll_waits(context, worker, router);
             replies.stop_withholding();
@@ -269,6 +271,7 @@ impl MessageRun<'_> {
                     session.write_gate.finish_close_check();
                     return Poll::Ready(Some(Outcome::Overtaken));
                 }
+                Flow::Blocked if session.load_gate.is_waiting() => return Poll::Pending,
                 Flow::Blocked if session.router.is_blocked() || session.replies.is_empty() => {
                     return Poll::Ready(Some(Outcome::Refused));
                 }
