@@ -17,7 +17,7 @@ use crate::member::{Member, NodeKey};
 use crate::node::Node;
 use crate::placement::{Homes, Roster};
 use crate::routing::Destination;
-use crate::witness_selection::{MAX_WITNESS_COUNT, choose_witnesses, list_candidates};
+use crate::witness_selection::{choose_monitors, choose_witnesses, list_candidates};
 use crate::worker::{Route, Worker};
 
 /// Changes of the view within this time are applied together.
@@ -94,9 +94,7 @@ impl Planner {
         let live_peers = members.iter().filter(|member| member.is_live() && member.key != node.key);
         let is_monitored = |peer: &&Arc<Member>| {
             list_candidates(peer, &ring).any(|candidate| candidate.key == node.key)
-                && choose_witnesses(peer, &ring, MAX_WITNESS_COUNT)
-                    .iter()
-                    .any(|witness| witness.key == node.key)
+                && choose_monitors(peer, &ring).iter().any(|witness| witness.key == node.key)
         };
         let witness_candidates = if is_isolated { &[][..] } else { &ring };
         let witnesses = choose_witnesses(

@@ -1,5 +1,6 @@
 //! Whole clusters on the in-memory network, store and disks, with paused time.
 
+mod cells;
 mod client;
 mod clock;
 mod erasure;
