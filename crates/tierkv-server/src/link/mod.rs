@@ -25,6 +25,7 @@ pub(crate) use self::message::{
 };
 pub(crate) use self::outbound::{Link, LinkError};
 pub(crate) use self::table::LinkTable;
+pub(crate) use self::tls::seed_random_generator;
 
 /// Whether a link's commands may still start. The lock is held while they do.
 pub(crate) type LinkFence = Arc<Mutex<bool>>;

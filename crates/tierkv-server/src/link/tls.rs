@@ -39,6 +39,12 @@ impl TlsConfigs {
     }
 }
 
+/// The first use of the generator collects entropy, which must not stall an event loop.
+pub(crate) fn seed_random_generator() {
+    // After a failure here, each handshake reports its own.
+    let _ = aws_lc_rs::default_provider().secure_random.fill(&mut [0]);
+}
+
 fn create_configs(seed: &[u8; 32]) -> Result<(TlsConnector, TlsAcceptor), Error> {
     let provider = Arc::new(aws_lc_rs::default_provider());
     let private_key = PrivatePkcs8KeyDer::from([PKCS8_PREFIX, seed].concat());

@@ -120,6 +120,7 @@ pub struct RunningNetwork {
 impl Listeners {
     pub fn bind(mut config: NetworkConfig, users: &Users) -> Result<Self, NetworkError> {
         config.check_exposure(users)?;
+        crate::link::seed_random_generator();
         let tls_acceptor = config.tls.as_ref().map(TlsConfig::create_acceptor).transpose()?;
         let client_socket = bind_socket(&mut config.listen)?;
         let proxy_socket = bind_socket(&mut config.proxy_listen)?;

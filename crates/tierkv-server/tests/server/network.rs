@@ -22,6 +22,7 @@ pub const IO_BACKENDS: [IoBackend; 2] = [IoBackend::Epoll, IoBackend::IoUring];
 pub struct ListeningNode {
     pub node: Node,
     pub client_address: SocketAddr,
+    proxy_address: SocketAddr,
     http_address: SocketAddr,
     _network: RunningNetwork,
 }
@@ -34,8 +35,9 @@ pub async fn start_listening_node(network_config: NetworkConfig) -> ListeningNod
     let listeners = Listeners::bind(network_config, &Users::default()).unwrap();
     let (client_address, http_address) =
         (listeners.get_client_address(), listeners.get_http_address());
+    let proxy_address = listeners.get_proxy_address();
     let network = listeners.start(node.server.clone(), loops).await.unwrap();
-    ListeningNode { node, client_address, http_address, _network: network }
+    ListeningNode { node, client_address, proxy_address, http_address, _network: network }
 }
 
 /// Sends more than the socket buffers hold in each direction, before it reads.
@@ -87,6 +89,8 @@ fn exposure_beyond_loopback_needs_authentication() {
     let config =
         NetworkConfig { listen: "192.0.2.1:7000".parse().unwrap(), ..NetworkConfig::default() };
     let (no_users, users) = (Users::default(), Users::load(None, None, Some("x".into())).unwrap());
+    let exposed_proxy = NetworkConfig { proxy_listen: config.listen, ..NetworkConfig::default() };
+    assert!(exposed_proxy.check_exposure(&Users::default()).is_err());
     let with_tls = |client_ca_file| NetworkConfig {
         tls: Some(TlsConfig { certificate_file: "a".into(), key_file: "b".into(), client_ca_file }),
         ..config.clone()
@@ -171,6 +175,8 @@ async fn tls_checks_client_certificates_only_if_configured() {
         };
         let listening = start(server_only.clone()).await;
         check_bulk_transfer(&mut connect_tls(listening.client_address, &authority, None).await, 0)
+            .await;
+        check_bulk_transfer(&mut connect_tls(listening.proxy_address, &authority, None).await, 1)
             .await;
         let mut plain = TcpStream::connect(listening.client_address).await.unwrap();
         plain.write_all(&encode_commands(&["PING"])).await.unwrap();
