@@ -43,3 +43,23 @@ The guess that cells would multiply the busiest witness's load was wrong with zo
 In one zone it would rise from 3 owners to 10, so such a cluster has no cells. Beyond 200 nodes cells of 10 gain little. Neighboring cells
 can share two witnesses: in 5 of the 100 rings that pair served over a quarter of the 40 nodes, at most 14. Cells of consecutive ring
 indexes would all be full, but one failure would shift every later cell and replace most witnesses.
+
+## Cost
+
+One 8-core VM, over loopback: 4 nodes of one core with 12 namespaces, the stand-in at S3's latency, and `tierkv bench` with its defaults
+(20,000 rows read in fetches of 20, and 3,000 writes, each second; all rows in RAM). One entry node took all traffic of the endpoint.
+Three alternating runs of 4 s for each build; no answer was wrong or an error. The VM cannot delay packets, so this shows the cost of
+the extra hop, and not the saved round trip between zones.
+
+| Build and port | Fetch p50, ms | Fetch p99, ms | Write p50, ms | Server cores | Client cores |
+|---|---|---|---|---|---|
+| Forwarding only: cluster port | 0.36-0.39 | 3.5, 3.8, 4.2 | 101-104 | 0.98-1.17 | 0.42-0.48 |
+| Forwarding only: endpoint | 0.62-0.72 | 82, 3.8, 4.2 | 108-113 | 1.38-1.52 | 0.27-0.36 |
+| With entry rounds: cluster port | 0.30-0.34 | 2.7, 2.3, 2.2 | 101-103 | 0.90-1.02 | 0.39-0.41 |
+| With entry rounds: endpoint | 0.43-0.72 | 90, 3.3, 2.2 | 109-111 | 0.97-1.16 | 0.26-0.30 |
+
+The second build has other changes too, so compare the ratios: the endpoint's server CPU fell from 1.3 to 1.1 times the cluster port's.
+A write is slower because it waits for the previous commit of its connection and slot.
+
+The p99 of each first run came from the TLS library, which collects entropy at its first use, on the event loop of each end. On a busy
+machine the first fetch took 186 to 280 ms. With the generator seeded at startup it takes 8 to 27 ms, in a debug build.
