@@ -48,6 +48,16 @@ The whole rewrite, on the former engine, at 400,000 operations/s and 9 namespace
 So once epoll also receives and sends in bursts, io_uring has no measurable lead. Deferred task work wakes no epoll waiter, which had
 caused stalls of 20 ms in `network-io.md`. The sockets are now also in an epoll set that only wakes the thread.
 
+## Capacity
+
+One search each, with trials of 5 s, in thousands of operations/s. The two tierkv rows are different commits. The target of twice Valkey is missed.
+
+| System | Seed 1 | Seed 3 | Seed 5 |
+|---|---|---|---|
+| Valkey | 1,037 | 1,037 | 1,467 |
+| 9 namespaces, before commit streams | 1,008 | 1,696 | 801 |
+| 480 namespaces | 1,232 | 1,426 | 951 |
+
 ## What remains
 
 In a profile of seed 5, the kernel has 37% and no function more than 6%. Almost all hot instructions wait for memory: the allocator's

@@ -23,6 +23,18 @@ delay. A signal based on delay alone would let a fast CPU queue seconds of uploa
 | 0.1.0: writes/s, and median latency | 1,473; 0.2 s | 974; 1.1 s | 633; 3.7 s |
 | Now, without an error | 1,459; 0.24 s | 1,457; 0.23 s | 1,432; 0.28 s |
 
+### A backfill still slows fetches
+
+Three nodes of one core, 480 namespaces, 200,000 reads/s, and a backfill with 262,144 writes in flight. No write failed.
+
+| Write slice | Backfill, writes/s | Fetch p50 / p99 alone, ms | Beside it |
+|---|---|---|---|
+| Equal to the other requests' time, with turns of up to 20 ms for commits | 363,000 | 0.6 / 3.9 | 12.6 / 67 |
+| **A third of it, with turns of 2 ms** | 438,000 | 0.7 / 5.3 | 8.2 / 27 |
+
+The target of 1.2 times is missed. Suspected: writers take all spare CPU time, and one commit releases tens of thousands of replies
+in one iteration. Page faults of up to 16 ms were also logged. Limiting writers by the loop's iteration time was not tried.
+
 ## Reads
 
 | Store limited to 1,000 GET/s; offered cold rows/s | Complete fetches of 100, 0.1.0 | Now |

@@ -18,10 +18,10 @@ use crate::env::TaskClass;
 use crate::slice::{SliceBudget, requeue_task, run_slice};
 
 const SLICE_DURATION: Duration = Duration::from_micros(75);
-/// The most time that one class gets in one iteration, unless connections took several times as long.
+/// The most time that one class gets in one iteration, unless connections took eight times as long.
 const MAX_TURN_DURATION: Duration = Duration::from_millis(2);
-/// If connections take longer in one iteration, they saturate the loop. Tasks then keep half of their
-/// share, and queue behind the connections only once, or commits would time out.
+/// If connections take longer in one iteration, they saturate the loop. Tasks then
+/// queue behind the connections only once, or commits would time out.
 const SATURATED_ITERATION_DURATION: Duration = Duration::from_millis(3);
 const MAX_SATURATED_TURN_DURATION: Duration = Duration::from_millis(20);
 /// Input passes through this many tasks, each woken by the previous one, until its reply is sent.
@@ -156,13 +156,9 @@ impl Scheduler {
                 [(QueueClass::Control, control_share), (QueueClass::Background, background_share)]
             {
                 let duration = connection_time.mul_f64(share / (1.0 - share));
-                let duration = match is_saturated {
-                    true => duration
-                        .min(MAX_TURN_DURATION)
-                        .max(duration / 2)
-                        .min(MAX_SATURATED_TURN_DURATION),
-                    false => duration.clamp(SLICE_DURATION, MAX_TURN_DURATION),
-                };
+                let max_duration =
+                    (connection_time / 8).clamp(MAX_TURN_DURATION, MAX_SATURATED_TURN_DURATION);
+                let duration = duration.clamp(SLICE_DURATION, max_duration);
                 now = self.run_turn(state, class, now, duration, &mut is_saturated).await;
             }
             let helper_index = {

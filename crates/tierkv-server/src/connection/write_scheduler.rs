@@ -16,9 +16,6 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 const MIN_SLICE: Duration = Duration::from_micros(100);
-/// Up to this length, a slice equals the time of the other requests in the iteration.
-/// Beyond it, writes keep a quarter.
-const MAX_EQUAL_SLICE: Duration = Duration::from_millis(1);
 /// Limits the slice that follows a pause of the thread.
 const MAX_SLICE: Duration = Duration::from_millis(50);
 /// A slice is divided into grants of at least this length.
@@ -61,8 +58,10 @@ impl WriteScheduler {
     }
 }
 
+/// Writes keep a quarter of the time for requests. `other_work` includes their own socket I/O and
+/// replies, so a larger share would let a backfill lengthen its own slices.
 fn compute_slice(other_work: Duration) -> Duration {
-    other_work.clamp(MIN_SLICE, MAX_EQUAL_SLICE).max(other_work / 3).min(MAX_SLICE)
+    (other_work / 3).clamp(MIN_SLICE, MAX_SLICE)
 }
 
 async fn grant_slices(state: Arc<SharedState>) {
