@@ -14,7 +14,6 @@ from deployment import Deployment
 
 HOT_SHARE = 0.27
 KILL_SECOND, RETURN_SECOND = 10, 30
-MAX_SETTLING_RUN_COUNT = 10
 
 
 def run_job(
@@ -57,10 +56,7 @@ def measure_failover(deployment: Deployment) -> None:
     restart = threading.Thread(target=deployment.start_nodes)
     for _ in range(2):
         deployment.run_generator("warm", "--phases=warm")
-    for index in range(MAX_SETTLING_RUN_COUNT):
-        run_job(deployment, "settling", 20)
-        if index >= 2 and not deployment.get_metrics()["tiers_partial_standby_namespaces"]:
-            break
+    run_job(deployment, "settling", 80)
     run_job(deployment, "kill-and-return", 55, inject_fault)
     restart.join()
 

@@ -128,10 +128,16 @@ impl Router {
         }
     }
 
-    /// Returns the epoch in which commands on `slot` would run now.
-    pub(super) fn find_served_epoch(&mut self, slot: u16) -> Option<u64> {
-        let index = self.hold_namespace(self.slot_map.get_namespace(slot), false).ok()?;
-        Some(self.held[index].guard.get_namespace().get_epoch())
+    /// Returns the epoch in which commands on `slot` would run now. During a planned move, only
+    /// plain reads do.
+    pub(super) fn find_served_epoch(
+        &mut self,
+        slot: u16,
+        is_plain_read: impl FnOnce() -> bool,
+    ) -> Option<u64> {
+        let index = self.hold_namespace(self.slot_map.get_namespace(slot), true).ok()?;
+        let guard = &self.held[index].guard;
+        (!guard.is_read_only() || is_plain_read()).then(|| guard.get_namespace().get_epoch())
     }
 
     /// Returns the namespace's index in `held`, or its route if that is not local.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tierkv_server::{ServerConfig, Users};
+use tierkv_server::{Port, ServerConfig, Users};
 use tokio::time::{Instant, sleep};
 
 use crate::harness::{Deployment, Node, STORE_LATENCY};
@@ -113,4 +113,13 @@ async fn tier_ratios_cover_only_the_last_minute() {
         .check_steps(false, &[("GET {t}0", "$0"), ("TIERKV WARM 0 a", "-ERR this node has no SSD")])
         .await;
     assert_eq!(get_ratios(), serde_json::json!({"ram": 1.0, "ssd": 0.0, "store": 0.0}));
+}
+
+#[tokio::test(start_paused = true)]
+async fn non_cluster_endpoint_prefetches_across_slots_and_applies_the_read_timeout() {
+    let node = start_cold_node(ServerConfig::default()).await;
+    let mut client = node.connect_to_port(Port::Proxy);
+    client.check_pipeline(&[("PREFETCH a {t}0 b", "+OK"), ("CLIENT READTIMEOUT 5", "+OK")]).await;
+    sleep(5 * STORE_LATENCY).await;
+    client.check_pipeline(&[("GET {t}0", "$0"), ("GET {t}1", "-UNAVAILABLE")]).await;
 }

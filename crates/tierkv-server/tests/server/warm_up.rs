@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tierkv_format::Compression;
+use tierkv_server::Port;
 use tierkv_store::{Fault, FaultRule, Method};
 use tokio::time::{Instant, sleep};
 
@@ -134,8 +135,23 @@ async fn planned_move_holds_reads_for_one_store_request() {
             sleep(Duration::from_millis(1)).await;
         }
     };
-    let ((), reply, result) =
-        tokio::join!(write_until_moved, read_until_moved, owner.cluster.drain());
+    let read_through_endpoint = async {
+        let (mut client, end_time) =
+            (successor.connect_to_port(Port::Proxy), Instant::now() + Duration::from_secs(2));
+        while Instant::now() < end_time {
+            let (start_time, min_count) = (Instant::now(), acknowledged_count.get());
+            let reply = client.call(&format!("GET {key}")).await;
+            assert!(reply[1..].parse::<u64>().unwrap() >= min_count);
+            assert!(start_time.elapsed() < 3 * STORE_LATENCY, "{:?}", start_time.elapsed());
+            sleep(Duration::from_millis(1)).await;
+        }
+    };
+    let ((), (), reply, result) = tokio::join!(
+        write_until_moved,
+        read_through_endpoint,
+        read_until_moved,
+        owner.cluster.drain()
+    );
     result.unwrap();
     assert!(reply.starts_with("-MOVED") && reply.ends_with(&successor.address), "{reply}");
 }

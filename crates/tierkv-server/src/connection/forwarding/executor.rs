@@ -13,7 +13,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tierkv_cache::Guard;
 use tierkv_cluster::RoundTicket;
-use tierkv_commands::{Protocol, RequestLimits, RequestParser};
+use tierkv_commands::{CommandKind, Protocol, RequestLimits, RequestParser, find_command};
 use tierkv_format::SLOT_COUNT;
 use tierkv_runtime::Reservation;
 use tierkv_runtime::instrument::is_bug_planted;
@@ -226,7 +226,10 @@ impl MessageRun<'_> {
         } else if reply_bytes >= MAX_RESPONSE_BYTES {
             return Some(Outcome::Deferred.into());
         }
-        let epoch = self.session.router.find_served_epoch(command.slot as u16);
+        let epoch = self
+            .session
+            .router
+            .find_served_epoch(command.slot as u16, || is_plain_read(&command.request));
         let is_accepted =
             !command.request.is_empty() && epoch.is_some_and(|epoch| epoch == command.epoch);
         (!is_accepted)
@@ -303,4 +306,11 @@ impl MessageRun<'_> {
         };
         self.starts.into_iter().map(collect_result).collect()
     }
+}
+
+/// Returns whether the RESP `request`, whose third line is its command's name, only reads keys.
+#[cold]
+fn is_plain_read(request: &[u8]) -> bool {
+    let name = request.split(|byte| *byte == b'\n').nth(2).unwrap_or_default();
+    find_command(name.trim_ascii_end()).is_some_and(|command| command.kind == CommandKind::Read)
 }
