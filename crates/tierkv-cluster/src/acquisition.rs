@@ -278,7 +278,8 @@ impl Manager {
             return Err(AcquireError::Deferred);
         }
         node.routes.update(namespace, |entry| {
-            (entry.local, entry.is_claiming) = (LocalState::Acquiring, true)
+            entry.local = if is_owner_read_only { LocalState::Idle } else { LocalState::Acquiring };
+            entry.is_claiming = true;
         });
         if node.is_stopped() {
             return Err(AcquireError::Deferred);

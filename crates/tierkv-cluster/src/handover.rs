@@ -2,6 +2,7 @@
 //! have started and commits its queue. The owner serves reads until the target, having claimed the
 //! namespace and read its logs, revokes it as in a failover (T2).
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -127,7 +128,10 @@ pub(crate) async fn request_handover(
             permit = prepare_move => Some(permit),
             () = wait_until_owner_is_idle(node, namespace, owner) => return Some(true),
         };
-        node.routes.set_local(namespace, LocalState::Acquiring);
+        // Otherwise clients must keep sending their reads to the owner.
+        if has_lost_store() {
+            node.routes.set_local(namespace, LocalState::Acquiring);
+        }
         node.rpc.get_outcome(owner, Body::Handover(namespace.into()), HANDOVER_ATTEMPTS).await
     };
     tokio::select! {
@@ -180,7 +184,17 @@ pub(crate) async fn claim_from_read_only_owner(
         cache.run_step().await.ok()
     };
     let claim = async { node.engine.claim(head.clone()).await?.wait_for_logs().await };
-    tokio::join!(biased; claim, timeout(LAST_CATCH_UP_TIMEOUT, catch_up)).0
+    let mut prepare =
+        pin!(async { tokio::join!(biased; claim, timeout(LAST_CATCH_UP_TIMEOUT, catch_up)).0 });
+    // This node lists itself as the owner, and holds requests, only once the owner may redirect them.
+    let early_result = timeout(READ_ONLY_TIMEOUT / 2, &mut prepare).await;
+    node.routes.update(head.manifest.namespace as NamespaceId, |entry| {
+        entry.local = LocalState::Acquiring
+    });
+    match early_result {
+        Ok(result) => result,
+        Err(_) => prepare.await,
+    }
 }
 
 /// A move can be delayed for hours. An owner that stops serving in that time, and is no longer the

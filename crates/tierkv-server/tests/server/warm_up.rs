@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::ops::Range;
 use std::time::Duration;
 
-use tierkv_format::Compression;
+use tierkv_format::{Compression, get_slot};
 use tierkv_server::Port;
 use tierkv_store::{Fault, FaultRule, Method};
 use tokio::time::{Instant, sleep};
@@ -125,13 +125,21 @@ async fn planned_move_holds_reads_for_one_store_request() {
         acknowledged_count.set(acknowledged_count.get() + 1);
     };
     let read_until_moved = async {
-        let mut client = owner.connect();
+        let (mut client, mut early_listing_count) = (owner.connect(), 0);
         loop {
             let (start_time, min_count) = (Instant::now(), acknowledged_count.get());
             let reply = client.call(&format!("GET {key}")).await;
             assert!(start_time.elapsed() < 2 * STORE_LATENCY, "{:?}", start_time.elapsed());
             let Some(count) = reply.strip_prefix('$') else { return reply };
             assert!(count.parse::<u64>().unwrap() >= min_count);
+            // A client that loads the successor's slot map must not be sent there yet.
+            let topology = successor.cluster.get_topology();
+            let range = topology
+                .ranges
+                .iter()
+                .find(|range| range.slots.contains(&get_slot(key.as_bytes())));
+            early_listing_count += usize::from(topology.nodes[range.unwrap().node_index].is_local);
+            assert!(early_listing_count < 3);
             sleep(Duration::from_millis(1)).await;
         }
     };
