@@ -75,14 +75,12 @@ impl SegmentHeat {
             .map(|(position, heat)| (position..=position | ((1 << self.shift) - 1), heat))
     }
 
-    /// Removes the rows whose positions `is_removed` accepts, and returns whether there were any.
-    pub fn remove_rows(&mut self, is_removed: impl Fn(&RangeInclusive<Position>) -> bool) -> bool {
+    /// Removes the rows whose positions `is_removed` accepts.
+    pub fn remove_rows(&mut self, is_removed: impl Fn(&RangeInclusive<Position>) -> bool) {
         let rows = self.iter_ranges().filter(|(positions, _)| !is_removed(positions));
         let rows: Vec<_> =
             rows.map(|(positions, heat)| (positions.start() >> self.shift, heat)).collect();
-        let is_changed = rows.len() < self.heats.len();
         *self = Self::from_shifted_rows(self.shift, rows);
-        is_changed
     }
 
     fn iter_shifted_rows(&self) -> impl Iterator<Item = (u64, u8)> {

@@ -14,6 +14,8 @@ use crate::namespace::Namespace;
 
 const FIRST_SCRUB_DELAY: Duration = Duration::from_secs(600);
 const MANIFEST_CHECK_INTERVAL: Duration = Duration::from_secs(600);
+/// Short compactions that ran beside the warm-up have ended after this time.
+const FIRST_CHECK_DELAY: Duration = Duration::from_secs(2);
 /// The first interval lets the node's standby namespaces claim their space.
 const SPARE_SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(20);
 
@@ -32,6 +34,8 @@ impl Namespace {
             self.report_error("cache purge", &error, 1);
         }
         let warm_up = || async { Ok(self.get_tree()?.warm_up_step().await?) };
+        while self.retry_until_done("warm-up", warm_up).await {}
+        sleep(FIRST_CHECK_DELAY).await;
         while self.retry_until_done("warm-up", warm_up).await {}
         self.spawn_task(TaskClass::Control, self.clone().run_spare_space_filling());
         while let Ok(interval) = self.get_tree().map(|tree| tree.get_heat_interval()) {

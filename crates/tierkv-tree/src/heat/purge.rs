@@ -41,21 +41,15 @@ impl DiscardedKeys {
         self.positions.get(index).is_some_and(|position| position <= positions.end())
     }
 
-    /// Returns `sections` without these keys, unless that changes nothing.
-    async fn remove_from(&self, sections: &[HeatSection]) -> Option<SummaryBuilder> {
-        // An unreadable summary has no sections, and may name any key.
-        let (mut builder, mut is_changed) = (SummaryBuilder::default(), sections.is_empty());
+    async fn remove_from(&self, sections: &[HeatSection]) -> SummaryBuilder {
+        let mut builder = SummaryBuilder::default();
         for section in sections {
-            // Release 0.1.0 ends a section at the exact position of a segment's last key.
-            is_changed |= [section.first_position.saturating_sub(1), section.last_position]
-                .iter()
-                .any(|bound| self.has_position_in(&(*bound..=*bound)));
             let mut heat = decode_section(section);
-            is_changed |= heat.remove_rows(|positions| self.has_position_in(positions));
+            heat.remove_rows(|positions| self.has_position_in(positions));
             builder.add_section(&heat);
             yield_if_due(section.rows.len() * SECTION_COST_FACTOR).await;
         }
-        is_changed.then_some(builder)
+        builder
     }
 }
 
@@ -92,10 +86,8 @@ impl Tree {
             if !keys.has_unknown_keys
                 && let Ok(sections) = reader.read_summary(&self.source, info, Access::WARM_UP).await
             {
-                let Some(builder) = keys.remove_from(&sections).await else {
-                    unaffected_ids.push(info.object.id);
-                    continue;
-                };
+                // Even an unchanged summary gets a copy, because a concurrent save deletes the original.
+                let builder = keys.remove_from(&sections).await;
                 record_probe("tree.heat_summary_rewritten");
                 let object = uploader.upload_object(builder.summary.to_bytes()).await?;
                 replacements.push(HeatInfo {

@@ -126,6 +126,7 @@ impl Source {
         if ranges.is_empty() {
             return Ok(0);
         }
+        self.warm_up.lock().record_download();
         let _memory = self.context.reserve_memory(segment.summary.record_bytes as usize).await;
         let reads = ranges.into_iter().map(|positions| (segment.clone(), positions)).collect();
         let mut chunks = read_segments(self, reads, MAX_CHUNK_BYTES as u64, Access::WARM_UP);

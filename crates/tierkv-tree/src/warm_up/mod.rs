@@ -26,6 +26,7 @@ use crate::tree::Tree;
 
 /// A step starts no further segment after this time, because it pins one version of the tree.
 const STEP_DURATION: Duration = Duration::from_secs(5);
+const CHECK_COUNT: usize = 3;
 
 /// What this node is to the namespace that it warms.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,12 +60,24 @@ pub(crate) struct WarmUpProgress {
     next_sweep_time: Option<Instant>,
     /// The SSD cache's loss count at the owner's last pass, and at its last pass with sweeps.
     loss_counts: [u64; 2],
+    /// How many more of the owner's steps sweep again if the tree has changed. A compaction that read
+    /// its inputs before they were warm leaves a cold output.
+    remaining_check_count: usize,
+    checked_digest: u64,
     /// The version that has no rows left for spare space.
     filled_tree: Weak<Tree>,
     /// A checksum of the prefix that [`Tree::warm_prefix`] is loading.
     prefix_checksum: u64,
     /// From now on, flush and compaction carry the cache over, and their outputs need no warm-up.
     pub is_finished: bool,
+}
+
+impl WarmUpProgress {
+    fn record_download(&mut self) {
+        if !self.is_finished {
+            self.remaining_check_count = CHECK_COUNT;
+        }
+    }
 }
 
 impl Tree {
@@ -80,13 +93,15 @@ impl Tree {
     }
 
     /// The owner's step, which returns true if more remains. After the first complete pass, it does
-    /// nothing until the SSD loses rows.
+    /// nothing unless the SSD may have lost rows.
     pub async fn warm_up_step(self: &Arc<Self>) -> Result<bool, ReadError> {
         if !self.prepare_owner_pass() {
             return Ok(false);
         }
         let has_more = self.run_warm_up_step(WarmUpRole::Owner).await? == WarmUpOutcome::Unfinished;
-        self.source.warm_up.lock().is_finished |= !has_more;
+        let mut progress = self.source.warm_up.lock();
+        progress.is_finished |= !has_more;
+        progress.checked_digest = self.get_digest();
         Ok(has_more)
     }
 
@@ -115,6 +130,13 @@ impl Tree {
             progress.loss_counts[1] = loss_count;
             progress.sweeps.clear();
             is_due = true;
+        }
+        if let Some(count) = progress.remaining_check_count.checked_sub(1) {
+            progress.remaining_check_count = count;
+            if progress.checked_digest != self.get_digest() {
+                progress.sweeps.clear();
+                is_due = true;
+            }
         }
         drop(progress);
         self.register_demand(WarmUpRole::Owner).set_complete(!is_due);

@@ -85,6 +85,17 @@ async fn owner_loads_the_hot_rows_although_compaction_replaced_their_segments() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn owner_loads_the_outputs_of_a_compaction_that_ran_beside_its_warm_up() {
+    let (mut harness, hot_rows, _) = create_tree_with_heat(1000).await;
+    harness.reopen_on_disk(&MemoryDisk::new(2), SMALL_CAPACITY_BYTES).await;
+    let edit = harness.run_step(&harness.tree.plan_full_compaction().unwrap()).await.unwrap();
+    harness.warm_up().await;
+    harness.publish(&edit.unwrap());
+    harness.warm_up().await;
+    assert_eq!(harness.count_gets(&hot_rows).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn sparse_hot_rows_are_loaded_without_reading_whole_segments() {
     let (mut harness, hot_rows, _) = create_tree_with_heat(50).await;
     harness.reopen_on_disk(&MemoryDisk::new(2), SMALL_CAPACITY_BYTES).await;
