@@ -156,6 +156,7 @@ impl Manager {
         self.is_owner_idle = early_report.is_some_and(|report| !report.is_serving);
         let mut head = head?;
         let (mut is_failover, mut is_owner_read_only, mut warm_cache) = (false, false, None);
+        let _hold_timer;
         match head.manifest.owner.clone().filter(|_| !head.manifest.is_released) {
             _ if !node.is_target(namespace) => return Err(AcquireError::Deferred),
             None if head.manifest.owner.is_none() => {
@@ -192,6 +193,7 @@ impl Manager {
                             return Err(AcquireError::Deferred);
                         }
                         self.is_owner_idle = true;
+                        _hold_timer = handover::start_hold_timer(self.node.clone(), namespace);
                         let (new_head, report) =
                             tokio::join!(biased; self.read_head(), self.inspect(Some(key)));
                         head = new_head?;
@@ -278,7 +280,9 @@ impl Manager {
             return Err(AcquireError::Deferred);
         }
         node.routes.update(namespace, |entry| {
-            entry.local = if is_owner_read_only { LocalState::Idle } else { LocalState::Acquiring };
+            if !is_owner_read_only {
+                entry.local = LocalState::Acquiring;
+            }
             entry.is_claiming = true;
         });
         if node.is_stopped() {

@@ -2,7 +2,6 @@
 //! have started and commits its queue. The owner serves reads until the target, having claimed the
 //! namespace and read its logs, revokes it as in a failover (T2).
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -10,8 +9,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use tierkv_engine::{Claim, EngineError, ForeignCache, Head, WarmUpOutcome};
 use tierkv_format::NamespaceId;
-use tierkv_runtime::TaskClass;
 use tierkv_runtime::instrument::record_probe;
+use tierkv_runtime::{Task, TaskClass};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -184,17 +183,26 @@ pub(crate) async fn claim_from_read_only_owner(
         cache.run_step().await.ok()
     };
     let claim = async { node.engine.claim(head.clone()).await?.wait_for_logs().await };
-    let mut prepare =
-        pin!(async { tokio::join!(biased; claim, timeout(LAST_CATCH_UP_TIMEOUT, catch_up)).0 });
-    // This node lists itself as the owner, and holds requests, only once the owner may redirect them.
-    let early_result = timeout(READ_ONLY_TIMEOUT / 2, &mut prepare).await;
-    node.routes.update(head.manifest.namespace as NamespaceId, |entry| {
-        entry.local = LocalState::Acquiring
+    let claim = tokio::join!(biased; claim, timeout(LAST_CATCH_UP_TIMEOUT, catch_up)).0;
+    hold_requests(node, head.manifest.namespace as NamespaceId);
+    claim
+}
+
+/// Makes this node list itself as the owner. Before the revocation, that would stall reads.
+fn hold_requests(node: &Node, namespace: NamespaceId) {
+    node.routes.update(namespace, |entry| {
+        if matches!(entry.local, LocalState::Idle) {
+            entry.local = LocalState::Acquiring;
+        }
     });
-    match early_result {
-        Ok(result) => result,
-        Err(_) => prepare.await,
-    }
+}
+
+/// Holds requests before a read-only owner gives up and redirects them, unless the task is dropped.
+pub(crate) fn start_hold_timer(node: Arc<Node>, namespace: NamespaceId) -> Task<()> {
+    node.env.clone().spawn(TaskClass::Control, async move {
+        sleep(READ_ONLY_TIMEOUT / 2).await;
+        hold_requests(&node, namespace);
+    })
 }
 
 /// A move can be delayed for hours. An owner that stops serving in that time, and is no longer the
