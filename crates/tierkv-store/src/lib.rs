@@ -14,6 +14,7 @@ mod digest;
 mod error;
 mod evidence;
 mod executor;
+mod gap_budget;
 mod listing;
 mod memory;
 mod merge;

@@ -21,6 +21,7 @@ use crate::backend::{Backend, BackendError, Method};
 use crate::config::Priority;
 use crate::error::StoreError;
 use crate::executor::{Call, Executor};
+use crate::gap_budget::GapBudget;
 use crate::traffic::{Permit, Ticket};
 
 /// The offset of the bytes in the object, and the bytes.
@@ -66,11 +67,17 @@ pub(crate) struct Merger {
     /// By object key, sorted by offset.
     fetches: Mutex<BTreeMap<String, Vec<Fetch>>>,
     next_fetch_id: AtomicU64,
+    gap_budget: Mutex<GapBudget>,
 }
 
 impl Merger {
     pub fn new(executor: Arc<Executor>) -> Self {
-        Self { executor, fetches: Mutex::default(), next_fetch_id: AtomicU64::new(0) }
+        Self {
+            executor,
+            fetches: Mutex::default(),
+            next_fetch_id: AtomicU64::new(0),
+            gap_budget: Mutex::default(),
+        }
     }
 
     /// Downloads `range`, or less if the object ends early.
@@ -169,9 +176,7 @@ impl Merger {
             let next_start = fetches.get(index).map_or(u64::MAX, |fetch| fetch.range.start);
             if next_start > offset {
                 let gap = offset..next_start.min(range.end);
-                if let Some(extended_index) =
-                    self.extend_neighbor(fetches, index, &gap, call.priority)
-                {
+                if let Some(extended_index) = self.extend_neighbor(fetches, index, &gap, call) {
                     index = extended_index;
                 } else {
                     let (fetch, task) = self.create_fetch(call, enqueue(&gap)?, gap);
@@ -200,15 +205,22 @@ impl Merger {
         fetches: &mut [Fetch],
         next_index: usize,
         gap: &Range<u64>,
-        priority: Priority,
+        call: &Call,
     ) -> Option<usize> {
         let max_length = self.executor.traffic.get_max_merged_bytes();
         (next_index.saturating_sub(1)..fetches.len().min(next_index + 1)).find(|index| {
             let fetch = &mut fetches[*index];
             let union = fetch.range.start.min(gap.start)..fetch.range.end.max(gap.end);
+            let unread_bytes = fetch.range.start.max(gap.start) - fetch.range.end.min(gap.end);
             let can_extend = fetch.is_queued
-                && fetch.priority == priority
-                && union.end - union.start <= max_length;
+                && fetch.priority == call.priority
+                && union.end - union.start <= max_length
+                && self.gap_budget.lock().try_spend(
+                    call.key,
+                    union.end,
+                    unread_bytes,
+                    Instant::now(),
+                );
             if can_extend {
                 record_probe("store.fetch_extended");
                 fetch.range = union;
