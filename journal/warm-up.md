@@ -54,3 +54,54 @@ and compare the positions of a whole summary range, about 10 million rows on a f
 
 What remains is inherent in a list of hot rows: a standby downloads whole segments to keep a few of their rows. Four nodes
 downloaded 845 MB in their first 100 s, while their standby shares held 30 MB.
+
+## 0.2.0: a second copy, refill and moves
+
+0.1.0 kept a tenth of the SSD for standbys, never revisited a segment that had a marker, deleted summaries whenever compaction dropped a
+tombstone, and gave a move 60 s. Its markers are now only an optimization: a **sweep** subtracts the cached positions from each new summary. The
+cost that made us reject this above is gone, because cache files now have position lists, and a sweep resumes by window.
+
+| Question | Options | Choice |
+|---|---|---|
+| What feeds a standby | The store; the owner's files ($41,000 a month between zones, computed) | The store, guided by the summaries. Levels in segments and per-row messages would be a new format and protocol for the same result |
+| Detecting changes | Two manifest GETs for each namespace; a digest from the owner | The digest. An idle standby does no I/O |
+| Too little room | A sample of all segments; all hot rows of some | Some segments, so that downloads fall with the room: 8.7 of 12 MB in a test with room for three quarters |
+| Which run holds a missing row | Read its block in every run; oldest run first, then filters with the exact position | Oldest first |
+| Erasure | Delete the summaries; rewrite them in the step | Rewrite. Keeping an unchanged summary instead would race with a save that deletes it |
+| Reads during a move | Release first; serve until the revocation; serve until after the activation | Until the revocation. The last needs a new confirmation rule, because a third node could take over without revoking the old owner |
+
+`benchmarks/fleet/warm_failover.py`, one run each: four nodes, the stand-in with S3 latency and the generator on one 8-core VM with a virtual disk;
+48 namespaces, 1 GB of 1 KB rows, 27% hot, SSD caches of 2.5 times the hot rows; 500 fetches/s of 40 rows and 3,000 writes/s. No answer was wrong.
+
+| | 0.1.0 | First version | With the fixes below |
+|---|---|---|---|
+| Fetch p99 before the kill | 36-45 ms | 2-8 ms | 1.3-5 ms |
+| After the kill | 51-65 ms until the return | 2.0 ms in the next second; 0-5 store reads/s | 1.9 ms and no store read after 4 s |
+| Slowest fetch while 12 namespaces return | At least 368 ms | 769 ms | 85 ms |
+| Cold start: store reads/s after 6 and 60 s | 779, 240 (with the loads of writes) | 442, 94 | 0, about 7 |
+| Cold start: warm-up in the first minute, standbys included, against the data | 1.3x, without a second copy | 2.5x | 2.6x (4.4x with compaction and reads) |
+
+Fetches failed for about 0.6 s after each kill. The first version had settled for 200 s, the last for 80 s, when the pause between sweeps still left
+half of its copies a few rows short.
+
+What was wrong in the first version:
+
+- The target of a move listed itself in its slot map from its request on. Clients sent it reads, which it held although the owner still served.
+- A compaction that ran beside a warm-up left cold outputs, and the next save forgot their rows. An owner that has downloaded rows now sweeps again
+  if its tree has changed. `tierkv warm` had the same race, and waits for such steps.
+- Budgets kept a tenth in reserve, and new runs could take an eighth. At exactly 2.5 times the hot rows, the second copy then barely fitted.
+
+**One copy at the real size, extrapolated.** With 480 namespaces, each of 12 successors downloads one namespace of 625 GB: 17 minutes at an assumed 0.6 GB/s,
+or about 12 with the third that a 3 TB SSD already holds. Compression to half would halve both.
+
+### Cold rows
+
+One node on that VM, 300 MB of data, an SSD cache of 30%, single commands from one client:
+
+| | Median |
+|---|---|
+| A cold `GET` | 25 ms |
+| `PREFETCH`, and the later `GET` | 0.19 ms, 0.08 ms |
+| A cold `GET` with `CLIENT READTIMEOUT 5`, and its repetition | 6.3 ms (at most 7.5), 0.09 ms |
+| `tierkv warm` of 20,000 rows, and a later `GET` | 1.2 s, 0.23 ms |
+| `import` of 20,000 rows, without and with `--warm` | 0.6 s, 1.5 s |

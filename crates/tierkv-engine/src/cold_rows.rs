@@ -1,6 +1,7 @@
 //! Loads that no client waits for: prefetches, reads that timed out, and the warming of a prefix.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, stream};
 use tierkv_cache::AccessKind;
@@ -8,7 +9,7 @@ use tierkv_format::{Key, OwnedKey, Position};
 use tierkv_runtime::{MemoryPool, Reservation, TaskClass};
 use tierkv_tree::WarmedRange;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::error::{EngineError, TreeError};
 use crate::namespace::Namespace;
@@ -20,6 +21,9 @@ const MEMORY_LIMIT_BYTES: usize = 32 << 20;
 const LOAD_BYTES: usize = 1024;
 /// Leaves most of the store's read capacity to the reads that clients wait for.
 const CONCURRENT_PREFETCH_COUNT: usize = 256;
+/// How often one range of a prefix is warmed again for compactions, and how long each is awaited.
+const MAX_REPETITION_COUNT: usize = 4;
+const COMPACTION_STEP_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The reason of a read that has exceeded its client's timeout.
 pub const CLIENT_TIMEOUT_REASON: &str =
@@ -113,6 +117,21 @@ impl Namespace {
             // A later flush would cache these rows as unread.
             self.flush_memtable().await?;
         }
-        Ok(self.get_tree()?.warm_prefix(prefix, if is_first_call { 0 } else { cursor }).await?)
+        let mut tree = self.get_tree()?;
+        let mut range = tree.warm_prefix(prefix, cursor, is_first_call).await?;
+        // A compaction that read its inputs before they were warm leaves a cold output.
+        for _ in 0..MAX_REPETITION_COUNT {
+            let digest = tree.get_digest();
+            let steps = tree.wait_for_steps(&(cursor..=range.next.unwrap_or(Position::MAX)));
+            drop(tree);
+            let _ = timeout(COMPACTION_STEP_TIMEOUT, steps).await;
+            tree = self.get_tree()?;
+            if tree.get_digest() == digest {
+                break;
+            }
+            let next = tree.warm_prefix(prefix, cursor, false).await?.next;
+            range.next = range.next.into_iter().chain(next).min();
+        }
+        Ok(range)
     }
 }

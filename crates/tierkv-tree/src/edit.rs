@@ -1,10 +1,11 @@
 //! The changes that turn one version of a tree into the next.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use tierkv_format::heat_summary::HeatInfo;
-use tierkv_format::{DamageInfo, SegmentId};
+use tierkv_format::{DamageInfo, Position, SegmentId};
 
 use crate::error::EditConflict;
 use crate::heat::HeatPurge;
@@ -31,6 +32,8 @@ pub(crate) enum Change {
         removed_ids: Vec<SegmentId>,
     },
     PurgeHeat(HeatPurge),
+    /// Changes nothing. It shows [`Tree::wait_for_steps`] that the step is not published yet.
+    StepToken(#[expect(dead_code)] Arc<RangeInclusive<Position>>),
 }
 
 /// A change to a tree. It commutes with flushes, clears, and edits of other runs.
@@ -96,6 +99,7 @@ impl Tree {
                     Arc::make_mut(&mut tree.heat).replace(info, *purge_count, removed_ids)
                 }
                 Change::PurgeHeat(purge) => Arc::make_mut(&mut tree.heat).apply_purge(purge),
+                Change::StepToken(_) => {}
                 Change::Clear { through_batch } => {
                     tree.cleared_through_batch =
                         tree.cleared_through_batch.max(Some(*through_batch));

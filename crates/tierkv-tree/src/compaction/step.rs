@@ -8,7 +8,7 @@ use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 
 use super::range_merge::{MergeOutput, RangeMerge, upload_filters};
 use crate::damage::append_ranges;
-use crate::edit::TreeEdit;
+use crate::edit::{Change, TreeEdit};
 use crate::error::ReadError;
 use crate::merge::DamagePolicy;
 use crate::run::Run;
@@ -46,6 +46,7 @@ pub(super) async fn run_step(
     let source = &tree.source;
     let first = inputs.iter().map(|run| run.first_position).min().unwrap_or(0);
     let last = choose_last_position(source, &inputs, first).await?;
+    let token = source.warm_up.lock().register_compaction_step(first..=last);
     let older_runs = tree.runs.iter().skip_while(|run| run.id != oldest.id).skip(1);
     let merge = RangeMerge {
         uploader: &uploader,
@@ -100,6 +101,7 @@ pub(super) async fn run_step(
     };
     let old_runs = previous_output.into_iter().chain(inputs).collect();
     let mut edit = TreeEdit::replace_runs(&tree, old_runs, new_runs, added, removable);
+    edit.changes.push(Change::StepToken(token));
     tree.purge_heat(&uploader, first..=last, discarded_keys, &mut edit).await?;
     Ok(Some(edit))
 }

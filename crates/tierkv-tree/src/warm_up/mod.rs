@@ -8,10 +8,11 @@ mod spare;
 mod sweep;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use tierkv_format::SegmentId;
+use tierkv_format::{Position, SegmentId};
 use tierkv_runtime::TaskClass;
 use tokio::time::Instant;
 
@@ -68,11 +69,24 @@ pub(crate) struct WarmUpProgress {
     filled_tree: Weak<Tree>,
     /// A checksum of the prefix that [`Tree::warm_prefix`] is loading.
     prefix_checksum: u64,
+    /// The positions of the compaction steps that are not published yet.
+    compaction_steps: Vec<Weak<RangeInclusive<Position>>>,
     /// From now on, flush and compaction carry the cache over, and their outputs need no warm-up.
     pub is_finished: bool,
 }
 
 impl WarmUpProgress {
+    /// The step counts until the result is dropped.
+    pub fn register_compaction_step(
+        &mut self,
+        positions: RangeInclusive<Position>,
+    ) -> Arc<RangeInclusive<Position>> {
+        let token = Arc::new(positions);
+        self.compaction_steps.retain(|step| step.strong_count() > 0);
+        self.compaction_steps.push(Arc::downgrade(&token));
+        token
+    }
+
     fn record_download(&mut self) {
         if !self.is_finished {
             self.remaining_check_count = CHECK_COUNT;

@@ -1,19 +1,23 @@
 //! Loads the rows of one key prefix as hot rows.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
-use tierkv_cache::{DEAD_HEAT, MAX_HEAT, UNREAD_HEAT};
+use tierkv_cache::{COLD_HEAT, DEAD_HEAT, MAX_HEAT};
 use tierkv_format::checksum::compute_crc64;
 use tierkv_format::key::is_request;
 use tierkv_format::{Position, RecordRef};
 
 use super::loader::{Stage, Target};
 use crate::error::ReadError;
+use crate::run::overlaps;
 use crate::tree::Tree;
 
 /// One call reads about this much of each run.
 const RANGE_BYTES: u64 = 128 << 20;
+const STEP_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The result of one call of [`Tree::warm_prefix`].
 #[derive(Clone, Copy, Debug, Default)]
@@ -26,12 +30,13 @@ pub struct WarmedRange {
 }
 
 impl Tree {
-    /// Caches the rows with `prefix` in some segments from position `cursor` on. The first call has
-    /// cursor 0. Keys are in hash order, so all calls together read the whole tree.
+    /// Caches the rows with `prefix` in some segments from position `cursor` on.
+    /// Keys are in hash order, so all calls together read the whole tree.
     pub async fn warm_prefix(
         self: &Arc<Self>,
         prefix: &[u8],
         cursor: Position,
+        is_first_call: bool,
     ) -> Result<WarmedRange, ReadError> {
         let source = &self.source;
         if !source.context.has_disk_cache() || source.context.disk_cache.is_slow() {
@@ -39,11 +44,14 @@ impl Tree {
         }
         {
             let (mut progress, checksum) = (source.warm_up.lock(), compute_crc64(prefix));
-            if std::mem::replace(&mut progress.prefix_checksum, checksum) != checksum || cursor == 0
+            if std::mem::replace(&mut progress.prefix_checksum, checksum) != checksum
+                || is_first_call
             {
                 progress.loaded_segments[Stage::PrefixRows as usize].clear();
             }
         }
+        // A file that is not written yet takes no further rows.
+        source.context.disk_cache.flush().await;
         let mut targets = self.list_targets(&(cursor..=Position::MAX)).await?;
         let last = choose_last_position(&targets);
         targets.retain(|target| target.segment.first_position <= last);
@@ -54,6 +62,20 @@ impl Tree {
         source.load_targets(Stage::PrefixRows, false, targets, || true, load).await?;
         source.save_schedule.record_use();
         Ok(*range.lock())
+    }
+
+    /// Waits for the compaction steps in `positions` that have begun. The future does not pin the tree.
+    pub fn wait_for_steps(
+        &self,
+        positions: &RangeInclusive<Position>,
+    ) -> impl Future<Output = ()> + use<> {
+        let mut steps = self.source.warm_up.lock().compaction_steps.clone();
+        steps.retain(|step| step.upgrade().is_some_and(|step| overlaps(&step, positions)));
+        async move {
+            while steps.iter().any(|step| step.strong_count() > 0) {
+                tokio::time::sleep(STEP_POLL_INTERVAL).await;
+            }
+        }
     }
 
     async fn load_prefix_rows(
@@ -68,8 +90,8 @@ impl Tree {
             if is_request(key.position) || !key.bytes.starts_with(&prefix) {
                 return DEAD_HEAT;
             } else if self.is_probably_shadowed(target.run_index, key.position) {
-                // The filter may be wrong, and a read then makes the row hot.
-                return UNREAD_HEAT;
+                // The filter may be wrong, so the row stays until its space is needed.
+                return COLD_HEAT;
             }
             row_count += u64::from(record.get_kind().is_value());
             row_bytes += record.as_bytes().len() as u64;
