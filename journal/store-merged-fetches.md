@@ -41,3 +41,15 @@ The merge limit now halves on each late download and grows by 2 KiB on each time
 The bytes fell only to 450 MB/s: the limit uses whatever bandwidth is free, since one GET then serves more reads. This needs a namespace of a few
 segments; at the reference size nearby misses are rare. The cost: with 48 segments a node and no congestion, a GET serves 2.0 reads instead of 3.1,
 because 1% of healthy downloads are late too.
+
+## A budget for gaps
+
+The gaps of one object may now total half of its size, or 1 MiB, in ten minutes. `tierkv check --scenario cold-start --throttle bucket --get-limit 350
+--nodes 4 --duration 70s --read-rate 40000` has 0.82 GB of rows and no heat summary. One run each, and both passed:
+
+| | Downloaded | Reads that got `UNAVAILABLE` | Final hit ratio |
+|---|---|---|---|
+| Without the budget | 8.9 GB, 10.9 times the data | 553,000 | 81.5% |
+| With it | 4.6 GB, 5.7 times | 627,000 | 79.3% |
+
+One block for each GET accounts for 0.8 GB. The rest was not divided among gaps, standbys, spare space and compaction.
