@@ -57,7 +57,7 @@ pub struct StoreOptions {
     #[arg(long)]
     pub region: Option<String>,
     /// Encrypt uploads with this SSE-KMS key [default: the bucket's encryption]
-    #[arg(long, value_name = "KEY")]
+    #[arg(long, help_heading = "Security", value_name = "KEY")]
     pub kms_key_id: Option<String>,
 }
 
@@ -101,6 +101,7 @@ pub enum DiskIo {
     Pread,
 }
 
+// `--help` lists the settings without a heading first. They are those that most deployments set.
 #[derive(Clone, Debug, Args)]
 pub struct ServeOptions {
     #[command(flatten)]
@@ -115,14 +116,24 @@ pub struct ServeOptions {
     /// Failure domain, such as an availability zone
     #[arg(long)]
     pub zone: Option<String>,
-
     /// Address for clients
-    #[arg(long, help_heading = "Network", value_name = "HOST:PORT", value_parser = resolve_address)]
+    #[arg(long, value_name = "HOST:PORT", value_parser = resolve_address)]
     #[arg(default_value = "127.0.0.1:7000")]
     pub listen: SocketAddr,
     /// Address at which clients reach this node [default: --listen]
-    #[arg(long, help_heading = "Network", value_name = "HOST:PORT")]
+    #[arg(long, value_name = "HOST:PORT")]
     pub advertise: Option<String>,
+    /// File with the default user's password [default: the variable TIERKV_PASSWORD]
+    #[arg(long, value_name = "FILE")]
+    pub password_file: Option<PathBuf>,
+    /// Limit on resident memory [default: half of the machine's or cgroup's memory]
+    #[arg(long, value_name = "SIZE", value_parser = parse_buffer_size)]
+    pub memory_limit: Option<usize>,
+    /// Size of the SSD cache; 0 disables it
+    #[arg(long, value_name = "SIZE", value_parser = parse_cache_size)]
+    #[arg(default_value = "10GiB")]
+    pub disk_cache: usize,
+
     /// Address for non-cluster clients, which serves all keys [default: --listen, port + 3000]
     #[arg(long, help_heading = "Network", value_name = "HOST:PORT", value_parser = resolve_address)]
     pub proxy_listen: Option<SocketAddr>,
@@ -140,9 +151,6 @@ pub struct ServeOptions {
     #[arg(default_value_t = ServerConfig::default().max_connections)]
     pub max_connections: usize,
 
-    /// File with the default user's password [default: the variable TIERKV_PASSWORD]
-    #[arg(long, help_heading = "Security", value_name = "FILE")]
-    pub password_file: Option<PathBuf>,
     /// TOML file with named users and their roles
     #[arg(long, help_heading = "Security", value_name = "FILE")]
     pub users_file: Option<PathBuf>,
@@ -172,9 +180,6 @@ pub struct ServeOptions {
     #[arg(long, help_heading = "Resources", value_name = "COUNT")]
     #[arg(value_parser = |text: &str| parse_count(text, 1024))]
     pub threads: Option<usize>,
-    /// Limit on resident memory [default: half of the machine's or cgroup's memory]
-    #[arg(long, help_heading = "Resources", value_name = "SIZE", value_parser = parse_buffer_size)]
-    pub memory_limit: Option<usize>,
     /// RAM cache of rows [default: what the other pools leave of --memory-limit]
     #[arg(long, help_heading = "Resources", value_name = "SIZE", value_parser = parse_cache_size)]
     pub memory_cache: Option<usize>,
@@ -187,10 +192,6 @@ pub struct ServeOptions {
     /// Memory of all connections' buffers [default: 1GiB, at most 8% of --memory-limit]
     #[arg(long, help_heading = "Resources", value_name = "SIZE", value_parser = parse_buffer_size)]
     pub client_buffer_limit: Option<usize>,
-    /// Size of the SSD cache; 0 disables it
-    #[arg(long, help_heading = "Resources", value_name = "SIZE", value_parser = parse_cache_size)]
-    #[arg(default_value = "10GiB")]
-    pub disk_cache: usize,
 
     /// Time after which a read gets UNAVAILABLE
     #[arg(long, help_heading = "Timeouts", value_name = "DURATION", value_parser = parse_positive_duration)]
