@@ -122,6 +122,8 @@ define_commands! {
         ReadOnly     "readonly"      1, Server, Connection, None,  FAST;
         ReadWrite    "readwrite"     1, Server, Connection, None,  FAST;
         Asking       "asking"        1, Server, Connection, None,  FAST;
+        Wait         "wait"          3, Server, Connection, None,  0;
+        WaitAof      "waitaof"       4, Server, Connection, None,  0;
         Client       "client"       -2, Server, Connection, None,  0;
         Command      "command"      -1, Server, Connection, None,  0;
     }

@@ -113,6 +113,7 @@ pub(crate) struct ReplyQueue {
     /// Entries below this sequence number are not withheld.
     withholding_sequence: u64,
     is_withholding: bool,
+    last_indeterminate_sequence: Option<u64>,
 }
 
 impl ReplyQueue {
@@ -129,6 +130,11 @@ impl ReplyQueue {
     #[inline]
     pub fn get_next_sequence(&self) -> u64 {
         self.first_sequence + self.entries.len() as u64
+    }
+
+    /// Returns the sequence number of the latest command whose reply was `INDETERMINATE`.
+    pub fn get_last_indeterminate_sequence(&self) -> Option<u64> {
+        self.last_indeterminate_sequence
     }
 
     #[inline]
@@ -581,6 +587,7 @@ impl ReplyQueue {
         };
         self.finished_bytes -= reply.len() - staged_length;
         self.staged_entry_bytes -= staged_length;
+        let reply_offset = output.buffer.len();
         match failure {
             None => output.buffer.extend_from_slice(reply),
             Some(failure) => {
@@ -590,6 +597,10 @@ impl ReplyQueue {
                 ReplyWriter::new(&mut output.buffer, Protocol::Resp2)
                     .write_error(failure.describe(slot.unwrap_or(0)));
             }
+        }
+        // The error of a forwarded write arrives as a rendered reply, not as a `Failure`.
+        if output.buffer[reply_offset..].starts_with(b"-INDETERMINATE") {
+            self.last_indeterminate_sequence = Some(self.first_sequence - 1);
         }
         self.staged.consume(staged_length);
         true

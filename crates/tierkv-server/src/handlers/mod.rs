@@ -16,9 +16,11 @@ mod read_transaction;
 mod split_pipeline;
 mod topology;
 mod transaction;
+mod wait;
 mod write;
 
 use std::fmt::Display;
+use std::ops::Range;
 use std::sync::Arc;
 
 use tierkv_cache::Guard;
@@ -96,6 +98,8 @@ pub(crate) struct Session {
     watched_keys: WatchedKeys,
     /// A command without a key is running, and later commands wait for it.
     is_behind_barrier: bool,
+    /// The sequence numbers of the commands that the latest `WAIT` covered, itself included.
+    waited_sequences: Range<u64>,
 }
 
 impl Session {
@@ -144,6 +148,7 @@ impl Session {
             transaction: None,
             watched_keys: WatchedKeys::default(),
             is_behind_barrier: false,
+            waited_sequences: 0..0,
         }
     }
 
@@ -233,6 +238,7 @@ impl Session {
             CommandId::Exec => Err(Refusal::Fixed("ERR EXEC without MULTI")),
             CommandId::Discard => Err(Refusal::Fixed("ERR DISCARD without MULTI")),
             CommandId::Watch => self.watch_keys(request),
+            CommandId::Wait | CommandId::WaitAof => self.start_wait(request),
             CommandId::Scan => self.start_scan(request),
             CommandId::DbSize => self.start_key_count(request),
             CommandId::FlushAll | CommandId::FlushDb => {

@@ -25,4 +25,5 @@ mod security;
 mod sockets;
 mod threads;
 mod transactions;
+mod wait;
 mod warm_up;
