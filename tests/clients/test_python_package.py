@@ -2,15 +2,12 @@
 
 import multiprocessing
 import pickle
-import socket
-import socketserver
 import threading
 import time
 import uuid
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from pathlib import Path
-from select import select
 
 import pytest
 import redis
@@ -18,38 +15,13 @@ import redis
 import tierkv
 from cluster import HOST, Cluster, run_cluster, wait_until
 from load import HASH_TAGS
+from reply_dropping_proxy import ReplyDroppingProxy
 
 
 @pytest.fixture
 def client(cluster: Cluster) -> Iterator[tierkv.Client]:
     with tierkv.Client.from_url(cluster.url) as client:
         yield client
-
-
-class ReplyDroppingProxy(socketserver.ThreadingTCPServer):
-    """Forwards to a node. While `is_armed`, it closes a connection in place of an INCRBY reply."""
-
-    daemon_threads = True
-
-    def __init__(self, node_port: int, is_armed: threading.Event) -> None:
-        super().__init__((HOST, 0), socketserver.BaseRequestHandler)
-        self._node_port, self._is_armed = node_port, is_armed
-
-    def finish_request(self, request: object, client_address: object) -> None:
-        assert isinstance(request, socket.socket)
-        has_increment = False
-        with socket.create_connection((HOST, self._node_port)) as node, suppress(OSError):
-            while True:
-                source = select([request, node], [], [])[0][0]
-                if not (data := source.recv(65536)):
-                    return
-                if source is request:
-                    has_increment = has_increment or b"INCRBY" in data
-                    node.sendall(data)
-                elif has_increment and self._is_armed.is_set() and b":" in data:
-                    return self._is_armed.clear()
-                else:
-                    request.sendall(data)
 
 
 @pytest.mark.parametrize(

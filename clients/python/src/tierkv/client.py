@@ -7,36 +7,20 @@ from collections.abc import Callable, Mapping, Sequence
 from itertools import chain
 from typing import Any, TypeVar
 
-from redis.backoff import ExponentialWithJitterBackoff
 from redis.cluster import RedisCluster
 from redis.typing import EncodableT, KeyT
-from uuid_utils import uuid7
 
 from tierkv.errors import (
     CLIENT_ERRORS,
-    AlreadyAppliedError,
-    IndeterminateError,
     NotErasedError,
+    get_outcome_error,
     has_error_code,
     is_transient,
+    is_unknown,
 )
-
-Command = Sequence[EncodableT]
-"""A command name, its first key, and the other arguments."""
+from tierkv.requests import BACKOFF, Command, check_retry_timeout, create_request_id, get_key
 
 _Reply = TypeVar("_Reply")
-_BACKOFF = ExponentialWithJitterBackoff(base=0.02, cap=1.0)
-
-
-def create_request_id() -> str:
-    """Return a hyphenated UUIDv7, which the cluster keeps for `request_id_retention`."""
-    return str(uuid7())
-
-
-def _get_key(command: Command) -> Any:
-    if isinstance(command, str | bytes) or len(command) < 2:
-        raise ValueError("a command must be a sequence of a name, a key and any other arguments")
-    return command[1]
 
 
 class Client:
@@ -50,8 +34,7 @@ class Client:
     """
 
     def __init__(self, redis: RedisCluster, *, retry_timeout: float = 30.0) -> None:
-        if not 0 <= retry_timeout < float("inf"):
-            raise ValueError(f"retry_timeout must be finite and at least 0, not {retry_timeout}")
+        check_retry_timeout(retry_timeout)
         self.redis = redis
         self.retry_timeout = retry_timeout
 
@@ -73,7 +56,7 @@ class Client:
 
     def execute_once(self, *command: EncodableT, request_id: str | None = None) -> Any:
         """Run one write command and return its reply, without redis-py's conversions."""
-        key = _get_key(command)
+        key = get_key(command)
         return self._run_once(
             request_id, lambda once_id: self.redis.execute_command("ONCE", key, once_id, *command)
         )
@@ -85,7 +68,7 @@ class Client:
 
         As in Redis, a command that fails does not undo the others; its reply is an exception.
         """
-        keys = [_get_key(command) for command in commands]
+        keys = [get_key(command) for command in commands]
         if len({self.redis.keyslot(key) for key in keys}) != 1:
             raise ValueError("commands must be one or more commands whose keys share a slot")
         return self._run_once(
@@ -100,7 +83,7 @@ class Client:
         The reply of an invalid command is an exception. To resolve an `IndeterminateError`,
         repeat the whole batch with its `request_id`, which must be a UUID.
         """
-        keys = [self.redis.get_encoder().encode(_get_key(command)) for command in commands]
+        keys = [self.redis.get_encoder().encode(get_key(command)) for command in commands]
         if len({bytes(key) for key in keys}) < len(keys):
             raise ValueError("commands repeats a key; use execute_transaction for ordered writes")
         replies: dict[int, Any] = {}
@@ -114,7 +97,7 @@ class Client:
                 results = pipeline.execute(raise_on_error=False)
             unresolved = None
             for index, result in zip(indexes, results, strict=True):
-                if isinstance(result, Exception) and (is_transient(result) or _is_unknown(result)):
+                if isinstance(result, Exception) and (is_transient(result) or is_unknown(result)):
                     unresolved = result
                 else:
                     replies[index] = result
@@ -197,7 +180,7 @@ class Client:
                 remaining_seconds = deadline - time.monotonic()
                 if not is_transient(error) or remaining_seconds <= 0:
                     raise
-            time.sleep(min(_BACKOFF.compute(failure_count), remaining_seconds))
+            time.sleep(min(BACKOFF.compute(failure_count), remaining_seconds))
             failure_count = min(failure_count + 1, 16)
 
     def _run_once(self, request_id: str | None, send: Callable[[str], _Reply]) -> _Reply:
@@ -205,18 +188,9 @@ class Client:
         try:
             return self._retry(lambda: send(once_id))
         except CLIENT_ERRORS as error:
-            if has_error_code(error, ["APPLIED"]):
-                raise AlreadyAppliedError(str(error)) from error
-            # Even a refusal such as OOM says nothing about earlier attempts, which redis-py
-            # also makes unseen.
-            if is_transient(error) or _is_unknown(error):
-                raise IndeterminateError(once_id) from error
+            if outcome := get_outcome_error(error, once_id):
+                raise outcome from error
             raise
-
-
-def _is_unknown(error: BaseException) -> bool:
-    """Return whether `error` says that the record of an earlier attempt may be unreadable."""
-    return has_error_code(error, ["CORRUPT", "EXPIREDID"])
 
 
 def _derive_request_id(batch_id: str, index: int) -> str:

@@ -25,6 +25,10 @@ class NotErasedError(exceptions.ResponseError):
     """The key was written again or restored since the receipt. Waiting does not erase it."""
 
 
+class DeadlineExceededError(exceptions.TimeoutError):
+    """The reply of a read did not arrive within the `timeout` of its fetch."""
+
+
 CLIENT_ERRORS = (exceptions.RedisError, exceptions.RedisClusterException)
 
 
@@ -50,3 +54,22 @@ def is_transient(error: BaseException) -> bool:
         | exceptions.TryAgainError
         | exceptions.OutOfMemoryError,
     )
+
+
+def is_unknown(error: BaseException) -> bool:
+    """Return whether `error` says that the record of an earlier attempt may be unreadable."""
+    return has_error_code(error, ["CORRUPT", "EXPIREDID"])
+
+
+def get_outcome_error(error: Exception, request_id: str) -> Exception | None:
+    """Return the package's exception for a write whose last attempt got `error`, if it has one."""
+    outcome: Exception
+    if has_error_code(error, ["APPLIED"]):
+        outcome = AlreadyAppliedError(str(error))
+    elif is_transient(error) or is_unknown(error):
+        # Even a refusal such as OOM says nothing about earlier attempts.
+        outcome = IndeterminateError(request_id)
+    else:
+        return None
+    outcome.__cause__ = error
+    return outcome
