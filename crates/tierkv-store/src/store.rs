@@ -1,6 +1,7 @@
 //! The handle that the rest of a node uses, and its simple operations.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU8;
 use std::time::Duration;
 
 use tierkv_runtime::Env;
@@ -21,6 +22,8 @@ pub struct Store {
     pub(crate) executor: Arc<Executor>,
     pub(crate) merger: Arc<Merger>,
     pub(crate) upload_gate: Arc<UploadGate>,
+    /// How many more ETags that differ from an upload's MD5 overrule its read-back.
+    pub(crate) md5_mismatch_budget: Arc<AtomicU8>,
 }
 
 impl Store {
@@ -30,6 +33,7 @@ impl Store {
             merger: Arc::new(Merger::new(executor.clone())),
             executor,
             upload_gate: Arc::default(),
+            md5_mismatch_budget: Arc::default(),
         }
     }
 

@@ -1,6 +1,7 @@
 //! Uploads and the proof of their stored bytes (W1, M3).
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
@@ -18,6 +19,8 @@ use crate::verified_read::Download;
 
 /// How often an object is read back before its upload counts as damaged.
 const READ_BACK_COUNT: usize = 3;
+/// After this many equal read-backs without an MD5 ETag in between, the bucket's encryption has changed.
+const MAX_MD5_MISMATCH_COUNT: u8 = 3;
 
 /// The result of exactly one PUT request.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -105,7 +108,7 @@ impl Store {
         let call = self.executor.describe_call(Method::Put, key, Priority::Commit);
         match self.put(Call { is_repeatable: false, ..call }, &upload, &condition, None).await {
             Ok(Some(metadata)) => {
-                let is_proven = upload.is_proven_by(&metadata).await;
+                let is_proven = self.check_digests(&upload, &metadata).await;
                 PutOutcome::Stored { etag: metadata.etag, is_proven }
             }
             Ok(None) | Err(StoreError::NotFound { .. }) => PutOutcome::Rejected,
@@ -154,12 +157,35 @@ impl Store {
         let verify = |object: &Object| is_intact(&object.bytes) || object.is_etag_md5();
         let mut download = self.get_verified_object(key, priority, verify).await?;
         // A damaged download can undo the damage of an upload. The ETag rules that out, or else a
-        // second download.
+        // second download and the stored CRC.
         if let Download::Intact(object) = &download
             && !is_md5_etag_in_slices(&object.etag, &object.bytes).await
         {
             let verify = |object: &Object| is_intact(&object.bytes);
-            download = self.get_verified_object(key, priority, verify).await?;
+            let call = self.executor.describe_call(Method::Head, key, priority);
+            let metadata;
+            (download, metadata) = tokio::try_join!(
+                biased;
+                self.get_verified_object(key, priority, verify),
+                self.head_object(call)
+            )
+            .map_err(|error| match error {
+                StoreError::NotFound { .. } => StoreError::from_cause(key, "404 after a download"),
+                error => error,
+            })?;
+            if let Download::Intact(object) = &download
+                && metadata.etag == object.etag
+                && metadata.crc64.is_some()
+                && !Upload::create_in_slices(object.bytes.clone())
+                    .await
+                    .is_proven_by(&metadata)
+                    .await
+            {
+                return Err(StoreError::from_cause(
+                    key,
+                    "two downloads differ from the stored CRC",
+                ));
+            }
         }
         let Download::Invalid(object) = download else { return Ok(download) };
         // Under SSE-KMS the ETag is no MD5, but the stored CRC still describes the upload.
@@ -170,6 +196,15 @@ impl Store {
         Ok(if is_uploaded { Download::Intact(object) } else { Download::Invalid(object) })
     }
 
+    /// Returns whether `metadata` proves `upload`, and records a proof by MD5.
+    async fn check_digests(&self, upload: &Upload, metadata: &ObjectMetadata) -> bool {
+        let is_proven = upload.is_proven_by(metadata).await;
+        if is_proven && metadata.crc64.is_none() {
+            self.md5_mismatch_budget.store(MAX_MD5_MISMATCH_COUNT, Relaxed);
+        }
+        is_proven
+    }
+
     /// Returns whether the object holds `upload`, and reads it back only if `metadata` does not tell.
     async fn prove_upload(
         &self,
@@ -177,7 +212,7 @@ impl Store {
         metadata: ObjectMetadata,
         read_back: Call<'_>,
     ) -> Result<bool, StoreError> {
-        let is_proven = upload.is_proven_by(&metadata).await;
+        let is_proven = self.check_digests(upload, &metadata).await;
         if is_proven || metadata.crc64.is_some() {
             return Ok(is_proven);
         }
@@ -188,8 +223,15 @@ impl Store {
                 |backend: Arc<dyn Backend>, key: String| async move { backend.get(&key).await };
             let object = self.executor.run_call(call, send).await?;
             let is_equal = object.bytes == upload.bytes;
-            if is_equal || object.is_etag_md5() {
+            if object.is_etag_md5() {
                 return Ok(is_equal);
+            } else if is_equal {
+                // If ETags are MD5s, a damaged download has undone the damage of the upload.
+                let decrement = |count: u8| count.checked_sub(1);
+                return Ok(self
+                    .md5_mismatch_budget
+                    .fetch_update(Relaxed, Relaxed, decrement)
+                    .is_err());
             }
         }
         Ok(false)

@@ -2,7 +2,8 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tierkv_store::{
-    Condition, Fault, FaultRule, Latency, Method, Mutation, Priority, PutOutcome, Store, StoreError,
+    Condition, Download, Fault, FaultRule, Latency, Method, Mutation, Priority, PutOutcome, Store,
+    StoreError,
 };
 use tokio::time::{sleep, timeout};
 
@@ -178,4 +179,47 @@ async fn late_log_uploads_reduce_the_bytes_in_flight_and_do_not_delay_manifests(
     assert_eq!(upload_logs(&store, "timely", 1).await, 64 << 20);
     set_log_latency(2000);
     assert!((8 << 20..16 << 20).contains(&upload_logs(&store, "late", 7).await));
+}
+
+/// One in eight flips of a one-byte upload hits the bit that each download flips back.
+const CANCELLING_FAULTS: [Fault; 2] =
+    [Fault::FlipUpload { is_acknowledged: true }, Fault::RepeatedFlipDownload];
+
+#[tokio::test(start_paused = true)]
+async fn read_back_that_undoes_the_damage_does_not_overrule_an_md5_etag() {
+    for seed in 0..100 {
+        let (backend, store) = create_store(seed);
+        backend.set_digests(false, true);
+        store.create("n/log/intact", create_content(1), Priority::Commit).await.unwrap();
+        backend.set_faults(CANCELLING_FAULTS.map(FaultRule::new));
+        let result = store.create(KEY, create_content(1), Priority::Commit).await;
+        assert_eq!(result, Err(StoreError::Damaged { key: KEY.into() }), "seed {seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn uploads_resume_after_etags_stop_being_md5() {
+    let (backend, store) = create_store(1);
+    let mut results = Vec::new();
+    for index in 0..40 {
+        backend.set_digests(false, index == 0);
+        let key = format!("n/log/{index}");
+        results.push(store.create(&key, create_content(10), Priority::Commit).await);
+    }
+    assert!(results[20..].iter().all(Result::is_ok), "{results:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn downloads_that_undo_the_damage_do_not_overrule_the_stored_crc() {
+    for (seed, has_md5_etag) in (0..100).zip([true, false].into_iter().cycle()) {
+        let (backend, store) = create_store(seed);
+        backend.set_digests(true, has_md5_etag);
+        backend.set_faults(CANCELLING_FAULTS.map(FaultRule::new));
+        store.put_once(KEY, create_content(1), Condition::IfAbsent).await;
+        let is_intact = |bytes: &[u8]| bytes == create_content(1);
+        let download = store.get_uploaded_object(KEY, Priority::Commit, is_intact).await;
+        let is_accepted =
+            matches!(download, Ok(Download::Intact(object)) if is_intact(&object.bytes));
+        assert!(!is_accepted, "seed {seed}");
+    }
 }
