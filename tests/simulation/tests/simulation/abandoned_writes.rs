@@ -61,9 +61,13 @@ fn deletes_outlast_abandoned_writes_under_random_faults() {
 #[test]
 fn random_faults_expose_a_missing_check_for_later_writes() {
     // About one seed in 200 reaches the race, and any change to the order of tasks changes which.
-    let mut failures =
-        (0..3000).filter_map(|seed| run_random_seed(seed, Some("no_overtaking_check")).failure);
-    assert!(failures.any(|failure| failure.message.starts_with("an abandoned write undid")));
+    let reaches_race = |seed: &u64| {
+        let failure = run_random_seed(*seed, Some("no_overtaking_check")).failure;
+        failure.is_some_and(|failure| failure.message.starts_with("an abandoned write undid"))
+    };
+    let seed = (0..3000).find(reaches_race).expect("no seed reaches the race");
+    // The first `SEED_COUNT` seeds may not include this one.
+    expect_success(seed, &run_random_seed(seed, None));
 }
 
 /// Returns a connection that node `index` has accepted.

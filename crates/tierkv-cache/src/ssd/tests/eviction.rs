@@ -3,12 +3,14 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use super::*;
+use crate::ssd::segment::TEMPORARY_SUFFIX;
 
 const CAPACITY_BYTES: u64 = 2 << 20;
 
-/// Omits the temporary file of a rewrite that is in progress.
+/// Omits the temporary files of the at most four rewrites that are in progress.
 fn count_file_bytes(disk: &MemoryDisk) -> u64 {
     let files = disk.list_files().now_or_never().unwrap().unwrap();
+    assert!(files.iter().filter(|(name, _)| name.ends_with(TEMPORARY_SUFFIX)).count() <= 4);
     files.iter().filter(|(name, _)| name.ends_with(".rows")).map(|(_, length)| length).sum()
 }
 
@@ -19,7 +21,7 @@ async fn run_backfill(cache: &DiskCache, disk: &MemoryDisk) {
             .await;
         cache.flush().await;
         cache.remove_segments(NAMESPACE, &[create_id(id.random - 40)]).await.unwrap();
-        assert!(count_file_bytes(disk) <= CAPACITY_BYTES);
+        assert!(disk.get_used_bytes() <= CAPACITY_BYTES);
     }
 }
 
@@ -151,7 +153,7 @@ async fn replaced_files_displace_no_row_while_they_wait_for_their_removal() {
         fill_segment(&cache, id, &rows, COLD_HEAT, FillSource::Compaction).await;
         cache.retire_segments(NAMESPACE, &[create_id(id.random - 14)]);
         cache.flush().await;
-        assert!(count_file_bytes(&disk) <= CAPACITY_BYTES);
+        assert!(disk.get_used_bytes() <= CAPACITY_BYTES);
     }
     for (id, rows) in (46..60).map(create_segment) {
         assert_eq!(count_hits(&cache, id, &rows).await, rows.len());
@@ -171,7 +173,7 @@ async fn metadata_outlives_rows_until_nothing_else_is_left() {
     for id in (100..200).map(create_id) {
         cache.insert_metadata(NAMESPACE, id, 0, &[0; 50_000]);
         cache.flush().await;
-        assert!(count_file_bytes(&disk) <= CAPACITY_BYTES);
+        assert!(disk.get_used_bytes() <= CAPACITY_BYTES);
     }
     assert_eq!(cache.get_statistics().dropped_inserts_total, 0);
 }
