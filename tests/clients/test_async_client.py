@@ -64,9 +64,10 @@ async def test_only_commuting_writes_of_a_key_share_a_batch(
         await client.submit(("SET", "{a}1", "value"))
         await client.submit(("DEL", "{a}2", b"{a}1"))
         await client.submit(("INCR", "{a}2"))
-        for _ in range(100):
+        # Fewer than the 64 writes after which submit yields, so all precede the first batch.
+        for _ in range(50):
             await client.submit(("INCR", "counter"))
-    assert batch_sizes == [101, 1, 1, 1]
+    assert batch_sizes == [51, 1, 1, 1]
 
 
 async def test_an_outage_fails_dependent_writes_and_no_fetch(cluster: Cluster, url: str) -> None:

@@ -12,7 +12,7 @@ from itertools import islice
 from typing import Any
 
 from tierkv.errors import AlreadyAppliedError, IndeterminateError, get_outcome_error, is_transient
-from tierkv.pipeline_pool import PipelinePool
+from tierkv.pipeline_pool import PipelinePool, yield_if_due
 from tierkv.requests import BACKOFF, Command, get_name
 
 _MAX_BATCH_WRITES = 4096
@@ -112,6 +112,7 @@ class BatchWriter:
         )
         if self._sender is None or self._sender.done():
             self._sender = asyncio.create_task(self._send_queue())
+        await yield_if_due(len(self._queue))
         return future
 
     async def flush(self) -> None:
@@ -128,6 +129,7 @@ class BatchWriter:
         if self._sender is not None:
             self._sender.cancel()
             await asyncio.wait([self._sender])
+        self._remove_finished_writes()
         for write in self._queue:
             self._finish_write(write, IndeterminateError(write.request_id))
         self._remove_finished_writes()
@@ -156,7 +158,8 @@ class BatchWriter:
 
         remaining_replies = iter(replies)
         uncertain_keys: set[bytes] = set()
-        for write in batch:
+        for write_count, write in enumerate(batch, 1):
+            await yield_if_due(write_count)
             own_replies = list(islice(remaining_replies, write.reply_count))
             errors = (reply for reply in own_replies if isinstance(reply, Exception))
             result = next(errors, own_replies[-1])

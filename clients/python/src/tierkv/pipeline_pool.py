@@ -10,6 +10,14 @@ from redis.exceptions import ResponseError, TimeoutError
 
 from tierkv.requests import Command
 
+_ITEMS_PER_YIELD = 64
+
+
+async def yield_if_due(item_count: int) -> None:
+    """Let other tasks run periodically, so that a large batch does not delay a fetch."""
+    if item_count % _ITEMS_PER_YIELD == 0:
+        await asyncio.sleep(0)
+
 
 async def _read_reply(connection: AbstractConnection) -> Any:
     try:
@@ -59,6 +67,7 @@ class PipelinePool:
             await connection.send_packed_command(request)
             for _ in range(reply_count):
                 replies.append(await _read_reply(connection))
+                await yield_if_due(len(replies))
         except BaseException:
             # The next pipeline must not receive the unread replies of this one.
             await connection.disconnect(nowait=True)
