@@ -62,7 +62,7 @@ struct Manager {
     earliest_isolated_claim_time: Instant,
     /// The latest epoch in which this process served the namespace.
     served_epoch: Option<u64>,
-    /// The head's number when T2 was last found impossible.
+    /// The head's number when revoking its owner was last found impossible.
     blocked_sequence: Option<u64>,
     /// The known owner has said that it does not serve the namespace.
     is_owner_idle: bool,

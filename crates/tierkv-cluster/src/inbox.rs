@@ -1,4 +1,4 @@
-//! Receives the datagrams of the peer socket, and passes on only those that V4 accepts.
+//! Receives the datagrams of the peer socket, and passes on only new ones from registered processes (V4).
 //!
 //! A message from an unknown process is held while its sender's registration is read.
 

@@ -23,7 +23,7 @@ const ATTEMPTS: Attempts = Attempts::new(12, 50);
 /// The registration of a process that gives no evidence for this long is read.
 const REGISTRATION_DELAY: Duration = Duration::from_millis(150);
 
-/// T2 cannot finish while the processes of `silent_node_ids` are silent.
+/// The revocation cannot finish while the processes of `silent_node_ids` are silent.
 #[derive(Debug, thiserror::Error)]
 #[error(
     "its former owner {owner} cannot be revoked while these nodes are unreachable: {}; start them \
@@ -51,13 +51,13 @@ impl Supersessions {
     }
 }
 
-/// Asks the owner and the witnesses of `manifest` whether they could complete T2, without changing
-/// anything: a claim that cannot be followed by T2 would only stop the owner's writes.
+/// Asks the owner and the witnesses of `manifest` whether they could revoke the owner, without
+/// changing anything: a claim that no revocation follows would only stop the owner's writes.
 pub(crate) async fn check_revocation(node: &Node, manifest: &Manifest) -> Result<(), Unrevocable> {
     collect_evidence(node, manifest, None).await.map(drop)
 }
 
-/// Tells `epoch` to the owner or the witnesses of `manifest`, and returns once T2 is complete.
+/// Tells `epoch` to the owner or the witnesses of `manifest`, and returns once the owner is revoked.
 pub(crate) async fn revoke_owner(
     node: &Node,
     manifest: &Manifest,

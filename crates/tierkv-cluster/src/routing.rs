@@ -39,7 +39,7 @@ pub(crate) enum Destination {
 pub(crate) struct RouteEntry {
     pub local: LocalState,
     pub remote: Destination,
-    /// This node is between T1 and serving.
+    /// This node is claiming the namespace, and does not serve it yet.
     pub is_claiming: bool,
 }
 

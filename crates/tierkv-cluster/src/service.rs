@@ -158,7 +158,7 @@ impl PeerService {
         }
     }
 
-    /// Starts the head read that N2 requires, unless it has finished or is running.
+    /// Starts the head read that precedes a restarted witness's votes (N2), unless it has finished or is running.
     fn ensure_head_read(&mut self, namespace: NamespaceId) {
         if self.node.get_witness_state(namespace).has_read_head()
             || !self.running_head_reads.insert(namespace)

@@ -97,7 +97,7 @@ impl Tally {
         self.evidence[index].is_none()
     }
 
-    /// Once T2 is complete, returns how long the successor must still wait before T3: for leases to
+    /// Once the owner is revoked, returns how long the activation must still wait: for leases to
     /// end, and until every namespace time that it has not learned has passed on its own clock (R4).
     pub fn get_activation_delay(&self) -> Option<Duration> {
         let (owner, witnesses) = (self.evidence[0], &self.evidence[1..]);

@@ -64,8 +64,8 @@ pub(crate) fn choose_monitors<'a>(owner: &Member, ring: &'a [Arc<Member>]) -> Ve
 
 /// Chooses up to `count` witnesses, which is 2 or 3.
 ///
-/// With two or more zones, T2 is possible after the owner's zone is lost. With three or more, R1 is
-/// also possible after any other zone is lost. Fewer are chosen where that requires it.
+/// With two or more zones, a failover is possible after the owner's zone is lost. With three or more,
+/// reads are also confirmed after any other zone is lost. Fewer are chosen where that requires it.
 pub(crate) fn choose_witnesses<'a>(
     owner: &Member,
     ring: &'a [Arc<Member>],

@@ -40,7 +40,7 @@ pub struct Activation {
     pub owner: NamedProcess,
     pub witnesses: Vec<NamedProcess>,
     pub read_lease_ms: u64,
-    /// The highest namespace clock that T2 revealed.
+    /// The highest namespace clock that the former owner or its witnesses reported.
     pub clock_ms: u64,
     pub purger: Arc<dyn PeerPurger>,
 }

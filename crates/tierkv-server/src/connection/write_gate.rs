@@ -150,7 +150,7 @@ impl WriteGate {
         self.state != State::Open || self.is_closing_early || self.has_incarnation_ended()
     }
 
-    /// Closes the connection after its reads, if A1 would refuse its writes since `failover_time`.
+    /// Closes the connection after its reads, if it predates `failover_time` and so may not write (A1).
     pub fn close_before_refusal(&mut self, failover_time: Instant, replies: &ReplyQueue) {
         self.is_closing_early = self.connect_time < failover_time
             && self.last_write_sequence < Some(replies.get_first_sequence());

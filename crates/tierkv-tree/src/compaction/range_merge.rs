@@ -1,4 +1,4 @@
-//! Rewrites one range of positions of adjacent runs, discarding what G2 and retention allow.
+//! Rewrites one range of positions of adjacent runs, discarding the records that no read or retry needs.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -126,7 +126,8 @@ impl RangeMerge<'_> {
         Ok(MergeOutput { segments, damage, discarded_keys })
     }
 
-    /// G2. Within a damaged range, a tombstone is also the proof that its key is absent.
+    /// A tombstone stays while an older run can hold its key (G2).
+    /// Within a damaged range, a tombstone is also the proof that its key is absent.
     fn can_drop_tombstone(&self, merger: &Merger, position: Position) -> bool {
         !self.has_older_runs
             && !merger.list_damage().any(|range| !range.info.is_dropped && range.affects(position))
