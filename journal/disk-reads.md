@@ -3,7 +3,7 @@
 ## Problem
 
 fio needs 4 to 7 µs of CPU time for a direct 4 KiB read on this machine, and we aim at 70% of its rate through the socket.
-All figures are from a shared virtual machine; `docs/performance/cache.md` has the commands.
+All figures are from a shared virtual machine; `performance/cache.md` in the manual of 0.1.0 has the commands.
 
 ## io_uring against pread
 

@@ -12,7 +12,7 @@ Every read needs proof of ownership that is younger than the request, at a cost 
 | **A round to `r` of `k` witnesses, with the store as the fallback** | One round trip, shared by all waiting reads | Reads continue | No |
 | The same, with rounds valid for a while (`--read-lease`) | None | Reads continue | Yes |
 
-The last two were built and measured; `docs/performance/cluster.md` has the current table. In the first version, at 3 nodes, confirmation added about 0.15 ms to the
+The last two were built and measured; `performance/cluster.md` in the manual of 0.1.0 has the current table. In the first version, at 3 nodes, confirmation added about 0.15 ms to the
 median fetch, and 3 µs of CPU to a read at 400,000 reads/s, which nearly doubled it. At 40 nodes a fetch brings only 1.4 reads to a node, so little
 is shared, and it also doubles the CPU. `--witness-count 2` saved 15 to 25% of the total there at 10,000 reads/s; at 50,000 the
 difference was within the noise of the overloaded machine.

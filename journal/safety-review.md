@@ -2,7 +2,7 @@
 
 The simulation runs in one thread, and its clock stands still within a poll. It cannot see a race between two lock
 acquisitions, a weak memory ordering, or time that passes during a batch of commands. So the engine, cluster, server, tree,
-caches, store, S3 client and repair were read against docs/protocol.md and P1-P8, with those three in mind. Then every caveat in
+caches, store, S3 client and repair were read against docs/design/protocol.md and P1-P8, with those three in mind. Then every caveat in
 docs/ was checked for an unsafe default. This was a reading: no Miri, Loom or thread sanitizer ran, and S3 behaviour was
 not tested on Amazon S3.
 
@@ -60,7 +60,7 @@ restored, because `repair` also records logs that were never published, and join
 | Finding | Why it stays |
 |---|---|
 | A PUT that applies over an hour late, or comes from a paused process that was replaced, can outlive `complete` until the next orphan scan | Only an object that stays forever under each name could refuse it, and a crashed owner's names are unknown. A longer wait would restart with every takeover |
-| A replaced disk at the same mount point counts as erased | It looks like a wiped one. docs/erasure.md says to destroy it |
+| A replaced disk at the same mount point counts as erased | It looks like a wiped one. docs/guide/erasure.md says to destroy it |
 | A deleted cache directory is not recreated until a restart | A missing directory often means an unmounted disk. Recreating it would fill the root disk, without the lock that T2 relies on |
 
 ## Read without a finding

@@ -118,3 +118,31 @@ A target now asks the owner once a second while a move is delayed, and takes ove
 | 6f68643 | 1,100,000 to 1,139,999 | 0 | |
 | 6f68643, with `--replay` | 0 to 3,999 | 0 | |
 | 96cbc88 | About 990,000 of 0 to 999,999 | 1 | 837,699, above |
+
+## Public bugs of other systems
+
+Each test covers the kind of fault behind a report. Run one with `cargo test -p tierkv-CRATE TEST`.
+
+| Report | Kind of fault | Crate | Test |
+|---|---|---|---|
+| Bitcask 82 | A merge drops a tombstone but not its value | simulation | `deleted_keys_stay_deleted_while_the_tree_grows_and_shrinks` |
+| | | tree | `tree_matches_the_model` |
+| Badger 2278 | Runs lose their order as the tree changes size | simulation | The same, with the manifest order check |
+| ScyllaDB 20044 | Compaction runs while segments change hands | simulation | `former_owner_is_harmless_wherever_it_was_paused` |
+| | | tree | `merge_resumes_after_each_restart_without_double_space` |
+| SlateDB 938 | One read path skips the expiry check | simulation | `no_read_command_returns_an_expired_value_or_the_value_below_it` |
+| SlateDB 604 | A segment is deleted under a read | simulation | `read_pins_its_segment` |
+| SlateDB 1028 | An upload is collected before its swap | simulation | `unpublished_uploads_survive_garbage_collection_at_any_age` |
+| Neon 5878 | A late DELETE meets a reused name | simulation | `deletes_that_apply_after_a_restart_remove_no_live_segment` |
+| Neon 4326 | A crash leaves an untracked object | simulation | `crash_at_any_request_leaves_no_orphan_and_no_deleted_value` |
+| SlateDB 352, 1682 | A paused writer publishes after a takeover | simulation | `former_owner_is_harmless_wherever_it_was_paused` |
+| etcd 741 | A replaced leader answers reads | cluster | `paused_owner_serves_no_deleted_key_and_gets_its_namespaces_back` |
+| | | server | `former_owner_never_serves_a_deleted_key` |
+| SlateDB 766 | A writer is fenced by its own retried PUT | simulation | `put_that_applies_despite_an_error_counts_once` |
+| Iceberg 3717 | A commit applies after its read-back | simulation | The same, with five delays |
+| ScyllaDB 1291 | A slow read caches a deleted value | engine | `slow_read_does_not_cache_a_deleted_value` |
+| RisingWave 24508 | Damage stays in the disk cache | cache | `damaged_files_and_faults_never_give_a_wrong_answer`, `damaged_page_costs_only_its_rows_and_heals` |
+| | | store | `damaged_downloads_are_fetched_again_and_never_count_as_corruption` |
+| Pebble 466 | A checksum failure reads as "not found" | tree | `flipped_bit_at_any_offset_loses_at_most_one_block`, `missing_or_truncated_object_never_exposes_an_older_value` |
+| Loki 5267 | A queue grows through an outage | simulation | `long_outage_bounds_the_heap_and_ends_in_recovery` |
+| SlateDB 1307, 1611 | Concurrent misses repeat or abandon a fetch | simulation | `concurrent_misses_share_their_gets_and_outlive_the_first_caller` |

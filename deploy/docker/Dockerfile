@@ -1,4 +1,4 @@
-# Not built or run by the project's tests. See docs/deployment.md.
+# Not built or run by the project's tests. See docs/guide/deployment.md.
 # From the repository root: docker build --file deploy/docker/Dockerfile --tag tierkv:0.1.0 .
 
 FROM rust:1.95-bookworm AS build

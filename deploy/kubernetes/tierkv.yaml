@@ -1,4 +1,4 @@
-# Checked against the Kubernetes schemas; not run on Kubernetes. See docs/deployment.md.
+# Checked against the Kubernetes schemas; not run on Kubernetes. See docs/guide/deployment.md.
 # Set the image, the ConfigMap, the sizes and the storage class, and create the Secret `tierkv`.
 
 apiVersion: v1

@@ -1,4 +1,4 @@
-# Alert rules for a scrape job named "tierkv". See docs/monitoring.md.
+# Alert rules for a scrape job named "tierkv". See docs/reference/monitoring.md.
 groups:
   - name: tierkv
     rules:

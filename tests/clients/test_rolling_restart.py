@@ -12,7 +12,7 @@ from cluster import run_cluster
 from driver import LIBRARIES, start_driver
 from load import HASH_TAGS, Load, Step
 
-# docs/clients.md explains each omission. node-redis and the synchronous crate return MOVED from a
+# docs/guide/clients.md explains each omission. node-redis and the synchronous crate return MOVED from a
 # pipeline, ioredis refuses one that spans nodes, and the asynchronous crate resends it.
 PIPELINE_LIBRARIES = ["redis-py-7", "redis-py-8", "ioredis", "redis-crate-async"]
 WORKLOADS: dict[str, tuple[Step, list[str]]] = {

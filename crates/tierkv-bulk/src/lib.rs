@@ -1,4 +1,4 @@
-//! Loading files into a cluster, and writing a cluster's data to files. See `docs/import-export.md`.
+//! Loading files into a cluster, and writing a cluster's data to files. See `docs/guide/import-export.md`.
 
 #![forbid(unsafe_code)]
 

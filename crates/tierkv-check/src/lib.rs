@@ -1,4 +1,4 @@
-//! `tierkv check`: black-box tests of the promises in `docs/guarantees.md`, on real processes.
+//! `tierkv check`: black-box tests of the promises in `docs/reference/guarantees.md`, on real processes.
 //!
 //! The crate shares no code with the server. It uses only the command line, the wire protocol and the S3 stand-in.
 
@@ -59,7 +59,7 @@ pub enum ThrottleScope {
     Bucket,
 }
 
-/// Options without a listed default take the scenario's full scale; docs/guarantees.md lists the values.
+/// Options without a listed default take the scenario's full scale; docs/design/testing.md lists the values.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
     #[arg(long, value_enum, default_value = "faults")]

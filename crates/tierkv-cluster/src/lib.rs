@@ -4,7 +4,7 @@
 //! `revocation`, `tally`), process identity (V1-V4: `registration_watch`, `admission`, `inbox`),
 //! the witnesses (N1, N2: `witness`) and confirmation (R1, R2, R4: `confirmation`,
 //! `coverage`, `confirmer`). Membership, failure detection, placement and routing are hints: if they are wrong,
-//! requests are delayed but never answered wrongly. Rule names refer to `docs/protocol.md`.
+//! requests are delayed but never answered wrongly. Rule names refer to `docs/design/protocol.md`.
 //!
 //! A node uses three kinds of threads. The peer thread answers heartbeats. Each worker thread confirms
 //! its own reads through its own socket, and answers other nodes' rounds. Everything else is a control task.

@@ -2,7 +2,7 @@
 //!
 //! This crate performs no I/O. A server parses a request with [`RequestParser`], looks it up with
 //! [`resolve_command`], loads the keys that [`Command::get_keys`] names, and calls [`execute_read`]
-//! or [`execute`]. `docs/commands.md` lists the commands and limits.
+//! or [`execute`]. `docs/reference/commands.md` lists the commands and limits.
 
 mod arguments;
 mod command;

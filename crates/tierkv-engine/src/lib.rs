@@ -1,5 +1,5 @@
 //! One namespace for one ownership epoch: group commit, takeover, reads, garbage collection and
-//! erasure. Rule names such as M1 and W4 refer to `docs/protocol.md`.
+//! erasure. Rule names such as M1 and W4 refer to `docs/design/protocol.md`.
 //!
 //! A [`Namespace`] does not know whether it still owns its data. Its caller confirms ownership (R1)
 //! before it replies with anything that the namespace read.

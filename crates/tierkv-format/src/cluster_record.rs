@@ -1,4 +1,4 @@
-//! The cluster record. See `docs/formats/manifest.md`.
+//! The cluster record. See `docs/reference/formats/manifest.md`.
 
 use bytes::Bytes;
 

@@ -1,4 +1,4 @@
-//! The required features of format version 2. See `docs/formats/manifest.md`.
+//! The required features of format version 2. See `docs/reference/formats/manifest.md`.
 
 use crate::envelope::Envelope;
 use crate::error::FormatError;

@@ -1,4 +1,4 @@
-//! The stored encodings of tierkv. This crate performs no I/O; `docs/formats/` describes each format.
+//! The stored encodings of tierkv. This crate performs no I/O; `docs/reference/formats/` describes each format.
 
 #![forbid(unsafe_code)]
 

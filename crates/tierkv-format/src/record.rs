@@ -1,4 +1,4 @@
-//! One version of one key. See `docs/formats/record.md`.
+//! One version of one key. See `docs/reference/formats/record.md`.
 
 use std::fmt;
 

@@ -1,4 +1,4 @@
-//! Request IDs and the records that store their outcomes. See `docs/formats/record.md`.
+//! Request IDs and the records that store their outcomes. See `docs/reference/formats/record.md`.
 
 use bytes::{Buf, BufMut};
 

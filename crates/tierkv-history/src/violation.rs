@@ -29,7 +29,7 @@ pub enum ViolationKind {
 }
 
 impl ViolationKind {
-    /// Returns the promises of `docs/guarantees.md` that this kind contradicts.
+    /// Returns the promises of `docs/reference/guarantees.md` that this kind contradicts.
     pub fn get_promises(self) -> &'static str {
         match self {
             Self::LostWrite => "P1, P4",

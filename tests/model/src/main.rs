@@ -1,4 +1,4 @@
-//! Checks models of the rules in `docs/protocol.md` exhaustively, within small bounds.
+//! Checks models of the rules in `docs/design/protocol.md` exhaustively, within small bounds.
 //!
 //! Each model is also checked with single rules removed, and must then find a violation.
 

@@ -1,5 +1,5 @@
 //! A deterministic simulation of whole clusters: the real nodes, on one thread, from one seed.
-//! `docs/testing.md` lists its faults and checks.
+//! `docs/design/testing.md` describes its checks and limits.
 
 pub mod abandonment;
 pub mod client;

@@ -1,4 +1,4 @@
-//! The 3-bit level, or heat, of a cached item, and its transitions. See `docs/caches.md`.
+//! The 3-bit level, or heat, of a cached item, and its transitions. See `docs/design/storage.md`.
 
 /// A newer run holds another version of the row.
 pub const DEAD_HEAT: u8 = 0;

@@ -1,6 +1,6 @@
 //! Generates pipelines of valid and invalid data commands and transactions.
 //!
-//! It avoids the differences that `docs/commands.md` lists.
+//! It avoids the differences that `docs/reference/commands.md` lists.
 
 use std::fmt;
 

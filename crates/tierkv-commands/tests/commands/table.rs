@@ -85,7 +85,7 @@ fn introspection_lists_every_command() {
 
 #[test]
 fn manual_names_every_command() {
-    let manual = include_str!("../../../../docs/commands.md");
+    let manual = include_str!("../../../../docs/reference/commands.md");
     for command in &COMMANDS {
         assert!(manual.contains(&format!("`{}`", command.name.to_uppercase())), "{}", command.name);
     }

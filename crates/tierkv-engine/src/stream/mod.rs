@@ -1,5 +1,5 @@
 //! The commit stream through which the namespaces of a process publish their batches together.
-//! `docs/commit-streams.md` describes its life cycle.
+//! `docs/design/commit.md` describes its life cycle.
 
 mod collection;
 mod evacuation;

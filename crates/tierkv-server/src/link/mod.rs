@@ -1,7 +1,7 @@
 //! Peer links, which carry the commands of the non-cluster endpoint to their owners.
 //!
 //! Each worker thread opens at most one link to each node, on first use, and all its connections share
-//! that link. See `docs/endpoint.md`.
+//! that link. See `docs/design/read.md`.
 
 mod clock;
 mod framing;

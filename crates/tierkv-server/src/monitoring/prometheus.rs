@@ -62,7 +62,7 @@ struct Snapshot {
 impl Collector for Snapshot {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         for (name, samples) in &self.samples_by_name {
-            let help = "See docs/monitoring.md.";
+            let help = "See docs/reference/monitoring.md.";
             let (name, metric_type) = (name.strip_suffix("_total"))
                 .map_or((&**name, MetricType::Gauge), |name| (name, MetricType::Counter));
             let mut family = encoder.encode_descriptor(name, help, None, metric_type)?;

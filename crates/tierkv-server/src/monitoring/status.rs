@@ -113,7 +113,7 @@ impl Server {
         })
     }
 
-    /// Returns the reply to `TIERKV STATUS`; `docs/monitoring.md` describes it.
+    /// Returns the reply to `TIERKV STATUS`; `docs/reference/monitoring.md` describes it.
     pub fn get_status(&self) -> Value {
         let mut status = self.get_statistics_sections();
         status["node_id"] = json!(self.cluster.get_node_id());

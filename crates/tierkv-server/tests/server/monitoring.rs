@@ -114,7 +114,7 @@ async fn dashboard_alerts_and_manual_use_only_exported_metrics() {
     let alerts =
         yaml_rust2::YamlLoader::load_from_str(&read_deploy_file("prometheus/alerts.yml")).unwrap();
     let rules = alerts[0]["groups"][0]["rules"].as_vec().unwrap();
-    let manual = read_deploy_file("../docs/monitoring.md");
+    let manual = read_deploy_file("../docs/reference/monitoring.md");
     let is_metric_name = |text: &&str| text.starts_with("tierkv_") && !text.contains(['<', '*']);
     let queries = (targets.map(|target| target["expr"].as_str().unwrap()))
         .chain(rules.iter().map(|rule| rule["expr"].as_str().unwrap()))

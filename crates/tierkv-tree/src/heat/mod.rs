@@ -1,4 +1,4 @@
-//! Heat summaries: which rows the owner's SSD cache holds, and how hot they are. See `docs/warm-up.md`.
+//! Heat summaries: which rows the owner's SSD cache holds, and how hot they are. See `docs/design/storage.md`.
 //!
 //! A summary is keyed by position, so it stays valid when compaction replaces segments. It holds
 //! truncated key hashes, so a compaction step that discards keys also removes them from the summaries.

@@ -1,4 +1,4 @@
-//! Fills the SSD cache from the store in the background. See `docs/warm-up.md`.
+//! Fills the SSD cache from the store in the background. See `docs/design/storage.md`.
 
 mod loader;
 mod pass;

@@ -1,5 +1,5 @@
 //! The settings of `serve`. Each field is a flag, a TOML key and a `TIERKV_*` variable, and has a
-//! row in `docs/configuration.md`. The layers define the defaults.
+//! row in `docs/reference/configuration.md`. The layers define the defaults.
 
 use std::net::SocketAddr;
 use std::path::PathBuf;

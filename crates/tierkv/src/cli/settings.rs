@@ -198,11 +198,14 @@ mod tests {
 
     #[test]
     fn every_flag_has_the_name_of_its_key_and_is_documented() {
-        let manual = include_str!("../../../../docs/configuration.md");
+        let manual = include_str!("../../../../docs/reference/configuration.md");
         for arg in list_args::<ServeOptions>() {
             let key = arg.get_id().as_str();
             assert_eq!(arg.get_long().unwrap().replace('-', "_"), key);
-            assert!(manual.contains(&format!("| `{key}` |")), "docs/configuration.md lacks {key}");
+            assert!(
+                manual.contains(&format!("| `{key}` |")),
+                "docs/reference/configuration.md lacks {key}"
+            );
         }
     }
 }

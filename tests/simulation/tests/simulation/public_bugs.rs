@@ -1,4 +1,4 @@
-//! The kinds of fault behind public bug reports of other storage systems. `docs/testing.md` lists
+//! The kinds of fault behind public bug reports of other storage systems. `journal/simulation.md` lists
 //! the reports, and the tests of other crates that cover the remaining ones.
 
 use std::sync::Arc;

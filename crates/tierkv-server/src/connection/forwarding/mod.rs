@@ -1,4 +1,4 @@
-//! Runs the commands of the non-cluster endpoint on their owners (F1-F5). See `docs/endpoint.md`.
+//! Runs the commands of the non-cluster endpoint on their owners (F1-F5). See `docs/design/read.md`.
 
 mod dispatcher;
 mod entry_round;
