@@ -2,13 +2,17 @@
 //!
 //! A driver task owns the kernel's queue and the buffers in flight, so a cancelled read is harmless.
 //! It runs after the tasks that queued reads, and so submits all their reads in one system call.
+//! A caller that lacks a permit does that work earlier, with [`poll_driver`].
 
 use std::cell::RefCell;
 use std::io;
 use std::io::ErrorKind::{Interrupted, Unsupported, WouldBlock};
 use std::mem::{ManuallyDrop, MaybeUninit};
 use std::os::fd::{AsRawFd, RawFd};
+use std::sync::{Arc, Weak};
+use std::task::{Context, Poll, Waker};
 
+use parking_lot::Mutex;
 use slab::Slab;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -45,8 +49,19 @@ pub(super) trait KernelQueue: AsRawFd + Send + Sync + Sized + 'static {
     fn submit_and_reap(&mut self, completions: &mut Vec<Completion>) -> io::Result<()>;
 }
 
-/// The driver's input, or `None` if the runtime cannot have a driver. Callers bound their reads.
-type RuntimeQueue = ((runtime::Id, ReadMethod), Option<mpsc::UnboundedSender<Read>>);
+struct DriverHandle {
+    /// Callers bound their reads.
+    input: mpsc::UnboundedSender<Read>,
+    driver: Weak<Mutex<dyn PollReads>>,
+}
+
+trait PollReads: Send {
+    /// Submits and finishes reads outside the driver task.
+    fn poll_reads(&mut self);
+}
+
+/// The driver, or `None` if the runtime cannot have one.
+type RuntimeQueue = ((runtime::Id, ReadMethod), Option<DriverHandle>);
 
 thread_local! {
     static QUEUE: RefCell<Option<RuntimeQueue>> = const { RefCell::new(None) };
@@ -59,13 +74,20 @@ pub(super) fn queue_read(read: Read, method: ReadMethod) -> Result<(), Read> {
     QUEUE.with_borrow_mut(|entry| {
         entry.take_if(|(entry_key, _)| *entry_key != key);
         match &entry.get_or_insert_with(|| (key, start_driver(&runtime, method))).1 {
-            Some(queue) => queue.send(read).map_err(|error| error.0),
+            Some(handle) => handle.input.send(read).map_err(|error| error.0),
             None => Err(read),
         }
     })
 }
 
-fn start_driver(runtime: &Handle, method: ReadMethod) -> Option<mpsc::UnboundedSender<Read>> {
+pub(super) fn poll_driver() {
+    let driver = QUEUE.with_borrow(|entry| entry.as_ref()?.1.as_ref()?.driver.upgrade());
+    if let Some(mut driver) = driver.as_deref().and_then(Mutex::try_lock) {
+        driver.poll_reads();
+    }
+}
+
+fn start_driver(runtime: &Handle, method: ReadMethod) -> Option<DriverHandle> {
     if runtime.runtime_flavor() != RuntimeFlavor::CurrentThread {
         return None;
     }
@@ -81,10 +103,25 @@ struct Driver<Q: KernelQueue> {
     queue: AsyncFd<Q>,
     /// Reads still in flight on drop are leaked, because the kernel may yet write their buffers.
     reads: Slab<ManuallyDrop<(Read, PageBuffer)>>,
+    input: mpsc::UnboundedReceiver<Read>,
+    is_input_open: bool,
+    completions: Vec<Completion>,
+    /// The suspended driver task.
+    waker: Option<Waker>,
+    /// The last call of [`KernelQueue::submit_and_reap`] failed.
+    needs_retry: bool,
+}
+
+impl<Q: KernelQueue> PollReads for Driver<Q> {
+    fn poll_reads(&mut self) {
+        // The task repeats a failed call. It also has to poll `input` again if the queue was full.
+        let _ = self.submit_and_finish_reads();
+        self.waker.take().into_iter().for_each(Waker::wake);
+    }
 }
 
 impl<Q: KernelQueue> Driver<Q> {
-    fn start(runtime: &Handle) -> Option<mpsc::UnboundedSender<Read>> {
+    fn start(runtime: &Handle) -> Option<DriverHandle> {
         let open = || {
             // SAFETY: A `KernelQueue` keeps one descriptor open for its whole life.
             let queue = unsafe { AsyncFd::register_with_interest(Q::open()?, Interest::READABLE) };
@@ -93,44 +130,77 @@ impl<Q: KernelQueue> Driver<Q> {
         let queue = open()
             .inspect_err(|error| tracing::info!(%error, "{} is unavailable for SSD reads", Q::NAME))
             .ok()?;
-        let driver = Self { queue, reads: Slab::with_capacity(MAX_READS_IN_FLIGHT) };
-        let (sender, receiver) = mpsc::unbounded_channel();
+        let (sender, input) = mpsc::unbounded_channel();
+        let driver = Arc::new(Mutex::new(Self {
+            queue,
+            reads: Slab::with_capacity(MAX_READS_IN_FLIGHT),
+            input,
+            is_input_open: true,
+            completions: Vec::new(),
+            waker: None,
+            needs_retry: false,
+        }));
+        let weak_driver = Arc::downgrade(&driver);
         runtime.spawn(async move {
-            if let Err(error) = driver.run(receiver).await {
+            if let Err(error) = Self::run(&driver).await {
                 tracing::warn!(%error, "{} failed; using pread", Q::NAME);
             }
         });
-        Some(sender)
+        Some(DriverHandle { input: sender, driver: weak_driver })
     }
 
-    async fn run(mut self, mut input: mpsc::UnboundedReceiver<Read>) -> io::Result<()> {
-        let (mut batch, mut completions) = (Vec::new(), Vec::new());
-        let mut is_open = true;
-        while is_open || !self.reads.is_empty() {
-            let free_count = MAX_READS_IN_FLIGHT - self.reads.len();
-            tokio::select! {
-                biased;
-                count = input.recv_many(&mut batch, free_count), if is_open && free_count > 0 => {
-                    is_open = count > 0;
-                }
-                readiness = self.queue.readable() => readiness?.clear_ready(),
-            }
-            batch
-                .drain(..)
-                .filter(|read: &Read| !read.reply.is_closed())
-                .for_each(|read| self.push_read(read));
-            while let Err(error) = self.queue.get_mut().submit_and_reap(&mut completions) {
+    async fn run(driver: &Mutex<Self>) -> io::Result<()> {
+        while !driver.lock().is_finished() {
+            std::future::poll_fn(|context| driver.lock().poll_event(context)).await?;
+            let result = driver.lock().submit_and_finish_reads();
+            if let Err(error) = result {
                 if !matches!(error.kind(), Interrupted | WouldBlock) {
                     return Err(error);
                 }
                 tokio::task::yield_now().await;
             }
-            completions.drain(..).for_each(|completion| self.finish_read(completion));
         }
         Ok(())
     }
 
+    fn is_finished(&self) -> bool {
+        !self.is_input_open && self.reads.is_empty()
+    }
+
+    /// Waits for a new read or a completion.
+    fn poll_event(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        if self.needs_retry || self.is_finished() {
+            return Poll::Ready(Ok(()));
+        }
+        if self.is_input_open
+            && self.reads.len() < MAX_READS_IN_FLIGHT
+            && let Poll::Ready(read) = self.input.poll_recv(context)
+        {
+            self.is_input_open = read.is_some();
+            read.into_iter().for_each(|read| self.push_read(read));
+            return Poll::Ready(Ok(()));
+        }
+        self.waker.get_or_insert_with(|| context.waker().clone());
+        self.queue.poll_read_ready(context).map_ok(|mut readiness| readiness.clear_ready())
+    }
+
+    fn submit_and_finish_reads(&mut self) -> io::Result<()> {
+        while self.reads.len() < MAX_READS_IN_FLIGHT
+            && let Ok(read) = self.input.try_recv()
+        {
+            self.push_read(read);
+        }
+        let mut completions = std::mem::take(&mut self.completions);
+        let result = self.queue.get_mut().submit_and_reap(&mut completions);
+        completions.drain(..).for_each(|completion| self.finish_read(completion));
+        (self.completions, self.needs_retry) = (completions, result.is_err());
+        result
+    }
+
     fn push_read(&mut self, read: Read) {
+        if read.reply.is_closed() {
+            return;
+        }
         let (mut buffer, entry) =
             (PageBuffer::with_capacity(read.page_count), self.reads.vacant_entry());
         let (file, target) = (read.file.as_raw_fd(), buffer.get_spare_capacity());

@@ -94,6 +94,12 @@ impl Future for PageRead {
     }
 }
 
+/// Submits the calling thread's queued reads and finishes its completed ones, without waiting.
+pub(crate) fn poll_thread_reads() {
+    #[cfg(target_os = "linux")]
+    driver::poll_driver();
+}
+
 /// Treats a missing file or directory as empty.
 pub(crate) fn ignore_not_found<T: Default>(result: io::Result<T>) -> io::Result<T> {
     match result {

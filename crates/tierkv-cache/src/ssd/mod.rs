@@ -20,6 +20,7 @@ mod marks;
 mod page_index;
 mod pages;
 mod policy;
+mod read_dispatcher;
 mod read_queue;
 mod remover;
 mod rewrite;

@@ -13,10 +13,11 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tierkv_runtime::instrument::record_probe;
 use tierkv_runtime::{Env, TaskClass};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::health::{ReadCounts, ReadHealth};
+use super::read_dispatcher::{ReadDispatcher, ReadRequest};
 use super::statistics::Counts;
 use crate::disk::{DiskFile, PageBuffer, PageRead};
 
@@ -49,7 +50,7 @@ pub(super) enum QueueKind {
 pub(super) struct ReadQueue {
     env: Env,
     counts: Arc<Counts>,
-    permits: [Arc<Semaphore>; 3],
+    dispatchers: [ReadDispatcher; 3],
     /// False only if `health` is not bypassed.
     may_be_bypassed: AtomicBool,
     health: Mutex<ReadHealth>,
@@ -58,9 +59,9 @@ pub(super) struct ReadQueue {
 
 impl ReadQueue {
     pub fn new(env: Env, counts: Arc<Counts>) -> Arc<Self> {
-        let permits = PERMIT_COUNTS.map(|count| Arc::new(Semaphore::new(count)));
+        let dispatchers = PERMIT_COUNTS.map(ReadDispatcher::new);
         let (may_be_bypassed, health, average_latency_ns) = Default::default();
-        Arc::new(Self { env, counts, permits, may_be_bypassed, health, average_latency_ns })
+        Arc::new(Self { env, counts, dispatchers, may_be_bypassed, health, average_latency_ns })
     }
 
     #[inline]
@@ -104,32 +105,31 @@ impl ReadQueue {
         }
         let permit_count =
             page_count.div_ceil(PAGES_PER_PERMIT).min(PERMIT_COUNTS[kind as usize]) as u32;
-        if let Ok(permit) = self.permits[kind as usize].clone().try_acquire_many_owned(permit_count)
-        {
-            let read = file.start_read(first_page, page_count, Some(permit));
-            return self.wait_for_read(read, page_count, kind, is_probe).await;
-        }
+        let request = ReadRequest { first_page, page_count, permit_count };
+        let receiver = match self.dispatchers[kind as usize].start_or_queue_read(&file, request) {
+            Ok(read) => return self.wait_for_read(read, page_count, kind, is_probe).await,
+            Err(receiver) => receiver,
+        };
         // In a task, so that a caller that is not polled for a while holds no permit.
         let queue = self.clone();
         let read = async move {
-            let permit = queue.wait_for_permit(kind, permit_count).await?;
-            let read = file.start_read(first_page, page_count, Some(permit));
+            let _file = file;
+            let read = queue.wait_for_start(kind, receiver).await?;
             queue.wait_for_read(read, page_count, kind, false).await
         };
         let task = self.env.spawn(TaskClass::Current, read);
         task.await
     }
 
-    async fn wait_for_permit(
+    async fn wait_for_start(
         &self,
         kind: QueueKind,
-        permit_count: u32,
-    ) -> io::Result<OwnedSemaphorePermit> {
-        let mut acquire =
-            pin!(self.permits[kind as usize].clone().acquire_many_owned(permit_count));
+        receiver: oneshot::Receiver<PageRead>,
+    ) -> io::Result<PageRead> {
+        let mut start = pin!(self.dispatchers[kind as usize].wait_for_start(receiver));
         for _ in 0..QUEUE_TIMEOUT.as_millis() / QUEUE_CHECK_INTERVAL.as_millis() {
             let timely_count = self.counts.timely_reads.get();
-            let result = timeout(QUEUE_CHECK_INTERVAL, &mut acquire).await;
+            let result = timeout(QUEUE_CHECK_INTERVAL, &mut start).await;
             if result.is_err()
                 && kind != QueueKind::Large
                 && self.counts.timely_reads.get() == timely_count
@@ -139,8 +139,8 @@ impl ReadQueue {
             if self.is_bypassed() {
                 return Err(ErrorKind::TimedOut.into());
             }
-            if let Ok(permit) = result {
-                return permit.map_err(io::Error::other);
+            if let Ok(read) = result {
+                return Ok(read);
             }
         }
         // A client's large row is cheaper to fetch than to refuse, because such reads are few.
