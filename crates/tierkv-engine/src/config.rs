@@ -51,7 +51,7 @@ pub struct EngineConfig {
     /// How long an object outlives the last manifest that names it, for `verify` and `export`.
     pub gc_grace: Duration,
     pub orphan_scan_interval: Duration,
-    /// The bytes per second that the scrubber reads for one namespace. Zero disables it.
+    /// The bytes per second that the scrubber reads, over all namespaces. Zero disables it.
     pub scrub_bytes_per_second: u64,
     /// The pause between two passes of the scrubber.
     pub scrub_interval: Duration,
@@ -80,7 +80,7 @@ impl Default for EngineConfig {
             write_timeout: None,
             gc_grace: Duration::from_secs(60),
             orphan_scan_interval: Duration::from_secs(60 * 60),
-            scrub_bytes_per_second: 1 << 20,
+            scrub_bytes_per_second: 4 << 20,
             ledger_key: None,
             scrub_interval: Duration::from_secs(24 * 60 * 60),
             default_settings: ClusterSettings::default(),

@@ -20,6 +20,7 @@ use crate::config::EngineConfig;
 use crate::error::EngineError;
 use crate::foreign_cache::ForeignTrees;
 use crate::maintenance::flush_limit::FlushLimit;
+use crate::maintenance::scrub_limit::ScrubLimit;
 use crate::manifest::Head;
 use crate::namespace::Namespace;
 use crate::settings::{ClusterSettings, CurrentRevision};
@@ -40,6 +41,7 @@ pub struct Engine {
     pub(crate) foreign_trees: ForeignTrees,
     pub(crate) compaction_permits: Semaphore,
     pub(crate) flush_limit: FlushLimit,
+    pub(crate) scrub_limit: ScrubLimit,
     pub(crate) counters: Counters,
     pub(crate) backpressure: Backpressure,
     pub(crate) streams: StreamRegistry,
@@ -76,6 +78,7 @@ impl Engine {
             revision: CurrentRevision::new(&cluster_record, config.default_settings),
             config,
             flush_limit: FlushLimit::new(),
+            scrub_limit: ScrubLimit::default(),
             counters: Counters::default(),
             backpressure: Backpressure::default(),
             streams: StreamRegistry::default(),

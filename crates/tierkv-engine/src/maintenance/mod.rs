@@ -11,6 +11,7 @@ mod garbage_planner;
 mod idle_flush;
 mod log_recovery;
 mod merge_delay;
+pub(crate) mod scrub_limit;
 mod upkeep;
 
 use std::sync::Arc;

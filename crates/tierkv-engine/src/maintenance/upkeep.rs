@@ -80,17 +80,18 @@ impl Namespace {
         );
         sleep(env.apply_jitter(config.scrub_interval.min(FIRST_SCRUB_DELAY))).await;
         loop {
-            let scrub = async |cursor: ScrubCursor| Ok(self.get_tree()?.scrub_step(cursor).await?);
+            let scrub = async |cursor: ScrubCursor| {
+                let permit = self.engine.scrub_limit.acquire_permit().await;
+                let step = self.get_tree()?.scrub_step(cursor).await?;
+                permit.record_step(step.byte_count, config.scrub_bytes_per_second);
+                Ok(step)
+            };
             let step = self.retry_until_done("scrubbing", || scrub(cursor)).await;
             if let Some(damage) = step.damage {
                 tracing::error!(namespace = self.id, error = %damage.error, "the scrubber found damage");
                 // The swap makes the compaction scheduler plan again.
                 let _ = self.publish_barrier().await;
             }
-            sleep(Duration::from_secs_f64(
-                step.byte_count as f64 / config.scrub_bytes_per_second as f64,
-            ))
-            .await;
             if step.next.is_none() {
                 sleep(env.apply_jitter(config.scrub_interval)).await;
             }

@@ -233,7 +233,7 @@ pub struct ServeOptions {
     #[arg(long, help_heading = "Retention", value_name = "DURATION", value_parser = parse_positive_duration)]
     #[arg(default_value = format_duration(EngineConfig::default().orphan_scan_interval))]
     pub orphan_scan_interval: Duration,
-    /// Bytes per second that the scrubber reads for each namespace; 0 disables it
+    /// Bytes per second that the scrubber reads on this node; 0 disables it
     #[arg(long, help_heading = "Retention", value_name = "SIZE", value_parser = parse_cache_size)]
     #[arg(default_value_t = EngineConfig::default().scrub_bytes_per_second as usize)]
     pub scrub_rate: usize,
