@@ -96,6 +96,7 @@ impl Executor for EventLoops {
 mod tests {
     use std::collections::HashSet;
     use std::sync::atomic::{AtomicBool, Ordering};
+    use std::time::Duration;
 
     use parking_lot::Mutex;
     use tokio::sync::oneshot;
@@ -129,6 +130,18 @@ mod tests {
         receiver.await.unwrap();
         let busy_seconds = env.get_event_loop_statistics().task_seconds_total_by_class;
         assert!(busy_seconds.control > 0.0 && busy_seconds.background > 0.0);
+    }
+
+    #[tokio::test]
+    async fn loop_task_time_includes_control_and_background_slices() {
+        const TASK_DURATION: Duration = Duration::from_millis(5);
+        let env = Env::with_executor(EventLoops::start(1).unwrap());
+        let read_task_time = || env.spawn(TaskClass::Control, async { get_loop_task_time() });
+        for class in [TaskClass::Control, TaskClass::Background] {
+            let initial_time = read_task_time().await;
+            env.spawn(class, async { std::thread::sleep(TASK_DURATION) }).await;
+            assert!(read_task_time().await >= initial_time + TASK_DURATION);
+        }
     }
 
     #[tokio::test]

@@ -220,6 +220,7 @@ impl Scheduler {
             run_slice(SliceBudget::Deadline(deadline), || runnable.run());
             now = Instant::now();
             let duration = now - start_time;
+            TASK_TIME.set(TASK_TIME.get() + duration);
             state.recorder.lock().record_slice(class, duration, now);
             if duration > LONG_SLICE {
                 tracing::debug!(?class, ?duration, %location, "a task delayed its event loop");
