@@ -69,6 +69,7 @@ use self::timers::Timers;
 pub(crate) use self::transport::{PeerState, PlainTransport, SocketState, Transport};
 pub(crate) use self::write_gate::{Rejection, Write, WriteGate, WritePermit};
 pub(crate) use self::write_kind::WriteKind;
+use self::write_scheduler::ReplyTurn;
 pub(crate) use self::write_scheduler::WriteScheduler;
 use crate::failure::Failure;
 use crate::handlers::{Flow, Session};
@@ -119,6 +120,7 @@ pub(crate) struct Connection<T> {
     arrivals: ArrivalTracker,
     backlog: Backlog,
     flow_control: FlowControl,
+    reply_turn: ReplyTurn,
     /// Covers all input that has been read. `None` after a command was blocked: what it waited for may
     /// have taken effect on another node, so its confirmation must start afterwards.
     ticket: Option<RoundTicket>,
@@ -149,6 +151,7 @@ impl<T: Transport> Connection<T> {
         Self {
             transport,
             flow_control: FlowControl::new(worker.clone()),
+            reply_turn: ReplyTurn::new(&worker.write_scheduler),
             ticket: None,
             arrivals: ArrivalTracker::new(connect_time),
             backlog: Backlog::default(),
@@ -246,7 +249,8 @@ impl<T: Transport> Connection<T> {
     fn poll_waits(&mut self, context: &mut Context<'_>) -> bool {
         let Session { replies, router, .. } = &mut self.session;
         self.flow_control.report_unacknowledged_bytes(replies.get_running_cost().request_bytes);
-        let has_progress = replies.poll_waits(context, &self.worker, router);
+        let has_progress =
+            replies.poll_waits(context, &self.worker, router, Some(&mut self.reply_turn));
         self.flow_control.report_unacknowledged_bytes(replies.get_running_cost().request_bytes);
         has_progress
     }

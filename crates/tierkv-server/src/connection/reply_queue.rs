@@ -30,6 +30,7 @@ use super::pending_writes::PendingWrites;
 use super::redirect_filter::RedirectFilter;
 use super::release_condition::ReleaseCondition;
 use super::router::Router;
+use super::write_scheduler::ReplyTurn;
 use crate::failure::{Failure, Redirect};
 use crate::monitoring::{CommandLabel, LatencyRecorder};
 use crate::worker::Worker;
@@ -343,6 +344,7 @@ impl ReplyQueue {
         context: &mut Context<'_>,
         worker: &Arc<Worker>,
         router: &Router,
+        reply_turn: Option<&mut ReplyTurn>,
     ) -> bool {
         let mut has_progress = false;
         while let Some((wait, is_confirmed)) =
@@ -354,14 +356,25 @@ impl ReplyQueue {
             }
             has_progress = true;
         }
-        while let Some(finished) = self.commit_waits.take_finished(context, router) {
+        let mut finish_wait = |context: &mut Context<'_>| {
+            let Some(finished) = self.commit_waits.take_finished(context, router) else {
+                return false;
+            };
             match finished {
                 FinishedWaits::Visible(wait) => self.finish_commit_wait(&wait, None),
                 FinishedWaits::Undecided(waits) => {
                     self.start_commit_operations(worker, router, waits)
                 }
             }
-            has_progress = true;
+            true
+        };
+        match reply_turn {
+            Some(turn) => has_progress |= turn.release_replies(context, finish_wait),
+            None => {
+                while finish_wait(context) {
+                    has_progress = true;
+                }
+            }
         }
         self.poll_operations(context) || has_progress
     }

@@ -25,6 +25,8 @@ const MIN_WRITE_COST: Duration = Duration::from_nanos(250);
 /// The clock is read once for each group of writes. The first group after an idle time needs no slice.
 const GROUP_WRITE_COUNT: u32 = 16;
 const GROUP_BYTES: usize = 32 * 1024;
+/// This many released replies count as one started write.
+const REPLIES_PER_WRITE: u32 = 2;
 
 struct Waiter {
     grant_ns: Weak<AtomicU64>,
@@ -58,8 +60,8 @@ impl WriteScheduler {
     }
 }
 
-/// Writes keep a quarter of the time for requests. `other_work` includes their own socket I/O and
-/// replies, so a larger share would let a backfill lengthen its own slices.
+/// Writes keep a quarter of the time for requests. `other_work` includes their own socket I/O,
+/// so a larger share would let a backfill lengthen its own slices.
 fn compute_slice(other_work: Duration) -> Duration {
     (other_work / 3).clamp(MIN_SLICE, MAX_SLICE)
 }
@@ -162,6 +164,45 @@ impl WriteTurn {
             queue.waiters.push_back(Waiter { grant_ns, waker });
             self.is_waiting = true;
             self.state.has_waiters.notify_one();
+        }
+    }
+}
+
+/// Spreads the replies that one commit releases over the slices of the [`WriteScheduler`].
+pub(super) struct ReplyTurn {
+    turn: WriteTurn,
+    /// The replies since the connection last had none to release.
+    reply_count: u32,
+}
+
+impl ReplyTurn {
+    pub fn new(scheduler: &WriteScheduler) -> Self {
+        Self { turn: WriteTurn::new(scheduler), reply_count: 0 }
+    }
+
+    /// Calls `release_reply` until it returns false, or until the slice ends. In the second case, the
+    /// task is woken for its next slice. Returns whether any call returned true.
+    #[inline]
+    pub fn release_replies(
+        &mut self,
+        context: &mut Context<'_>,
+        mut release_reply: impl FnMut(&mut Context<'_>) -> bool,
+    ) -> bool {
+        let mut has_progress = false;
+        loop {
+            if self.reply_count > 0 && self.reply_count.is_multiple_of(REPLIES_PER_WRITE) {
+                if self.reply_count == REPLIES_PER_WRITE || self.turn.is_waiting {
+                    self.turn.begin_batch(Instant::now(), true);
+                }
+                if !self.turn.try_start_write(context, 0) {
+                    return has_progress;
+                }
+            }
+            if !release_reply(context) {
+                self.reply_count = 0;
+                return has_progress;
+            }
+            (self.reply_count, has_progress) = (self.reply_count.wrapping_add(1), true);
         }
     }
 }

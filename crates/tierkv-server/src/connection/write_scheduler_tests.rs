@@ -51,3 +51,18 @@ async fn short_pipeline_overtakes_a_backfill_and_a_closed_connection() {
     run_writes(&scheduler, 500).await;
     assert!(!backfills[0].is_finished());
 }
+
+#[tokio::test(start_paused = true)]
+async fn replies_of_a_large_commit_are_released_in_slices() {
+    let (scheduler, start_time) = (WriteScheduler::start(&Env::for_test(1)), Instant::now());
+    let (mut turn, mut replies, mut longest_run) = (ReplyTurn::new(&scheduler), 0..50_000, 0u32);
+    poll_fn(|context| {
+        let first_index = replies.start;
+        turn.release_replies(context, |_| replies.next().is_some());
+        longest_run = longest_run.max(replies.start - first_index);
+        if replies.is_empty() { Poll::Ready(()) } else { Poll::Pending }
+    })
+    .await;
+    assert_eq!(MIN_WRITE_COST * longest_run / REPLIES_PER_WRITE, MIN_SLICE);
+    assert_eq!(start_time.elapsed(), Duration::ZERO);
+}

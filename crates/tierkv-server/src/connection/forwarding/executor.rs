@@ -147,7 +147,7 @@ impl MessageRun<'_> {
             let mut has_progress = self.start_commands(step_end_index);
             has_progress |= self.session.load_gate.poll_wait(context);
             let Session { replies, router, worker, peer_address, .. } = &mut *self.session;
-            has_progress |= replies.poll_waits(context, worker, router);
+            has_progress |= replies.poll_waits(context, worker, router, None);
             replies.stop_withholding();
             let record_redirect = |slot, redirect: &_| router.record_redirect(slot, redirect);
             has_progress |=
