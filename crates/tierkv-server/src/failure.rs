@@ -99,7 +99,11 @@ impl Failure {
             formatter.write_str(match self {
                 Self::Redirect(redirect) => match redirect {
                     Redirect::Moved(address) | Redirect::StaleMoved(address) => {
-                        return write!(formatter, "{slot} {address}");
+                        // Clients split at the last colon, and expect an IPv6 host without brackets.
+                        write!(formatter, "{slot} ")?;
+                        return address
+                            .split(['[', ']'])
+                            .try_for_each(|part| formatter.write_str(part));
                     }
                     Redirect::TryAgain => "the owner of the slot is changing",
                 },
@@ -128,5 +132,20 @@ impl Failure {
                 Self::ExpiredId => "this request ID is older than request_id_retention",
             })
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn moved_names_an_ipv6_host_without_brackets() {
+        for (address, expected) in
+            [("[::1]:7000", "MOVED 5 ::1:7000"), ("host:7000", "MOVED 5 host:7000")]
+        {
+            let failure = Failure::Redirect(Redirect::Moved(address.into()));
+            assert_eq!(failure.describe(5).to_string(), expected);
+        }
     }
 }

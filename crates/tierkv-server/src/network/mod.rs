@@ -194,10 +194,16 @@ fn start_listening(socket: Socket, address: SocketAddr) -> Result<TcpListener, N
 
 /// Accepts the next connection, outlasting errors such as a shortage of file descriptors.
 pub(crate) async fn accept_connection(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+    retry_accept(|| listener.accept()).await
+}
+
+async fn retry_accept<T, F: Future<Output = io::Result<T>>>(mut accept: impl FnMut() -> F) -> T {
     const RETRY_DELAY: Duration = Duration::from_millis(100);
     loop {
-        match listener.accept().await {
+        match accept().await {
             Ok(connection) => return connection,
+            // The error concerns one queued connection, and has removed it.
+            Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
                 tokio::time::sleep(RETRY_DELAY).await;
@@ -230,4 +236,21 @@ async fn distribute_connections(
     // Clients now fail to connect at once, while the threads finish the existing connections.
     drop(listener);
     std::future::pending().await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn accept_is_delayed_after_a_resource_error_but_not_after_an_aborted_connection() {
+        for (kind, is_delay_expected) in
+            [(io::ErrorKind::ConnectionAborted, false), (io::ErrorKind::OutOfMemory, true)]
+        {
+            let mut results = [Err(kind.into()), Ok(())].into_iter();
+            let start_time = tokio::time::Instant::now();
+            retry_accept(|| std::future::ready(results.next().unwrap())).await;
+            assert_eq!(!start_time.elapsed().is_zero(), is_delay_expected, "{kind}");
+        }
+    }
 }

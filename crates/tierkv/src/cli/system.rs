@@ -1,19 +1,41 @@
 //! The machine's resources and the process's signals.
 
+use std::path::Path;
+
 use anyhow::{Context, Result};
+use procfs::{Current, FromBufRead, Meminfo, ProcessCGroups};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 /// Returns the machine's memory, or this process's cgroup limit if that is lower.
 pub fn read_machine_memory_bytes() -> Result<usize> {
-    let mut system = System::new().context("cannot read the machine's memory size")?;
-    system.refresh_memory();
-    let (pid, fields) =
-        (Pid::from_u32(std::process::id()), ProcessRefreshKind::nothing().without_tasks());
-    system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, fields);
-    let limits = system.process(pid).and_then(sysinfo::Process::cgroup_limits);
-    Ok(system.total_memory().min(limits.map_or(u64::MAX, |limits| limits.total_memory)) as usize)
+    let total_bytes =
+        Meminfo::current().context("cannot read the machine's memory size")?.mem_total;
+    let cgroups = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let limit = read_cgroup_memory_limit(Path::new("/sys/fs/cgroup"), &cgroups);
+    Ok(total_bytes.min(limit.unwrap_or(u64::MAX)) as usize)
+}
+
+/// Returns the lowest memory limit of the cgroups in `cgroups`, the text of /proc/self/cgroup, and of
+/// their ancestors. A container may see its own cgroup at `mount_directory` instead of at its path.
+fn read_cgroup_memory_limit(mount_directory: &Path, cgroups: &str) -> Option<u64> {
+    let mut limit_files = Vec::new();
+    for cgroup in ProcessCGroups::from_buf_read(cgroups.as_bytes()).ok()? {
+        for path in Path::new(cgroup.pathname.trim_start_matches('/')).ancestors() {
+            if cgroup.hierarchy == 0 {
+                limit_files.extend(
+                    ["memory.max", "memory.high"].map(|name| mount_directory.join(path).join(name)),
+                );
+            } else if cgroup.controllers.iter().any(|name| name == "memory") {
+                limit_files
+                    .push(mount_directory.join("memory").join(path).join("memory.limit_in_bytes"));
+            }
+        }
+    }
+    limit_files
+        .iter()
+        .filter_map(|file| std::fs::read_to_string(file).ok()?.trim().parse().ok())
+        .min()
 }
 
 /// Returns the number of cores that this process's affinity mask and cgroup allow.
@@ -55,6 +77,38 @@ impl StopSignals {
         tokio::select! {
             _ = terminate.recv() => {}
             _ = interrupt.recv() => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn memory_limit_is_the_lowest_of_a_cgroup_and_its_ancestors() {
+        let mount_directory = tempfile::tempdir().unwrap();
+        for (name, content) in [
+            ("parent/memory.max", "3000\n"),
+            ("parent/high/memory.max", "max\n"),
+            ("parent/high/memory.high", "2000\n"),
+            ("memory/memory.limit_in_bytes", "1000\n"),
+        ] {
+            let file = mount_directory.path().join(name);
+            std::fs::create_dir_all(file.parent().unwrap()).unwrap();
+            std::fs::write(file, content).unwrap();
+        }
+        for (cgroups, expected) in [
+            ("0::/parent/high\n", Some(2000)),
+            ("0::/parent/without-controller\n", Some(3000)),
+            ("4:memory:/container\n0::/\n", Some(1000)),
+            ("0::/unlimited\n", None),
+        ] {
+            assert_eq!(
+                read_cgroup_memory_limit(mount_directory.path(), cgroups),
+                expected,
+                "{cgroups}"
+            );
         }
     }
 }
