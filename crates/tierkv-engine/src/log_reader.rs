@@ -235,7 +235,8 @@ impl LogReader {
         }
     }
 
-    /// Returns the segment of `log`, whose bytes may be damaged or absent.
+    /// Returns the segment of `log`, whose bytes may be damaged or absent. They can retain the whole
+    /// stream log.
     pub(crate) async fn read_segment(
         &self,
         namespace: NamespaceId,
@@ -261,9 +262,8 @@ impl LogReader {
         let bytes = match (&log.embedded_copy, log.location) {
             (Some(bytes), _) => bytes.clone(),
             (None, Some(StreamLocation { log, offset })) if self.is_read_whole(log) => {
-                // A copy keeps the replayed records from holding the other namespaces' segments.
                 let bytes = self.read_whole_log(id, log).await?.bytes;
-                Bytes::copy_from_slice(&slice_segment(&bytes, offset, info.length))
+                slice_segment(&bytes, offset, info.length)
             }
             (None, Some(location)) => download(location.offset).await?.0,
             (None, None) if id.get_stream().is_some() => Bytes::new(),

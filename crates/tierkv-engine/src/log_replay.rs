@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use tierkv_format::segment::{LogMetadata, PositionDigest};
 use tierkv_format::{LogEntry, Manifest, NamespaceId, Record, SegmentKind, decode_segment};
 use tierkv_store::{Priority, Store};
@@ -102,5 +103,10 @@ pub(crate) async fn read_logged_records(
         let object = log.entry.segment.id.get_object_key(namespace, SegmentKind::Log);
         return Err(ReadError::for_corrupt_object(object).into());
     }
-    Ok(tierkv_tree::merge_intact_logs(&logs))
+    // Copies keep the result from retaining the other namespaces' segments.
+    let copy_record = |record: &Record| {
+        Record::split_from(&mut Bytes::copy_from_slice(record.as_bytes()))
+            .expect("the record was decoded before")
+    };
+    Ok(tierkv_tree::merge_intact_logs(&logs).iter().map(copy_record).collect())
 }
