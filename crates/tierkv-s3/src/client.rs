@@ -11,9 +11,7 @@ use bytes::Bytes;
 use hyper::header::{DATE, HeaderMap};
 use hyper::{Method, Request};
 use hyper_rustls::{ConfigBuilderExt, HttpsConnector, HttpsConnectorBuilder};
-use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
-use hyper_util::rt::TokioTimer;
 use parking_lot::Mutex;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use tierkv_store::{BackendError, ClockSample};
@@ -21,8 +19,9 @@ use tierkv_store::{BackendError, ClockSample};
 use crate::config::S3Config;
 use crate::credentials::{CredentialCache, find_region};
 use crate::error::{SetupError, describe_error};
+use crate::pool::ConnectionPool;
 use crate::reply::Reply;
-use crate::transfer::{CHUNK_BYTES, ConnectionExecutor, SlicedBody};
+use crate::transfer::SlicedBody;
 
 const QUERY_ESCAPES: &AsciiSet =
     &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
@@ -44,7 +43,7 @@ impl<'a> S3Request<'a> {
 }
 
 pub(crate) struct S3Client {
-    http: Client<HttpsConnector<HttpConnector>, SlicedBody>,
+    pool: Mutex<ConnectionPool>,
     bucket_url: String,
     region: String,
     credentials: CredentialCache,
@@ -56,26 +55,24 @@ impl S3Client {
     pub async fn new(config: &S3Config) -> Result<Self, SetupError> {
         let region = find_region(config).await?;
         let bucket_url = config.format_bucket_url(&region);
-        let http = Client::builder(ConnectionExecutor)
-            .http1_max_buf_size(CHUNK_BYTES)
-            .pool_timer(TokioTimer::new())
-            // Below the time after which servers close idle connections, which fails a racing request.
-            .pool_idle_timeout(Duration::from_secs(15))
-            .pool_max_idle_per_host(256)
-            .build(create_connector(bucket_url.starts_with("https:"))?);
+        let pool =
+            Mutex::new(ConnectionPool::new(create_connector(bucket_url.starts_with("https:"))?));
         let credentials = CredentialCache::load(&config.credentials, &region).await?;
-        Ok(Self { http, bucket_url, region, credentials, clock_sample: Mutex::new(None) })
+        Ok(Self { pool, bucket_url, region, credentials, clock_sample: Mutex::new(None) })
     }
 
     /// Returns the reply whatever its status. The pool resends only a request of which no byte was written.
     pub async fn send_request(&self, request: S3Request<'_>) -> Result<Reply, BackendError> {
+        let byte_count = request.body.len();
         let request = self.build_request(request).map_err(|error| {
             BackendError::Denied(format!("invalid request: {}", describe_error(error.as_ref())))
         })?;
         let sent_at = Instant::now();
-        let response = self.http.request(request).await.map_err(|error| {
+        let client = self.pool.lock().start_request(byte_count, sent_at);
+        let response = client.request(request).await.map_err(|error| {
             BackendError::Failed(format!("{}: {}", self.bucket_url, describe_error(&error)))
         })?;
+        self.pool.lock().record_reply();
         self.record_date(response.headers(), sent_at);
         Reply::receive(response).await
     }

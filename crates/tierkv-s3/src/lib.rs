@@ -8,6 +8,7 @@ mod client;
 mod config;
 mod credentials;
 mod error;
+mod pool;
 mod reply;
 mod transfer;
 mod xml;

@@ -17,6 +17,8 @@ pub type MockResponse = Response<Full<Bytes>>;
 pub struct MockServer {
     pub endpoint: String,
     pub connection_count: Arc<AtomicUsize>,
+    /// This many of the first connections answer no further request.
+    pub silent_count: Arc<AtomicUsize>,
 }
 
 impl MockServer {
@@ -26,14 +28,23 @@ impl MockServer {
     ) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let endpoint = format!("http://{}", listener.local_addr().unwrap());
-        let server = Self { endpoint, connection_count: Arc::default() };
+        let server =
+            Self { endpoint, connection_count: Arc::default(), silent_count: Arc::default() };
+        let silent_count = server.silent_count.clone();
         let (respond, connection_count) = (Arc::new(respond), server.connection_count.clone());
         tokio::spawn(async move {
             while let Ok((stream, _)) = listener.accept().await {
-                connection_count.fetch_add(1, Ordering::Relaxed);
-                let respond = respond.clone();
+                let index = connection_count.fetch_add(1, Ordering::Relaxed);
+                let (respond, silent_count) = (respond.clone(), silent_count.clone());
                 let service = hyper::service::service_fn(move |request| {
-                    std::future::ready(Ok::<_, Infallible>(respond(&request)))
+                    let is_silent = index < silent_count.load(Ordering::Relaxed);
+                    let response = respond(&request);
+                    async move {
+                        if is_silent {
+                            std::future::pending::<()>().await;
+                        }
+                        Ok::<_, Infallible>(response)
+                    }
                 });
                 let builder = hyper::server::conn::http1::Builder::new();
                 tokio::spawn(builder.serve_connection(TokioIo::new(stream), service));

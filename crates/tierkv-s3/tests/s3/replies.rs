@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
-use tierkv_store::{Backend, BackendError, Condition, PutOutcome};
+use tierkv_store::{Backend, BackendError, Condition, Priority, PutOutcome};
 
 use crate::mock::{MockServer, create_response};
 use crate::{connect_store, create_config, get_check_error};
@@ -120,4 +120,22 @@ async fn connections_are_reused_also_after_errors() {
         assert_eq!(backend.get("key").await, Err(BackendError::Throttled));
     }
     assert!(server.connection_count.load(Ordering::Relaxed) <= 3);
+}
+
+#[tokio::test]
+async fn read_succeeds_after_all_pooled_connections_go_silent() {
+    let server = MockServer::start(|_| create_response(200, &[("etag", "\"1\"")], "content")).await;
+    let (backend, store) = connect_store(create_config("s3://bucket", &server.endpoint)).await;
+    let mut requests = tokio::task::JoinSet::new();
+    for backend in std::iter::repeat_n(backend, 100) {
+        requests.spawn(async move { backend.get("key").await.unwrap() });
+    }
+    requests.join_all().await;
+    let connection_count = server.connection_count.load(Ordering::Relaxed);
+    assert!(
+        connection_count > 40,
+        "retries and hedges could exhaust {connection_count} connections"
+    );
+    server.silent_count.store(connection_count, Ordering::Relaxed);
+    assert_eq!(store.get_object("key", Priority::Read).await.unwrap().bytes, "content");
 }
