@@ -28,6 +28,8 @@ use crate::rpc::Attempts;
 const REBALANCE_SETTLE_TIME: Duration = Duration::from_millis(500);
 /// The same for a node that is leaving. Nodes that are stopped together do not move to each other.
 const EVACUATION_SETTLE_TIME: Duration = Duration::from_millis(100);
+/// A takeover under throttling can leave its namespace unserved for long, so rebalancing waits up to this long.
+const MAX_THROTTLING_POSTPONEMENT: Duration = Duration::from_secs(300);
 /// A leaving node has little time, and its successors are standbys.
 const EVACUATION_WARM_UP_TIMEOUT: Duration = Duration::from_secs(2);
 /// A move waits for coverage at most `warm_up_timeout`, plus the time to download the tree at this rate.
@@ -102,8 +104,11 @@ pub(crate) async fn request_handover(
     let prepare_move = async {
         let prepare_rebalance = async {
             wait_for_rebalance.await;
+            let postponement_end = Instant::now() + MAX_THROTTLING_POSTPONEMENT;
             let _permit = node.incoming_warm_ups.acquire(node).await;
+            wait_until_unthrottled(node, postponement_end).await;
             wait_for_coverage(node, namespace, cache).await;
+            wait_until_unthrottled(node, postponement_end).await;
         };
         tokio::select! {
             biased;
@@ -137,6 +142,14 @@ pub(crate) async fn request_handover(
         biased;
         _ = node.wait_for_layout(|_| is_obsolete()) => false,
         outcome = request => outcome == Some(true),
+    }
+}
+
+async fn wait_until_unthrottled(node: &Node, deadline: Instant) {
+    let is_throttled =
+        || node.store.is_throttled() || !node.store.get_min_commit_interval().is_zero();
+    while is_throttled() && Instant::now() < deadline {
+        sleep(node.env.apply_jitter(WARM_UP_RETRY_DELAY)).await;
     }
 }
 

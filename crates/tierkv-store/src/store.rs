@@ -130,7 +130,8 @@ impl Store {
         self.executor.traffic.try_take_hedge(Method::Put)
     }
 
-    /// Returns whether the store has throttled a request in the last seconds. Nothing may hedge then.
+    /// Returns whether the store has throttled more than sporadic requests in the last seconds.
+    /// Nothing may hedge then.
     pub fn is_throttled(&self) -> bool {
         self.executor.traffic.is_throttled()
     }
@@ -138,6 +139,11 @@ impl Store {
     /// Returns whether throttling, a rate limit or congestion delays downloads.
     pub fn is_overloaded(&self) -> bool {
         self.executor.traffic.is_overloaded()
+    }
+
+    /// Returns the shortest time between commits, which is zero unless the store throttles their uploads.
+    pub fn get_min_commit_interval(&self) -> Duration {
+        self.executor.traffic.get_min_commit_interval()
     }
 
     /// Returns how long to wait for a PUT before hedging it.

@@ -3,6 +3,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tierkv_cluster::{ClusterError, Route};
+use tierkv_store::{Fault, FaultRule, Priority};
 use tokio::time::{Instant, sleep};
 
 use crate::client::{Reply, Request, run_request};
@@ -206,4 +207,19 @@ async fn delayed_move_ends_when_the_owner_stops_serving() {
     let is_taken_over = || cluster.list_owned_namespaces(3).contains(&namespace);
     let duration = wait_until("the takeover", is_taken_over).await;
     assert!(duration < 2 * SECOND, "{duration:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn rebalancing_waits_until_throttling_ends() {
+    let cluster = TestCluster::create(1, 24).await;
+    cluster.start_nodes(0..3).await;
+    let throttle = Fault::Throttle { requests_per_second: 0, prefix_depth: None };
+    cluster.backend.set_faults([FaultRule::new(throttle).with_key("throttled")]);
+    cluster.start_node(3).await;
+    let (node, start_time) = (cluster.get_node(3), Instant::now());
+    while start_time.elapsed() < 20 * SECOND {
+        assert!(node.engine.get_store().get_etag("throttled", Priority::Commit).await.is_err());
+    }
+    assert_eq!(cluster.list_owned_namespaces(3).len(), 0);
+    wait_until("the moves", || cluster.list_owned_namespaces(3).len() == 6).await;
 }

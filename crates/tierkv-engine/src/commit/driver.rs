@@ -62,6 +62,8 @@ impl<S: LogSource> Driver<S> {
     /// Uploads logs until a swap is due, or returns `None` once the source has ended. The caller
     /// passes the swap to [`Self::upload_during`], and then calls [`Sequencer::record_swap`].
     pub async fn wait_for_swap(&mut self) -> Option<SwapInput<S::Log>> {
+        let min_interval = self.source.get_engine().store.get_min_commit_interval();
+        self.sequencer.set_min_commit_interval(min_interval);
         loop {
             while let Some(Some(log)) = self.uploads.next().now_or_never() {
                 self.record_upload(log);

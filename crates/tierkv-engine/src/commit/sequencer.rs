@@ -81,6 +81,8 @@ struct SentLog {
 
 pub(crate) struct Sequencer {
     commit_interval: Duration,
+    /// Replaces a shorter `commit_interval` while the store throttles uploads.
+    min_commit_interval: Duration,
     embeds_logs: bool,
     /// The size at which a log is sent without waiting for `commit_interval`.
     full_log_bytes: usize,
@@ -106,6 +108,7 @@ impl Sequencer {
     pub fn new(config: &EngineConfig, now: Instant) -> Self {
         Self {
             commit_interval: config.commit_interval,
+            min_commit_interval: Duration::ZERO,
             embeds_logs: config.commit_mode == CommitMode::Embedded,
             full_log_bytes: config.batch_bytes,
             members: BTreeMap::new(),
@@ -118,6 +121,10 @@ impl Sequencer {
             earliest_commit: now,
             unmirrored_since: Some(now),
         }
+    }
+
+    pub fn set_min_commit_interval(&mut self, interval: Duration) {
+        self.min_commit_interval = interval;
     }
 
     /// Accepts offers of `namespace`, starting with `next_batch`.
@@ -174,7 +181,7 @@ impl Sequencer {
         let commit_time = if has_log { Some(now) } else { swap_time }
             .map(|time| if demand.is_urgent { time } else { time.max(self.earliest_commit) });
         if commit_time.is_some_and(|time| time <= now) {
-            self.earliest_commit = now + self.commit_interval;
+            self.earliest_commit = now + self.commit_interval.max(self.min_commit_interval);
             self.is_swap_due |= swap_time.is_some_and(|time| time <= now);
             if has_log {
                 let is_embedded = self.embeds_logs

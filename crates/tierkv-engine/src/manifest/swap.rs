@@ -17,6 +17,9 @@ use crate::backoff::Backoff;
 use crate::engine::Engine;
 use crate::error::EngineError;
 
+/// The delay doubles after each hedge, and is then at least this. The request timeout ends the series.
+const MIN_REPEATED_HEDGE_DELAY: Duration = Duration::from_millis(150);
+
 /// Publishes `proposal` as the successor of `parent`, retrying until the outcome is known.
 ///
 /// The only error is `Fenced`, after which the swap may or may not have been published. The same
@@ -124,30 +127,33 @@ impl<'a, M: PairedManifest> Swap<'a, M> {
         for _ in 0..self.engine.get_commit_copy_count() {
             requests.push(self.create_request(replaced));
         }
-        let hedge_timer = sleep(store.get_put_hedge_delay()).fuse();
+        let mut hedge_delay = store.get_put_hedge_delay();
+        let hedge_timer = sleep(hedge_delay);
         let head_read = Fuse::terminated();
         tokio::pin!(hedge_timer, head_read);
         loop {
             tokio::select! {
-                biased;
-                Some(reply) = requests.next() => match reply {
-                    Some(head) => return Ok(head),
-                    // A request that is still in flight may be the cause of a rejection, so keep
-                    // waiting for it while reading the head.
-                    None if head_read.is_terminated() => {
-                        record_probe("engine.swap_reads_head");
-                        head_read.set(read_pair_head::<M>(store, self.id).fuse());
-                    }
-                    None => {}
-                },
-                head = &mut head_read => return head,
-                () = &mut hedge_timer => {
-                    if head_read.is_terminated() && store.try_start_hedge() {
-                        record_probe("engine.swap_hedged");
-                        requests.push(self.create_request(replaced));
-                    }
-                }
-            }
+                            biased;
+                            Some(reply) = requests.next() => match reply {
+                                Some(head) => return Ok(head),
+                                // A request that is still in flight may be the cause of a rejection, so keep
+                                // waiting for it while reading the head.
+                                None if head_read.is_terminated() => {
+                                    record_probe("engine.swap_reads_head");
+                                    head_read.set(read_pair_head::<M>(store, self.id).fuse());
+                                }
+                                None => {}
+                            },
+                            head = &mut head_read => return head,
+                            () = &mut hedge_timer => {
+            hedge_delay = MIN_REPEATED_HEDGE_DELAY.max(2 * hedge_delay);
+            hedge_timer.set(sleep(hedge_delay));
+                                if head_read.is_terminated() && store.try_start_hedge() {
+                                    record_probe("engine.swap_hedged");
+                                    requests.push(self.create_request(replaced));
+                                }
+                            }
+                        }
         }
     }
 }

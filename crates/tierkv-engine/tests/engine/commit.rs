@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use tierkv_engine::{CommitMode, WriteError};
-use tierkv_store::{Fault, FaultRule};
+use tierkv_store::{Fault, FaultRule, Method};
+use tokio::time::{Instant, sleep};
 
 use crate::harness::{Cluster, get_reply, sleep_seconds};
 
@@ -148,4 +149,41 @@ async fn rewriting_one_key_does_not_fill_the_queue() {
     assert!(node.engine.get_statistics().queue_bytes < start_bytes + 1000);
     get_reply(ticket.unwrap()).await.unwrap();
     assert_eq!(node.get("key999").await.unwrap(), "9999");
+}
+
+#[tokio::test(start_paused = true)]
+async fn short_store_hang_delays_a_write_by_less_than_a_second() {
+    let cluster = Cluster::create(11).await;
+    let node = cluster.take_over().await;
+    node.set("key", "old").await;
+    sleep_seconds(5).await;
+    cluster.backend.set_faults([Fault::Timeout.into()]);
+    let start_time = Instant::now();
+    tokio::join!(node.set("key", "new"), async {
+        sleep(Duration::from_millis(200)).await;
+        cluster.backend.clear_faults();
+    });
+    assert!(start_time.elapsed() < Duration::from_secs(1), "{:?}", start_time.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn throttled_uploads_lengthen_the_commit_interval_until_throttling_ends() {
+    let cluster = Cluster::create(12).await;
+    let node = cluster.take_over().await;
+    let count_puts_in_20_seconds = async || {
+        let get_put_count = || node.engine.get_store().get_statistics().puts_total;
+        let (initial_count, start_time) = (get_put_count(), Instant::now());
+        while start_time.elapsed() < Duration::from_secs(20) {
+            node.set("key", "value").await;
+        }
+        get_put_count() - initial_count
+    };
+    let normal_count = count_puts_in_20_seconds().await;
+    let throttle = Fault::Throttle { requests_per_second: 8, prefix_depth: Some(0) };
+    cluster.backend.set_faults([FaultRule::new(throttle).with_method(Method::Put)]);
+    let throttled_count = count_puts_in_20_seconds().await;
+    assert!(throttled_count < normal_count / 2, "{throttled_count} against {normal_count}");
+    cluster.backend.clear_faults();
+    count_puts_in_20_seconds().await;
+    assert!(count_puts_in_20_seconds().await > normal_count * 9 / 10);
 }

@@ -2,7 +2,10 @@
 //!
 //! A saturated link or server does not throttle; it only answers late. More requests then add delay and no throughput,
 //! until reads time out after using their bandwidth and commits wait behind them. See journal/store-congestion.md.
+//!
+//! Latency that a reduction does not lower is no queueing delay. It becomes the base latency, and the reduction is undone.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use tierkv_runtime::instrument::record_probe;
@@ -10,7 +13,7 @@ use tokio::time::Instant;
 
 use super::latency::estimate_transfer_time;
 
-/// A reply is late after this time plus its transfer time. That is four times the median of a slow store.
+/// A reply is late after this time plus its transfer time and the base latency. That is four times the median of a slow store.
 const LATE_THRESHOLD: Duration = Duration::from_millis(250);
 /// A reduced window holds what the path delivers in this time.
 const TARGET_LATENCY: Duration = Duration::from_millis(150);
@@ -23,6 +26,10 @@ const MIN_LOSSY_LATE_COUNT: u32 = 4;
 const INCREMENT_BYTES: u64 = 16 << 10;
 /// How long the path counts as congested after a reduction.
 const CONGESTION_MEMORY: Duration = Duration::from_secs(5);
+/// A lower latency does not explain late replies. With a higher one, a read of two GETs times out anyway.
+const BASE_LATENCY_RANGE: Range<Duration> = Duration::from_millis(100)..Duration::from_millis(750);
+/// Undoing a reduction multiplies the window by at most this, because other nodes may have filled the queue.
+const MAX_UNDO_FACTOR: u64 = 8;
 
 pub(super) struct CongestionWindow {
     /// The limit on bytes in flight.
@@ -30,7 +37,17 @@ pub(super) struct CongestionWindow {
     min_byte_count: u64,
     max_byte_count: u64,
     reduced_at: Option<Instant>,
+    /// The reduction that the current period evaluates.
+    reduction: Option<Reduction>,
+    /// Any faster reply lowers it.
+    base_latency: Duration,
     period: Period,
+}
+
+/// The state before a reduction.
+struct Reduction {
+    byte_count: u64,
+    mean_latency: Duration,
 }
 
 struct Period {
@@ -38,11 +55,30 @@ struct Period {
     answered_bytes: u64,
     sample_count: u32,
     late_count: u32,
+    min_latency: Duration,
+    total_latency: Duration,
 }
 
 impl Period {
     fn new(start: Instant) -> Self {
-        Self { start, answered_bytes: 0, sample_count: 0, late_count: 0 }
+        Self {
+            start,
+            answered_bytes: 0,
+            sample_count: 0,
+            late_count: 0,
+            min_latency: Duration::MAX,
+            total_latency: Duration::ZERO,
+        }
+    }
+
+    fn get_mean_latency(&self) -> Duration {
+        self.total_latency / self.sample_count
+    }
+
+    /// Returns whether the latency is nearly constant, and `reduction` has not lowered it.
+    fn has_constant_latency(&self, reduction: &Reduction) -> bool {
+        BASE_LATENCY_RANGE.contains(&self.min_latency)
+            && self.get_mean_latency().max(reduction.mean_latency) < self.min_latency * 4 / 3
     }
 }
 
@@ -54,6 +90,8 @@ impl CongestionWindow {
             min_byte_count,
             max_byte_count,
             reduced_at: None,
+            reduction: None,
+            base_latency: Duration::ZERO,
             period,
         }
     }
@@ -88,8 +126,11 @@ impl CongestionWindow {
         }
         period.answered_bytes += if is_answered { byte_count } else { 0 };
         period.sample_count += 1;
-        period.late_count +=
-            u32::from(now - sent_at > LATE_THRESHOLD + estimate_transfer_time(byte_count));
+        let latency = (now - sent_at).saturating_sub(estimate_transfer_time(byte_count));
+        self.base_latency = self.base_latency.min(latency);
+        period.min_latency = period.min_latency.min(latency);
+        period.total_latency += latency;
+        period.late_count += u32::from(latency > LATE_THRESHOLD + self.base_latency);
         let elapsed = now - period.start;
         if elapsed < PERIOD || period.sample_count < MIN_SAMPLE_COUNT {
             return;
@@ -97,12 +138,21 @@ impl CongestionWindow {
         // A long queue delays most replies. A short one drops packets, which delays some by a retransmission timeout.
         let is_delayed = 2 * period.late_count > period.sample_count;
         let is_lossy = period.late_count >= MIN_LOSSY_LATE_COUNT.max(period.sample_count / 10);
-        if !is_delayed && !is_lossy {
+        if let Some(reduction) = self.reduction.take()
+            && period.has_constant_latency(&reduction)
+        {
+            self.base_latency = period.min_latency;
+            self.byte_count = reduction.byte_count.min(MAX_UNDO_FACTOR * self.byte_count);
+        } else if !is_delayed && !is_lossy {
             self.byte_count =
                 self.max_byte_count.min(self.byte_count + self.byte_count / 8 + INCREMENT_BYTES);
         } else if period.answered_bytes > 0 {
             // With no answer at all it is an outage, which the circuit breaker handles.
             record_probe("store.congestion_window_reduced");
+            self.reduction = Some(Reduction {
+                byte_count: self.byte_count,
+                mean_latency: period.get_mean_latency(),
+            });
             let target_latency = if is_delayed { TARGET_LATENCY } else { LOSSY_TARGET_LATENCY };
             let delivered_bytes =
                 period.answered_bytes as f64 * target_latency.div_duration_f64(elapsed);

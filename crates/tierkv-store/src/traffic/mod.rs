@@ -9,6 +9,7 @@ mod merge_limit;
 mod queue;
 mod rate_limit;
 mod state;
+mod throttling;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -198,6 +199,10 @@ impl Traffic {
     /// Returns the length of the longest fetch that merging may create now.
     pub fn get_max_merged_bytes(&self) -> u64 {
         self.state.lock().get_max_merged_bytes(Instant::now())
+    }
+
+    pub fn get_min_commit_interval(&self) -> Duration {
+        self.state.lock().commit_backoff.get_interval(Instant::now())
     }
 
     pub fn is_overloaded(&self) -> bool {

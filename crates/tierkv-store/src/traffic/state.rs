@@ -14,6 +14,7 @@ use super::latency::LatencyEstimator;
 use super::merge_limit::MergeLimit;
 use super::queue::{LaneKey, WaitQueue, Waiter};
 use super::rate_limit::RateLimiter;
+use super::throttling::{CommitBackoff, ThrottleFilter};
 use super::{Outcome, Permit, Refusal, RequestInfo};
 use crate::backend::Method;
 use crate::config::{HedgeConfig, Priority, StoreConfig};
@@ -23,7 +24,7 @@ use crate::statistics::StoreStatistics;
 const MAX_QUEUE_LENGTH: usize = 4096;
 /// If a rate-limited read would wait longer, later fetches are shed. At twice this time, any read is.
 const MAX_READ_QUEUE_DELAY: Duration = Duration::from_millis(400);
-/// How long the store counts as throttling after its last SlowDown.
+/// How long the store counts as throttling after its last SlowDown that was not sporadic.
 const THROTTLE_MEMORY: Duration = Duration::from_secs(3);
 /// Retries for each first attempt, which keeps them under 10% of all requests.
 const RETRY_RATIO: f64 = 0.08;
@@ -34,6 +35,7 @@ const MIN_HEDGE_RATE: f64 = 1.0;
 /// The state that reads and writes each have, because S3 limits them separately.
 struct Direction {
     rate_limiter: RateLimiter,
+    throttle_filter: ThrottleFilter,
     latency: LatencyEstimator,
     hedge_budget: Budget,
     hedge_ratio: f64,
@@ -45,6 +47,7 @@ impl Direction {
     fn new(config: &HedgeConfig, initial_median_ms: u64) -> Self {
         Self {
             rate_limiter: RateLimiter::new(),
+            throttle_filter: ThrottleFilter::default(),
             latency: LatencyEstimator::new(config, Duration::from_millis(initial_median_ms)),
             hedge_budget: Budget::new(100.0 * config.budget_ratio),
             hedge_ratio: config.budget_ratio,
@@ -64,6 +67,7 @@ pub(super) struct TrafficState {
     read_shedder: ReadShedder,
     read_timeout: Duration,
     pub in_flight: InFlight,
+    pub commit_backoff: CommitBackoff,
     /// When a timer will next dispatch the queue.
     pub timer_time: Option<Instant>,
     pub statistics: StoreStatistics,
@@ -84,6 +88,7 @@ impl TrafficState {
             read_shedder: ReadShedder::new(MAX_READ_QUEUE_DELAY),
             read_timeout: config.read_timeout,
             in_flight: InFlight::new(config),
+            commit_backoff: CommitBackoff::default(),
             timer_time: None,
             statistics: StoreStatistics::default(),
         }
@@ -235,16 +240,22 @@ impl TrafficState {
         {
             self.merge_limit.record_download(now - sent_at, request.byte_count);
         }
+        let was_throttled = self.is_throttled(now);
         let direction = self.get_direction(request.method);
         if matches!(outcome, Outcome::Answered | Outcome::Throttled) {
             direction.unanswered_since = None;
         }
+        let is_capped =
+            outcome == Outcome::Throttled && direction.throttle_filter.record_throttle();
         if request.is_paced() && matches!(outcome, Outcome::Answered | Outcome::Throttled) {
-            direction.rate_limiter.record_reply(request, sent_at, outcome == Outcome::Throttled);
+            // Under a cap no SlowDown is sporadic.
+            let is_counted = is_capped || was_throttled && outcome == Outcome::Throttled;
+            direction.rate_limiter.record_reply(request, sent_at, is_counted);
             direction.rate_limiter.advance_window(now);
         }
         match outcome {
             Outcome::Answered => {
+                direction.throttle_filter.record_answer();
                 if request.priority.is_foreground() {
                     direction.latency.record_latency(now - sent_at, request.byte_count);
                 }
@@ -252,7 +263,12 @@ impl TrafficState {
             }
             Outcome::Throttled => {
                 self.statistics.throttled_requests_total += 1;
-                self.last_throttle = Some(now);
+                if is_capped {
+                    self.last_throttle = Some(now);
+                    if (request.method, request.priority) == (Method::Put, Priority::Commit) {
+                        self.commit_backoff.record_throttle(now);
+                    }
+                }
                 self.breaker.record_success(now);
             }
             Outcome::Denied => self.statistics.denied_requests_total += 1,

@@ -112,3 +112,60 @@ async fn bytes_in_flight_are_bounded_and_an_oversized_request_still_runs() {
     }
     assert_eq!(backend.get_statistics().get_request_count(Method::Put), 10);
 }
+
+#[tokio::test(start_paused = true)]
+async fn sporadic_slowdown_replies_create_no_limit_and_keep_hedges() {
+    let (backend, store) = create_store_with_objects();
+    let throttle = Fault::Throttle { requests_per_second: 0, prefix_depth: None };
+    backend.set_faults([FaultRule::new(throttle).with_probability(0.01)]);
+    run_reads(&store, 10_000).await.await;
+    let initial_hedge_count = store.get_statistics().hedges_total;
+    let reads = run_reads(&store, 5000).await.await;
+    let failure_count = reads.iter().filter(|(is_ok, _)| !is_ok).count();
+    let hedge_count = store.get_statistics().hedges_total - initial_hedge_count;
+    assert!(
+        failure_count == 0 && hedge_count > 2000,
+        "{failure_count} failures, {hedge_count} hedges"
+    );
+    assert!(!store.is_overloaded());
+}
+
+/// Starts 50 reads of 32 KiB a second, and returns how many failed.
+async fn count_failed_block_reads(backend: &MemoryBackend, store: &Store, seconds: u64) -> usize {
+    let (content, mut reads) = (create_content(32 << 10), tokio::task::JoinSet::new());
+    for index in 0..50 * seconds {
+        let (store, key) = (store.clone(), format!("b/{index}"));
+        backend.write_object(&key, content.clone());
+        reads.spawn(async move {
+            store.get_range(&key, 0..32 << 10, Priority::Read, None, |_| true).await
+        });
+        sleep(Duration::from_millis(20)).await;
+    }
+    reads.join_all().await.iter().filter(|result| result.is_err()).count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn constant_added_latency_is_no_congestion() {
+    let mut failure_counts = Vec::new();
+    for latency_ms in [200, 250, 500] {
+        let (backend, store) = create_store(1);
+        backend.set_latency(Latency::S3);
+        backend.set_faults([Fault::Latency(Duration::from_millis(latency_ms)).into()]);
+        failure_counts.push(count_failed_block_reads(&backend, &store, 15).await);
+    }
+    // Reads can fail during the one reduction that measures the base latency.
+    assert!(failure_counts[..2] == [0, 0] && failure_counts[2] < 50, "{failure_counts:?} of 750");
+}
+
+#[tokio::test(start_paused = true)]
+async fn saturated_link_stays_congested_without_timeouts() {
+    let (backend, store) = create_store(1);
+    backend.set_latency(Latency::S3);
+    backend.set_download_rate(1e6);
+    count_failed_block_reads(&backend, &store, 5).await;
+    let timeout_count = store.get_statistics().timeouts_total;
+    // The link carries 457 of these 750 reads.
+    let failure_count = count_failed_block_reads(&backend, &store, 15).await;
+    assert!(failure_count < 350 && store.is_overloaded(), "{failure_count}");
+    assert_eq!(store.get_statistics().timeouts_total, timeout_count);
+}

@@ -94,7 +94,9 @@ fn replacing_a_void_object_proves_nothing() {
         let write = world.spawn(async move { client.run_request(&process, request).await });
         // The first request is rejected, and the retry has the void object's ETag.
         sleep(4 * SECOND + SECOND / 2).await;
-        stage.set_store_faults(stage.owner, [log_rule]);
+        // A later hedge of the retry would finish the swap before the takeover.
+        let hedge_rule = create_rule(Fault::Timeout, Method::Put, "/manifest/");
+        stage.set_store_faults(stage.owner, [hedge_rule, log_rule]);
         stage.isolate_owner();
         let successor = take_over_and_tear(&mut stage, sequence).await;
         stage.set_store_faults(stage.owner, []);
