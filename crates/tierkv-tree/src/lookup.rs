@@ -1,6 +1,7 @@
 //! Point lookups.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{Either, join_all, select};
@@ -8,13 +9,15 @@ use tierkv_cache::{AccessKind, RowLookup};
 use tierkv_format::segment::{BlockRecords, Family, decode_block, is_frame_intact};
 use tierkv_format::{Key, Position, Record, RecordKind, SegmentInfo};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::error::ReadError;
 use crate::probe::Probe;
 use crate::run::{ListedSegment, Run};
 use crate::source::Access;
 use crate::tree::Tree;
+
+const OVERLOAD_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 impl Tree {
     /// Returns the newest record of `key`, which may be a tombstone or expired, in an allocation of
@@ -219,13 +222,21 @@ impl Tree {
         access: Access,
     ) -> Result<Option<Option<Record>>, ReadError> {
         let disk_cache = &self.source.context.disk_cache;
-        match disk_cache.get_row_for(self.source.namespace, segment.id, key, access.kind).await {
-            RowLookup::Hit(record) => Ok(Some(Some(record))),
-            RowLookup::Absent => Ok(Some(None)),
-            RowLookup::Miss => Ok(None),
-            RowLookup::Overloaded => {
-                Err(ReadError::Unavailable("too many SSD reads are queued".into()))
+        loop {
+            match disk_cache.get_row_for(self.source.namespace, segment.id, key, access.kind).await
+            {
+                RowLookup::Hit(record) => return Ok(Some(Some(record))),
+                RowLookup::Absent => return Ok(Some(None)),
+                RowLookup::Miss => return Ok(None),
+                RowLookup::Overloaded => {}
             }
+            // A client may send deletes and never read their replies, so a load retries until its deadline.
+            if access.kind == AccessKind::Read
+                || access.deadline <= Some(Instant::now() + OVERLOAD_RETRY_DELAY)
+            {
+                return Err(ReadError::Unavailable("too many SSD reads are queued".into()));
+            }
+            Box::pin(sleep(OVERLOAD_RETRY_DELAY)).await;
         }
     }
 

@@ -94,3 +94,22 @@ async fn ssd_at_five_times_its_capacity_completes_whole_fetches() {
     assert!(results.contains(&false));
     assert!(complete_count as f64 > 0.8 * capacity, "{complete_count} of {capacity}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn deletes_of_rows_outside_ram_wait_for_a_full_ssd_queue() {
+    const ROW_COUNT: usize = 4000;
+    let deployment = Deployment { disk_cache_bytes: 256 << 20, ..create_cold_deployment() };
+    let [node] = deployment.start_nodes().await;
+    write_rows(&node, 0, ROW_COUNT).await;
+    sleep(Duration::from_secs(10)).await;
+    let service_time = Duration::from_micros(200);
+    node.disk.set_faults(DiskFaults { service_time, ..DiskFaults::default() });
+    let replies = join_all((0..ROW_COUNT / 100).map(async |index| {
+        sleep(Duration::from_millis(5 * index as u64)).await;
+        let deletes = (100 * index..).take(100).map(|row| format!("DEL 0:{row}"));
+        node.connect().run_pipeline(&Vec::from_iter(deletes)).await
+    }))
+    .await;
+    assert_eq!(replies.iter().flatten().find(|reply| *reply != ":1"), None);
+    assert!(node.engine.get_tree_context().disk_cache.get_statistics().overloads_total > 0);
+}
