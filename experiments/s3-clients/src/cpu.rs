@@ -87,7 +87,7 @@ pub async fn compare_clients(endpoint: &str) {
             measure_cpu("backend", count, async |index| {
                 let upload = Upload::new(body.clone());
                 let reply = ours.put(&get_key(index), &upload, &Condition::None).await.unwrap();
-                assert!(upload.is_proven_by(&reply));
+                assert!(upload.is_proven_by(&reply).await);
             })
             .await;
             measure_cpu("aws-sdk-s3", count, async |index| {
