@@ -22,6 +22,16 @@ Only the last was built. The former path remains for what a count cannot prove, 
 now learn manifest numbers once a second instead of with each read. A command that was blocked takes a new ticket: a `GET` behind a
 `FLUSHALL` must not use a round from before it.
 
+### The model
+
+`tests/model/src/coverage/` was written afterwards, from the code. It finds no stale read, and catches 19 defects. Its first violation
+was its own omission: rule R4 survives a change of witnesses only because the swap publishes the namespace clock. That also needs
+the confirmer to read the clock before the plan, and the code did the reverse. By inspection, no reply could use the gap: a read that
+needs the later time is confirmed by the new witnesses or the store, which then hold it. The order was changed anyway.
+
+Three witnesses with delayed votes did not finish in 25 s, and a change with delayed votes has 7.2 million states. So CI checks those
+two cases with atomic votes, and thread interleavings and delayed votes with one witness at a time.
+
 ## Each change by itself
 
 Seed 3 at 1.4 million operations/s, 9 namespaces, two alternating runs of 4 s.

@@ -224,8 +224,9 @@ impl Confirmer {
                 (progress.start_attempt(), progress.required_clock_ms)
             };
             // The plan and the clock are read after the arrival of every read that the attempt covers.
-            let plan = state.owned.get_plan();
+            // The clock is read first, so a swap that replaces these witnesses publishes at least `clock_ms`.
             let clock_ms = state.owned.namespace.get_time_ms().max(required_clock_ms);
+            let plan = state.owned.get_plan();
             let entry = RoundEntry { state, attempt, clock_ms, confirmed_by: 0 };
             let has_room = |entries: &Vec<RoundEntry>| entries.len() < MAX_ROUND_NAMESPACES;
             match groups.iter_mut().find(|group| has_room(&group.1) && group.0 == plan) {

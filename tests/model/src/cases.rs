@@ -46,6 +46,7 @@ pub fn list_cases() -> Vec<Case> {
             OneWitnessSuffices,
         ]
     }));
+    cases.extend(crate::coverage::list_cases());
     cases.extend(list_identity_cases());
     cases.extend(list_small_cases("admission", admission::Admission, {
         use admission::Defect::*;

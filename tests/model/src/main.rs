@@ -7,6 +7,7 @@ mod admission;
 mod cases;
 mod checker;
 mod clock;
+mod coverage;
 mod damage;
 mod edits;
 mod entry_reads;
