@@ -87,7 +87,7 @@ impl FilterInfo {
         }
     }
 
-    pub(super) fn is_valid(&self) -> bool {
+    pub fn is_valid(&self) -> bool {
         (MIN_PAGE_BYTES..=PAGE_BYTES).contains(&(self.page_bytes as usize))
             && (1..1 << 24).contains(&self.page_count)
             && self.offset < 1 << 48
@@ -198,7 +198,13 @@ impl FilterPage {
         }
         let (bucket_list, width) = (input.split_to(list_bytes), input[0]);
         let listed_count: u32 = iter_words(&bucket_list).map(u64::count_ones).sum();
-        if listed_count as usize != entry_count || usize::from(width) > MAX_FINGERPRINT_BITS {
+        // The last entry in the last bucket sets the highest valid bit.
+        let bit_count = (bucket_list.iter().rposition(|byte| *byte != 0))
+            .map_or(0, |index| 8 * (index + 1) - bucket_list[index].leading_zeros() as usize);
+        if listed_count as usize != entry_count
+            || bit_count >= filter.get_buckets_per_page() + entry_count
+            || usize::from(width) > MAX_FINGERPRINT_BITS
+        {
             return Err(MALFORMED);
         }
         Ok(Self {

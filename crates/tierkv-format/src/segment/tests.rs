@@ -59,6 +59,21 @@ const PAGED_TABLE: SegmentOptions =
     SegmentOptions { filter_bits: 8, has_paged_filters: true, ..SegmentOptions::LOG };
 
 #[test]
+fn filter_page_with_an_entry_beyond_its_last_bucket_is_malformed() {
+    let filter = FilterInfo { page_count: 1, page_bytes: 64, ..FilterInfo::default() };
+    let results = [31, 32].map(|bucket| {
+        let mut page = Vec::new();
+        frame::start_frame(&mut page);
+        page.extend(1u16.to_le_bytes());
+        page.extend((1u64 << bucket).to_le_bytes());
+        packed::PackedArray::encode(&mut page, 8, [0].into_iter());
+        frame::finish_frame(ID, &mut page, 0, frame::KIND_FILTER_PAGE);
+        FilterPage::decode(ID, &filter, 0, &page.into()).is_ok()
+    });
+    assert_eq!(results, [true, false]);
+}
+
+#[test]
 fn filter_pages_meet_their_size_and_false_positive_rate() {
     // Request IDs have the narrowest fingerprints, so few probes suffice.
     let records: Vec<_> = (1..=20_000u64)

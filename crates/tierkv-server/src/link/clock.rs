@@ -34,19 +34,26 @@ pub(super) struct OffsetEstimator {
 impl OffsetEstimator {
     /// The owner's clock showed `remote_ns` between the local times `send_ns` and `now_ns`.
     pub fn new(send_ns: i64, remote_ns: i64, now_ns: i64) -> Self {
-        let offset = ClockOffset { min_ns: remote_ns - now_ns, max_ns: remote_ns - send_ns };
+        let offset = ClockOffset {
+            min_ns: remote_ns.saturating_sub(now_ns),
+            max_ns: remote_ns.saturating_sub(send_ns),
+        };
         Self { offset, update_time_ns: now_ns }
     }
 
     pub fn get_offset(&self, now_ns: i64) -> ClockOffset {
         let drift_ns = (now_ns - self.update_time_ns) / DRIFT_DIVISOR;
-        ClockOffset { min_ns: self.offset.min_ns - drift_ns, max_ns: self.offset.max_ns + drift_ns }
+        ClockOffset {
+            min_ns: self.offset.min_ns.saturating_sub(drift_ns),
+            max_ns: self.offset.max_ns.saturating_add(drift_ns),
+        }
     }
 
     /// A heartbeat has no `send_ns`. A sample overrides earlier bounds that contradict it.
     pub fn record_sample(&mut self, send_ns: Option<i64>, remote_ns: i64, now_ns: i64) {
-        let (known, min_ns) = (self.get_offset(now_ns), remote_ns - now_ns);
-        let max_ns = send_ns.map_or(known.max_ns.max(min_ns), |send_ns| remote_ns - send_ns);
+        let (known, min_ns) = (self.get_offset(now_ns), remote_ns.saturating_sub(now_ns));
+        let max_ns =
+            send_ns.map_or(known.max_ns.max(min_ns), |send_ns| remote_ns.saturating_sub(send_ns));
         self.offset = match known.min_ns <= max_ns && min_ns <= known.max_ns {
             true => {
                 ClockOffset { min_ns: min_ns.max(known.min_ns), max_ns: max_ns.min(known.max_ns) }
@@ -60,6 +67,16 @@ impl OffsetEstimator {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn extreme_remote_time_does_not_overflow_the_bounds() {
+        for remote_ns in [i64::MIN, i64::MAX] {
+            let mut estimator = OffsetEstimator::new(1, remote_ns, 2);
+            estimator.record_sample(Some(3), remote_ns, 4);
+            let offset = estimator.get_offset(1_000_000);
+            assert!(offset.min_ns <= offset.max_ns);
+        }
+    }
 
     #[test]
     fn delayed_sample_keeps_the_bounds_and_a_suspended_clock_replaces_them() {
