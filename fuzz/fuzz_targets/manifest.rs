@@ -24,6 +24,7 @@ fn create_seeds() -> [Bytes; 2] {
     let manifest = Manifest {
         owner: Some(NamedProcess::default()),
         witnesses: vec!["node".into()],
+        ledger: Some(Default::default()),
         logs: vec![LogEntry {
             batch: 1,
             segment,
