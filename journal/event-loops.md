@@ -30,6 +30,22 @@ point. Logging each slice of over 1 ms, and matching its time with profile sampl
 row index (19 ms), heat summaries (11 ms), and checksums of a whole segment (3 ms), which the builder now computes block by block.
 hyper's connection tasks run as control tasks, and send or receive 128 KiB at a time.
 
+### Shorter turns showed no repeatable gain
+
+Capacity ends on fetch p99 at 70-90% CPU, so turns of up to 2 ms were suspected. Each figure is the fetch p99 in ms of one run of 6 s.
+
+| Variant | Seed 2, 550,000/s | Seed 5, 900,000/s | Seed 6, 800,000/s | Seed 6, 850,000/s |
+|---|---|---|---|---|
+| Turns of up to 2 ms | 5.9, 7.4 | 7.1 | 6.6, 5.9 | 8.0, 2.1 |
+| [Replies in slices](overload.md#a-backfill-still-slows-fetches), kept for backfills | 5.3 | 7.1 | 4.9 | 5.8, 5.2 |
+| Turns of up to 300 µs | 4.9 | | 9.3, with CPU steal | |
+| Turns accept new requests every 250 µs | 5.4 | 5.5 | 6.1 | 5.0 |
+| The control share grows four times more slowly | | 9.8 | | 3.8 |
+
+Identical runs differ more than the variants do. Sliced replies lost on seed 1 (6.6 against 4.8) and on seed 2 at 600,000/s (4.9 against 2.1),
+and won on seed 4 (5.4 against 6.1). Added to them, accepting requests during turns lost on three of four seeds.
+Cache directories on tmpfs gave 3.8-7.1 ms against 5.5-7.4 in four pairs on seed 6, so the disk explains little of the tail. Its cause was not found.
+
 ## Page faults
 
 The hypervisor maps guest memory on demand, so the first touch of 2 MiB takes 8.8 ms as one huge page and 10.9 ms as small pages

@@ -32,8 +32,28 @@ Three nodes of one core, 480 namespaces, 200,000 reads/s, and a backfill with 26
 | Equal to the other requests' time, with turns of up to 20 ms for commits | 363,000 | 0.6 / 3.9 | 12.6 / 67 |
 | **A third of it, with turns of 2 ms** | 438,000 | 0.7 / 5.3 | 8.2 / 27 |
 
-The target of 1.2 times is missed. Suspected: writers take all spare CPU time, and one commit releases tens of thousands of replies
-in one iteration. Page faults of up to 16 ms were also logged. Limiting writers by the loop's iteration time was not tried.
+A write slice was meant to exclude the time of commits and compaction, but that time was never recorded, so each lengthened the other.
+One commit also released tens of thousands of replies in one iteration. Connections now release them in write slices; forwarded writes do not.
+
+These are alternating runs of 8 s with one binary. Fetch p99 without the backfill was 1.3-6.2 ms, and once 18 ms. No write failed.
+
+| Variant, with cache directories on tmpfs | Fetch p50, ms | Fetch p99, ms | Backfill, thousand writes/s |
+|---|---|---|---|
+| Before | 3.6 | 18.7 | 545 |
+| Task time is recorded | 2.1 | 14.9 | 564 |
+| **And replies are released in slices** | 1.5, 1.3, 1.3 | 20.8, 8.6, 9.2 | 488, 538, 520 |
+| Slices grow only in iterations over 1.5 ms | 1.2, 1.2 | 9.5, 7.8 | 439, 484 |
+| A minimum slice of 50 µs instead of 100 | 1.2, 1.1 | 8.8, 8.5 | 483, 514 |
+| Both of the last two | 1.0 | 7.4 | 529 |
+| Turns accept new requests every 250 µs | 1.4 | 10.3 | 474 |
+| No huge pages while clients read | 1.2 | 10.2 | 535 |
+
+The last five rows each modify the bold one, and are within its noise. With cache directories on the disk, one run of each of the first three rows had
+p50 of 6.4, 2.0 and 1.4 ms, p99 of 43, 14 and 105 ms, and 486,000, 519,000 and 483,000 writes/s. The 105 ms are unexplained. Without
+readers, their rates were 554 and 566, 616 and 609, and 567 and 622 thousand writes/s.
+
+The target of 1.2 times is still missed, and so is twice. The first second had the highest p99 in every tmpfs run with sliced replies (15-50 ms).
+Single page faults of 7-15 ms remain, and a stream's leader runs slices of 1-5 ms about six times a second.
 
 ## Reads
 
