@@ -125,3 +125,14 @@ impl From<TreeError> for EngineError {
         Self::Read(error.into())
     }
 }
+
+impl EngineError {
+    /// Returns whether an outage or damaged downloads can explain the error.
+    pub fn may_be_transient(&self) -> bool {
+        matches!(
+            self,
+            Self::Store(StoreError::Unavailable { .. })
+                | Self::Unreadable { cause: FormatError::ChecksumMismatch(_), .. }
+        )
+    }
+}

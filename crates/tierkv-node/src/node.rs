@@ -112,9 +112,10 @@ impl Node {
         let deadline = Instant::now() + config.start_timeout;
         let directory = CacheDirectory::open(&env, disk).await?;
         let store = Store::new(env.clone(), backend, config.store);
-        let is_outage =
-            |error: &_| matches!(error, EngineError::Store(StoreError::Unavailable { .. }));
-        let record = retry_until(&env, deadline, is_outage, || read_cluster_record(&store)).await?;
+        let record = retry_until(&env, deadline, EngineError::may_be_transient, || {
+            read_cluster_record(&store)
+        })
+        .await?;
         config.engine.check_ledger_key(&record)?;
 
         let row_cache = RowCache::new(&env, config.row_cache_bytes);

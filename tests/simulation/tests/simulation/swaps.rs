@@ -207,3 +207,15 @@ fn download_that_undoes_the_damage_of_an_upload_is_not_an_intact_manifest() {
     });
     expect_success("flipped twice", &report);
 }
+
+#[test]
+fn starting_node_outlasts_equally_damaged_downloads_of_the_cluster_record() {
+    let report = run_scenario(0, create_parameters(1), None, |world| async move {
+        let rule = create_rule(Fault::RepeatedFlipDownload, Method::Get, "cluster");
+        world.backend.set_faults([rule.with_count(8)]);
+        let process = world.start_node(0);
+        sleep(20 * SECOND).await;
+        assert!(process.get_node().is_some(), "the first process exited");
+    });
+    expect_success("damaged downloads", &report);
+}
