@@ -285,7 +285,12 @@ impl TrafficState {
     /// A commit always may retry, and uses up the budget of the others.
     pub fn try_take_retry(&mut self, priority: Priority, now: Instant) -> bool {
         let min_rate = if self.is_throttled(now) { 0.5 } else { MIN_RETRY_RATE };
-        self.retry_budget.try_take_token(now, min_rate) || priority == Priority::Commit
+        let has_token = self.retry_budget.try_take_token(now, min_rate);
+        if self.is_throttled(now) {
+            // A second token, so that the initial budget and the commits' retries also fit in the 10%.
+            self.retry_budget.deposit_tokens(-f64::from(has_token));
+        }
+        has_token || priority == Priority::Commit
     }
 
     /// Takes one hedge, unless the store is throttling, down or congested in that direction.
