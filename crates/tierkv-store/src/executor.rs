@@ -152,7 +152,12 @@ impl Executor {
 
     /// Backs off and takes a retry from the budget. Only background calls wait for the budget.
     async fn wait_for_retry(&self, call: &Call<'_>, attempt_count: u32) -> bool {
-        let base_ms = if call.priority.is_foreground() { 5 } else { 50 };
+        let base_ms = match call.priority.is_foreground() {
+            // An early retry would meet the same burst.
+            true if self.traffic.is_throttled() => 20,
+            true => 5,
+            false => 50,
+        };
         loop {
             let has_retry = self.traffic.try_take_retry(call.priority);
             let backoff =

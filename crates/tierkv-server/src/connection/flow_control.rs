@@ -121,12 +121,12 @@ impl FlowControl {
         // Only a failing store delays a write this long. The write queue then takes or refuses it.
         let resume_time = batch.arrival.time + write_timeout * 2 / 3;
         let is_late = now >= batch.arrival.time + write_timeout / 4;
+        // In an outage no commit frees memory or ends a backlog, so the write queue decides at once.
+        let unanswered_since = server.engine.get_store().get_unanswered_since(Method::Put);
+        let resume_time = resume_time.min(unanswered_since.unwrap_or(now) + write_timeout / 3);
         if now >= resume_time {
             return None;
         } else if queue_share > if is_late { MAX_LATE_QUEUE_SHARE } else { MAX_QUEUE_SHARE } {
-            // In an outage no commit frees memory, so the write queue decides at once.
-            let unanswered_since = server.engine.get_store().get_unanswered_since(Method::Put);
-            unanswered_since.is_none_or(|time| now < time + write_timeout / 3).then_some(())?;
             self.resume_time = Some(resume_time.min(now + QUEUE_POLL_INTERVAL));
             return Some(WriteDelay::WriteQueue);
         } else if is_late && unacknowledged_bytes < LATE_CONNECTION_WINDOW_BYTES {
