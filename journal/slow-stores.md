@@ -12,7 +12,7 @@ Real processes, one node, the stand-in at the `s3` latency profile, on a busy ma
 These have only tests in simulated time:
 
 - **Constant latency.** 250 ms of added latency failed nearly all cold reads. A window reduction that does not lower the latency is now
-  undone, and that latency becomes the base. Of 750 reads none fails at 200 and 250 ms, and under 50 at 500 ms.
+  undone, and that latency becomes the base. Of 750 reads none fails at 250 ms (506 before), and under 50 at 500 ms (689).
   The base is at most 750 ms, so that a queue that other nodes fill cannot raise it without bound. Latency that varies widely still counts as congestion.
 - **Sporadic 503s.** 1% of them stopped hedging and created a rate limit. Up to 2% are now only retried. The first version also ignored
   that share under a real cap, and a paced replay then needed 2,132 retries, above its test's bound of 1,920. Under a cap all of them count again.
@@ -28,7 +28,7 @@ the VM in the runs of 60 s and in some of the others.
 |---|---|---|---|
 | 26 s | Before | 2.1, 2.5, 3.0 | 380-433 |
 | 26 s | Segments are slices of the stream log, not copies (kept) | 2.5, 2.6, 2.8 | 334-351 |
-| 26 s | Also no early hedges of large logs (dropped: the GET count did not fall) | 1.9, 2.6 | 269-355 |
+| 26 s | Also no early hedges of large logs (dropped: the GET count did not fall) | 1.9, 2.5, 2.6, 2.7 | 269-376 |
 | 60 s | Before | 7.1 | |
 | 60 s | Before, at 4,500 writes/s | 5.1 | |
 | At most 64 MiB | Before, with `--memtable-size 8MiB`: 185 PUTs/s instead of 69 | 3.7 | |

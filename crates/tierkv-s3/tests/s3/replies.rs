@@ -138,4 +138,5 @@ async fn read_succeeds_after_all_pooled_connections_go_silent() {
     );
     server.silent_count.store(connection_count, Ordering::Relaxed);
     assert_eq!(store.get_object("key", Priority::Read).await.unwrap().bytes, "content");
+    assert_eq!(store.get_statistics().timeouts_total, 0, "no hedge used a new connection");
 }
