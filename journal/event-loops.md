@@ -96,3 +96,8 @@ concentrated on few instructions, which suggests cache misses on the state of na
 
 Seed 0 with `--caches ssd` on 3 nodes of 2 cores failed requests at 460,000 and at 230,000 operations/s. The generator had too few cores in these runs.
 With 9 namespaces at the full rate, the one virtual disk served 47,000 reads/s and the SSD cache refused more. The cause was not isolated.
+
+## Merge delays and takeovers
+
+The short churn check once replaced 97,000 tables an hour, where it requires 100,000. Skipping the merge delay for 30 s after a takeover was tried and dropped:
+idle machines gave 200,000-234,000 with it and 260,000-292,000 without. The failing run shared its cores and disk with the other test groups.

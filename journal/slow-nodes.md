@@ -27,3 +27,10 @@ A process that was stopped for 20 ms of every 41 was not ejected within 20 s in 
 to sample the stops. A late tick now raises the rate too.
 
 In simulated time, with 3 and 6 nodes, a delayed node owns and witnesses nothing after 4.9-5.0 s, and a lossy one after 7.9-8.8 s.
+
+## On separate machines
+
+[performance.md](../docs/performance.md#slow-and-failed-machines) has the run on 16 machines. A run meant for 40 (commit 8031acd) had only 27 nodes in two zones,
+because the script left 13 processes of a deleted cluster running; `status` listed them as active in the re-created bucket. From a p99 of 45 ms, it recovered
+13 s after a delay began, 9 s after a node began to stop half of the time, and 3 s after a kill. No answer was wrong. Writes got `TRYAGAIN` for 30 s after the kill,
+once for each pooled connection.
