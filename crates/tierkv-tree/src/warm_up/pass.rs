@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::FutureExt;
 use tierkv_cache::{COLD_HEAT, DEAD_HEAT, READ_HEAT, UNREAD_HEAT, UNUSED_HEAT};
 use tierkv_format::{Position, RecordRef};
 use tokio::time::Instant;
@@ -77,11 +78,12 @@ impl Pass {
 
     /// Returns whether more rows fit without displacing a row that this node has read.
     fn has_space(&self) -> bool {
-        let (disk_cache, namespace) =
-            (&self.tree.source.context.disk_cache, self.tree.source.namespace);
-        let level_bytes = disk_cache.get_namespace_usage(namespace).level_bytes;
+        let (context, namespace) = (&self.tree.source.context, self.tree.source.namespace);
+        let level_bytes = context.disk_cache.get_namespace_usage(namespace).level_bytes;
         let hot_bytes: usize = level_bytes[COLD_HEAT.into()..].iter().sum();
-        disk_cache.get_warmup_bytes(namespace) > 0
+        let loading_bytes =
+            if self.is_standby() { context.warm_ups.standby_loads.get_used_bytes() } else { 0 };
+        context.disk_cache.get_warmup_bytes(namespace) > loading_bytes as u64
             && (self.plan.includes_all_rows || (hot_bytes as u64) < self.plan.budget_bytes)
     }
 
@@ -110,7 +112,14 @@ impl Pass {
                 .await?;
             if source.context.has_disk_cache() {
                 let may_start = || self.may_continue() && (is_urgent || self.has_space());
-                let load = |target| self.clone().load_hot_rows(target);
+                let load = |target: Target| {
+                    // Concurrent loads must not count on the same free space.
+                    let share = if is_urgent { 0.0 } else { self.plan.loaded_share };
+                    let byte_count = target.segment.summary.record_bytes as f64 * share;
+                    let space =
+                        source.context.warm_ups.standby_loads.force_reserve(byte_count as usize);
+                    self.clone().load_hot_rows(target).inspect(|_| drop(space))
+                };
                 is_complete &= source
                     .load_targets(Stage::HotRows, is_urgent, row_targets, may_start, load)
                     .await?;

@@ -87,6 +87,8 @@ pub(super) struct Plan {
     pub includes_all_rows: bool,
     pub min_heat: u8,
     pub budget_bytes: u64,
+    /// The expected share of a segment's bytes that has at least `min_heat`.
+    pub loaded_share: f64,
     /// The size of the newest runs that are loaded whole: their rows may have become hot after the
     /// last summary.
     pub recent_bytes: u64,
@@ -109,10 +111,14 @@ impl Plan {
         };
         let max_heat = if demand.is_standby { MAX_HEAT } else { READ_HEAT };
         let cycle_seconds = standby.total_bytes / MAX_SWEEP_BYTES_PER_SECOND;
+        let min_heat = (COLD_HEAT..=max_heat).rev().find(exhausts_budget).unwrap_or(COLD_HEAT);
+        let loaded_bytes: f64 =
+            demand.level_bytes[usize::from(min_heat - COLD_HEAT)..].iter().sum();
         Self {
             includes_all_rows: owned.total_bytes + standby_bytes
                 <= capacity_bytes * SPARE_LIMIT_SHARE,
-            min_heat: (COLD_HEAT..=max_heat).rev().find(exhausts_budget).unwrap_or(COLD_HEAT),
+            min_heat,
+            loaded_share: (loaded_bytes / demand.total_bytes).min(1.0),
             budget_bytes: budget_bytes as u64,
             recent_bytes: ((budget_bytes - demand.get_hot_bytes()) * RECENT_SHARE) as u64,
             sweep_cycle: Duration::from_secs_f64(cycle_seconds.max(MIN_SWEEP_CYCLE_SECONDS)),
@@ -140,6 +146,8 @@ pub(crate) struct WarmUpRegistry {
     deferrable_permits: Semaphore,
     /// Counts the bytes of the segments that are being loaded into spare space.
     pub(super) spare_loads: MemoryPool,
+    /// Counts the expected bytes of the hot rows that standbys are downloading.
+    pub(super) standby_loads: MemoryPool,
 }
 
 impl Default for WarmUpRegistry {
@@ -150,6 +158,7 @@ impl Default for WarmUpRegistry {
             urgent_permits: Semaphore::new(URGENT_PERMIT_COUNT),
             deferrable_permits: Semaphore::new(DEFERRABLE_PERMIT_COUNT),
             spare_loads: MemoryPool::new(0),
+            standby_loads: MemoryPool::new(0),
         }
     }
 }
