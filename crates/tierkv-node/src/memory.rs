@@ -49,8 +49,10 @@ pub struct MemoryBudget {
     pub metadata_cache_bytes: usize,
     /// The size to which the metadata cache may grow, at the expense of the row cache.
     pub max_metadata_cache_bytes: usize,
-    /// The SSD cache's indexes and write buffers.
+    /// The SSD cache's indexes.
     pub disk_index_bytes: usize,
+    /// The SSD cache's files that the disk has not written yet.
+    pub disk_write_buffer_bytes: usize,
     /// The program, thread stacks and allocator fragmentation.
     pub reserve_bytes: usize,
     pub row_cache_bytes: usize,
@@ -82,6 +84,7 @@ impl MemoryBudget {
                 .unwrap_or(get_share(10, usize::MAX)),
             max_metadata_cache_bytes: 0,
             disk_index_bytes: get_share(3, usize::MAX),
+            disk_write_buffer_bytes: 0,
             reserve_bytes,
             row_cache_bytes: overrides.row_cache_bytes.unwrap_or(0),
         };
@@ -96,6 +99,10 @@ impl MemoryBudget {
         }
         budget.limit_bytes = limit_bytes.max(required_bytes);
         let spare_bytes = budget.limit_bytes - required_bytes;
+        // The write buffer works at any size, so it is not part of `required_bytes`.
+        let max_buffer_bytes = overrides.row_cache_bytes.map_or(spare_bytes / 5, |_| spare_bytes);
+        budget.disk_write_buffer_bytes = get_share(5, 512 * MIB).min(max_buffer_bytes);
+        let spare_bytes = spare_bytes - budget.disk_write_buffer_bytes;
         budget.row_cache_bytes = overrides.row_cache_bytes.unwrap_or(spare_bytes);
         // A missing filter costs a large SSD read for each lookup, and a missing row a small one.
         let lendable_bytes = match (overrides.metadata_cache_bytes, overrides.row_cache_bytes) {
@@ -117,6 +124,7 @@ impl MemoryBudget {
             self.client_buffer_bytes,
             self.metadata_cache_bytes,
             self.disk_index_bytes,
+            self.disk_write_buffer_bytes,
             self.reserve_bytes,
             self.row_cache_bytes,
         ]
@@ -174,6 +182,8 @@ mod tests {
             let budget = MemoryBudget::divide(machine_bytes, MemoryOverrides::default()).unwrap();
             assert_eq!(budget.get_total_bytes(), machine_bytes / 2);
             assert!(budget.row_cache_bytes > budget.limit_bytes / 12, "{budget:?}");
+            let min_buffer_bytes = (budget.limit_bytes / 50).min(512 * MIB);
+            assert!(budget.disk_write_buffer_bytes >= min_buffer_bytes, "{budget:?}");
         }
         let budget = MemoryBudget::divide(8 * GIB, MemoryOverrides::default()).unwrap();
         assert_eq!(budget.write_queue_bytes, 1_000_000_000);

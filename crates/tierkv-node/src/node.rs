@@ -32,6 +32,7 @@ pub struct NodeConfig {
     pub metadata_cache_bytes: usize,
     pub compaction_memory_bytes: usize,
     pub disk_cache_bytes: u64,
+    pub disk_write_buffer_bytes: usize,
     /// The bucket and prefix. Cache files that were written for another location are discarded.
     pub store_location: String,
     /// How long [`Node::start`] retries while the store is unavailable.
@@ -68,6 +69,7 @@ impl NodeConfig {
             metadata_cache_bytes: budget.max_metadata_cache_bytes,
             compaction_memory_bytes: budget.compaction_bytes,
             disk_cache_bytes: 0,
+            disk_write_buffer_bytes: budget.disk_write_buffer_bytes,
             store_location: String::new(),
             start_timeout: DEFAULT_START_TIMEOUT,
         }
@@ -122,7 +124,7 @@ impl Node {
         let disk_cache_config = DiskCacheConfig {
             store_location: config.store_location,
             row_cache: Some(row_cache.clone()),
-            write_buffer_bytes: (config.compaction_memory_bytes / 2).min(512 << 20),
+            write_buffer_bytes: config.disk_write_buffer_bytes,
             ..DiskCacheConfig::new(config.disk_cache_bytes, record.cluster_id)
         };
         let tree_context = TreeContext::new(

@@ -235,6 +235,7 @@ fn draw_node_config(random: &mut Random, config: &mut NodeConfig, has_markers: b
     config.metadata_cache_bytes = random.choose(&[0, 4 << 10, 1 << 20]);
     config.disk_cache_bytes = random.choose(&[0, 64 << 10, 256 << 10, 16 << 20]);
     config.compaction_memory_bytes = random.choose(&[256 << 10, 64 << 20]);
+    config.disk_write_buffer_bytes = config.compaction_memory_bytes / 2;
 
     let tree = &mut config.tree;
     tree.block_bytes = random.draw_size(64, 8 << 10);

@@ -81,8 +81,8 @@ pub struct DiskCacheConfig {
     pub cluster_id: u64,
     /// The bucket and prefix.
     pub store_location: String,
-    /// The RAM for the files of new segments that the disk has not written yet. The last file of a
-    /// flush and that of a compaction may exceed it.
+    /// The RAM for the files of new segments that the disk has not written yet. Flushes and
+    /// compactions have half each. A larger file is buffered only alone.
     pub write_buffer_bytes: usize,
     /// The RAM tier. Its hot rows are never read from the SSD, but must stay there.
     pub row_cache: Option<Arc<RowCache>>,

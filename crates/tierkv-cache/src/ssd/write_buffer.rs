@@ -76,7 +76,7 @@ impl WaitCredit {
 pub(super) struct WriteBuffer {
     storage: Arc<Storage>,
     evictor: Arc<Evictor>,
-    /// By [`FillSource`]. A pool below its limit accepts a file of any size.
+    /// By [`FillSource`]. An empty pool accepts a file of any size.
     memory: [MemoryPool; 2],
     credits: [Mutex<WaitCredit>; 2],
     queues: Mutex<[VecDeque<BufferedFile>; 2]>,
@@ -115,16 +115,17 @@ impl WriteBuffer {
             let remaining = credit.lock().charge_wait(initial_duration, disk.get_write_duration());
             remaining.min(MAX_WAIT.saturating_sub(start.elapsed()))
         };
-        let skipped_level_count = if self.wait_for_memory(pool, limit_bytes / 2, charge_wait).await
-        {
+        selection.limit_to_space(storage, segment.key.namespace, self.get_buffered_bytes());
+        let max_bytes =
+            limit_bytes.saturating_sub(selection.estimate_file_bytes().max(limit_bytes / 2));
+        let skipped_level_count = if self.wait_for_memory(pool, max_bytes, charge_wait).await {
             0
         } else {
-            let has_read_rows =
-                selection.admitted_bytes[COLD_HEAT.into()..].iter().any(|bytes| *bytes > 0);
-            let is_waiting = has_read_rows && source == FillSource::Compaction;
+            let read_row_bytes: usize = selection.admitted_bytes[COLD_HEAT.into()..].iter().sum();
+            let is_waiting = read_row_bytes > 0 && source == FillSource::Compaction;
             let duration = if is_waiting { MAX_WAIT } else { Duration::ZERO };
             match self
-                .wait_for_memory(pool, limit_bytes, |start| {
+                .wait_for_memory(pool, limit_bytes.saturating_sub(read_row_bytes), |start| {
                     duration.saturating_sub(start.elapsed())
                 })
                 .await
