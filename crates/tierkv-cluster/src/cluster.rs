@@ -8,27 +8,34 @@ use tierkv_cache::CacheDirectory;
 use tierkv_engine::{Engine, Namespace};
 use tierkv_runtime::{Task, TaskClass};
 use tierkv_store::Method;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 
 use crate::clients::ClientSupport;
 use crate::config::ClusterConfig;
-use crate::controller::{self, Planner};
+use crate::confirmation::{Worker, refresh_witnesses};
+use crate::controller::Controller;
 use crate::error::ClusterError;
-use crate::member::NodeState;
-use crate::network::Network;
-use crate::node::Node;
-use crate::routing::LocalState;
-use crate::service::PeerService;
-use crate::status::{self, ClusterStatistics, ClusterStatus, Topology};
-use crate::worker::Worker;
-use crate::{
-    gossip, handover, health, legacy, purge, registration_watch, registry, rollback, store_access,
-    upgrade,
+use crate::health::{check_clock, watch_clock, watch_store_access};
+use crate::local_node::LocalNode;
+use crate::membership::{
+    GOSSIP_QUEUE_CAPACITY, Incarnation, LinkSupport, NodeState, StopHandler, poll_registration,
+    register_process, renew_registration, rewrite_registration_on_request, run_gossip,
+    set_upload_gate, store_requested_settings, wait_until_known_to_legacy_nodes,
+    watch_cluster_record, watch_members,
 };
+use crate::ownership::{
+    drain_namespaces, load_sequences, manage_namespaces, purge_at_start, purge_periodically,
+    release_all_namespaces, save_sequences, save_sequences_periodically, warm_standbys,
+};
+use crate::parts::Parts;
+use crate::service::PeerService;
+use crate::statistics::ClusterStatistics;
+use crate::status;
+use crate::status::{ClusterStatus, Topology};
+use crate::transport::Network;
 
 const DEREGISTRATION_TIMEOUT: Duration = Duration::from_secs(3);
-const START_PURGE_ATTEMPT_COUNT: usize = 3;
 
 /// What the cluster layer uses. The engine supplies the environment, the store and the cluster record.
 pub struct ClusterContext {
@@ -37,31 +44,37 @@ pub struct ClusterContext {
     pub directory: Arc<CacheDirectory>,
 }
 
-struct Running {
-    node: Arc<Node>,
+struct RunningCluster {
+    parts: Arc<Parts>,
     directory: Arc<CacheDirectory>,
+    fatal_error: watch::Sender<Option<ClusterError>>,
     tasks: Vec<Task<()>>,
 }
 
-impl Running {
+impl RunningCluster {
+    fn create_stop_handler(&self) -> StopHandler {
+        let (ownership, fatal_error) = (self.parts.ownership.clone(), self.fatal_error.clone());
+        Arc::new(move |error| {
+            ownership.stop_serving();
+            fatal_error.send_replace(Some(error));
+        })
+    }
+
     fn spawn_task(&mut self, task: impl Future<Output = ()> + Send + 'static) {
-        self.tasks.push(self.node.env.spawn(TaskClass::Control, task));
+        self.tasks.push(self.parts.node.env.spawn(TaskClass::Control, task));
     }
 }
 
-impl Drop for Running {
+impl Drop for RunningCluster {
     fn drop(&mut self) {
-        // A later process that gets the directory's lock takes that as proof that this one stopped (T2).
-        self.node.stop();
-        for namespace in self.node.list_namespaces() {
-            self.node.routes.set_local(namespace, LocalState::Idle);
-        }
+        // A later process that gets the directory's lock takes that as proof that this one stopped.
+        self.parts.ownership.close_namespaces();
     }
 }
 
 /// One node's membership and namespaces. Dropping the last clone stops them at once, as a crash does.
 #[derive(Clone)]
-pub struct Cluster(Arc<Running>);
+pub struct Cluster(Arc<RunningCluster>);
 
 impl Cluster {
     /// Registers the node, finds the others, and purges the caches. It then takes over namespaces
@@ -71,154 +84,150 @@ impl Cluster {
         config: ClusterConfig,
     ) -> Result<Self, ClusterError> {
         config.validate()?;
-        let (engine, mut requested_settings) = (&context.engine, config.requested_settings);
-        let record = engine.get_cluster_record();
-        if let Err(error) =
-            upgrade::store_requested_settings(engine, record, &mut requested_settings).await
+        let ClusterContext { engine, network, directory } = context;
+        let (record, mut requested_settings) =
+            (engine.get_cluster_record(), config.requested_settings);
+        if let Err(error) = store_requested_settings(&engine, record, &mut requested_settings).await
         {
             tracing::warn!(%error, "cannot store the cluster-wide settings yet");
         }
-        let registration = registry::register(&context, &config).await?;
-        let node = Arc::new(Node::new(&context, config, &registration));
-        if registration.is_restart {
-            node.health.lock().record_restart();
-            node.clients.record_restart();
-        }
-        if node.has_unreachable_cache() {
+        let registration = register_process(&engine, &*network, &directory, &config).await?;
+        let member = &registration.member;
+        let node = LocalNode::new(engine, config, member.process_id, member.disk_id);
+        let parts = Arc::new(Parts::new(node, network.clone(), &registration));
+        let Parts { node, membership, placement, ownership, health, .. } = &*parts;
+        if membership.has_unreachable_cache() {
             tracing::error!(
                 "this node used another cache directory or disk before, so erasure stays pending; once that \
                  one's files are destroyed, run `tierkv node forget {} --former-caches`",
                 node.config.node_id
             );
         }
-        let directory = context.directory;
-        rollback::load_sequences(&node, &directory).await;
+        load_sequences(ownership, &directory).await;
 
-        let (gossip_sender, gossip_receiver) = mpsc::channel(gossip::QUEUE_CAPACITY);
-        let service = PeerService::run(node.clone(), gossip_sender).boxed();
-        let tasks = vec![node.network.spawn_peer_service(&node.env, service)];
-        let mut running = Running { node: node.clone(), directory: directory.clone(), tasks };
-        running.spawn_task(gossip::run_gossip(node.clone(), gossip_receiver));
-        running.spawn_task(registration_watch::poll_registration(node.clone()));
-        purge::set_upload_gate(&node);
-        running.spawn_task(registration_watch::rewrite_on_request(node.clone()));
-        registry::add_listed_members(&node).await?;
-        running.spawn_task(legacy::wait_for_recognition(node.clone()));
-        gossip::announce_member(&node, &node.get_local_member());
-        for peer in node.sample(node.list_peers(|peer| peer.is_live()), 3) {
-            gossip::send_sync(&node, &peer);
-        }
-        let ((), unpurged) =
-            tokio::join!(biased; crate::clock_check::check_clock(&node), purge_at_start(&node));
+        let (gossip_sender, gossip_receiver) = mpsc::channel(GOSSIP_QUEUE_CAPACITY);
+        let service = PeerService::run(parts.clone(), gossip_sender).boxed();
+        let mut running = RunningCluster {
+            parts: parts.clone(),
+            directory: directory.clone(),
+            fatal_error: watch::Sender::new(None),
+            tasks: vec![network.spawn_peer_service(&node.env, service)],
+        };
+        let placement = placement.clone();
+        let get_live_count = move || placement.get_layout().live_count;
+        running.spawn_task(run_gossip(membership.clone(), gossip_receiver, get_live_count.clone()));
+        running.spawn_task(poll_registration(membership.clone(), running.create_stop_handler()));
+        set_upload_gate(membership);
+        running.spawn_task(rewrite_registration_on_request(membership.clone()));
+        membership.add_listed_members().await?;
+        running.spawn_task(wait_until_known_to_legacy_nodes(membership.clone()));
+        membership.announce_start();
+        let ((), unpurged) = tokio::join!(biased; check_clock(health), purge_at_start(ownership));
 
-        let mut planner = Planner::new(&node);
-        planner.apply_view(&node);
-        running.spawn_task(planner.run(node.clone()));
-        running.spawn_task(controller::manage_namespaces(node.clone()));
-        running.spawn_task(controller::refresh_witnesses(node.clone()));
-        running.spawn_task(upgrade::watch_cluster_record(node.clone(), requested_settings));
-        running.spawn_task(health::watch_members(node.clone()));
-        running.spawn_task(crate::clock_check::watch_clock(node.clone()));
+        let mut controller = Controller::new(parts.clone());
+        controller.apply_view();
+        running.spawn_task(controller.run());
+        running.spawn_task(manage_namespaces(ownership.clone()));
+        let fatal_error = running.fatal_error.clone();
+        let report_error = move |error| drop(fatal_error.send_replace(Some(error)));
+        running.spawn_task(refresh_witnesses(ownership.clone()).map(report_error));
+        running.spawn_task(watch_cluster_record(
+            membership.clone(),
+            requested_settings,
+            get_live_count.clone(),
+        ));
+        running.spawn_task(watch_members(membership.clone(), get_live_count));
+        running.spawn_task(watch_clock(health.clone()));
         for method in [Method::Get, Method::Put] {
-            running.spawn_task(store_access::watch_store_access(node.clone(), method));
+            running.spawn_task(watch_store_access(health.clone(), method));
         }
-        running.spawn_task(rollback::save_periodically(node.clone(), directory));
-        running.spawn_task(purge::purge_periodically(node.clone(), unpurged));
+        running.spawn_task(save_sequences_periodically(ownership.clone(), directory));
+        running.spawn_task(purge_periodically(ownership.clone(), unpurged));
         if let Some(interval) = node.config.standby_interval {
-            running.spawn_task(crate::standby::warm_standbys(node.clone(), interval));
+            running.spawn_task(warm_standbys(ownership.clone(), interval));
         }
         Ok(Self(Arc::new(running)))
     }
 
     /// Creates the handle of the calling thread, with its own socket and tasks on this runtime.
     pub fn create_worker(&self) -> Result<Worker, ClusterError> {
-        Worker::start(&self.0.node)
+        Worker::start(&self.0.parts.ownership)
     }
 
     /// Returns the current incarnation, which ends when this node recovers from a declared failure.
-    pub fn get_incarnation(&self) -> Arc<crate::Incarnation> {
-        self.0.node.incarnation.get_incarnation()
+    pub fn get_incarnation(&self) -> Arc<Incarnation> {
+        self.0.parts.membership.get_incarnation()
     }
 
     pub fn get_node_id(&self) -> &str {
-        &self.0.node.config.node_id
+        &self.0.parts.node.config.node_id
     }
 
     /// Returns whether this node is active, and has either seen an owner for every namespace or run
     /// for 10 s. So one unavailable namespace does not take every node out of service.
     pub fn is_ready(&self) -> bool {
-        self.0.node.is_ready()
+        self.0.parts.is_ready()
     }
 
     /// Returns the namespaces that this node serves, for statistics. Requests use a [`Worker`].
     pub fn list_owned_namespaces(&self) -> Vec<Arc<Namespace>> {
-        self.0.node.list_owned().iter().map(|owned| owned.namespace.clone()).collect()
+        self.0.parts.ownership.list_owned().iter().map(|owned| owned.namespace.clone()).collect()
     }
 
     pub fn get_client_support(&self) -> ClientSupport<'_> {
-        ClientSupport(&self.0.node)
+        ClientSupport(&self.0.parts.clients)
     }
 
-    pub fn get_link_support(&self) -> crate::LinkSupport<'_> {
-        crate::LinkSupport(&self.0.node)
+    pub fn get_link_support(&self) -> LinkSupport<'_> {
+        LinkSupport(&self.0.parts.membership)
     }
 
     pub fn get_topology(&self) -> Topology {
-        status::get_topology(&self.0.node)
+        status::get_topology(&self.0.parts)
     }
 
     pub fn get_status(&self) -> ClusterStatus {
-        status::get_status(&self.0.node)
+        status::get_status(&self.0.parts)
     }
 
     pub fn get_statistics(&self) -> ClusterStatistics {
-        status::get_statistics(&self.0.node)
+        status::get_statistics(&self.0.parts)
     }
 
     /// Hands all namespaces to other nodes, and takes none until the process restarts.
     /// After [`ClusterError::NoSuccessor`] it is active again.
     pub async fn drain(&self) -> Result<(), ClusterError> {
-        let node = &self.0.node;
-        let result = handover::drain(node).await;
+        let parts = &self.0.parts;
+        let result = drain_namespaces(&parts.ownership).await;
         if matches!(result, Err(ClusterError::NoSuccessor)) {
-            health::update_health(node, |health| health.is_draining = false);
+            parts.membership.update_health(|health| health.is_draining = false);
         }
         result
     }
 
     /// Drains, releases what no node takes, and records a clean shutdown. Each step has a timeout.
     pub async fn shut_down(&self) {
-        let node = &self.0.node;
-        if node.is_stopped() {
+        let parts = &self.0.parts;
+        if parts.membership.is_stopped() {
             return;
         }
-        if let Err(error) = handover::drain(node).await {
+        if let Err(error) = drain_namespaces(&parts.ownership).await {
             tracing::info!(%error, "releasing the remaining namespaces");
-            handover::release_all(node).await;
+            release_all_namespaces(&parts.ownership).await;
         }
         // Successors take the registration as proof that this process no longer serves or confirms.
-        node.stop();
-        let deregister = registration_watch::renew_registration(node, NodeState::Stopped, 0);
+        parts.ownership.stop_serving();
+        let deregister = renew_registration(&parts.membership, NodeState::Stopped, 0);
         if !matches!(timeout(DEREGISTRATION_TIMEOUT, deregister).await, Ok(Ok(()))) {
             tracing::warn!("cannot record a clean shutdown in the object store");
         }
-        rollback::save_sequences(node, &self.0.directory, &mut Vec::new()).await;
+        save_sequences(&parts.ownership, &self.0.directory, &mut Vec::new()).await;
     }
 
     /// Returns when the node has stopped serving and the process must exit.
     pub async fn wait_for_fatal_error(&self) -> ClusterError {
-        let mut errors = self.0.node.fatal_error.subscribe();
+        let mut errors = self.0.fatal_error.subscribe();
         let error = errors.wait_for(Option::is_some).await.expect("the node holds the sender");
         error.clone().expect("the value was checked")
     }
-}
-
-/// Returns the namespaces that could not be purged. One unreadable manifest must not keep every
-/// node from starting, and erasure in such a namespace stays pending.
-async fn purge_at_start(node: &Node) -> Vec<tierkv_format::NamespaceId> {
-    let mut namespaces = node.list_namespaces().collect();
-    for _ in 0..START_PURGE_ATTEMPT_COUNT {
-        namespaces = purge::purge_local_caches(node, namespaces).await;
-    }
-    namespaces
 }

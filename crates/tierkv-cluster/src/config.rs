@@ -4,12 +4,13 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use crate::error::ClusterError;
-use crate::witness_selection::MAX_WITNESS_COUNT;
 
 /// The longest node ID or zone name, in bytes.
 pub const MAX_NAME_BYTES: usize = 64;
 /// The longest advertised address: a DNS name, a colon and a port.
 pub const MAX_ADDRESS_BYTES: usize = 259;
+/// The default `witness_count`. A node has this many monitors, however many witnesses it uses.
+pub(crate) const MAX_WITNESS_COUNT: usize = 3;
 const MAX_CONFIRMATION_SPACING: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Debug)]
@@ -28,7 +29,7 @@ pub struct ClusterConfig {
     pub heartbeat_interval: Duration,
     /// After this many unanswered heartbeats, other nodes are asked to probe the peer.
     pub missed_heartbeat_limit: u32,
-    /// `k`: 3, or 2. With 2, a round needs one witness instead of two, which halves its messages. That
+    /// 3, or 2. With 2, a round needs one witness instead of two, which halves its messages. That
     /// is not the default because a failover then needs both witnesses, so it stops if one fails
     /// together with the owner. Choose 2 where three zones make that unlikely and CPU is scarce. See
     /// `journal/read-confirmation.md`.

@@ -5,7 +5,6 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -16,19 +15,21 @@ use tierkv_runtime::{Task, TaskClass};
 use tierkv_store::Method;
 use tokio::sync::mpsc;
 
-use crate::clients::{self, PeerReply};
-use crate::inbox::Inbox;
-use crate::message::{Body, Confirm, MessageVersion};
-use crate::node::Node;
-use crate::rpc::Origin;
-use crate::{detector, gossip, handover, health, slowness, store_access};
+use crate::clients::PeerReply;
+use crate::health::{
+    answer_store_check, create_pong, monitor_peers, probe_peer, watch_isolation, watch_slowness,
+};
+use crate::membership::Inbox;
+use crate::ownership::hand_over_namespace;
+use crate::parts::Parts;
+use crate::transport::{Body, Confirm, MessageVersion, Origin};
 
 /// Further requests are dropped, and their senders repeat them. Probes get the upper half.
 const RUNNING_REQUEST_LIMIT: usize = 1024;
 const HEAD_READ_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) struct PeerService {
-    node: Arc<Node>,
+    parts: Arc<Parts>,
     gossip: mpsc::Sender<(Origin, Body)>,
     /// Repeats of these requests are ignored.
     running_requests: BTreeSet<Origin>,
@@ -38,19 +39,22 @@ pub(crate) struct PeerService {
 }
 
 impl PeerService {
-    pub async fn run(node: Arc<Node>, gossip: mpsc::Sender<(Origin, Body)>) {
-        let _detector = node.env.spawn(TaskClass::Current, detector::monitor_peers(node.clone()));
-        let _ticker = node.env.spawn(TaskClass::Current, health::run_ticker(node.clone()));
-        let _slowness = node.env.spawn(TaskClass::Current, slowness::watch_slowness(node.clone()));
+    pub async fn run(parts: Arc<Parts>, gossip: mpsc::Sender<(Origin, Body)>) {
+        let _detector =
+            parts.node.env.spawn(TaskClass::Current, monitor_peers(parts.health.clone()));
+        let _isolation =
+            parts.node.env.spawn(TaskClass::Current, watch_isolation(parts.health.clone()));
+        let _slowness =
+            parts.node.env.spawn(TaskClass::Current, watch_slowness(parts.health.clone()));
         let mut service = Self {
-            node: node.clone(),
+            parts: parts.clone(),
             gossip,
             running_requests: BTreeSet::new(),
             request_tasks: FuturesUnordered::new(),
             running_head_reads: BTreeSet::new(),
             head_read_tasks: FuturesUnordered::new(),
         };
-        let mut inbox = Inbox::new(node.clone());
+        let mut inbox = Inbox::new(parts.membership.clone());
         loop {
             tokio::select! {
                 biased;
@@ -66,78 +70,80 @@ impl PeerService {
     }
 
     fn handle_message(&mut self, origin: Origin, body: Body) {
-        let node = self.node.clone();
+        let parts = self.parts.clone();
         match body {
             Body::Pong(_) | Body::Outcome(_) | Body::Report(_) | Body::ClearToken(_) => {
-                node.silent_tick_count.store(0, Ordering::Relaxed);
-                node.rpc.deliver_reply(origin, body);
+                parts.membership.record_peer_reply();
+                parts.transport.deliver_reply(origin, body);
             }
             Body::Update(_) | Body::Sync(_) | Body::SyncReply(_) => {
                 let _ = self.gossip.try_send((origin, body));
             }
             // Only a worker's socket expects these.
             Body::Verdicts(_) | Body::Votes(_) => {}
-            _ if node.is_stopped() => {}
+            _ if parts.membership.is_stopped() => {}
             _ => {
-                if node.is_reported_failed.load(Ordering::Relaxed) && !origin.is_anonymous() {
-                    gossip::refute_failure(&node);
+                if parts.membership.is_reported_failed() && !origin.is_anonymous() {
+                    parts.membership.refute_failure();
                 }
-                if let Some(reply) = self.handle_request(&node, origin, body) {
-                    node.rpc.reply(origin, reply);
+                if let Some(reply) = self.handle_request(&parts, origin, body) {
+                    parts.transport.reply(origin, reply);
                 }
             }
         }
     }
 
     /// Returns the reply, unless a task sends it or the request is invalid.
-    fn handle_request(&mut self, node: &Arc<Node>, origin: Origin, body: Body) -> Option<Body> {
+    fn handle_request(&mut self, parts: &Arc<Parts>, origin: Origin, body: Body) -> Option<Body> {
         match body {
             Body::Confirm(round) => return Some(self.confirm_round(origin, &round)),
-            Body::Ping(()) => return Some(Body::Pong(crate::clock_check::create_pong(node))),
+            Body::Ping(()) => return Some(Body::Pong(create_pong(&parts.health))),
             Body::Inspect(number) => {
-                let namespace = node.parse_namespace(number)?;
+                let namespace = parts.node.parse_namespace(number)?;
                 self.ensure_head_read(namespace);
-                return Some(Body::Report(node.create_report(namespace)));
+                return Some(Body::Report(parts.ownership.create_report(namespace)));
             }
             Body::Revoke(revoke) => {
-                let namespace = node.parse_namespace(revoke.namespace)?;
+                let namespace = parts.node.parse_namespace(revoke.namespace)?;
                 if is_bug_planted("stateless_consent")
-                    && node.routes.read(namespace, |entry| entry.is_claiming)
+                    && parts.ownership.routes.read(namespace, |entry| entry.is_claiming)
                 {
-                    return Some(Body::Report(node.create_report(namespace)));
+                    return Some(Body::Report(parts.ownership.create_report(namespace)));
                 }
-                return Some(Body::Report(node.revoke_epochs_below(namespace, revoke.epoch)));
+                return Some(Body::Report(
+                    parts.ownership.revoke_epochs_below(namespace, revoke.epoch),
+                ));
             }
             Body::Probe(key) => {
-                self.start_task(
-                    origin,
-                    TaskClass::Current,
-                    detector::probe_peer(node.clone(), key),
-                );
+                self.start_task(origin, TaskClass::Current, probe_peer(parts.health.clone(), key));
             }
             Body::Handover(number) => {
-                let namespace = node.parse_namespace(number)?;
-                let handover = handover::hand_over(node.clone(), namespace, origin.sender.key);
+                let namespace = parts.node.parse_namespace(number)?;
+                let handover =
+                    hand_over_namespace(parts.ownership.clone(), namespace, origin.sender.key);
                 self.start_task(origin, TaskClass::Control, handover);
             }
             Body::Purge(number) => {
-                let (namespace, engine) = (node.parse_namespace(number)?, node.engine.clone());
+                let (namespace, engine) =
+                    (parts.node.parse_namespace(number)?, parts.node.engine.clone());
                 // A superseded activation holds the replayed logs, and may still upload one of them.
-                let is_claiming = node.routes.read(namespace, |entry| entry.is_claiming);
-                let is_complete = !node.has_unreachable_cache();
+                let is_claiming = parts.ownership.routes.read(namespace, |entry| entry.is_claiming);
+                let is_complete = !parts.membership.has_unreachable_cache();
                 let purge = async move {
                     !is_claiming && engine.purge_caches(namespace).await.is_ok() && is_complete
                 };
                 self.start_task(origin, TaskClass::Control, purge);
             }
-            Body::Client(request) => match clients::handle_request(node, origin, request)? {
-                PeerReply::Immediate(reply) => return Some(reply),
-                PeerReply::Deferred(task) => self.start_task(origin, TaskClass::Control, task),
-            },
+            Body::Client(request) => {
+                match crate::clients::handle_request(&parts.clients, origin, request)? {
+                    PeerReply::Immediate(reply) => return Some(reply),
+                    PeerReply::Deferred(task) => self.start_task(origin, TaskClass::Control, task),
+                }
+            }
             Body::CheckStore(()) | Body::CheckUpload(()) => {
                 let method =
                     if matches!(body, Body::CheckStore(())) { Method::Get } else { Method::Put };
-                let check = store_access::answer_store_check(node.clone(), method);
+                let check = answer_store_check(parts.health.clone(), method);
                 self.start_task(origin, TaskClass::Control, check);
             }
             _ => {}
@@ -146,9 +152,9 @@ impl PeerService {
     }
 
     fn confirm_round(&mut self, origin: Origin, round: &Confirm) -> Body {
-        let votes = self.node.vote_on_round(round);
+        let votes = self.parts.ownership.vote_on_round(round);
         for entry in round.entries.iter().filter(|_| votes.revocation_count.is_some()) {
-            if let Some(namespace) = self.node.parse_namespace(entry.namespace) {
+            if let Some(namespace) = self.parts.node.parse_namespace(entry.namespace) {
                 self.ensure_head_read(namespace);
             }
         }
@@ -158,19 +164,16 @@ impl PeerService {
         }
     }
 
-    /// Starts the head read that precedes a restarted witness's votes (N2), unless it has finished or is running.
+    /// Starts the head read that precedes a restarted witness's votes, unless it has finished or is running.
     fn ensure_head_read(&mut self, namespace: NamespaceId) {
-        if self.node.get_witness_state(namespace).has_read_head()
+        if self.parts.ownership.has_read_head(namespace)
             || !self.running_head_reads.insert(namespace)
         {
             return;
         }
-        let node = self.node.clone();
-        self.head_read_tasks.push(self.node.env.spawn(TaskClass::Control, async move {
-            let permit = node.acquisitions.acquire().await;
-            let result = node.read_checked_head(namespace).await;
-            drop(permit);
-            if let Err(error) = result {
+        let parts = self.parts.clone();
+        self.head_read_tasks.push(self.parts.node.env.spawn(TaskClass::Control, async move {
+            if let Err(error) = parts.ownership.read_head_with_permit(namespace).await {
                 tracing::debug!(namespace, %error, "a witness cannot read the head");
                 tokio::time::sleep(HEAD_READ_RETRY_DELAY).await;
             }
@@ -186,10 +189,10 @@ impl PeerService {
     ) {
         let limit = RUNNING_REQUEST_LIMIT / if class == TaskClass::Current { 1 } else { 2 };
         if self.running_requests.len() < limit && self.running_requests.insert(origin) {
-            let node = self.node.clone();
-            self.request_tasks.push(self.node.env.spawn(class, async move {
+            let parts = self.parts.clone();
+            self.request_tasks.push(self.parts.node.env.spawn(class, async move {
                 let outcome = handler.await;
-                node.rpc.reply(origin, Body::Outcome(outcome));
+                parts.transport.reply(origin, Body::Outcome(outcome));
                 origin
             }));
         }

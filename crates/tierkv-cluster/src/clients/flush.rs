@@ -16,12 +16,9 @@ use tierkv_format::NamespaceId;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::message::{ClearToken, RequestKind};
-use super::{ClientSupport, can_send_client_requests};
-use crate::member::NodeKey;
-use crate::message::Body;
-use crate::node::Node;
-use crate::rpc::Attempts;
+use super::{ClientState, ClientSupport, can_send_client_requests};
+use crate::hash::NodeKey;
+use crate::transport::{Attempts, Body, ClearToken, RequestKind};
 
 const TOKEN_LIFETIME: Duration = Duration::from_secs(1);
 const PREPARE_ATTEMPTS: Attempts = Attempts::new(2, 100);
@@ -53,40 +50,43 @@ pub(super) struct Clears {
 }
 
 /// Returns the reply to [`RequestKind::PrepareClear`].
-pub(super) fn prepare_clear(node: &Node, namespace: NamespaceId) -> Body {
-    let clears = &node.clients.clears;
+pub(super) fn prepare_clear(clients: &ClientState, namespace: NamespaceId) -> Body {
+    let clears = &clients.clears;
     let is_allowed = clears.is_allowed.load(Ordering::Relaxed);
-    let Some(owned) = node.routes.get_owned(namespace).filter(|owned| {
-        is_allowed && owned.namespace.is_serving() && !owned.is_moving.load(Ordering::SeqCst)
-    }) else {
+    let Some(owned) = clients
+        .ownership
+        .routes
+        .get_owned(namespace)
+        .filter(|owned| is_allowed && owned.namespace.is_serving() && !owned.is_moving())
+    else {
         return Body::Outcome(is_allowed);
     };
     Body::ClearToken(ClearToken {
         namespace: namespace.into(),
         epoch: owned.namespace.get_epoch(),
         clear_count: clears.latest.lock().get(&namespace).map_or(0, |(count, _)| *count),
-        uptime_ms: node.start_time.elapsed().as_millis() as u64,
-        process_id: node.process_id,
+        uptime_ms: clients.node.start_time.elapsed().as_millis() as u64,
+        process_id: clients.node.process_id,
     })
 }
 
 /// Returns a clear that started after `token` was issued, or `None` if the token is no longer valid.
-pub(super) fn start_clear(node: &Node, token: ClearToken) -> Option<Commit> {
-    let namespace = node.parse_namespace(token.namespace)?;
-    let mut latest = node.clients.clears.latest.lock();
+pub(super) fn start_clear(clients: &ClientState, token: ClearToken) -> Option<Commit> {
+    let namespace = clients.node.parse_namespace(token.namespace)?;
+    let mut latest = clients.clears.latest.lock();
     if let Some((clear_count, commit)) = latest.get(&namespace)
         && *clear_count > token.clear_count
         && !is_bug_planted("reusable_clear_token")
     {
         record_probe("cluster.clear_already_started");
-        return (token.process_id == node.process_id).then(|| commit.clone());
+        return (token.process_id == clients.node.process_id).then(|| commit.clone());
     }
-    let is_expired = node.start_time.elapsed().saturating_sub(TOKEN_LIFETIME)
+    let is_expired = clients.node.start_time.elapsed().saturating_sub(TOKEN_LIFETIME)
         > Duration::from_millis(token.uptime_ms)
         && !is_bug_planted("no_clear_token_expiry");
-    let owned = node.routes.get_owned(namespace)?;
+    let owned = clients.ownership.routes.get_owned(namespace)?;
     if is_expired
-        || (token.process_id, token.epoch) != (node.process_id, owned.namespace.get_epoch())
+        || (token.process_id, token.epoch) != (clients.node.process_id, owned.namespace.get_epoch())
     {
         return None;
     }
@@ -98,18 +98,19 @@ pub(super) fn start_clear(node: &Node, token: ClearToken) -> Option<Commit> {
 
 /// Returns the owner of `namespace` and its token. It tries once even after `deadline`.
 async fn request_token(
-    node: &Node,
+    clients: &ClientState,
     namespace: NamespaceId,
     deadline: Instant,
 ) -> Result<(NodeKey, ClearToken), FlushError> {
     loop {
-        let owner = node.view.lock().get_owner(namespace).unwrap_or(node.key);
-        let reply = match node.get_member(owner).filter(|_| owner != node.key) {
+        let owner = clients.membership.get_owner(namespace).unwrap_or(clients.node.key);
+        let reply = match clients.membership.get_member(owner).filter(|_| owner != clients.node.key)
+        {
             Some(peer) => {
                 let body = RequestKind::PrepareClear(namespace.into()).into();
-                node.rpc.call(&peer, body, PREPARE_ATTEMPTS).await
+                clients.transport.call(&peer, body, PREPARE_ATTEMPTS).await
             }
-            None => Some(prepare_clear(node, namespace)),
+            None => Some(prepare_clear(clients, namespace)),
         };
         match reply {
             Some(Body::ClearToken(token)) => return Ok((owner, token)),
@@ -121,23 +122,25 @@ async fn request_token(
 }
 
 /// Returns whether `namespace` is cleared. No clear starts after `deadline`.
-async fn clear_namespace(node: &Node, namespace: NamespaceId, deadline: Instant) -> bool {
+async fn clear_namespace(clients: &ClientState, namespace: NamespaceId, deadline: Instant) -> bool {
     if Instant::now() > deadline {
         return false;
     }
-    let Ok((owner, token)) = request_token(node, namespace, deadline).await else { return false };
-    if let Some(peer) = node.get_member(owner).filter(|_| owner != node.key) {
+    let Ok((owner, token)) = request_token(clients, namespace, deadline).await else {
+        return false;
+    };
+    if let Some(peer) = clients.membership.get_member(owner).filter(|_| owner != clients.node.key) {
         let body = RequestKind::Clear(token).into();
-        return node.rpc.get_outcome(&peer, body, CLEAR_ATTEMPTS).await == Some(true);
+        return clients.transport.get_outcome(&peer, body, CLEAR_ATTEMPTS).await == Some(true);
     }
-    let Some(commit) = start_clear(node, token) else { return false };
+    let Some(commit) = start_clear(clients, token) else { return false };
     timeout_at(Instant::now() + CLEAR_TIMEOUT, commit).await == Ok(true)
 }
 
 impl ClientSupport<'_> {
     /// Lets this node's namespaces be cleared, at the request of any node.
     pub fn allow_flush(self) {
-        self.0.clients.clears.is_allowed.store(true, Ordering::Relaxed);
+        self.0.clears.is_allowed.store(true, Ordering::Relaxed);
     }
 
     /// Returns whether [`Self::clear_namespaces`] reaches other owners, which release 0.1.0 does not support.

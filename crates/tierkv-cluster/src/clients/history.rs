@@ -1,17 +1,15 @@
 //! The slot maps that this process has seen, any of which a client may still use.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tierkv_format::NamespaceId;
 use tierkv_runtime::instrument::is_bug_planted;
 use tokio::time::Instant;
 
-use super::ScanScope;
-use crate::controller::Layout;
-use crate::member::NodeKey;
-use crate::node::Node;
+use super::{ClientState, ScanScope};
+use crate::hash::NodeKey;
+use crate::placement::Layout;
 
 /// Calls of `SCAN` on any nodes that are at most this far apart may belong to one scan.
 pub(super) const MAX_SCAN_GAP: Duration = Duration::from_secs(70);
@@ -188,23 +186,23 @@ impl SlotMapHistory {
 }
 
 /// Call it before the routes change, so that the history covers each namespace that they redirect.
-pub(crate) fn record_slot_map(node: &Node, layout: &Layout) {
-    let view = node.view.lock();
+pub(crate) fn record_slot_map(clients: &ClientState, layout: &Layout) {
+    let view = clients.membership.lock_view();
     let find_member = |key: Option<NodeKey>| view.get_member(key?);
     let create_assignment = |namespace| {
         let owner = find_member(view.get_owner(namespace));
         let listed = (owner.filter(|owner| owner.is_live()))
             .or_else(|| find_member(layout.get_target(namespace)));
         Assignment {
-            node: listed.map_or(node.key, |member| member.key),
-            process_id: listed.map_or(node.process_id, |member| member.process_id),
+            node: listed.map_or(clients.node.key, |member| member.key),
+            process_id: listed.map_or(clients.node.process_id, |member| member.process_id),
             has_owner_failed: owner.is_some_and(|owner| owner.is_failed),
         }
     };
-    let assignments: Vec<_> = node.list_namespaces().map(create_assignment).collect();
+    let assignments: Vec<_> = clients.node.list_namespaces().map(create_assignment).collect();
     drop(view);
-    let is_cut_off = node.silent_tick_count.load(Ordering::Relaxed) >= CUT_OFF_TICK_COUNT;
-    node.clients.history.lock().record_map(&assignments, is_cut_off, Instant::now());
+    let is_cut_off = clients.membership.get_unanswered_tick_count() >= CUT_OFF_TICK_COUNT;
+    clients.history.lock().record_map(&assignments, is_cut_off, Instant::now());
 }
 
 #[cfg(test)]

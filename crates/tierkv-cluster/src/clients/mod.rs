@@ -3,11 +3,12 @@
 
 mod flush;
 mod history;
-mod message;
 mod redirect;
 mod scan;
 mod slot_health;
 mod write_order;
+
+use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -19,17 +20,22 @@ pub use self::flush::FlushError;
 use self::history::SlotMapHistory;
 pub use self::history::SlotMapVersion;
 pub(crate) use self::history::record_slot_map;
-use self::message::RequestKind;
-pub use self::message::WriteSummary;
-pub(crate) use self::message::{ClearToken, ClientRequest};
 pub use self::scan::ScanScope;
 pub use self::slot_health::SlotHealth;
-use crate::member::Member;
-use crate::message::Body;
-use crate::node::Node;
-use crate::rpc::Origin;
+use crate::hash::NodeKey;
+use crate::local_node::LocalNode;
+use crate::membership::Membership;
+use crate::ownership::Ownership;
+use crate::placement::Placement;
+use crate::transport::{Body, ClientRequest, Origin, RequestKind, Transport};
 
 pub(crate) struct ClientState {
+    node: Arc<LocalNode>,
+    transport: Arc<Transport>,
+    membership: Arc<Membership>,
+    placement: Arc<Placement>,
+    ownership: Arc<Ownership>,
+
     history: Mutex<SlotMapHistory>,
     announcer: scan::Announcer,
     clears: flush::Clears,
@@ -38,17 +44,24 @@ pub(crate) struct ClientState {
 }
 
 impl ClientState {
-    pub fn record_sent_map(&self, nodes: &[crate::member::NodeKey]) {
-        self.history.lock().record_sent_map(nodes, tokio::time::Instant::now());
+    pub fn record_sent_map(&self, nodes: &[NodeKey]) {
+        self.history.lock().record_sent_map(nodes, Instant::now());
     }
 
-    pub fn record_restart(&self) {
-        self.history.lock().record_restart(tokio::time::Instant::now());
-    }
-
-    pub fn new(local: &Member, namespace_count: u16) -> Self {
+    pub fn new(ownership: Arc<Ownership>, is_restart: bool) -> Self {
+        let node = ownership.node.clone();
+        let mut history =
+            SlotMapHistory::new(node.key, node.process_id, node.slot_map.get_namespace_count());
+        if is_restart {
+            history.record_restart(Instant::now());
+        }
         Self {
-            history: Mutex::new(SlotMapHistory::new(local.key, local.process_id, namespace_count)),
+            node,
+            transport: ownership.transport.clone(),
+            membership: ownership.membership.clone(),
+            placement: ownership.placement.clone(),
+            ownership,
+            history: Mutex::new(history),
             announcer: Default::default(),
             clears: Default::default(),
             liveness: Default::default(),
@@ -59,18 +72,19 @@ impl ClientState {
 
 /// The operations of this module, from [`Cluster::get_client_support`](crate::Cluster::get_client_support).
 #[derive(Clone, Copy)]
-pub struct ClientSupport<'a>(pub(crate) &'a Node);
+pub struct ClientSupport<'a>(pub(crate) &'a ClientState);
 
 /// Returns whether every node understands a [`ClientRequest`]. Release 0.1.0 does not.
-fn has_client_requests(node: &Node) -> bool {
-    node.engine.get_features() != FeatureSet::EMPTY
+fn has_client_requests(clients: &ClientState) -> bool {
+    clients.node.engine.get_features() != FeatureSet::EMPTY
 }
 
 /// Like [`has_client_requests`], but also true before `tierkv upgrade` once no node of release 0.1.0
 /// may be running. In that case it reads the whole view.
-fn can_send_client_requests(node: &Node) -> bool {
-    has_client_requests(node)
-        || node
+fn can_send_client_requests(clients: &ClientState) -> bool {
+    has_client_requests(clients)
+        || clients
+            .membership
             .list_peers(|peer| {
                 peer.supported_features == FeatureSet::EMPTY && !peer.is_terminated()
             })
@@ -85,24 +99,24 @@ pub(crate) enum PeerReply {
 
 /// Returns `None` if `request` is invalid.
 pub(crate) fn handle_request(
-    node: &Node,
+    clients: &ClientState,
     origin: Origin,
     request: ClientRequest,
 ) -> Option<PeerReply> {
     Some(PeerReply::Immediate(match request.kind? {
         RequestKind::Scanning(()) => {
-            node.clients.history.lock().record_scan(Instant::now());
+            clients.history.lock().record_scan(Instant::now());
             Body::Outcome(true)
         }
         RequestKind::PrepareClear(number) => {
-            flush::prepare_clear(node, node.parse_namespace(number)?)
+            flush::prepare_clear(clients, clients.node.parse_namespace(number)?)
         }
-        RequestKind::Clear(token) => match flush::start_clear(node, token) {
+        RequestKind::Clear(token) => match flush::start_clear(clients, token) {
             Some(commit) => return Some(PeerReply::Deferred(commit.boxed())),
             None => Body::Outcome(false),
         },
         RequestKind::RedirectedWrite(write) => {
-            Body::Outcome(node.clients.write_order.record_redirect(origin, &write))
+            Body::Outcome(clients.write_order.record_redirect(origin, &write))
         }
     }))
 }

@@ -12,13 +12,11 @@ use tierkv_format::NamespaceId;
 use tierkv_runtime::instrument::record_probe;
 use tokio::time::{Instant, sleep};
 
-use super::ClientSupport;
-use crate::detector::get_probe_attempts;
-use crate::member::Member;
-use crate::message::Body;
-use crate::node::Node;
-use crate::routing::LocalState;
-use crate::worker::{Route, Worker};
+use super::{ClientState, ClientSupport};
+use crate::confirmation::{Route, Worker};
+use crate::membership::Member;
+use crate::ownership::LocalState;
+use crate::transport::Body;
 
 /// How long an answer counts. Clients wait longer than this before they retry after a crash.
 const ANSWER_LIFETIME: Duration = Duration::from_millis(20);
@@ -33,16 +31,16 @@ type LivenessEntry = Arc<tokio::sync::Mutex<Option<(bool, Instant)>>>;
 #[derive(Default)]
 pub(super) struct LivenessCache(Mutex<BTreeMap<Arc<str>, LivenessEntry>>);
 
-async fn is_address_live(node: &Node, address: &Arc<str>) -> bool {
-    let entry = node.clients.liveness.0.lock().entry(address.clone()).or_default().clone();
+async fn is_address_live(clients: &ClientState, address: &Arc<str>) -> bool {
+    let entry = clients.liveness.0.lock().entry(address.clone()).or_default().clone();
     let mut entry = entry.lock().await;
     if let Some((is_live, _)) = entry.filter(|(_, expiry)| Instant::now() < *expiry) {
         return is_live;
     }
-    let peers = node.list_peers(|peer| peer.is_live() && peer.address == **address);
+    let peers = clients.membership.list_peers(|peer| peer.is_live() && peer.address == **address);
     let mut is_live = false;
     for peer in peers {
-        is_live = is_live || is_peer_answering(node, &peer).await;
+        is_live = is_live || is_peer_answering(clients, &peer).await;
     }
     let lifetime = if is_live { ANSWER_LIFETIME } else { SILENCE_LIFETIME };
     *entry = Some((is_live, Instant::now() + lifetime));
@@ -50,31 +48,35 @@ async fn is_address_live(node: &Node, address: &Arc<str>) -> bool {
 }
 
 /// Returns whether `peer` answers this node or, behind a broken link, another one.
-async fn is_peer_answering(node: &Node, peer: &Member) -> bool {
-    let attempts = get_probe_attempts(node);
-    if node.rpc.ping(peer, attempts).await.is_some() {
+async fn is_peer_answering(clients: &ClientState, peer: &Member) -> bool {
+    let attempts = clients.transport.get_probe_attempts();
+    if clients.transport.ping(peer, attempts).await.is_some() {
         return true;
     }
-    let candidates = node.list_peers(|other| other.is_live() && other.key != peer.key);
-    let probers = node.sample(candidates, PROBER_COUNT);
+    let candidates =
+        clients.membership.list_peers(|other| other.is_live() && other.key != peer.key);
+    let probers = clients.node.sample(candidates, PROBER_COUNT);
     let outcomes: FuturesUnordered<_> = (probers.iter())
-        .map(|prober| node.rpc.get_outcome(prober, Body::Probe(peer.key), attempts))
+        .map(|prober| clients.transport.get_outcome(prober, Body::Probe(peer.key), attempts))
         .collect();
     outcomes.any(|outcome| std::future::ready(outcome == Some(true))).await
 }
 
 /// Returns whether the store shows that the owner has published since this node lost contact. A node
 /// that is cut off must redirect then, or its clients never reload their slot maps.
-fn has_owner_published(node: &Node, namespace: NamespaceId) -> bool {
-    node.routes.read(namespace, |entry| matches!(entry.local, LocalState::Redirecting(_)))
-        || (node.is_isolated()
-            && node.clients.history.lock().get_namespace(namespace).has_changed_while_cut_off)
+fn has_owner_published(clients: &ClientState, namespace: NamespaceId) -> bool {
+    clients
+        .ownership
+        .routes
+        .read(namespace, |entry| matches!(entry.local, LocalState::Redirecting(_)))
+        || (clients.membership.is_isolated()
+            && clients.history.lock().get_namespace(namespace).has_changed_while_cut_off)
 }
 
 impl<'a> ClientSupport<'a> {
     /// Returns the `host:port` by which redirects name this node.
     pub fn get_local_address(self) -> &'a str {
-        &self.0.config.address
+        &self.0.node.config.address
     }
 
     /// Like [`Worker::wait_for_route`], but holds a request instead of redirecting it to a node that
@@ -85,13 +87,14 @@ impl<'a> ClientSupport<'a> {
         namespace: NamespaceId,
         deadline: Instant,
     ) -> Route {
-        let node = self.0;
+        let clients = self.0;
         loop {
             let route = worker.wait_for_route(namespace, deadline).await;
             let Route::Moved(address) = &route else { return route };
-            let version = node.routes.get_version(namespace);
+            let version = clients.ownership.routes.get_version(namespace);
             let check_until_deadline = async {
-                while !has_owner_published(node, namespace) && !is_address_live(node, address).await
+                while !has_owner_published(clients, namespace)
+                    && !is_address_live(clients, address).await
                 {
                     record_probe("cluster.redirect_target_silent");
                     if Instant::now() >= deadline {
@@ -106,7 +109,7 @@ impl<'a> ClientSupport<'a> {
             };
             tokio::select! {
                 biased;
-                () = node.routes.wait_for_change(namespace, version), if Instant::now() < deadline => {}
+                () = clients.ownership.routes.wait_for_change(namespace, version), if Instant::now() < deadline => {}
                 route = check_until_deadline => return route,
             }
         }

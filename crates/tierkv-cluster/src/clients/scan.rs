@@ -12,12 +12,9 @@ use tierkv_format::NamespaceId;
 use tierkv_runtime::instrument::is_bug_planted;
 use tokio::time::Instant;
 
-use super::message::RequestKind;
 use super::{ClientSupport, SlotMapVersion, can_send_client_requests};
-use crate::detector::get_probe_attempts;
-use crate::member::Member;
-use crate::message::Body;
-use crate::rpc::Attempts;
+use crate::membership::Member;
+use crate::transport::{Attempts, Body, RequestKind};
 
 /// With `MAX_SCAN_GAP`, this lets a client pause for 60 s between two nodes.
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(10);
@@ -40,48 +37,53 @@ pub(super) struct Announcer {
 
 impl ClientSupport<'_> {
     pub fn get_slot_map_version(self) -> SlotMapVersion {
-        self.0.clients.history.lock().get_version()
+        self.0.history.lock().get_version()
     }
 
     /// Returns the version to assume for a new connection, until it loads the slot map.
     pub fn get_oldest_client_version(self) -> SlotMapVersion {
-        self.0.clients.history.lock().get_oldest_client_version(Instant::now())
+        self.0.history.lock().get_oldest_client_version(Instant::now())
     }
 
     /// Returns the version with this [tag](SlotMapVersion::get_tag), if this process has had one.
     pub fn find_slot_map_version(self, tag: u64) -> Option<SlotMapVersion> {
-        self.0.clients.history.lock().find_version(tag)
+        self.0.history.lock().find_version(tag)
     }
 
     /// Returns whether some slot map since `client_version` lacked a node that now has slots.
     pub fn may_lack_an_owner(self, client_version: SlotMapVersion) -> bool {
-        self.0.clients.history.lock().may_lack_an_owner(client_version)
+        self.0.history.lock().may_lack_an_owner(client_version)
     }
 
     /// Returns whether some namespace is not at its target, so that it can move at any time.
     pub fn is_move_pending(self) -> bool {
-        let layout = self.0.get_layout();
-        let view = self.0.view.lock();
-        (self.0.list_namespaces())
+        let layout = self.0.placement.get_layout();
+        let view = self.0.membership.lock_view();
+        (self.0.node.list_namespaces())
             .any(|namespace| view.get_owner(namespace) != layout.get_target(namespace))
     }
 
     /// Makes sure that every live node knows of a running scan, and returns the earliest version at
     /// which that can have started. The error is the ID of a node that does not answer.
     pub async fn announce_scan(self, is_first_page: bool) -> Result<SlotMapVersion, String> {
-        let (node, now) = (self.0, Instant::now());
-        let start_version = node.clients.history.lock().record_scan(now);
-        let last_time = *node.clients.announcer.last_time.lock();
+        let (clients, now) = (self.0, Instant::now());
+        let start_version = clients.history.lock().record_scan(now);
+        let last_time = *clients.announcer.last_time.lock();
         let is_due =
             is_first_page || last_time.is_none_or(|time| now > time + ANNOUNCEMENT_INTERVAL);
-        if !is_due || !can_send_client_requests(node) || is_bug_planted("no_scan_announcement") {
+        if !is_due || !can_send_client_requests(clients) || is_bug_planted("no_scan_announcement") {
             return Ok(start_version);
         }
-        let requests = node.list_peers(Member::is_live).into_iter().map(|peer| async move {
-            let body = RequestKind::Scanning(()).into();
-            let outcome = node.rpc.get_outcome(&peer, body, ANNOUNCEMENT_ATTEMPTS).await;
-            node.get_member(peer.key).filter(|peer| outcome.is_none() && peer.is_live())
-        });
+        let requests =
+            clients.membership.list_peers(Member::is_live).into_iter().map(|peer| async move {
+                let body = RequestKind::Scanning(()).into();
+                let outcome =
+                    clients.transport.get_outcome(&peer, body, ANNOUNCEMENT_ATTEMPTS).await;
+                clients
+                    .membership
+                    .get_member(peer.key)
+                    .filter(|peer| outcome.is_none() && peer.is_live())
+            });
         let mut results =
             stream::iter(requests.collect::<Vec<_>>()).buffer_unordered(ANNOUNCEMENT_CONCURRENCY);
         while let Some(silent_peer) = results.next().await {
@@ -89,7 +91,7 @@ impl ClientSupport<'_> {
                 return Err(peer.node_id.clone());
             }
         }
-        *node.clients.announcer.last_time.lock() = Some(now);
+        *clients.announcer.last_time.lock() = Some(now);
         Ok(start_version)
     }
 
@@ -99,21 +101,33 @@ impl ClientSupport<'_> {
         self,
         namespace: NamespaceId,
     ) -> Result<StoredSnapshot, String> {
-        let node = self.0;
-        let owner = node.view.lock().get_owner(namespace);
+        let clients = self.0;
+        let owner = clients.membership.get_owner(namespace);
         let inspect_owner = async {
-            let owner =
-                node.get_member(owner?).filter(|owner| owner.is_live() && owner.key != node.key)?;
-            node.rpc
-                .get_report(&owner, Body::Inspect(namespace.into()), get_probe_attempts(node))
+            let owner = clients
+                .membership
+                .get_member(owner?)
+                .filter(|owner| owner.is_live() && owner.key != clients.node.key)?;
+            clients
+                .transport
+                .get_report(
+                    &owner,
+                    Body::Inspect(namespace.into()),
+                    clients.transport.get_probe_attempts(),
+                )
                 .await
         };
         let (report, time) =
-            tokio::join!(biased; inspect_owner, node.store.read_validated_time_ms());
+            tokio::join!(biased; inspect_owner, clients.node.store.read_validated_time_ms());
         let validated_ms = time.map_err(|error| error.to_string())?;
-        let head = node.read_checked_head(namespace).await.map_err(|error| error.to_string())?;
+        let head = clients
+            .ownership
+            .read_checked_head(namespace)
+            .await
+            .map_err(|error| error.to_string())?;
         let owner_sequence = report.map_or(0, |report| report.sequence);
-        let sequence = node.engine.read_commit_sequence(&head.manifest, owner_sequence).await;
+        let sequence =
+            clients.node.engine.read_commit_sequence(&head.manifest, owner_sequence).await;
         if sequence.map_err(|error| error.to_string())? < owner_sequence {
             return Err("the manifest is older than the one that the owner has published".into());
         }
@@ -121,13 +135,13 @@ impl ClientSupport<'_> {
         let named_process_id = head.manifest.owner.as_ref().map(|owner| owner.process_id);
         if report.map(|report| report.process_id) != named_process_id
             && !head.manifest.is_released
-            && has_following_logs(&node.store, &head.manifest)
+            && has_following_logs(&clients.node.store, &head.manifest)
                 .await
                 .map_err(|error| error.to_string())?
         {
             return Err("its last commit is unresolved until a takeover".into());
         }
-        let context = node.engine.get_tree_context().clone();
+        let context = clients.node.engine.get_tree_context().clone();
         let snapshot = StoredSnapshot::from_manifest(context, &head.manifest, validated_ms).await;
         snapshot.inspect(StoredSnapshot::mark_as_unpinned).map_err(|error| error.to_string())
     }
@@ -135,6 +149,6 @@ impl ClientSupport<'_> {
     /// Returns whether this node must list the keys of `namespace` although another node owns it.
     pub fn is_in_scan_scope(self, scope: ScanScope, namespace: NamespaceId) -> bool {
         // A restarted node has no history, but is again the target of the namespaces that it had.
-        self.0.is_target(namespace) || self.0.clients.history.lock().is_in_scope(scope, namespace)
+        self.0.placement.is_target(namespace) || self.0.history.lock().is_in_scope(scope, namespace)
     }
 }

@@ -1,8 +1,7 @@
 //! The state of the slots, for `CLUSTER INFO`.
 
 use super::ClientSupport;
-use crate::routing::{Destination, LocalState};
-use crate::status::get_statistics;
+use crate::ownership::{Destination, LocalState};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SlotHealth {
@@ -20,25 +19,27 @@ pub struct SlotHealth {
 
 impl ClientSupport<'_> {
     pub fn get_slot_health(self) -> SlotHealth {
-        let (node, is_isolated) = (self.0, self.0.is_isolated());
-        let local_epoch = get_statistics(node).takeovers_total;
+        let (clients, is_isolated) = (self.0, self.0.membership.is_isolated());
+        let local_epoch = clients.node.counters.load().takeovers_total;
         let mut health = SlotHealth { is_isolated, local_epoch, ..SlotHealth::default() };
-        for namespace in node.list_namespaces() {
-            let count = node.routes.read(namespace, |entry| match (&entry.local, &entry.remote) {
-                (LocalState::Serving(_), _) => &mut health.served_count,
-                (LocalState::Idle, Destination::Owner(_)) if !is_isolated => {
-                    &mut health.served_count
-                }
-                (LocalState::Idle, Destination::Owner(_)) | (LocalState::Redirecting(_), _) => {
-                    &mut health.suspected_count
-                }
-                (LocalState::Idle, Destination::Successor(_)) => &mut health.failed_count,
-                _ => {
-                    health.local_epoch += 1;
-                    &mut health.failed_count
+        for namespace in clients.node.list_namespaces() {
+            let count = clients.ownership.routes.read(namespace, |entry| {
+                match (&entry.local, &entry.remote) {
+                    (LocalState::Serving(_), _) => &mut health.served_count,
+                    (LocalState::Idle, Destination::Owner(_)) if !is_isolated => {
+                        &mut health.served_count
+                    }
+                    (LocalState::Idle, Destination::Owner(_)) | (LocalState::Redirecting(_), _) => {
+                        &mut health.suspected_count
+                    }
+                    (LocalState::Idle, Destination::Successor(_)) => &mut health.failed_count,
+                    _ => {
+                        health.local_epoch += 1;
+                        &mut health.failed_count
+                    }
                 }
             });
-            *count += node.slot_map.get_slots(namespace).len();
+            *count += clients.node.slot_map.get_slots(namespace).len();
         }
         health
     }

@@ -14,10 +14,9 @@ use tierkv_runtime::instrument::record_probe;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
-use super::message::{RequestKind, WriteSummary};
 use super::{ClientSupport, has_client_requests};
-use crate::member::NodeKey;
-use crate::rpc::{Attempts, Origin};
+use crate::hash::NodeKey;
+use crate::transport::{Attempts, Origin, RequestKind, WriteSummary};
 
 /// The longest time between the arrivals of two commands of one pipeline, the resent ones included.
 const PIPELINE_DURATION: Duration = Duration::from_secs(5);
@@ -167,7 +166,7 @@ impl ClientSupport<'_> {
 
     /// Returns whether [`Self::report_redirected_write`] must precede a redirect in `namespace`.
     pub fn has_owner_crashed_recently(self, namespace: NamespaceId) -> bool {
-        let crash_time = self.0.clients.history.lock().get_namespace(namespace).crash_time;
+        let crash_time = self.0.history.lock().get_namespace(namespace).crash_time;
         crash_time.is_some_and(|time| time.elapsed() < Self::SLOT_MAP_LIFETIME)
             && has_client_requests(self.0)
     }
@@ -175,7 +174,7 @@ impl ClientSupport<'_> {
     /// Returns whether writes in `namespace` must pass [`Self::is_write_in_order`]. A process that
     /// started after a crash has not seen it, so any change of the owner counts.
     pub fn has_owner_changed_recently(self, namespace: NamespaceId) -> bool {
-        let history = self.0.clients.history.lock();
+        let history = self.0.history.lock();
         let history = history.get_namespace(namespace);
         (history.change_time.max(history.crash_time))
             .is_some_and(|time| time.elapsed() < Self::SLOT_MAP_LIFETIME + PIPELINE_DURATION)
@@ -183,14 +182,17 @@ impl ClientSupport<'_> {
 
     /// Returns whether the node at `address` has recorded the write, so that it may be redirected.
     pub async fn report_redirected_write(self, address: &str, write: &WriteSummary) -> bool {
-        let node = self.0;
+        let clients = self.0;
         let report = async {
-            let _permit = node.clients.write_order.report_permits.acquire().await;
-            let peer = node.list_peers(|peer| peer.is_live() && peer.address == address).pop()?;
+            let _permit = clients.write_order.report_permits.acquire().await;
+            let peer = clients
+                .membership
+                .list_peers(|peer| peer.is_live() && peer.address == address)
+                .pop()?;
             for positions in write.positions.chunks(MAX_REPORT_KEY_COUNT) {
                 let part = WriteSummary { positions: positions.to_vec(), digest: write.digest };
                 let body = RequestKind::RedirectedWrite(part).into();
-                node.rpc.get_outcome(&peer, body, REPORT_ATTEMPTS).await?.then_some(())?;
+                clients.transport.get_outcome(&peer, body, REPORT_ATTEMPTS).await?.then_some(())?;
             }
             Some(())
         };
@@ -199,8 +201,7 @@ impl ClientSupport<'_> {
 
     /// Records a write that arrived from a client. Returns false if it must be refused.
     pub fn is_write_in_order(self, write: &WriteSummary) -> bool {
-        let is_in_order =
-            self.0.clients.write_order.writes.lock().record_arrival(write, Instant::now());
+        let is_in_order = self.0.write_order.writes.lock().record_arrival(write, Instant::now());
         if !is_in_order {
             record_probe("cluster.unordered_write_refused");
         }

@@ -1,4 +1,4 @@
-//! Nodes that share their witnesses (F3).
+//! Nodes that share their witnesses.
 
 use tokio::time::sleep;
 

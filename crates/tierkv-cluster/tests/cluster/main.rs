@@ -7,6 +7,7 @@ mod erasure;
 mod failover;
 mod harness;
 mod identity;
+mod imports;
 mod membership;
 mod moves;
 mod planted_bugs;

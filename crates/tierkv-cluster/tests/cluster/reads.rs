@@ -41,7 +41,7 @@ async fn count_round_datagrams(cluster: &TestCluster) -> u64 {
 #[tokio::test(start_paused = true)]
 async fn one_round_of_two_messages_confirms_all_waiting_reads() {
     let (cluster, _) = start_with_data(5).await;
-    // A witness abstains until it has read the head (N2). The third one is then asked too.
+    // A witness abstains until it has read the head. The third one is then asked too.
     assert!(count_round_datagrams(&cluster).await <= 6);
     sleep(2 * SECOND).await;
     assert_eq!(count_round_datagrams(&cluster).await, 4);

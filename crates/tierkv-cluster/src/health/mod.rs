@@ -1,0 +1,16 @@
+//! The checks that make a node ineligible: failure detection, isolation, clock skew, store access and
+//! slowness. Each keeps its state in its own task, and reports to the membership part.
+
+mod clock_check;
+mod context;
+mod detector;
+mod isolation;
+mod slowness;
+mod store_access;
+
+pub(crate) use self::clock_check::{check_clock, create_pong, watch_clock};
+pub(crate) use self::context::HealthContext;
+pub(crate) use self::detector::{monitor_peers, probe_peer};
+pub(crate) use self::isolation::watch_isolation;
+pub(crate) use self::slowness::watch_slowness;
+pub(crate) use self::store_access::{answer_store_check, watch_store_access};

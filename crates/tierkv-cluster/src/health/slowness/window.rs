@@ -1,0 +1,145 @@
+//! Summarizes pings and timer delays as the slowness metrics of one node. It performs no I/O.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use crate::hash::NodeKey;
+use crate::transport::SlownessMetrics;
+
+const WINDOW_INTERVAL_COUNT: usize = 5;
+/// A metric lasts if it shows in this many intervals of the window.
+const LASTING_INTERVAL_COUNT: usize = 4;
+const MAX_TIMER_DELAY: Duration = Duration::from_millis(8);
+
+impl SlownessMetrics {
+    pub(super) fn to_array(self) -> [f32; 4] {
+        [
+            self.round_trip_seconds,
+            self.packet_loss_ratio,
+            self.stall_ratio,
+            self.slow_disk_read_seconds,
+        ]
+    }
+
+    /// Combines each metric of `samples` with `select`, which gets its values, largest first.
+    fn combine(
+        samples: impl Iterator<Item = Self> + Clone,
+        select: impl Fn(&[f32]) -> f32,
+    ) -> Self {
+        let [round_trip_seconds, packet_loss_ratio, stall_ratio, slow_disk_read_seconds] =
+            std::array::from_fn(|index| {
+                let mut values: Vec<_> =
+                    samples.clone().map(|sample| sample.to_array()[index]).collect();
+                values.sort_by(|left, right| right.total_cmp(left));
+                select(&values)
+            });
+        Self { round_trip_seconds, packet_loss_ratio, stall_ratio, slow_disk_read_seconds }
+    }
+}
+
+#[derive(Default)]
+struct NeighborSamples {
+    round_trips: Vec<Duration>,
+    loss_count: usize,
+    slowness_metrics: Option<SlownessMetrics>,
+}
+
+/// The samples of about one second.
+#[derive(Default)]
+pub(super) struct Interval {
+    duration: Duration,
+    stalled_duration: Duration,
+    neighbors: BTreeMap<NodeKey, NeighborSamples>,
+}
+
+impl Interval {
+    pub fn get_duration(&self) -> Duration {
+        self.duration
+    }
+
+    pub fn has_reply(&self, neighbor: NodeKey) -> bool {
+        self.neighbors.get(&neighbor).is_some_and(|samples| !samples.round_trips.is_empty())
+    }
+
+    /// Returns whether the tick was late.
+    pub fn record_tick(&mut self, expected: Duration, elapsed: Duration) -> bool {
+        let is_late = elapsed > expected + MAX_TIMER_DELAY;
+        self.duration += elapsed;
+        self.stalled_duration += elapsed * u32::from(is_late);
+        is_late
+    }
+
+    pub fn record_reply(
+        &mut self,
+        neighbor: NodeKey,
+        round_trip: Duration,
+        slowness_metrics: Option<SlownessMetrics>,
+    ) {
+        let samples = self.neighbors.entry(neighbor).or_default();
+        let index = samples.round_trips.partition_point(|other| *other < round_trip);
+        samples.round_trips.insert(index, round_trip);
+        samples.slowness_metrics = slowness_metrics;
+    }
+
+    pub fn record_loss(&mut self, neighbor: NodeKey) {
+        self.neighbors.entry(neighbor).or_default().loss_count += 1;
+    }
+
+    /// One slow or lossy neighbor has no effect on the result.
+    fn summarize(&self, disk_latency: Duration) -> SlownessMetrics {
+        let mut answering: Vec<_> =
+            self.neighbors.values().filter(|samples| !samples.round_trips.is_empty()).collect();
+        let medians =
+            answering.iter().map(|samples| samples.round_trips[samples.round_trips.len() / 2]);
+        let round_trip = medians.min().unwrap_or_default();
+        answering.sort_by_key(|samples| samples.loss_count);
+        answering.pop();
+        let loss_count: usize = answering.iter().map(|samples| samples.loss_count).sum();
+        let reply_count: usize = answering.iter().map(|samples| samples.round_trips.len()).sum();
+        SlownessMetrics {
+            round_trip_seconds: round_trip.as_secs_f32(),
+            packet_loss_ratio: loss_count as f32 / (loss_count + reply_count).max(1) as f32,
+            stall_ratio: self.stalled_duration.div_duration_f32(self.duration),
+            slow_disk_read_seconds: disk_latency.as_secs_f32(),
+        }
+    }
+}
+
+/// The latest intervals.
+#[derive(Default)]
+pub(super) struct Window {
+    summaries: VecDeque<SlownessMetrics>,
+    latest: Interval,
+}
+
+impl Window {
+    pub fn add_interval(&mut self, interval: Interval, disk_latency: Duration) {
+        self.summaries.truncate(WINDOW_INTERVAL_COUNT - 1);
+        self.summaries.push_front(interval.summarize(disk_latency));
+        self.latest = interval;
+    }
+
+    /// Returns whether `neighbor` answered in the latest interval.
+    pub fn has_reply(&self, neighbor: NodeKey) -> bool {
+        self.latest.has_reply(neighbor)
+    }
+
+    pub fn get_mean(&self) -> SlownessMetrics {
+        let compute_mean = |values: &[f32]| values.iter().sum::<f32>() / values.len().max(1) as f32;
+        SlownessMetrics::combine(self.summaries.iter().copied(), compute_mean)
+    }
+
+    /// Returns the levels that all but one of the window's intervals reach.
+    pub fn get_lasting(&self) -> SlownessMetrics {
+        let select =
+            |values: &[f32]| values.get(LASTING_INTERVAL_COUNT - 1).copied().unwrap_or(0.0);
+        SlownessMetrics::combine(self.summaries.iter().copied(), select)
+    }
+
+    /// Returns the upper median of the neighbors' means, unless fewer than two have reported theirs.
+    pub fn get_neighbor_median(&self) -> Option<SlownessMetrics> {
+        let reports = self.latest.neighbors.values().filter_map(|samples| samples.slowness_metrics);
+        (reports.clone().count() >= 2)
+            .then(|| SlownessMetrics::combine(reports, |values| values[(values.len() - 1) / 2]))
+    }
+}

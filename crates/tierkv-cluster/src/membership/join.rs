@@ -1,0 +1,90 @@
+//! Registers a starting process, unless its node ID belongs to another node.
+
+use tierkv_cache::CacheDirectory;
+use tierkv_engine::Engine;
+use tierkv_format::FeatureSet;
+use tokio::time::Instant;
+
+use super::member::{Member, NodeState};
+use super::operator_commands::ensure_no_ping_reply;
+use super::registration::Registration;
+use super::registry::{
+    StoredRegistration, create_transient_error, create_unreadable_error, read_registration,
+    update_registration,
+};
+use crate::config::ClusterConfig;
+use crate::error::ClusterError;
+use crate::hash::hash_node_id;
+use crate::transport::{Codec, Network};
+
+pub(crate) struct NewRegistration {
+    pub member: Member,
+    pub stored: StoredRegistration,
+    /// No later process had registered at this time.
+    pub start_time: Instant,
+    /// The node ID was registered before.
+    pub is_restart: bool,
+}
+
+pub(crate) async fn register_process(
+    engine: &Engine,
+    network: &dyn Network,
+    directory: &CacheDirectory,
+    config: &ClusterConfig,
+) -> Result<NewRegistration, ClusterError> {
+    let (env, store, record) = (engine.get_env(), engine.get_store(), engine.get_cluster_record());
+    let node_id = &config.node_id;
+    let find_other_process = |registration: &Registration| {
+        registration.get_member().filter(|old| old.peer_address != config.peer_address).cloned()
+    };
+    let previous = read_registration(store, node_id).await?;
+    let pinged = find_other_process(&previous);
+    if let Some(old) = &pinged {
+        ensure_no_ping_reply(env, record, network, old).await?;
+    }
+    let cache_location = if directory.is_usable() { config.cache_location } else { 0 };
+    let cache_id = if cache_location == 0 { 0 } else { directory.load_persistent_id(env).await };
+    let member = Member {
+        key: hash_node_id(node_id),
+        node_id: node_id.clone(),
+        zone: config.zone.clone(),
+        address: config.address.clone(),
+        peer_address: config.peer_address,
+        process_id: env.next_u64().max(1),
+        disk_id: directory.get_disk_id(),
+        joined_ms: env.get_unix_ms(),
+        // The wall clock keeps generations increasing when a registration was lost.
+        generation: env.get_unix_ms(),
+        incarnation: 0,
+        state: NodeState::Active,
+        is_failed: false,
+        cache_location,
+        has_abandoned_cache: false,
+        supported_features: FeatureSet::SUPPORTED,
+        message_version: Codec::new(record).get_latest_version(),
+    };
+    let decide = |registration: &Registration| match registration {
+        Registration::Unreadable => Err(create_unreadable_error(node_id)),
+        Registration::Intact(old, _) if !old.is_terminated() && old.address != member.address => {
+            Err(ClusterError::DuplicateNodeId {
+                node_id: node_id.clone(),
+                address: old.address.clone(),
+            })
+        }
+        _ if find_other_process(registration).is_some_and(|old| Some(old) != pinged) => {
+            Err(create_transient_error(node_id, "it changed while this node registered"))
+        }
+        _ => {
+            Ok(registration.create_successor(member.clone(), cache_id, config.cache_location != 0))
+        }
+    };
+    let start_time = Instant::now();
+    let stored = update_registration(env, store, node_id, None, decide).await?;
+    let member = stored.content.get_member().expect("`decide` returns a member").clone();
+    Ok(NewRegistration {
+        member,
+        stored,
+        start_time,
+        is_restart: previous != Registration::Missing,
+    })
+}

@@ -1,0 +1,145 @@
+//! One node beside a scripted peer that sends the messages of release 0.1.0.
+
+use std::future::poll_fn;
+use std::net::SocketAddr;
+
+use tierkv_cache::{CacheDirectory, DiskCache, MemoryDisk, MetadataCache, RowCache};
+use tierkv_engine::{Engine, EngineConfig, initialize_cluster};
+use tierkv_format::FeatureSet;
+use tierkv_runtime::{Env, MemoryPool};
+use tierkv_store::{Fault, FaultRule, MemoryBackend};
+use tierkv_tree::{TreeConfig, TreeContext};
+use tokio::time::{Instant, timeout_at};
+
+use super::*;
+use crate::membership::Member;
+use crate::membership::Registration;
+use crate::transport::{
+    Codec, Confirm, ConfirmEntry, MAX_DATAGRAM_BYTES, Message, Update, Verdict,
+};
+use crate::{Cluster, ClusterConfig, ClusterContext, MemoryNetwork, Socket};
+
+const NODE_ADDRESS: SocketAddr =
+    SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 8001);
+
+struct LegacyPeer {
+    member: Member,
+    socket: Arc<dyn Socket>,
+    codec: Codec,
+    backend: MemoryBackend,
+    cluster: Cluster,
+}
+
+impl LegacyPeer {
+    /// Registers the peer as `node0`, and starts `node1`, which cannot read manifests.
+    async fn start(features: FeatureSet) -> Self {
+        let (env, backend, network) =
+            (Env::for_test(1), MemoryBackend::new(1), MemoryNetwork::new(1));
+        let store = backend.create_store(&env);
+        let record = initialize_cluster(&env, &store, 1, features).await.unwrap();
+        let member = Member { message_version: MessageVersion::Legacy, ..Member::for_test(0, "") };
+        backend.write_object(
+            "nodes/node0",
+            Registration::Intact(member.clone(), Default::default()).to_bytes(),
+        );
+        backend.set_faults([FaultRule::new(Fault::Denied).with_key("/manifest/")]);
+        let (socket, codec) =
+            (network.create_endpoint(member.peer_address).get_peer_socket(), Codec::new(&record));
+        let tree_context = TreeContext::new(
+            env.clone(),
+            store,
+            MetadataCache::new(&env, 1 << 20),
+            DiskCache::disabled(),
+            MemoryPool::new(1 << 30),
+            TreeConfig::default(),
+        );
+        let context = ClusterContext {
+            engine: Engine::new(
+                tree_context,
+                RowCache::new(&env, 1 << 20),
+                record,
+                EngineConfig::default(),
+            ),
+            network: network.create_endpoint(NODE_ADDRESS),
+            directory: CacheDirectory::open(&env, MemoryDisk::new(1)).await.unwrap(),
+        };
+        let cluster =
+            Cluster::start(context, ClusterConfig::new("node1", "node1:7000", NODE_ADDRESS))
+                .await
+                .unwrap();
+        Self { member, socket, codec, backend, cluster }
+    }
+
+    /// Sends `body`, and returns the messages of the next second.
+    async fn exchange_messages(&self, body: Body) -> Vec<Body> {
+        let message = Message { sender: self.member.key, body: Some(body), ..Message::default() };
+        self.socket
+            .send(NODE_ADDRESS, &self.codec.encode(MessageVersion::Legacy, &message).unwrap());
+        let (mut buffer, mut bodies) = ([0; MAX_DATAGRAM_BYTES], Vec::new());
+        let deadline = Instant::now() + Duration::from_secs(1);
+        while let Ok((length, _)) =
+            timeout_at(deadline, poll_fn(|context| self.socket.poll_receive(context, &mut buffer)))
+                .await
+        {
+            let (version, message) = self.codec.decode(&buffer[..length]).unwrap();
+            assert_eq!(version, MessageVersion::Legacy);
+            bodies.extend(message.body);
+        }
+        bodies
+    }
+
+    /// Gossips the node's registration, and a member that is registered in another store.
+    async fn send_view(&self) -> Vec<Body> {
+        let bytes = self.backend.read_object("nodes/node1").unwrap().bytes;
+        let registration = Registration::from_bytes("node1", &bytes).unwrap();
+        let members = vec![
+            registration.get_member().unwrap().to_record(),
+            Member::for_test(2, "").to_record(),
+        ];
+        self.exchange_messages(Body::Update(Update { members, owners: Vec::new() })).await
+    }
+
+    async fn request_verdict(&self) -> Option<u8> {
+        let entries = vec![ConfirmEntry { epoch: 100, ..ConfirmEntry::default() }];
+        let replies =
+            self.exchange_messages(Body::Confirm(Confirm { entries, ..Confirm::default() })).await;
+        replies.into_iter().find_map(|body| match body {
+            Body::Verdicts(verdicts) => Some(verdicts[0]),
+            _ => None,
+        })
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_neither_introduces_itself_nor_votes_until_a_legacy_peer_knows_its_process() {
+    let peer = LegacyPeer::start(FeatureSet::EMPTY).await;
+    let sent = peer.exchange_messages(Body::Sync(SyncRequest::default())).await;
+    assert!(!sent.is_empty() && sent.iter().all(Body::has_no_effect));
+    assert_eq!(peer.request_verdict().await, None);
+
+    assert!(!peer.send_view().await.iter().all(Body::has_no_effect));
+    assert!(peer.request_verdict().await.is_some());
+    assert_eq!(peer.cluster.get_topology().nodes.len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_of_an_upgraded_cluster_refuses_legacy_messages() {
+    let peer = LegacyPeer::start(FeatureSet::STABLE).await;
+    peer.send_view().await;
+    assert_eq!(peer.request_verdict().await, None);
+    assert_eq!(peer.cluster.get_statistics().messages_rejected_total, 2);
+}
+
+/// Such an owner counts the vote of any process with its witness's node ID.
+#[cfg(debug_assertions)]
+#[tokio::test(start_paused = true)]
+async fn restarted_witness_of_a_legacy_owner_must_read_the_head() {
+    for (bug, expected) in
+        [(None, Verdict::Abstained), (Some("no_head_read_after_restart"), Verdict::Confirmed)]
+    {
+        tierkv_runtime::instrument::plant_bug(bug);
+        let peer = LegacyPeer::start(FeatureSet::EMPTY).await;
+        peer.send_view().await;
+        assert_eq!(peer.request_verdict().await, Some(expected as u8));
+    }
+}

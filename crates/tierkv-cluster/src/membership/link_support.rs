@@ -1,0 +1,84 @@
+//! The identities, keys and streams that peer links need from the cluster layer.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use super::member::{Member, STATE_CHANGE_BITS};
+use super::state::Membership;
+use crate::transport::Network;
+
+/// One incarnation of one process.
+#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
+pub struct LinkIdentity {
+    #[prost(fixed64, tag = 1)]
+    node_key: u64,
+    #[prost(fixed64, tag = 2)]
+    pub process_id: u64,
+    /// The number of declared failures from which the process has recovered.
+    #[prost(uint64, tag = 3)]
+    recovery_count: u64,
+}
+
+impl LinkIdentity {
+    fn from_member(member: &Member) -> Self {
+        let recovery_count = member.incarnation >> STATE_CHANGE_BITS;
+        Self { node_key: member.key, process_id: member.process_id, recovery_count }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct LinkPeer {
+    pub identity: LinkIdentity,
+    pub address: SocketAddr,
+    /// The latest version of the key that both processes had at their starts.
+    pub key_version: u8,
+}
+
+/// From [`Cluster::get_link_support`](crate::Cluster::get_link_support).
+#[derive(Clone, Copy)]
+pub struct LinkSupport<'a>(pub(crate) &'a Membership);
+
+impl LinkSupport<'_> {
+    pub fn get_network(self) -> Arc<dyn Network> {
+        self.0.transport.get_network().clone()
+    }
+
+    pub fn get_identity(self) -> LinkIdentity {
+        LinkIdentity::from_member(&self.0.get_local_member())
+    }
+
+    /// Returns the live peer whose client address is `address`.
+    pub fn find_peer(self, address: &str) -> Option<LinkPeer> {
+        let peers = self.0.list_peers(|peer| peer.is_live() && peer.address == address);
+        peers.first().map(|peer| self.create_link_peer(peer))
+    }
+
+    /// Returns the process, unless it is unknown or that incarnation was declared failed.
+    /// One that has shut down cleanly still forwards the commands of its remaining clients.
+    pub fn find_process(self, identity: LinkIdentity) -> Option<LinkPeer> {
+        let member = self.0.get_member(identity.node_key)?;
+        let peer = self.create_link_peer(&member);
+        let failure_count = peer.identity.recovery_count + u64::from(member.is_failed);
+        (member.process_id == identity.process_id && identity.recovery_count >= failure_count)
+            .then_some(peer)
+    }
+
+    pub fn is_current(self, identity: LinkIdentity) -> bool {
+        self.find_process(identity).is_some()
+    }
+
+    /// Returns the seed of the links' key pair, if this node has the secret of `key_version`.
+    pub fn derive_key_seed(self, key_version: u8) -> Option<[u8; 32]> {
+        let key = self.0.transport.get_codec().get_key(i32::from(key_version).try_into().ok()?)?;
+        Some(blake3::derive_key("tierkv peer link key pair", key))
+    }
+
+    fn create_link_peer(self, member: &Member) -> LinkPeer {
+        let local_version = self.0.get_local_member().message_version;
+        LinkPeer {
+            identity: LinkIdentity::from_member(member),
+            address: member.peer_address,
+            key_version: (member.message_version as u8).min(local_version as u8),
+        }
+    }
+}

@@ -1,0 +1,43 @@
+//! Which processes form the cluster: registrations in the store, this process's lease on its own, and
+//! the gossiped view of members and owners.
+
+mod discovery;
+mod gossip;
+mod inbox;
+mod incarnation;
+mod join;
+mod legacy;
+mod link_support;
+mod local_health;
+mod member;
+mod operator_commands;
+mod registration;
+mod registration_lease;
+mod registration_watch;
+mod registry;
+mod state;
+mod upgrade;
+mod view;
+
+pub(crate) use self::discovery::watch_members;
+pub(crate) use self::gossip::{GOSSIP_QUEUE_CAPACITY, run_gossip};
+pub(crate) use self::inbox::Inbox;
+pub use self::incarnation::Incarnation;
+pub(crate) use self::join::{NewRegistration, register_process};
+pub(crate) use self::legacy::wait_until_known_to_legacy_nodes;
+pub use self::link_support::{LinkIdentity, LinkPeer, LinkSupport};
+pub(crate) use self::member::Member;
+pub use self::member::NodeState;
+pub use self::operator_commands::{ensure_no_node_runs, forget_former_caches, forget_node};
+pub(crate) use self::registration::Registration;
+pub(crate) use self::registration_lease::READ_VALIDITY;
+pub(crate) use self::registration_watch::{
+    StopHandler, poll_registration, renew_registration, rewrite_registration_on_request,
+    set_upload_gate,
+};
+pub(crate) use self::registry::get_registration_key;
+pub(crate) use self::state::Membership;
+pub use self::upgrade::{UpgradeError, upgrade_cluster};
+pub(crate) use self::upgrade::{store_requested_settings, watch_cluster_record};
+#[cfg(test)]
+pub(crate) use self::view::BUCKET_COUNT;

@@ -1,0 +1,101 @@
+//! The content of the object `nodes/<id>`, and what a process inherits from the previous one.
+
+use bytes::Bytes;
+use tierkv_format::envelope::Envelope;
+
+use super::member::{Member, NodeState};
+use crate::transport::{MemberRecord, Predecessor, RegistrationDetails};
+
+const REGISTRATION: Envelope = Envelope { name: "node registration", magic: *b"TKVN", version: 1 };
+/// An earlier process counts as superseded, even if it is known to have exited.
+const PREDECESSOR_LIMIT: usize = 16;
+
+#[derive(Clone, Debug, PartialEq)]
+#[expect(clippy::large_enum_variant, reason = "nearly every value is `Intact`")]
+pub(crate) enum Registration {
+    Missing,
+    /// It is proven that the object holds no record, as after a torn upload.
+    Damaged,
+    /// The downloads fail their checksum, but the object may be intact.
+    Unreadable,
+    Intact(Member, RegistrationDetails),
+}
+
+impl Registration {
+    /// Decodes the bytes that the store holds for `node_id`.
+    pub fn from_bytes(node_id: &str, bytes: &Bytes) -> Result<Self, String> {
+        if !Envelope::is_intact(bytes) {
+            return Ok(Self::Damaged);
+        }
+        let mut record: MemberRecord =
+            REGISTRATION.decode(bytes).map_err(|error| error.to_string())?;
+        if record == MemberRecord::default() {
+            return Ok(Self::Damaged);
+        }
+        let details = record.details.take().unwrap_or_default();
+        let member = Member::from_record(record).filter(|member| member.node_id == node_id);
+        Ok(Self::Intact(member.ok_or("it has an invalid field")?, details))
+    }
+
+    /// Every variant other than `Intact` becomes an empty record, which decodes as `Damaged`.
+    pub fn to_bytes(&self) -> Bytes {
+        REGISTRATION.encode(&match self {
+            Self::Intact(member, details) => {
+                MemberRecord { details: Some(details.clone()), ..member.to_record() }
+            }
+            _ => MemberRecord::default(),
+        })
+    }
+
+    pub fn get_member(&self) -> Option<&Member> {
+        match self {
+            Self::Intact(member, _) => Some(member),
+            _ => None,
+        }
+    }
+
+    /// Returns the registration with which the process `member` replaces this one. `cache_id` is the ID
+    /// of its cache directory, or 0. `is_cache_tracked` says whether this node ID records its directories.
+    pub fn create_successor(
+        &self,
+        mut member: Member,
+        cache_id: u64,
+        is_cache_tracked: bool,
+    ) -> Self {
+        let mut details = RegistrationDetails { cache_id, ..RegistrationDetails::default() };
+        let Self::Intact(old, old_details) = self else {
+            // The lost record may have named another directory.
+            member.has_abandoned_cache = is_cache_tracked && *self != Self::Missing;
+            return Self::Intact(member, details);
+        };
+        member.joined_ms = old.joined_ms;
+        member.generation = member.generation.max(old.generation + 1);
+
+        let is_forgotten = old.state == NodeState::Forgotten;
+        let latest = Predecessor {
+            process_id: old.process_id,
+            has_exited: old.is_terminated() || old.disk_id == member.disk_id,
+        };
+        details.predecessors = (std::iter::once(&latest).chain(&old_details.predecessors))
+            .map(|process| Predecessor {
+                has_exited: process.has_exited || is_forgotten,
+                ..*process
+            })
+            .take(PREDECESSOR_LIMIT)
+            .collect();
+
+        if !is_forgotten {
+            // 0 means that the process has no usable directory, so the earlier one stays on record.
+            let inherit_or_compare = |value: &mut u64, old_value: u64| {
+                if *value == 0 {
+                    *value = old_value;
+                }
+                old_value != 0 && old_value != *value
+            };
+            let is_moved = inherit_or_compare(&mut member.cache_location, old.cache_location);
+            let is_replaced = inherit_or_compare(&mut details.cache_id, old_details.cache_id);
+            member.has_abandoned_cache = old.has_abandoned_cache || is_moved || is_replaced;
+        }
+        Self::Intact(member, details)
+    }
+}

@@ -1,0 +1,81 @@
+//! How long a read of its own registration lets a process serve and vote.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use tierkv_runtime::instrument::is_bug_planted;
+use tokio::time::Instant;
+
+/// A process serves and votes for this long after the start of a read that has finished.
+pub(crate) const READ_VALIDITY: Duration = Duration::from_secs(3);
+/// A longer gap between two ticks of the peer thread is a pause.
+const PAUSE_THRESHOLD: Duration = Duration::from_secs(1);
+
+/// An expiry time that only increases.
+struct Deadline {
+    origin: Instant,
+    offset_ms: AtomicU64,
+}
+
+impl Deadline {
+    fn new(origin: Instant, offset: Duration) -> Self {
+        Self { origin, offset_ms: AtomicU64::new(offset.as_millis() as u64) }
+    }
+
+    #[inline]
+    fn is_after(&self, time: Instant) -> bool {
+        ((time - self.origin).as_millis() as u64) < self.offset_ms.load(Ordering::SeqCst)
+    }
+
+    fn extend_to(&self, time: Instant) {
+        self.offset_ms.fetch_max((time - self.origin).as_millis() as u64, Ordering::SeqCst);
+    }
+}
+
+pub(crate) struct RegistrationLease {
+    read_deadline: Deadline,
+    /// After a pause, only a successful read extends this.
+    pause_deadline: Deadline,
+}
+
+impl RegistrationLease {
+    /// No later process had registered at `start_time`.
+    pub fn new(start_time: Instant) -> Self {
+        Self {
+            read_deadline: Deadline::new(start_time, READ_VALIDITY),
+            pause_deadline: Deadline::new(Instant::now(), PAUSE_THRESHOLD),
+        }
+    }
+
+    /// Returns whether this process may vote, and answer reads that the store has not confirmed.
+    #[inline]
+    pub fn has_recent_read(&self) -> bool {
+        self.read_deadline.is_after(Instant::now()) || is_bug_planted("no_registration_check")
+    }
+
+    /// Returns whether an owner without witnesses may answer reads by itself. Nobody else could stop
+    /// it, so after a pause it also needs a read that succeeded.
+    #[inline]
+    pub fn can_serve_alone(&self) -> bool {
+        let now = Instant::now();
+        self.pause_deadline.is_after(now) && self.read_deadline.is_after(now)
+    }
+
+    /// Records that a read that began at `start_time` has finished or timed out, and found no successor.
+    pub fn record_read_attempt(&self, start_time: Instant) {
+        self.read_deadline.extend_to(start_time + READ_VALIDITY);
+    }
+
+    /// Records that a read that began at `start_time` returned this process's registration.
+    pub fn record_successful_read(&self, start_time: Instant) {
+        self.pause_deadline.extend_to(start_time + PAUSE_THRESHOLD);
+    }
+
+    /// Records that the process is running.
+    pub fn record_tick(&self) {
+        let now = Instant::now();
+        if self.pause_deadline.is_after(now) {
+            self.pause_deadline.extend_to(now + PAUSE_THRESHOLD);
+        }
+    }
+}

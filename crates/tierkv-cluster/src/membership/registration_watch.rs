@@ -1,0 +1,181 @@
+//! A process polls its own registration, stops once it is superseded, and repairs the object.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::FutureExt;
+use tierkv_runtime::instrument::record_probe;
+use tierkv_runtime::{Task, TaskClass};
+use tokio::time::{Instant, sleep_until, timeout};
+
+use super::member::{Member, NodeState};
+use super::registration::Registration;
+use super::registry::StoredRegistration;
+use super::state::Membership;
+use super::{gossip, registry};
+use crate::error::ClusterError;
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// The timeout of a read is counted in steps, so that a pause of the process does not exhaust it.
+const TIMEOUT_STEP: Duration = Duration::from_millis(200);
+const TIMEOUT_STEP_COUNT: u32 = 5;
+
+/// Stops the process, which another has replaced or an operator has forgotten.
+pub(crate) type StopHandler = Arc<dyn Fn(ClusterError) + Send + Sync>;
+
+pub(crate) async fn poll_registration(membership: Arc<Membership>, stop_process: StopHandler) {
+    // One read at a time continues past its timeout, so that a slow store still reveals a successor.
+    let mut overdue_read: Option<Task<()>> = None;
+    while !membership.is_stopped() {
+        let start_time = Instant::now();
+        let check = check_registration(membership.clone(), stop_process.clone());
+        let mut read = membership.node.env.spawn(TaskClass::Control, check);
+        if !wait_for_read(&mut read).await
+            && overdue_read.as_mut().is_none_or(|read| read.now_or_never().is_some())
+        {
+            overdue_read = Some(read);
+        }
+        if !membership.is_stopped() {
+            membership.lease.record_read_attempt(start_time);
+        }
+        sleep_until(start_time + POLL_INTERVAL).await;
+    }
+}
+
+/// Returns whether `read` finished before the timeout.
+async fn wait_for_read(read: &mut Task<()>) -> bool {
+    for _ in 0..TIMEOUT_STEP_COUNT {
+        if timeout(TIMEOUT_STEP, &mut *read).await.is_ok() {
+            return true;
+        }
+    }
+    false
+}
+
+async fn check_registration(membership: Arc<Membership>, stop_process: StopHandler) {
+    let start_time = Instant::now();
+    let Ok(stored) =
+        registry::read_stored_registration(&membership.node.store, &membership.node.config.node_id)
+            .await
+    else {
+        return;
+    };
+    if let Err(error) = ensure_not_replaced(&membership, &stored.content) {
+        record_probe("cluster.superseded");
+        tracing::error!(%error, "this node stops");
+        return stop_process(error);
+    }
+    let Registration::Intact(member, details) = &stored.content else {
+        return membership.rewrite_request.notify_one();
+    };
+    membership.lease.record_successful_read(start_time);
+    if details.has_open_challenge() || membership.reported_generation.load(Ordering::Relaxed) > 0 {
+        membership.rewrite_request.notify_one();
+    }
+    if !member.has_abandoned_cache && membership.get_local_member().has_abandoned_cache {
+        tracing::info!("an operator confirmed that the former cache directories are destroyed");
+        let member =
+            gossip::change_local_member(&membership, |member| member.has_abandoned_cache = false);
+        gossip::announce_member(&membership, &member);
+    }
+    *membership.latest_registration.lock() = stored;
+}
+
+/// Answers challenges, restores a lost registration, and raises a generation that peers take for an old one.
+pub(crate) async fn rewrite_registration_on_request(membership: Arc<Membership>) {
+    loop {
+        membership.rewrite_request.notified().await;
+        if membership.is_stopped() {
+            return;
+        }
+        record_probe("cluster.registration_renewed");
+        let result = match membership.reported_generation.swap(0, Ordering::Relaxed) {
+            0 => rewrite_registration(&membership, |_| {}).await.map(drop),
+            generation => renew_registration(&membership, NodeState::Active, generation).await,
+        };
+        if let Err(error) = result {
+            tracing::debug!(%error, "cannot rewrite this node's registration");
+        }
+    }
+}
+
+/// Writes this process's registration with `state` and above `generation`, and announces it.
+pub(crate) async fn renew_registration(
+    membership: &Membership,
+    state: NodeState,
+    generation: u64,
+) -> Result<(), ClusterError> {
+    let renew = |member: &mut Member| {
+        member.generation = (member.generation.max(generation).saturating_add(1))
+            .max(membership.node.env.get_unix_ms());
+        if !member.is_terminated() {
+            member.state = state;
+        }
+    };
+    let stored = rewrite_registration(membership, renew).await?;
+    let member = gossip::change_local_member(membership, |member| {
+        member.generation = stored.generation;
+        if stored.is_terminated() {
+            (member.state, member.is_failed) = (stored.state, false);
+        }
+    });
+    gossip::announce_member(membership, &member);
+    Ok(())
+}
+
+async fn rewrite_registration(
+    membership: &Membership,
+    change: impl Fn(&mut Member),
+) -> Result<Member, ClusterError> {
+    let StoredRegistration { content: latest, etag } =
+        membership.latest_registration.lock().clone();
+    let node_id = &membership.node.config.node_id;
+    let decide = |registration: &Registration| {
+        ensure_not_replaced(membership, registration)?;
+        let mut content = match registration {
+            Registration::Unreadable => return Err(registry::create_unreadable_error(node_id)),
+            Registration::Missing | Registration::Damaged => latest.clone(),
+            Registration::Intact(..) => registration.clone(),
+        };
+        if let Registration::Intact(member, details) = &mut content {
+            change(member);
+            details.is_challenge_answered = details.challenge != 0;
+        }
+        Ok(content)
+    };
+    let stored = registry::update_registration(
+        &membership.node.env,
+        &membership.node.store,
+        node_id,
+        etag,
+        decide,
+    )
+    .await?;
+    let member = stored.content.get_member().expect("`decide` returns a member").clone();
+    *membership.latest_registration.lock() = stored;
+    Ok(member)
+}
+
+fn ensure_not_replaced(
+    membership: &Membership,
+    registration: &Registration,
+) -> Result<(), ClusterError> {
+    match registration.get_member() {
+        Some(stored) if stored.state == NodeState::Forgotten => {
+            Err(ClusterError::Forgotten(stored.node_id.clone()))
+        }
+        Some(stored) if stored.process_id != membership.node.process_id => {
+            Err(ClusterError::Superseded(stored.node_id.clone()))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// No purge reaches a replaced process, so after a pause it must read its registration before it uploads.
+pub(crate) fn set_upload_gate(membership: &Arc<Membership>) {
+    let weak_membership = Arc::downgrade(membership);
+    membership.node.store.set_upload_gate(move || {
+        weak_membership.upgrade().is_none_or(|membership| membership.has_registration_lease())
+    });
+}

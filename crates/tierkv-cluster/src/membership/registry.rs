@@ -1,0 +1,138 @@
+//! Registrations in the store: one object, `nodes/<id>`, for each node ID. They bind an ID to one
+//! process and its address, let nodes find each other, and record clean shutdowns and `node forget`.
+
+use std::time::Duration;
+
+use tierkv_format::envelope::Envelope;
+use tierkv_runtime::Env;
+use tierkv_runtime::instrument::is_bug_planted;
+use tierkv_store::{
+    Condition, Download, ETag, ListedName, Object, Priority, PutOutcome, Store, StoreError,
+};
+use tokio::time::sleep;
+
+use super::registration::Registration;
+use crate::config::validate_name;
+use crate::error::ClusterError;
+
+pub(super) const PREFIX: &str = "nodes/";
+const WRITE_ATTEMPT_LIMIT: u32 = 12;
+pub(super) const READ_CONCURRENCY: usize = 32;
+
+#[derive(Clone)]
+pub(crate) struct StoredRegistration {
+    pub content: Registration,
+    /// `None` if the object is missing.
+    pub etag: Option<ETag>,
+}
+
+pub(crate) fn get_registration_key(node_id: &str) -> String {
+    format!("{PREFIX}{node_id}")
+}
+
+pub(super) async fn read_registration(
+    store: &Store,
+    node_id: &str,
+) -> Result<Registration, ClusterError> {
+    Ok(read_stored_registration(store, node_id).await?.content)
+}
+
+pub(super) async fn read_stored_registration(
+    store: &Store,
+    node_id: &str,
+) -> Result<StoredRegistration, ClusterError> {
+    let is_stored_content = |object: &Object| {
+        Envelope::is_intact(&object.bytes)
+            || object.is_etag_md5()
+            || is_bug_planted("unproven_registration_damage")
+    };
+    let key = get_registration_key(node_id);
+    let mut download = store.get_verified_object(&key, Priority::Commit, is_stored_content).await?;
+    if matches!(download, Download::Invalid(_)) {
+        // Where an ETag is no MD5, further requests can still prove that the upload was damaged.
+        download = store.get_uploaded_object(&key, Priority::Commit, Envelope::is_intact).await?;
+    }
+    let (content, etag) = match download {
+        Download::NotFound => (Registration::Missing, None),
+        Download::Invalid(object) => (Registration::Unreadable, Some(object.etag)),
+        Download::Intact(object) => {
+            let content = Registration::from_bytes(node_id, &object.bytes)
+                .map_err(|reason| ClusterError::Registration { node_id: node_id.into(), reason })?;
+            (content, Some(object.etag))
+        }
+    };
+    Ok(StoredRegistration { content, etag })
+}
+
+/// A starting node retries after this error.
+pub(super) fn create_transient_error(node_id: &str, cause: impl Into<String>) -> ClusterError {
+    StoreError::Unavailable { key: get_registration_key(node_id), cause: cause.into() }.into()
+}
+
+pub(super) fn create_unreadable_error(node_id: &str) -> ClusterError {
+    create_transient_error(
+        node_id,
+        "its downloads fail their checksum; if that persists, run `tierkv node forget`",
+    )
+}
+
+/// Replaces a registration with the result of `decide`. `own_etag` is the ETag of an object that the
+/// caller knows to be its own, and may therefore replace without reading it.
+pub(super) async fn update_registration(
+    env: &Env,
+    store: &Store,
+    node_id: &str,
+    mut own_etag: Option<ETag>,
+    decide: impl Fn(&Registration) -> Result<Registration, ClusterError>,
+) -> Result<StoredRegistration, ClusterError> {
+    let mut uploads = Vec::new();
+    let mut replaced_content = Registration::Damaged;
+    let mut last_error = None;
+    for attempt in 0..WRITE_ATTEMPT_LIMIT {
+        sleep(env.apply_jitter(Duration::from_millis(50) * attempt)).await;
+        let stored = match read_stored_registration(store, node_id).await {
+            // If an upload was torn, only this call still knows what it replaced.
+            Err(error @ ClusterError::Store(_)) if !uploads.is_empty() => {
+                last_error = Some(error);
+                continue;
+            }
+            result => result?,
+        };
+        if stored.content.get_member().is_some() && uploads.contains(&stored.content) {
+            return Ok(stored);
+        }
+        let current = match &stored.content {
+            Registration::Damaged => replaced_content.clone(),
+            Registration::Unreadable if stored.etag == own_etag => replaced_content.clone(),
+            content => content.clone(),
+        };
+        let content = decide(&current)?;
+        if content == stored.content {
+            return Ok(stored);
+        }
+        let condition = stored.etag.map_or(Condition::IfAbsent, Condition::IfMatch);
+        match store.put_once(&get_registration_key(node_id), content.to_bytes(), condition).await {
+            PutOutcome::Stored { etag, is_proven: true } => {
+                return Ok(StoredRegistration { content, etag: Some(etag) });
+            }
+            PutOutcome::Stored { etag, .. } => own_etag = Some(etag),
+            PutOutcome::Unknown(error) => last_error = Some(error.into()),
+            PutOutcome::Rejected => continue,
+        }
+        replaced_content = current;
+        uploads.push(content);
+    }
+    let cause = format!("{WRITE_ATTEMPT_LIMIT} uploads were damaged or rejected");
+    Err(last_error.unwrap_or_else(|| create_transient_error(node_id, cause)))
+}
+
+/// Returns the registered node IDs, once repeated listings agree on them.
+pub(super) async fn list_node_ids(store: &Store) -> Result<Vec<String>, StoreError> {
+    let parse_name =
+        |name: &str| parse_node_id(name).map_or(ListedName::Malformed, ListedName::Selected);
+    Ok(store.list_confirmed(PREFIX, Priority::Commit, parse_name).await?.into_iter().collect())
+}
+
+pub(super) fn parse_node_id(name: &str) -> Option<String> {
+    validate_name("node_id", name).is_ok().then(|| name.into())
+}

@@ -1,0 +1,207 @@
+//! The state of the membership part, and the queries that other parts make of it.
+
+use std::ops::Deref;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+use tierkv_format::NamespaceId;
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+use super::incarnation::{CurrentIncarnation, Incarnation};
+use super::join::NewRegistration;
+use super::local_health::LocalHealth;
+use super::member::Member;
+use super::registration_lease::RegistrationLease;
+use super::registry::StoredRegistration;
+use super::view::View;
+use crate::hash::NodeKey;
+use crate::local_node::LocalNode;
+use crate::transport::{SlownessMetrics, Transport};
+
+pub(crate) struct Membership {
+    pub(super) node: Arc<LocalNode>,
+    pub(super) transport: Arc<Transport>,
+
+    pub(super) view: Mutex<View>,
+    pub(super) view_changed: Notify,
+    /// For each namespace, the highest commit sequence that is known to have been published.
+    known_sequences: Box<[AtomicU64]>,
+
+    pub(super) health: Mutex<LocalHealth>,
+    pub(super) incarnation: CurrentIncarnation,
+    pub(super) is_known_to_peers: AtomicBool,
+    pub(super) is_reported_failed: AtomicBool,
+    unanswered_tick_count: AtomicU32,
+    is_isolated: AtomicBool,
+    is_stopped: AtomicBool,
+
+    pub(super) lease: RegistrationLease,
+    /// The latest intact registration of this process.
+    pub(super) latest_registration: Mutex<StoredRegistration>,
+    pub(super) rewrite_request: Notify,
+    /// The highest generation that peers have reported for this node ID.
+    pub(super) reported_generation: AtomicU64,
+}
+
+impl Membership {
+    pub fn new(
+        node: Arc<LocalNode>,
+        transport: Arc<Transport>,
+        registration: &NewRegistration,
+    ) -> Self {
+        let mut view = View::new(node.slot_map.get_namespace_count());
+        view.merge_member(registration.member.clone());
+        let mut health = LocalHealth::default();
+        if registration.is_restart {
+            health.record_restart();
+        }
+        Self {
+            view: Mutex::new(view),
+            view_changed: Notify::new(),
+            known_sequences: node.list_namespaces().map(|_| AtomicU64::new(0)).collect(),
+            health: Mutex::new(health),
+            incarnation: CurrentIncarnation::default(),
+            is_known_to_peers: AtomicBool::new(false),
+            is_reported_failed: AtomicBool::new(false),
+            unanswered_tick_count: AtomicU32::new(0),
+            is_isolated: AtomicBool::new(false),
+            is_stopped: AtomicBool::new(false),
+            lease: RegistrationLease::new(registration.start_time),
+            latest_registration: Mutex::new(registration.stored.clone()),
+            rewrite_request: Notify::new(),
+            reported_generation: AtomicU64::new(0),
+            node,
+            transport,
+        }
+    }
+
+    /// Returns the view, for several consistent reads.
+    pub fn lock_view(&self) -> impl Deref<Target = View> {
+        self.view.lock()
+    }
+
+    /// Returns after the view, the isolation or the routability of members changes. Only one task may call it.
+    pub async fn wait_for_change(&self) {
+        self.view_changed.notified().await;
+    }
+
+    pub fn get_member(&self, key: NodeKey) -> Option<Arc<Member>> {
+        self.view.lock().get_member(key).cloned()
+    }
+
+    pub fn get_local_member(&self) -> Arc<Member> {
+        self.get_member(self.node.key).expect("the view always has this node")
+    }
+
+    /// Returns the other members that satisfy `filter`.
+    pub fn list_peers(&self, filter: impl Fn(&Member) -> bool) -> Vec<Arc<Member>> {
+        let view = self.view.lock();
+        view.list_members()
+            .filter(|member| member.key != self.node.key && filter(member))
+            .cloned()
+            .collect()
+    }
+
+    /// Returns the latest owner of `namespace` that this node has heard of.
+    pub fn get_owner(&self, namespace: NamespaceId) -> Option<NodeKey> {
+        self.view.lock().get_owner(namespace)
+    }
+
+    /// Returns the highest commit sequence of `namespace` that is known to have been published.
+    pub fn get_known_sequence(&self, namespace: NamespaceId) -> u64 {
+        self.known_sequences[usize::from(namespace)].load(Ordering::SeqCst)
+    }
+
+    pub fn observe_sequence(&self, namespace: NamespaceId, sequence: u64) {
+        self.known_sequences[usize::from(namespace)].fetch_max(sequence, Ordering::SeqCst);
+    }
+
+    /// Returns whether an earlier process may have left cache files that this one cannot purge.
+    pub fn has_unreachable_cache(&self) -> bool {
+        let member = self.get_local_member();
+        member.has_abandoned_cache
+            || ![0, self.node.config.cache_location].contains(&member.cache_location)
+    }
+
+    /// Returns whether clients may be sent to `member`. The registrations in a copy of the bucket name
+    /// the nodes of the original cluster, which the copy's clients must not reach.
+    pub fn can_route_to(&self, member: &Member) -> bool {
+        member.is_live() && (member.key == self.node.key || self.is_known_to_peers())
+    }
+
+    /// Returns whether another process has shown that it knows this one, so that they use the same store.
+    pub fn is_known_to_peers(&self) -> bool {
+        self.is_known_to_peers.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether other nodes consider this one failed, and it has not refuted that yet.
+    pub fn is_reported_failed(&self) -> bool {
+        self.is_reported_failed.load(Ordering::Relaxed)
+    }
+
+    pub fn get_incarnation(&self) -> Arc<Incarnation> {
+        self.incarnation.get_incarnation()
+    }
+
+    pub fn get_slowness_metrics(&self) -> SlownessMetrics {
+        self.health.lock().slowness_metrics
+    }
+
+    /// Returns the time before which this node takes no namespace from a healthy node.
+    pub fn get_earliest_move_time(&self) -> Option<Instant> {
+        self.health.lock().get_earliest_move_time()
+    }
+
+    /// Records a tick of the peer thread. Returns the number of earlier ticks since a peer last replied.
+    pub fn record_tick(&self, has_live_peers: bool) -> u32 {
+        self.lease.record_tick();
+        if !has_live_peers {
+            self.record_peer_reply();
+        }
+        self.unanswered_tick_count.fetch_add(1, Ordering::Relaxed)
+    }
+
+    pub fn record_peer_reply(&self) {
+        self.unanswered_tick_count.store(0, Ordering::Relaxed);
+    }
+
+    pub fn get_unanswered_tick_count(&self) -> u32 {
+        self.unanswered_tick_count.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether the view has live peers, and none of them has answered recently.
+    pub fn is_isolated(&self) -> bool {
+        self.is_isolated.load(Ordering::Relaxed)
+    }
+
+    pub fn set_isolated(&self, is_isolated: bool) {
+        if self.is_isolated.swap(is_isolated, Ordering::Relaxed) != is_isolated {
+            tracing::warn!(is_isolated, "contact with the other nodes changed");
+            self.view_changed.notify_one();
+        }
+    }
+
+    /// Returns whether this process has checked recently that no other has replaced it. Only then may
+    /// it vote, upload, and answer reads that the store has not confirmed.
+    #[inline]
+    pub fn has_registration_lease(&self) -> bool {
+        self.lease.has_recent_read()
+    }
+
+    /// See [`RegistrationLease::can_serve_alone`].
+    #[inline]
+    pub fn can_serve_alone(&self) -> bool {
+        self.lease.can_serve_alone()
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.is_stopped.load(Ordering::SeqCst)
+    }
+
+    /// From this call on, the process claims and confirms nothing. The caller fences its namespaces.
+    pub fn mark_stopped(&self) {
+        self.is_stopped.store(true, Ordering::SeqCst);
+    }
+}

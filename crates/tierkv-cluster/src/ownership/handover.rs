@@ -1,0 +1,369 @@
+//! Planned moves. The target loads the hot rows and asks the owner, which finishes the pipelines that
+//! have started and commits its queue. The owner serves reads until the target, having claimed the
+//! namespace and read its logs, revokes it as in a failover.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tierkv_engine::{Claim, EngineError, ForeignCache, Head, WarmUpOutcome};
+use tierkv_format::NamespaceId;
+use tierkv_runtime::instrument::record_probe;
+use tierkv_runtime::{Task, TaskClass};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::owned::OwnedNamespace;
+use super::routing::{Destination, LocalState};
+use super::state::Ownership;
+use crate::error::ClusterError;
+use crate::hash::NodeKey;
+use crate::membership::{Member, NodeState};
+use crate::transport::{Attempts, Body};
+
+/// How long the members must be unchanged before a namespace moves from a healthy node.
+const REBALANCE_SETTLE_TIME: Duration = Duration::from_millis(500);
+/// The same for a node that is leaving. Nodes that are stopped together do not move to each other.
+const EVACUATION_SETTLE_TIME: Duration = Duration::from_millis(100);
+/// A takeover under throttling can leave its namespace unserved for long, so rebalancing waits up to this long.
+const MAX_THROTTLING_POSTPONEMENT: Duration = Duration::from_secs(300);
+/// A leaving node has little time, and its successors are standbys.
+const EVACUATION_WARM_UP_TIMEOUT: Duration = Duration::from_secs(2);
+/// A move waits for coverage at most `warm_up_timeout`, plus the time to download the tree at this rate.
+const MIN_WARM_UP_BYTES_PER_SECOND: f64 = 4e6;
+/// Coverage suffices once the changes since the previous round load this fast, or after this many rounds.
+const CATCH_UP_DURATION: Duration = Duration::from_secs(1);
+const MAX_CATCH_UP_COUNT: usize = 4;
+/// Writes wait at most this long for the target to load the owner's last flush.
+const LAST_CATCH_UP_TIMEOUT: Duration = Duration::from_millis(200);
+const WARM_UP_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A read-only owner releases the namespace if no successor has revoked it by then.
+const READ_ONLY_TIMEOUT: Duration = Duration::from_secs(1);
+const HANDOVER_ATTEMPTS: Attempts = Attempts::new(120, 250);
+const OWNER_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// After this long a namespace is released with batches in its stream, which the node then replaces.
+const RELEASE_FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
+/// After this long the namespace is fenced, and its queued writes are indeterminate.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(10);
+
+fn get_move_limit(ownership: &Ownership) -> usize {
+    // A node with many namespaces moves an eighth of its share at a time.
+    let share =
+        ownership.node.list_namespaces().len() / ownership.placement.get_layout().live_count.max(1);
+    ownership.node.config.concurrent_move_limit.max(share / 8)
+}
+
+/// The target's side. Returns whether `owner` has stopped taking writes for `namespace`.
+pub(super) async fn request_handover(
+    ownership: &Ownership,
+    namespace: NamespaceId,
+    owner: &Member,
+    cache: &mut ForeignCache,
+) -> bool {
+    ownership.routes.set_local(namespace, LocalState::Idle);
+    let get_owner = || {
+        ownership
+            .membership
+            .get_member(owner.key)
+            .filter(|latest| latest.process_id == owner.process_id)
+    };
+    let is_obsolete = || {
+        !ownership.placement.is_target(namespace)
+            || !get_owner().is_some_and(|owner| owner.is_live())
+    };
+    let is_evacuation = || get_owner().is_some_and(|owner| owner.state != NodeState::Active);
+    let wait_for_rebalance = async {
+        let earliest_move_time = ownership.membership.get_earliest_move_time();
+        if let Some(earliest_move_time) = earliest_move_time {
+            sleep_until(earliest_move_time).await;
+        }
+        ownership.placement.wait_for_stable_layout(REBALANCE_SETTLE_TIME).await;
+    };
+    let has_lost_store =
+        || get_owner().is_some_and(|owner| owner.state == NodeState::StoreUnreachable);
+    let prepare_move = async {
+        let prepare_rebalance = async {
+            wait_for_rebalance.await;
+            let postponement_end = Instant::now() + MAX_THROTTLING_POSTPONEMENT;
+            let _permit = ownership.incoming_warm_ups.acquire(get_move_limit(ownership)).await;
+            wait_until_unthrottled(ownership, postponement_end).await;
+            wait_for_coverage(ownership, namespace, cache).await;
+            wait_until_unthrottled(ownership, postponement_end).await;
+        };
+        tokio::select! {
+            biased;
+            _ = ownership.placement.wait_for_layout(|_| is_evacuation()) => {
+                ownership.placement.wait_for_stable_layout(EVACUATION_SETTLE_TIME).await;
+            }
+            () = prepare_rebalance => {}
+        }
+        let permit = ownership.incoming_moves.acquire(get_move_limit(ownership)).await;
+        if is_evacuation() {
+            let _ =
+                timeout(EVACUATION_WARM_UP_TIMEOUT, wait_for_coverage(ownership, namespace, cache))
+                    .await;
+        }
+        permit
+    };
+    let request = async {
+        // An owner without the store commits nothing, so this is a failover and waits for nothing.
+        let _permit = tokio::select! {
+            biased;
+            _ = ownership.placement.wait_for_layout(|_| has_lost_store()) => None,
+            permit = prepare_move => Some(permit),
+            () = wait_until_owner_is_idle(ownership, namespace, owner) => return Some(true),
+        };
+        // Otherwise clients must keep sending their reads to the owner.
+        if has_lost_store() {
+            ownership.routes.set_local(namespace, LocalState::Acquiring);
+        }
+        ownership
+            .transport
+            .get_outcome(owner, Body::Handover(namespace.into()), HANDOVER_ATTEMPTS)
+            .await
+    };
+    tokio::select! {
+        biased;
+        _ = ownership.placement.wait_for_layout(|_| is_obsolete()) => false,
+        outcome = request => outcome == Some(true),
+    }
+}
+
+async fn wait_until_unthrottled(ownership: &Ownership, deadline: Instant) {
+    let is_throttled = || {
+        ownership.node.store.is_throttled()
+            || !ownership.node.store.get_min_commit_interval().is_zero()
+    };
+    while is_throttled() && Instant::now() < deadline {
+        sleep(ownership.node.env.apply_jitter(WARM_UP_RETRY_DELAY)).await;
+    }
+}
+
+/// Returns once the SSD holds the hot rows of a recent head, or further waiting is useless.
+async fn wait_for_coverage(
+    ownership: &Ownership,
+    namespace: NamespaceId,
+    cache: &mut ForeignCache,
+) {
+    let (start_time, stall_timeout) = (Instant::now(), ownership.node.config.warm_up_timeout);
+    let (mut progress_time, mut catch_up_count) = (start_time, 0);
+    while catch_up_count < MAX_CATCH_UP_COUNT {
+        let step = async {
+            cache.refresh_tree().await?;
+            let step_start_time = Instant::now();
+            Ok((cache.run_step().await?, step_start_time.elapsed()))
+        };
+        match timeout(stall_timeout, step)
+            .await
+            .unwrap_or(Err(EngineError::Timeout("a warm-up step")))
+        {
+            Ok((WarmUpOutcome::Complete, duration)) if duration <= CATCH_UP_DURATION => return,
+            Ok((outcome, _)) => {
+                catch_up_count += usize::from(outcome == WarmUpOutcome::Complete);
+                progress_time = Instant::now();
+            }
+            Err(error) if progress_time.elapsed() >= stall_timeout => {
+                return tracing::warn!(namespace, %error, "cannot warm the caches before a move");
+            }
+            Err(_) => sleep(WARM_UP_RETRY_DELAY).await,
+        }
+        let download_seconds = cache.get_table_bytes() as f64 / MIN_WARM_UP_BYTES_PER_SECOND;
+        if start_time.elapsed() > stall_timeout + Duration::from_secs_f64(download_seconds) {
+            return tracing::warn!(namespace, "a move starts before the caches are warm");
+        }
+    }
+}
+
+/// Does all of a takeover that can precede the revocation, from which on reads wait.
+pub(super) async fn claim_from_read_only_owner(
+    ownership: &Ownership,
+    head: Head,
+    cache: Option<&mut ForeignCache>,
+) -> Result<Claim, EngineError> {
+    let catch_up = async {
+        let cache = cache?;
+        cache.adopt_head(&head).await.ok()?;
+        cache.run_step().await.ok()
+    };
+    let claim = async { ownership.node.engine.claim(head.clone()).await?.wait_for_logs().await };
+    let claim = tokio::join!(biased; claim, timeout(LAST_CATCH_UP_TIMEOUT, catch_up)).0;
+    hold_requests(ownership, head.manifest.namespace as NamespaceId);
+    claim
+}
+
+/// Makes this node list itself as the owner. Before the revocation, that would stall reads.
+fn hold_requests(ownership: &Ownership, namespace: NamespaceId) {
+    ownership.routes.update(namespace, |entry| {
+        if matches!(entry.local, LocalState::Idle) {
+            entry.local = LocalState::Acquiring;
+        }
+    });
+}
+
+/// Holds requests before a read-only owner gives up and redirects them, unless the task is dropped.
+pub(super) fn start_hold_timer(ownership: Arc<Ownership>, namespace: NamespaceId) -> Task<()> {
+    ownership.node.env.clone().spawn(TaskClass::Control, async move {
+        sleep(READ_ONLY_TIMEOUT / 2).await;
+        hold_requests(&ownership, namespace);
+    })
+}
+
+/// A move can be delayed for hours. An owner that stops serving in that time, and is no longer the
+/// target, does not claim the namespace again.
+async fn wait_until_owner_is_idle(ownership: &Ownership, namespace: NamespaceId, owner: &Member) {
+    loop {
+        sleep(ownership.node.env.apply_jitter(OWNER_POLL_INTERVAL)).await;
+        let request = Body::Inspect(namespace.into());
+        let report = ownership
+            .transport
+            .get_report(owner, request, ownership.transport.get_probe_attempts())
+            .await;
+        if report.is_some_and(|report| !report.is_serving) {
+            return record_probe("cluster.owner_idle_before_move");
+        }
+    }
+}
+
+/// The owner's side. Returns whether this node has stopped taking writes for `namespace`.
+pub(crate) async fn hand_over_namespace(
+    ownership: Arc<Ownership>,
+    namespace: NamespaceId,
+    requester: NodeKey,
+) -> bool {
+    let has_lost_store =
+        || ownership.membership.get_local_member().state == NodeState::StoreUnreachable;
+    let permit = match has_lost_store() {
+        true => None,
+        false => Some(ownership.outgoing_moves.acquire(get_move_limit(&ownership)).await),
+    };
+    let Some(owned) = ownership.routes.get_owned(namespace) else {
+        return !ownership.routes.is_held(namespace);
+    };
+    let Some(target) = ownership.membership.get_member(requester) else { return false };
+    // A move that the target or the store cannot finish would leave the namespace without an owner.
+    let is_store_unreachable = has_lost_store();
+    let is_possible =
+        ownership.transport.ping(&target, ownership.transport.get_probe_attempts()).await.is_some()
+            && (is_store_unreachable || owned.namespace.confirm_by_store(0).await.is_ok())
+            && ownership.placement.get_layout().get_target(namespace) == Some(requester);
+    if !is_possible {
+        record_probe("cluster.handover_refused");
+        return false;
+    }
+    if is_store_unreachable {
+        owned.namespace.fence();
+    } else if make_read_only(&ownership, &owned).await {
+        let ownership = ownership.clone();
+        ownership.node.env.clone().spawn_detached(TaskClass::Control, async move {
+            release_unless_revoked(&ownership, &owned, requester).await;
+            drop(permit);
+        });
+    }
+    ownership.node.counters.handovers_total.increment();
+    true
+}
+
+/// Holds new requests, and lets started pipelines finish. Returns false if a move has already begun.
+async fn start_move(ownership: &Ownership, owned: &OwnedNamespace) -> bool {
+    let _ = timeout(RELEASE_FLUSH_TIMEOUT, owned.namespace.prepare_release()).await;
+    if ownership
+        .routes
+        .update(owned.namespace.get_id(), |_| owned.is_moving.swap(true, Ordering::SeqCst))
+    {
+        return false;
+    }
+    if timeout(ownership.node.config.pipeline_timeout, owned.pins.closed()).await.is_err() {
+        record_probe("cluster.pipeline_timeout");
+    }
+    true
+}
+
+/// Commits the last writes, and keeps serving reads for a successor's takeover. After `false`, the
+/// namespace is fenced.
+async fn make_read_only(ownership: &Ownership, owned: &OwnedNamespace) -> bool {
+    let (namespace, start_time) = (owned.namespace.get_id(), Instant::now());
+    owned.keeps_serving_reads.store(true, Ordering::SeqCst);
+    if !start_move(ownership, owned).await {
+        owned.namespace.wait_until_fenced().await;
+        return false;
+    }
+    let stop = timeout(RELEASE_TIMEOUT, owned.namespace.prepare_for_claim(READ_ONLY_TIMEOUT));
+    let is_published = matches!(stop.await, Ok(Ok(())));
+    let total_ms = start_time.elapsed().as_millis();
+    tracing::info!(namespace, is_published, total_ms, "stopped the writes of a namespace");
+    match is_published {
+        true => owned.is_read_only.store(true, Ordering::SeqCst),
+        false => owned.namespace.fence(),
+    }
+    is_published
+}
+
+async fn release_unless_revoked(ownership: &Ownership, owned: &OwnedNamespace, successor: NodeKey) {
+    let namespace = owned.namespace.get_id();
+    tokio::select! {
+        biased;
+        () = owned.namespace.wait_until_fenced() => return,
+        _ = ownership.placement.wait_for_layout(|layout| layout.get_target(namespace) != Some(successor)) => {}
+        () = sleep(READ_ONLY_TIMEOUT) => {}
+    }
+    record_probe("cluster.read_only_owner_released");
+    let _ = timeout(RELEASE_TIMEOUT, owned.namespace.release()).await;
+}
+
+/// Stops serving, and publishes that no successor needs to revoke this owner.
+pub(super) async fn release_namespace(ownership: &Ownership, owned: &OwnedNamespace) {
+    let (namespace, start_time) = (owned.namespace.get_id(), Instant::now());
+    if !start_move(ownership, owned).await {
+        return owned.namespace.wait_until_fenced().await;
+    }
+    let pipeline_ms = start_time.elapsed().as_millis();
+    let is_published =
+        matches!(timeout(RELEASE_TIMEOUT, owned.namespace.release()).await, Ok(Ok(())));
+    let total_ms = start_time.elapsed().as_millis();
+    tracing::info!(namespace, is_published, pipeline_ms, total_ms, "released a namespace");
+}
+
+/// Declares this node draining, and waits until other nodes serve all of its namespaces.
+pub(crate) async fn drain_namespaces(ownership: &Ownership) -> Result<(), ClusterError> {
+    ownership.membership.update_health(|health| health.is_draining = true);
+    let list_remaining = || {
+        ownership.node.list_namespaces().filter(|&namespace| {
+            let is_known_owner =
+                ownership.membership.get_owner(namespace) == Some(ownership.node.key);
+            ownership.routes.is_held(namespace)
+                || (is_known_owner
+                    && ownership
+                        .routes
+                        .read(namespace, |entry| !matches!(entry.remote, Destination::Owner(_))))
+        })
+    };
+    let finish = async {
+        ownership
+            .placement
+            .wait_for_layout(|layout| {
+                ownership
+                    .node
+                    .list_namespaces()
+                    .all(|namespace| layout.get_target(namespace) != Some(ownership.node.key))
+            })
+            .await;
+        tokio::select! {
+            biased;
+            () = ownership.routes.wait_until(|| list_remaining().next().is_none()) => Ok(()),
+            _ = ownership.placement.wait_for_layout(|layout| layout.targets.is_empty() || ownership.membership.is_isolated()) => {
+                Err(ClusterError::NoSuccessor)
+            }
+        }
+    };
+    let create_timeout_error =
+        |_| Err(ClusterError::DrainTimeout { remaining_count: list_remaining().count() });
+    timeout(ownership.node.config.shutdown_timeout, finish)
+        .await
+        .unwrap_or_else(create_timeout_error)
+}
+
+/// Releases every namespace at once, for whichever node takes it later.
+pub(crate) async fn release_all_namespaces(ownership: &Ownership) {
+    let owned = ownership.list_owned();
+    join_all(owned.iter().map(|owned| release_namespace(ownership, owned))).await;
+}

@@ -1,0 +1,28 @@
+//! The namespaces that this node serves: takeovers, revocation, planned moves, standby copies and the
+//! routing table. It also holds what this node knows as a witness.
+
+mod acquisition;
+mod evidence;
+mod handover;
+mod move_limiter;
+mod owned;
+mod purge;
+mod revocation;
+mod rollback;
+mod routing;
+mod standby;
+mod state;
+mod supervisor;
+mod witness;
+mod witness_change;
+mod witness_table;
+
+pub(crate) use self::handover::{drain_namespaces, hand_over_namespace, release_all_namespaces};
+pub(crate) use self::owned::{OwnedNamespace, WitnessPlan};
+pub(crate) use self::purge::{purge_at_start, purge_periodically};
+pub(crate) use self::revocation::MAX_CLOCK_LEAD;
+pub(crate) use self::rollback::{load_sequences, save_sequences, save_sequences_periodically};
+pub(crate) use self::routing::{Destination, LocalState};
+pub(crate) use self::standby::warm_standbys;
+pub(crate) use self::state::Ownership;
+pub(crate) use self::supervisor::{manage_namespaces, update_destinations};

@@ -1,0 +1,66 @@
+//! Derives the routes from the view, and runs one task for each namespace for which this node is responsible.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tierkv_format::NamespaceId;
+use tierkv_runtime::TaskClass;
+
+use super::acquisition;
+use super::acquisition::is_responsible;
+use super::routing::Destination;
+use super::state::Ownership;
+use crate::hash::NodeKey;
+use crate::placement::Layout;
+
+/// Points the route of each namespace at its live owner, or else at its target in `layout`.
+pub(crate) fn update_destinations(ownership: &Ownership, layout: &Layout) {
+    for namespace in ownership.node.list_namespaces() {
+        let destination = find_destination(ownership, layout, namespace);
+        if ownership.routes.read(namespace, |entry| entry.remote != destination) {
+            ownership.routes.update(namespace, |entry| entry.remote = destination);
+        }
+    }
+}
+
+fn find_destination(ownership: &Ownership, layout: &Layout, namespace: NamespaceId) -> Destination {
+    let view = ownership.membership.lock_view();
+    let find_address = |key: Option<NodeKey>| {
+        let member = view.get_member(key.filter(|key| *key != ownership.node.key)?)?;
+        ownership.membership.can_route_to(member).then(|| Arc::from(member.address.as_str()))
+    };
+    let target = layout.get_target(namespace);
+    if let Some(address) = find_address(view.get_owner(namespace)) {
+        Destination::Owner(address)
+    } else if let Some(address) = find_address(target) {
+        Destination::Successor(address)
+    } else if target.is_some() {
+        Destination::ThisNode
+    } else {
+        Destination::NoEligibleNode
+    }
+}
+
+pub(crate) async fn manage_namespaces(ownership: Arc<Ownership>) {
+    let mut changes = ownership.placement.subscribe();
+    let mut managed = BTreeSet::new();
+    let mut tasks = FuturesUnordered::new();
+    loop {
+        for namespace in ownership.node.list_namespaces() {
+            if is_responsible(&ownership, namespace) && managed.insert(namespace) {
+                let manager = acquisition::manage_namespace(ownership.clone(), namespace);
+                tasks.push(ownership.node.env.spawn(TaskClass::Control, async move {
+                    manager.await;
+                    namespace
+                }));
+            }
+        }
+        tokio::select! {
+            biased;
+            Some(namespace) = tasks.next() => drop(managed.remove(&namespace)),
+            _ = changes.changed() => {}
+        }
+    }
+}

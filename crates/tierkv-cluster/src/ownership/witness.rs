@@ -1,0 +1,129 @@
+//! This node as a witness: it confirms an owner's epoch until it learns of a higher one.
+
+use std::sync::atomic::Ordering::SeqCst;
+
+use tierkv_engine::{EngineError, Head, read_head};
+use tierkv_format::NamespaceId;
+use tierkv_format::id::get_manifest_key;
+use tierkv_runtime::instrument::record_probe;
+
+use super::state::Ownership;
+use crate::transport::{Confirm, ConfirmEntry, NamespaceReport, Verdict, Votes};
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum HeadError {
+    #[error(
+        "its head is manifest {head_sequence}, but manifest {known_sequence} was published earlier; \
+         the bucket was restored from an old copy; see `tierkv repair`"
+    )]
+    RolledBack { head_sequence: u64, known_sequence: u64 },
+    #[error(transparent)]
+    Engine(#[from] EngineError),
+}
+
+impl Ownership {
+    /// Returns whether this process may vote on `namespace`. Before it has read the head, it may lack a
+    /// revocation that its predecessor acknowledged.
+    pub fn has_read_head(&self, namespace: NamespaceId) -> bool {
+        self.witness_table.has_read_head(namespace)
+    }
+
+    /// Records `epoch`, and stops serving any lower one before it returns.
+    pub(super) fn observe_epoch(&self, namespace: NamespaceId, epoch: u64) {
+        self.witness_table.raise_epoch(namespace, epoch);
+        // An activation checks the epoch under the lock that `get_owned` takes.
+        if let Some(owned) = self.routes.get_owned(namespace)
+            && owned.namespace.get_epoch() < epoch
+        {
+            record_probe("cluster.owner_revoked");
+            owned.namespace.fence();
+        }
+    }
+
+    /// Answers a confirmation round.
+    pub fn vote_on_round(&self, round: &Confirm) -> Votes {
+        // A successor of release 0.1.0 waits only for the leases that its revoked witnesses report.
+        let can_vote = round.lease_ms <= self.node.config.get_lease_ms()
+            && self.membership.has_registration_lease();
+        let revocation_count = can_vote.then(|| self.witness_table.get_revocation_count());
+        let verdicts = round.entries.iter().map(|entry| {
+            match self.node.parse_namespace(entry.namespace).filter(|_| can_vote) {
+                Some(namespace) => self.confirm_epoch(namespace, entry) as u8,
+                None => Verdict::Abstained as u8,
+            }
+        });
+        Votes { verdicts: verdicts.collect(), revocation_count }
+    }
+
+    fn confirm_epoch(&self, namespace: NamespaceId, entry: &ConfirmEntry) -> Verdict {
+        let has_read_head = self.has_read_head(namespace);
+        // The clock is raised before the epoch is read, and a revocation does the reverse. So a
+        // revocation that this confirmation misses reveals this clock.
+        self.witness_table.raise_clock(namespace, entry.clock_ms);
+        self.membership.observe_sequence(namespace, entry.sequence);
+        if entry.epoch > self.witness_table.get_epoch(namespace) {
+            self.observe_epoch(namespace, entry.epoch);
+        }
+        if !self.witness_table.try_confirm_epoch(namespace, entry.epoch) {
+            return Verdict::Superseded;
+        }
+        if has_read_head { Verdict::Confirmed } else { Verdict::Abstained }
+    }
+
+    /// Applies a successor's revocation.
+    pub fn revoke_epochs_below(&self, namespace: NamespaceId, epoch: u64) -> NamespaceReport {
+        self.observe_epoch(namespace, epoch);
+        self.create_report(namespace)
+    }
+
+    pub fn create_report(&self, namespace: NamespaceId) -> NamespaceReport {
+        self.record_owned_progress(namespace);
+        let owned = self.routes.get_owned(namespace).filter(|owned| owned.namespace.is_serving());
+        NamespaceReport {
+            process_id: self.node.process_id,
+            disk_id: self.node.disk_id,
+            uptime_ms: self.node.start_time.elapsed().as_millis() as u64,
+            lease_ms: self.node.config.get_lease_ms(),
+            sequence: self.membership.get_known_sequence(namespace),
+            clock_ms: self.witness_table.get_clock_ms(namespace),
+            is_serving: self.routes.is_held(namespace),
+            has_read_head: self.has_read_head(namespace),
+            is_read_only: owned.as_ref().is_some_and(|owned| owned.is_read_only.load(SeqCst)),
+            tree_digest: owned.and_then(|owned| owned.namespace.get_tree_digest()),
+        }
+    }
+
+    /// Copies the clock and manifest number of a namespace that this node serves, or just served.
+    pub(super) fn record_owned_progress(&self, namespace: NamespaceId) {
+        if let Some(owned) = self.routes.get_owned(namespace) {
+            self.witness_table.raise_clock(namespace, owned.namespace.get_time_ms());
+            self.membership.observe_sequence(namespace, owned.namespace.get_published_sequence());
+        }
+    }
+
+    /// Is [`Self::read_checked_head`], within the limit on concurrent acquisitions.
+    pub async fn read_head_with_permit(&self, namespace: NamespaceId) -> Result<Head, HeadError> {
+        let _permit = self.acquisitions.acquire().await;
+        self.read_checked_head(namespace).await
+    }
+
+    /// Reads the head, refuses one that is older than a known manifest, and records its epoch.
+    pub async fn read_checked_head(&self, namespace: NamespaceId) -> Result<Head, HeadError> {
+        let known_sequence = self.membership.get_known_sequence(namespace);
+        let head = read_head(&self.node.store, namespace).await?;
+        let manifest = &head.manifest;
+        if manifest.cluster_id != self.node.engine.get_cluster_record().cluster_id {
+            let object = get_manifest_key(namespace, manifest.sequence);
+            return Err(EngineError::Foreign { object }.into());
+        }
+        let head_sequence = self.node.engine.read_commit_sequence(manifest, known_sequence).await?;
+        if head_sequence < known_sequence {
+            self.node.counters.rollbacks_refused_total.increment();
+            return Err(HeadError::RolledBack { head_sequence, known_sequence });
+        }
+        self.membership.observe_sequence(namespace, manifest.get_commit_sequence());
+        self.observe_epoch(namespace, manifest.epoch);
+        self.witness_table.record_head_read(namespace, manifest.epoch);
+        Ok(head)
+    }
+}

@@ -1,0 +1,135 @@
+use super::*;
+
+type PlacementFunction = dyn Fn(usize, &[usize], usize) -> Vec<usize>;
+
+fn create_nodes(node_count: usize, failed_nodes: &[usize]) -> PlacementNodes {
+    let create_member = |index| Member {
+        is_failed: failed_nodes.contains(&index),
+        ..Member::for_test(index, ["a", "b", "c"][index % 3])
+    };
+    PlacementNodes::new(&(0..node_count).map(create_member).map(Arc::new).collect::<Vec<_>>())
+}
+
+fn compute_placement(
+    node_count: usize,
+    failed_nodes: &[usize],
+    namespace_count: usize,
+) -> Vec<usize> {
+    let mut nodes = create_nodes(node_count, failed_nodes);
+    let primaries =
+        PrimaryAssignment::new(namespace_count).apply_join_order(nodes.get_keys()).to_vec();
+    nodes.compute_targets(&primaries).unwrap()
+}
+
+fn list_moves(before: &[usize], after: &[usize]) -> Vec<(usize, usize)> {
+    before.iter().copied().zip(after.iter().copied()).filter(|(from, to)| from != to).collect()
+}
+
+#[test]
+fn loads_differ_by_at_most_one() {
+    for (node_count, namespace_count) in [(1, 5), (3, 9), (7, 3), (40, 120), (41, 120), (40, 999)] {
+        for failed_nodes in [&[][..], &[1], &[1, 4, 5]] {
+            let targets = compute_placement(node_count, failed_nodes, namespace_count);
+            assert!(targets.iter().all(|node| !failed_nodes.contains(node)));
+            let loads: Vec<_> = (0..node_count)
+                .filter(|node| !failed_nodes.contains(node))
+                .map(|node| targets.iter().filter(|&&target| target == node).count())
+                .collect();
+            assert!(loads.iter().max().unwrap() - loads.iter().min().unwrap() <= 1, "{loads:?}");
+        }
+    }
+}
+
+#[test]
+fn join_moves_only_the_share_of_the_new_node() {
+    for node_count in 1..60 {
+        let moves = list_moves(
+            &compute_placement(node_count, &[], 120),
+            &compute_placement(node_count + 1, &[], 120),
+        );
+        assert_eq!(moves.len(), 120 / (node_count + 1));
+        assert!(moves.iter().all(|&(_, to)| to == node_count));
+    }
+}
+
+#[test]
+fn failure_moves_only_its_namespaces_to_their_standbys_in_other_zones() {
+    let mut nodes = create_nodes(40, &[]);
+    let before = nodes.compute_targets(&compute_placement(40, &[], 120)).unwrap();
+    let standbys: Vec<_> =
+        (0..40).map(|node| nodes.list_standby_namespaces(&before, node)).collect();
+    assert_eq!(standbys.iter().map(Vec::len).sum::<usize>(), 120);
+    for failed in 0..40 {
+        let after = compute_placement(40, &[failed], 120);
+        for namespace in 0..120 {
+            if before[namespace] == failed {
+                assert!(standbys[after[namespace]].contains(&namespace));
+                assert_ne!(after[namespace] % 3, failed % 3);
+            } else {
+                assert_eq!(after[namespace], before[namespace]);
+            }
+        }
+    }
+}
+
+#[test]
+fn zone_loss_moves_nearly_all_namespaces_to_their_standbys() {
+    let before = compute_placement(40, &[], 480);
+    for zone in 0..3 {
+        let failed_nodes: Vec<_> = (zone..40).step_by(3).collect();
+        let after_zone_loss = compute_placement(40, &failed_nodes, 480);
+        let count_cold_moves = |&failed: &usize| {
+            let after = compute_placement(40, &[failed], 480);
+            (0..480)
+                .filter(|&index| before[index] == failed && after[index] != after_zone_loss[index])
+                .count()
+        };
+        assert!(failed_nodes.iter().map(count_cold_moves).sum::<usize>() <= 1);
+    }
+}
+
+#[test]
+fn homes_do_not_depend_on_the_order_in_which_joins_are_learned() {
+    let mut primaries = PrimaryAssignment::new(50);
+    for nodes in [&[5, 9][..], &[5, 7, 9], &[5, 7, 9, 11, 12], &[1, 5, 7, 9, 11, 12], &[1, 5]] {
+        assert_eq!(
+            primaries.apply_join_order(nodes),
+            PrimaryAssignment::new(50).apply_join_order(nodes)
+        );
+    }
+}
+
+#[test]
+fn no_eligible_node_gives_no_targets() {
+    assert_eq!(create_nodes(2, &[0, 1]).compute_targets(&[0, 1]), None);
+}
+
+/// Prints the table in `journal/placement.md` when run with `--nocapture`.
+#[test]
+fn homes_move_fewer_namespaces_than_bounded_load_rendezvous_alone() {
+    // With every primary on an extra, failed node, all namespaces are placed by score and load.
+    let compute_placement_without_homes =
+        |node_count: usize, failed_nodes: &[usize], namespace_count| {
+            let mut nodes = create_nodes(node_count + 1, &[failed_nodes, &[node_count]].concat());
+            nodes.zones.fill(0);
+            nodes.compute_targets(&vec![node_count; namespace_count]).unwrap()
+        };
+    for node_count in [10, 40, 200] {
+        let count_moves = |compute_placement: &PlacementFunction| {
+            let namespace_count = node_count * 3;
+            let before = compute_placement(node_count, &[], namespace_count);
+            let count = |after: Vec<usize>| list_moves(&before, &after).len();
+            let failure_total: usize = (0..10)
+                .map(|failed| count(compute_placement(node_count, &[failed], namespace_count)))
+                .sum();
+            (
+                count(compute_placement(node_count + 1, &[], namespace_count)),
+                failure_total as f64 / 10.0,
+            )
+        };
+        let (with_homes, without_homes) =
+            (count_moves(&compute_placement), count_moves(&compute_placement_without_homes));
+        println!("{node_count} nodes, (join, failure) moves: {with_homes:?}, {without_homes:?}");
+        assert!(with_homes.0 < without_homes.0 && with_homes.1 < without_homes.1);
+    }
+}

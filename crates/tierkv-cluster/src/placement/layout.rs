@@ -1,0 +1,44 @@
+//! What follows from the members: the target of each namespace, and this node's neighbors.
+
+use std::sync::Arc;
+
+use tierkv_format::NamespaceId;
+use tokio::time::Instant;
+
+use super::assignment::PlacementNodes;
+use crate::hash::NodeKey;
+use crate::membership::Member;
+
+/// Everything that follows from the members.
+pub(crate) struct Layout {
+    pub nodes: PlacementNodes,
+    /// For each namespace, an index into the join order. Empty if no node is eligible.
+    pub targets: Vec<usize>,
+    /// The witnesses that this node's namespaces should have.
+    pub witnesses: Vec<Arc<Member>>,
+    /// The nodes that this node witnesses, in the order of their keys.
+    pub monitored: Vec<NodeKey>,
+    pub live_count: usize,
+    pub creation_time: Instant,
+}
+
+impl Layout {
+    pub fn new() -> Self {
+        Self {
+            nodes: PlacementNodes::new(&[]),
+            targets: Vec::new(),
+            witnesses: Vec::new(),
+            monitored: Vec::new(),
+            live_count: 0,
+            creation_time: Instant::now(),
+        }
+    }
+
+    pub fn get_target(&self, namespace: NamespaceId) -> Option<NodeKey> {
+        Some(self.nodes.get_keys()[*self.targets.get(usize::from(namespace))?])
+    }
+
+    pub fn is_neighbor(&self, key: NodeKey) -> bool {
+        self.monitored.contains(&key) || self.witnesses.iter().any(|witness| witness.key == key)
+    }
+}

@@ -1,0 +1,63 @@
+//! Computes the layout from the members, only when they have changed.
+
+use std::sync::Arc;
+
+use tokio::time::Instant;
+
+use super::assignment::{PlacementNodes, PrimaryAssignment};
+use super::layout::Layout;
+use super::witness_selection::{choose_monitors, choose_witnesses, list_candidates};
+use crate::local_node::LocalNode;
+use crate::membership::{Member, Membership};
+
+pub(crate) struct Planner {
+    node: Arc<LocalNode>,
+    /// The latest layout, and the member change count and isolation from which it was computed.
+    latest: Option<((u64, bool), Arc<Layout>)>,
+    primaries: PrimaryAssignment,
+}
+
+impl Planner {
+    pub fn new(node: Arc<LocalNode>) -> Self {
+        Self { latest: None, primaries: PrimaryAssignment::new(node.list_namespaces().len()), node }
+    }
+
+    pub fn update_layout(&mut self, membership: &Membership) -> Arc<Layout> {
+        let inputs = (membership.lock_view().get_member_change_count(), membership.is_isolated());
+        match &self.latest {
+            Some((latest_inputs, layout)) if *latest_inputs == inputs => layout.clone(),
+            _ => {
+                let layout = Arc::new(self.compute_layout(membership, inputs.1));
+                self.latest = Some((inputs, layout.clone()));
+                layout
+            }
+        }
+    }
+
+    fn compute_layout(&mut self, membership: &Membership, is_isolated: bool) -> Layout {
+        let node = &self.node;
+        let members: Vec<_> = membership.lock_view().list_members().cloned().collect();
+        let mut nodes = PlacementNodes::new(&members);
+        let primaries = self.primaries.apply_join_order(nodes.get_keys());
+        let ring: Vec<_> = members.iter().filter(|member| member.is_eligible()).cloned().collect();
+        let live_peers = members.iter().filter(|member| member.is_live() && member.key != node.key);
+        let is_monitored = |peer: &&Arc<Member>| {
+            list_candidates(peer, &ring).any(|candidate| candidate.key == node.key)
+                && choose_monitors(peer, &ring).iter().any(|witness| witness.key == node.key)
+        };
+        let witness_candidates = if is_isolated { &[][..] } else { &ring };
+        let witnesses = choose_witnesses(
+            &membership.get_local_member(),
+            witness_candidates,
+            node.config.witness_count,
+        );
+        Layout {
+            targets: nodes.compute_targets(primaries).unwrap_or_default(),
+            nodes,
+            witnesses: witnesses.into_iter().cloned().collect(),
+            monitored: live_peers.clone().filter(is_monitored).map(|peer| peer.key).collect(),
+            live_count: live_peers.count() + 1,
+            creation_time: Instant::now(),
+        }
+    }
+}

@@ -1,0 +1,54 @@
+//! The peer messages that serve clients' commands. See `docs/reference/formats/peer-messages.md`.
+
+use tierkv_format::Position;
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub(crate) struct ClientRequest {
+    #[prost(oneof = "RequestKind", tags = "1, 2, 3, 4")]
+    pub kind: Option<RequestKind>,
+}
+
+#[derive(Clone, PartialEq, prost::Oneof)]
+pub(crate) enum RequestKind {
+    /// The sender is serving a `SCAN`.
+    #[prost(message, tag = "1")]
+    Scanning(()),
+    /// Asks a namespace's owner for a [`ClearToken`]. Without one, the reply is an `Outcome` that
+    /// says whether the recipient allows clears.
+    #[prost(uint32, tag = "2")]
+    PrepareClear(u32),
+    /// The `Outcome` says whether a clear that started after the token was issued is committed.
+    #[prost(message, tag = "3")]
+    Clear(ClearToken),
+    /// The sender is about to redirect this write to the recipient.
+    #[prost(message, tag = "4")]
+    RedirectedWrite(WriteSummary),
+}
+
+/// Permits one clear of a namespace, in one epoch and for a short time.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub(crate) struct ClearToken {
+    #[prost(uint32, tag = "1")]
+    pub namespace: u32,
+    #[prost(uint64, tag = "2")]
+    pub epoch: u64,
+    /// The number of clears of the namespace that the owner's process had started.
+    #[prost(uint64, tag = "3")]
+    pub clear_count: u64,
+    /// The owner's uptime when it issued the token.
+    #[prost(uint64, tag = "4")]
+    pub uptime_ms: u64,
+    /// The process to which `clear_count` and `uptime_ms` belong.
+    #[prost(fixed64, tag = "5")]
+    pub process_id: u64,
+}
+
+/// Identifies a write without its keys or values.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct WriteSummary {
+    #[prost(fixed64, repeated, tag = "1")]
+    pub positions: Vec<Position>,
+    /// A keyed hash of the arguments.
+    #[prost(fixed64, tag = "2")]
+    pub digest: u64,
+}

@@ -1,0 +1,419 @@
+//! Peer messages and their authenticated encoding. See `docs/reference/formats/peer-messages.md`.
+
+use std::sync::OnceLock;
+
+use prost::Message as _;
+use tierkv_format::ClusterRecord;
+
+use super::client_message::{ClearToken, ClientRequest, RequestKind};
+
+/// Fits an Ethernet frame with IPv6 and UDP headers, so that no message is fragmented.
+pub(crate) const MAX_DATAGRAM_BYTES: usize = 1440;
+/// The room for the records of an [`Update`], within the 1,400 bytes that release 0.1.0 receives.
+pub(crate) const MAX_BODY_BYTES: usize = 1300;
+pub(crate) const MAX_ROUND_NAMESPACES: usize = 32;
+
+const TAG_BYTES: usize = 16;
+
+/// The first byte of a datagram.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, prost::Enumeration)]
+pub(crate) enum MessageVersion {
+    /// Release 0.1.0: no process IDs and no sequence number.
+    Legacy = 1,
+    /// The key is derived from the secret that request digests also use.
+    SharedSecret = 2,
+    PeerSecret = 3,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub(crate) struct Message {
+    /// The node key of the sender.
+    #[prost(fixed64, tag = "1")]
+    pub sender: u64,
+    /// Random for each requesting socket. With `number`, an ID that is never reused; replies echo both.
+    #[prost(fixed64, tag = "2")]
+    pub stream: u64,
+    #[prost(uint64, tag = "3")]
+    pub number: u64,
+    /// 0 from a tool, which may only ping.
+    #[prost(fixed64, tag = "35")]
+    pub sender_process: u64,
+    #[prost(fixed64, tag = "36")]
+    pub recipient_process: u64,
+    /// Never repeats for one sender, recipient and `stream`, not even when a request is sent again.
+    #[prost(uint64, tag = "37")]
+    pub sequence: u64,
+    #[prost(
+        oneof = "Body",
+        tags = "4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 55, 56"
+    )]
+    pub body: Option<Body>,
+}
+
+#[derive(Clone, PartialEq, prost::Oneof)]
+pub(crate) enum Body {
+    #[prost(message, tag = "4")]
+    Confirm(Confirm),
+    /// The reply to a [`Confirm`] in release 0.1.0: only [`Votes::verdicts`].
+    #[prost(bytes, tag = "5")]
+    Verdicts(Vec<u8>),
+    #[prost(message, tag = "6")]
+    Ping(()),
+    #[prost(message, tag = "7")]
+    Pong(Pong),
+    /// Asks whether the node with this key answers the recipient's pings.
+    #[prost(fixed64, tag = "8")]
+    Probe(u64),
+    /// The reply to `Probe`, `Handover`, `Purge`, `CheckStore` and `CheckUpload`.
+    #[prost(bool, tag = "9")]
+    Outcome(bool),
+    #[prost(message, tag = "10")]
+    Update(Update),
+    #[prost(message, tag = "11")]
+    Sync(SyncRequest),
+    #[prost(message, tag = "12")]
+    SyncReply(Update),
+    /// Asks for the [`NamespaceReport`] of a namespace, and makes the recipient read its head, so that it can vote.
+    #[prost(uint32, tag = "13")]
+    Inspect(u32),
+    #[prost(message, tag = "14")]
+    Revoke(Revoke),
+    #[prost(message, tag = "15")]
+    Report(NamespaceReport),
+    /// Asks the owner of a namespace to release it to the sender.
+    #[prost(uint32, tag = "16")]
+    Handover(u32),
+    /// Asks the recipient to drop the cached data that a namespace's head no longer names.
+    #[prost(uint32, tag = "17")]
+    Purge(u32),
+    /// Asks whether the store answers the recipient's reads.
+    #[prost(message, tag = "18")]
+    CheckStore(()),
+    /// The same for its writes.
+    #[prost(message, tag = "19")]
+    CheckUpload(()),
+    #[prost(message, tag = "20")]
+    Votes(Votes),
+    #[prost(message, tag = "55")]
+    Client(ClientRequest),
+    #[prost(message, tag = "56")]
+    ClearToken(ClearToken),
+}
+
+impl From<RequestKind> for Body {
+    fn from(kind: RequestKind) -> Self {
+        Self::Client(ClientRequest { kind: Some(kind) })
+    }
+}
+
+impl Body {
+    /// Returns whether this message leaves its recipient's view and ownership unchanged.
+    pub fn has_no_effect(&self) -> bool {
+        match self {
+            Self::Ping(()) | Self::Pong(_) | Self::Probe(_) | Self::Inspect(_) => true,
+            Self::Sync(request) => request.members.is_empty(),
+            _ => false,
+        }
+    }
+
+    /// Returns the member records, if this is a gossip message.
+    pub fn get_members_mut(&mut self) -> Option<&mut Vec<MemberRecord>> {
+        match self {
+            Self::Update(update) | Self::SyncReply(update) => Some(&mut update.members),
+            Self::Sync(request) => Some(&mut request.members),
+            _ => None,
+        }
+    }
+}
+
+/// Asks a witness whether it knows a higher epoch than those of `entries`.
+#[derive(Clone, PartialEq, prost::Message)]
+pub(crate) struct Confirm {
+    #[prost(message, repeated, tag = "1")]
+    pub entries: Vec<ConfirmEntry>,
+    /// How long the owner will reuse the confirmation.
+    #[prost(uint64, tag = "2")]
+    pub lease_ms: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub(crate) struct ConfirmEntry {
+    #[prost(uint32, tag = "1")]
+    pub namespace: u32,
+    #[prost(uint64, tag = "2")]
+    pub epoch: u64,
+    #[prost(uint64, tag = "3")]
+    pub clock_ms: u64,
+    /// The owner's latest published manifest, for the rollback guard.
+    #[prost(uint64, tag = "4")]
+    pub sequence: u64,
+}
+
+/// The reply to a [`Confirm`].
+#[derive(Clone, PartialEq, prost::Message)]
+pub(crate) struct Votes {
+    /// One [`Verdict`] for each entry.
+    #[prost(bytes, tag = "1")]
+    pub verdicts: Vec<u8>,
+    /// How many of the epochs that the witness ever confirmed it knew to be superseded, before it
+    /// reached `verdicts`. Absent if it may not vote.
+    #[prost(uint64, optional, tag = "2")]
+    pub revocation_count: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Verdict {
+    /// The witness cannot tell, for example because it has not read the head.
+    Abstained = 0,
+    Confirmed = 1,
+    /// The witness knows a higher epoch.
+    Superseded = 2,
+}
+
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub(crate) struct Pong {
+    #[prost(fixed64, tag = "1")]
+    pub process_id: u64,
+    #[prost(uint64, tag = "2")]
+    pub unix_ms: u64,
+    /// The sender's last validated time, advanced by its monotonic clock.
+    #[prost(uint64, optional, tag = "30")]
+    pub monotonic_time_ms: Option<u64>,
+    #[prost(bool, tag = "31")]
+    pub is_time_disputed: bool,
+    #[prost(message, optional, tag = "3")]
+    pub slowness_metrics: Option<SlownessMetrics>,
+}
+
+/// What makes a node slow for its clients, apart from their load.
+#[derive(Clone, Copy, PartialEq, serde::Serialize, prost::Message)]
+pub struct SlownessMetrics {
+    /// The median round trip to the nearest neighbor.
+    #[prost(float, tag = "1")]
+    pub round_trip_seconds: f32,
+    /// The unanswered pings, without those to the neighbor that has the most.
+    #[prost(float, tag = "2")]
+    pub packet_loss_ratio: f32,
+    /// The time in timer periods that ended late, as when the process is stopped or throttled.
+    #[prost(float, tag = "3")]
+    pub stall_ratio: f32,
+    /// The latency of cache reads, while the cache considers its disk slow.
+    #[prost(float, tag = "4")]
+    pub slow_disk_read_seconds: f32,
+}
+
+/// Tells the recipient a claimed epoch, after which it neither serves nor confirms a lower one.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub(crate) struct Revoke {
+    #[prost(uint32, tag = "1")]
+    pub namespace: u32,
+    #[prost(uint64, tag = "2")]
+    pub epoch: u64,
+}
+
+/// What one process knows about one namespace.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub(crate) struct NamespaceReport {
+    #[prost(fixed64, tag = "1")]
+    pub process_id: u64,
+    #[prost(fixed64, tag = "2")]
+    pub disk_id: u64,
+    #[prost(uint64, tag = "3")]
+    pub uptime_ms: u64,
+    /// The longest read lease that the process takes or grants.
+    #[prost(uint64, tag = "4")]
+    pub lease_ms: u64,
+    /// The highest manifest number and namespace time that it has seen.
+    #[prost(uint64, tag = "5")]
+    pub sequence: u64,
+    #[prost(uint64, tag = "6")]
+    pub clock_ms: u64,
+    #[prost(bool, tag = "7")]
+    pub is_serving: bool,
+    #[prost(bool, tag = "8")]
+    pub has_read_head: bool,
+    /// It has committed its last write, and serves reads until a successor revokes it.
+    #[prost(bool, tag = "20")]
+    pub is_read_only: bool,
+    /// From the owner only. It changes when the tree names other objects.
+    #[prost(fixed64, optional, tag = "21")]
+    pub tree_digest: Option<u64>,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub(crate) struct Update {
+    #[prost(message, repeated, tag = "1")]
+    pub members: Vec<MemberRecord>,
+    #[prost(message, repeated, tag = "2")]
+    pub owners: Vec<OwnerRecord>,
+}
+
+/// Asks for the records of the buckets whose digests differ.
+#[derive(Clone, PartialEq, prost::Message)]
+pub(crate) struct SyncRequest {
+    #[prost(fixed32, repeated, tag = "1")]
+    pub digests: Vec<u32>,
+    /// The sender's records of itself and of the recipient.
+    #[prost(message, repeated, tag = "2")]
+    pub members: Vec<MemberRecord>,
+}
+
+/// The encoding of a member.
+#[derive(Clone, PartialEq, prost::Message)]
+pub(crate) struct MemberRecord {
+    #[prost(string, tag = "1")]
+    pub node_id: String,
+    #[prost(string, tag = "2")]
+    pub zone: String,
+    #[prost(string, tag = "3")]
+    pub address: String,
+    #[prost(string, tag = "4")]
+    pub peer_address: String,
+    #[prost(fixed64, tag = "5")]
+    pub process_id: u64,
+    #[prost(fixed64, tag = "6")]
+    pub disk_id: u64,
+    #[prost(uint64, tag = "7")]
+    pub joined_ms: u64,
+    #[prost(uint64, tag = "8")]
+    pub generation: u64,
+    #[prost(uint64, tag = "9")]
+    pub incarnation: u64,
+    #[prost(int32, tag = "10")]
+    pub state: i32,
+    #[prost(bool, tag = "11")]
+    pub is_failed: bool,
+    #[prost(fixed64, tag = "12")]
+    pub cache_location: u64,
+    #[prost(bool, tag = "13")]
+    pub has_abandoned_cache: bool,
+    #[prost(uint64, tag = "15")]
+    pub supported_feature_bits: u64,
+    /// 0 stands for [`MessageVersion::Legacy`].
+    #[prost(int32, tag = "35")]
+    pub message_version: i32,
+    #[prost(message, optional, tag = "36")]
+    pub details: Option<RegistrationDetails>,
+}
+
+/// The part of a registration that is not gossiped.
+#[derive(Clone, PartialEq, prost::Message)]
+pub(crate) struct RegistrationDetails {
+    /// The persistent ID of the last usable cache directory, or 0.
+    #[prost(fixed64, tag = "1")]
+    pub cache_id: u64,
+    /// The node's earlier processes, latest first.
+    #[prost(message, repeated, tag = "2")]
+    pub predecessors: Vec<Predecessor>,
+    /// A random number that a tool has written to learn whether the process runs, or 0.
+    #[prost(fixed64, tag = "3")]
+    pub challenge: u64,
+    #[prost(bool, tag = "4")]
+    pub is_challenge_answered: bool,
+}
+
+impl RegistrationDetails {
+    pub fn has_open_challenge(&self) -> bool {
+        self.challenge != 0 && !self.is_challenge_answered
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub(crate) struct Predecessor {
+    #[prost(fixed64, tag = "1")]
+    pub process_id: u64,
+    /// It recorded its stop, was forgotten, or released the lock that its successor holds.
+    #[prost(bool, tag = "2")]
+    pub has_exited: bool,
+}
+
+/// A routing hint: manifest number `sequence` of `namespace` names `owner`.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub(crate) struct OwnerRecord {
+    #[prost(uint32, tag = "1")]
+    pub namespace: u32,
+    #[prost(uint64, tag = "2")]
+    pub sequence: u64,
+    #[prost(fixed64, tag = "3")]
+    pub owner: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum DecodeError {
+    #[error("the datagram's authentication tag is wrong")]
+    Unauthenticated,
+    #[error("the datagram has version {0}, for which there is no key")]
+    UnknownVersion(u8),
+    #[error("the datagram is malformed")]
+    Malformed,
+}
+
+/// Encodes and authenticates the messages of one cluster.
+pub(crate) struct Codec {
+    shared_key: [u8; 32],
+    peer_key: OnceLock<[u8; 32]>,
+}
+
+impl Codec {
+    pub fn new(record: &ClusterRecord) -> Self {
+        let codec = Self { shared_key: derive_key(&record.secret), peer_key: OnceLock::new() };
+        codec.adopt_peer_secret(record);
+        codec
+    }
+
+    pub fn adopt_peer_secret(&self, record: &ClusterRecord) {
+        if let Some(secret) = &record.peer_secret {
+            self.peer_key.get_or_init(|| derive_key(secret));
+        }
+    }
+
+    pub fn get_latest_version(&self) -> MessageVersion {
+        self.peer_key.get().map_or(MessageVersion::SharedSecret, |_| MessageVersion::PeerSecret)
+    }
+
+    /// Returns `None` if the key of `version` is not known yet.
+    pub fn encode(&self, version: MessageVersion, message: &Message) -> Option<Vec<u8>> {
+        let key = self.get_key(version)?;
+        let mut datagram = Vec::with_capacity(1 + message.encoded_len() + TAG_BYTES);
+        datagram.push(version as u8);
+        message.encode(&mut datagram).expect("a Vec grows as needed");
+        datagram.extend(compute_tag(key, &datagram).to_le_bytes());
+        debug_assert!(datagram.len() <= MAX_DATAGRAM_BYTES, "{} bytes", datagram.len());
+        Some(datagram)
+    }
+
+    /// Parses nothing but the version before the tag is verified.
+    pub fn decode(&self, datagram: &[u8]) -> Result<(MessageVersion, Message), DecodeError> {
+        let Some((content @ [number, encoded @ ..], tag)) = datagram.split_last_chunk() else {
+            return Err(DecodeError::Malformed);
+        };
+        let version = MessageVersion::try_from(i32::from(*number)).ok();
+        let (version, key) = (version.and_then(|version| Some((version, self.get_key(version)?))))
+            .ok_or(DecodeError::UnknownVersion(*number))?;
+        // One integer comparison takes the same time wherever the tags differ.
+        if compute_tag(key, content) != u128::from_le_bytes(*tag) {
+            return Err(DecodeError::Unauthenticated);
+        }
+        Ok((version, Message::decode(encoded).map_err(|_| DecodeError::Malformed)?))
+    }
+
+    pub fn get_key(&self, version: MessageVersion) -> Option<&[u8; 32]> {
+        match version {
+            MessageVersion::Legacy | MessageVersion::SharedSecret => Some(&self.shared_key),
+            MessageVersion::PeerSecret => self.peer_key.get(),
+        }
+    }
+}
+
+fn derive_key(secret: &[u8; 32]) -> [u8; 32] {
+    blake3::derive_key("tierkv peer message authentication", secret)
+}
+
+fn compute_tag(key: &[u8; 32], content: &[u8]) -> u128 {
+    let hash = blake3::keyed_hash(key, content);
+    u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
+
+#[cfg(test)]
+#[path = "message_tests.rs"]
+mod tests;

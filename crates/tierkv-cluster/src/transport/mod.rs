@@ -1,0 +1,22 @@
+//! Authenticated messages between processes: their encoding, the injected network, replay protection,
+//! and requests with replies. It knows neither members nor namespaces.
+
+mod admission;
+mod client_message;
+mod endpoint;
+mod message;
+mod network;
+mod rpc;
+
+pub(crate) use self::admission::AdmissionDecision;
+pub use self::client_message::WriteSummary;
+pub(crate) use self::client_message::{ClearToken, ClientRequest, RequestKind};
+pub(crate) use self::endpoint::{Endpoint, Origin, Peer, Received};
+pub use self::message::SlownessMetrics;
+pub(crate) use self::message::{
+    Body, Codec, Confirm, ConfirmEntry, MAX_BODY_BYTES, MAX_DATAGRAM_BYTES, MAX_ROUND_NAMESPACES,
+    MemberRecord, Message, MessageVersion, NamespaceReport, OwnerRecord, Pong, Predecessor,
+    RegistrationDetails, Revoke, SyncRequest, Update, Verdict, Votes,
+};
+pub use self::network::{MemoryNetwork, Network, NetworkFaults, PeerStream, Socket, UdpNetwork};
+pub(crate) use self::rpc::{Attempts, Transport};
