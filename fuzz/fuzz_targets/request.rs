@@ -2,12 +2,13 @@
 #![no_main]
 
 use libfuzzer_sys::fuzz_target;
-use tierkv_commands::differential::{Generator, Reply, Workload, encode_request};
 use tierkv_commands::{
     CommandId, CommandKind, MemoryKeyspace, OwnedArguments, Protocol, ReplyWriter, RequestLimits,
     RequestParser, ScanOptions, execute, execute_command_introspection, resolve_command,
 };
+use tierkv_differential::{Generator, Reply, Workload};
 use tierkv_fuzz::write_seeds;
+use tierkv_testkit::resp::write_command;
 
 /// Each command can create a value of 16 MiB, so the count bounds the memory.
 const MAX_COMMAND_COUNT: usize = 16;
@@ -23,7 +24,7 @@ fn create_seeds() -> Vec<Vec<u8>> {
     for seed in 0..200 {
         let mut input = Vec::new();
         let requests = Generator::new(Workload::new(seed, 10)).flatten();
-        requests.for_each(|request| encode_request(&request.arguments, &mut input));
+        requests.for_each(|request| write_command(&mut input, &request.arguments));
         seeds.push(input);
     }
     seeds

@@ -9,15 +9,14 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use support::{REQUEST_COUNT, generate_fields, generate_value, report_cpu_time};
-use tierkv_commands::differential::{
-    Comparison, Reply, Request, Target, ValkeyServer, encode_request,
-};
 use tierkv_commands::{
     Arguments, CommandKind, Keyspace, MemoryKeyspace, OwnedArguments, Protocol, ReplyWriter,
     RequestLimits, RequestParser, execute, execute_read, resolve_command,
 };
+use tierkv_differential::{Comparison, Reply, Request, Target, ValkeyServer};
 use tierkv_format::record::RecordPatch;
 use tierkv_format::{Expiry, Key, Record, RecordKind};
+use tierkv_testkit::resp::write_command;
 
 const KEY: &[u8] = b"entity:000012345678";
 const PIPELINE_LENGTH: usize = 16;
@@ -69,7 +68,7 @@ fn measure_requests(
     mut handle: impl FnMut(usize, Arguments<'_>, &mut ReplyWriter<'_>),
 ) {
     let (mut input, mut output) = (Vec::new(), Vec::new());
-    (0..REQUEST_COUNT).for_each(|_| encode_request(&generate_request(), &mut input));
+    (0..REQUEST_COUNT).for_each(|_| write_command(&mut input, &generate_request()));
     let mut parser = RequestParser::new(RequestLimits::DEFAULT);
     report_cpu_time(name, || {
         let mut start = 0;

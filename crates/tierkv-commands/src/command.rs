@@ -61,7 +61,7 @@ pub struct Command {
     pub role: Role,
     pub keys: KeyRange,
     pub(crate) flags: u8,
-    pub(crate) group: &'static str,
+    pub group: &'static str,
 }
 
 impl Command {

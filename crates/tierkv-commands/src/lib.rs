@@ -7,8 +7,6 @@
 mod arguments;
 mod command;
 mod data;
-#[cfg(feature = "differential")]
-pub mod differential;
 mod error;
 mod execute;
 mod float;

@@ -1,36 +1,32 @@
-//! The client side of RESP2.
+//! A connection that a node may close at any byte.
 
-use std::io::Write;
-
+use tierkv_testkit::async_client::encode_commands;
+use tierkv_testkit::resp::{Frame, parse_frame};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Reply {
     Null,
     Integer(u64),
-    /// A simple or bulk string.
+    /// A simple or bulk string, or a negative integer.
     Text(String),
     Error(String),
     Array(Vec<Reply>),
 }
 
-/// Returns the first reply of `input` and removes it, or `None` if it is incomplete.
-fn parse_reply(input: &mut &[u8]) -> Option<Reply> {
-    let line_length = memchr::memchr(b'\n', input)? + 1;
-    let line = input.split_off(..line_length)?;
-    let text = String::from_utf8_lossy(&line[1..line_length - 2]);
-    Some(match (line[0], text.parse::<usize>()) {
-        (b':', Ok(value)) => Reply::Integer(value as u64),
-        (b'-', _) => Reply::Error(text.into()),
-        (b'$', Ok(length)) => {
-            Reply::Text(String::from_utf8_lossy(&input.split_off(..length + 2)?[..length]).into())
+impl From<Frame<'_>> for Reply {
+    fn from(frame: Frame<'_>) -> Self {
+        let decode = |bytes| String::from_utf8_lossy(bytes).into_owned();
+        match frame {
+            Frame::Simple(text) | Frame::Bulk(text) => Self::Text(decode(text)),
+            Frame::Error(text) => Self::Error(decode(text)),
+            Frame::Integer(value) => {
+                u64::try_from(value).map_or_else(|_| Self::Text(value.to_string()), Self::Integer)
+            }
+            Frame::Null => Self::Null,
+            Frame::Array(elements) => Self::Array(elements.iter().map(Self::from).collect()),
         }
-        (b'*', Ok(count)) => {
-            Reply::Array((0..count).map(|_| parse_reply(input)).collect::<Option<_>>()?)
-        }
-        (b'$' | b'*', Err(_)) => Reply::Null,
-        _ => Reply::Text(text.into()),
-    })
+    }
 }
 
 pub struct Connection {
@@ -46,13 +42,7 @@ impl Connection {
     /// Sends commands whose arguments are separated by spaces. Returns false if the node closed
     /// the connection.
     pub async fn send_commands(&mut self, commands: impl Iterator<Item = &String>) -> bool {
-        let mut output = Vec::with_capacity(256);
-        for command in commands {
-            let _ = write!(output, "*{}\r\n", command.split(' ').count());
-            for argument in command.split(' ') {
-                let _ = write!(output, "${}\r\n{argument}\r\n", argument.len());
-            }
-        }
+        let output = encode_commands(&commands.collect::<Vec<_>>());
         self.stream.write_all(&output).await.is_ok()
     }
 
@@ -64,9 +54,11 @@ impl Connection {
     /// Returns `None` once the node has closed the connection.
     pub async fn receive_reply(&mut self) -> Option<Reply> {
         loop {
-            let mut remaining = &self.input[..];
-            if let Some(reply) = parse_reply(&mut remaining) {
-                self.input.drain(..self.input.len() - remaining.len());
+            if let Some((frame, length)) =
+                parse_frame(&self.input).expect("a node sends valid RESP2")
+            {
+                let reply = frame.into();
+                self.input.drain(..length);
                 return Some(reply);
             }
             self.stream.read_buf(&mut self.input).await.ok().filter(|length| *length > 0)?;

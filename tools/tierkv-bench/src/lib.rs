@@ -3,13 +3,11 @@
 //! The crate shares no code with the server. `docs/design/benchmarking.md` describes the workload and the checks.
 
 mod arrivals;
-pub mod client;
 mod compare;
 mod dataset;
 mod earlier_writes;
 mod generated;
 mod generator;
-pub mod launch;
 mod mixed;
 pub mod options;
 mod oracle;
@@ -18,7 +16,6 @@ mod pool;
 pub mod report;
 mod request;
 pub mod resources;
-pub mod resp;
 mod sampler;
 mod socket;
 pub mod statistics;
@@ -31,6 +28,7 @@ mod worker;
 use std::io::Write;
 
 use anyhow::ensure;
+use tierkv_testkit::{client, resp};
 
 use crate::client::resolve_address;
 pub use crate::dataset::get_row_key;

@@ -1,18 +1,21 @@
 //! The generator against real Valkey processes.
 
-use std::net::{SocketAddr, TcpListener};
-use std::process::{Child, Command, Stdio};
-use std::time::{Duration, Instant};
+use std::net::SocketAddr;
+use std::process::Command;
+use std::time::Duration;
 
 use clap::Parser;
-use tierkv_bench::client::{Client, Credentials, Reply};
 use tierkv_bench::report::Report;
 use tierkv_bench::statistics::Summary;
 use tierkv_bench::topology::{SLOT_COUNT, get_tag_slot};
 use tierkv_bench::{Args, Generator, run_benchmark};
+use tierkv_testkit::client::{Client, Credentials, Reply};
+use tierkv_testkit::ports::{PortAllocator, get_peer_address};
+use tierkv_testkit::process::Process;
 
 struct Valkey {
-    process: Child,
+    _process: Process,
+    _ports: PortAllocator,
     address: SocketAddr,
     bus_port: u16,
     _directory: tempfile::TempDir,
@@ -20,21 +23,21 @@ struct Valkey {
 
 impl Valkey {
     fn start(options: &[&str]) -> Self {
-        // A child that another test is spawning would hold these listeners open until it executes its program.
+        // A child that another test is spawning would hold the probed ports until it executes its program.
         static START_LOCK: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
         let _guard = START_LOCK.lock();
-        let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-        let [address, bus_address] = listeners.map(|listener| listener.local_addr().unwrap());
-        let directory = tempfile::tempdir().unwrap();
-        let process = Command::new("valkey-server")
+        let (mut ports, directory) = (PortAllocator::new(None), tempfile::tempdir().unwrap());
+        let address = ports.allocate_address().unwrap();
+        let bus_port = get_peer_address(address).port();
+        let mut command = Command::new("valkey-server");
+        command
             .args(["--bind", "127.0.0.1", "--save", "", "--port", &address.port().to_string()])
-            .args(["--cluster-port", &bus_address.port().to_string()])
+            .args(["--cluster-port", &bus_port.to_string()])
             .args(options)
-            .current_dir(&directory)
-            .stdout(Stdio::null())
-            .spawn()
-            .expect("valkey-server is on PATH");
-        let server = Self { process, address, bus_port: bus_address.port(), _directory: directory };
+            .current_dir(&directory);
+        let process = Process::spawn_logged(command, &directory.path().join("valkey.log")).unwrap();
+        let server =
+            Self { _process: process, _ports: ports, address, bus_port, _directory: directory };
         let connect = || Client::connect(address, &Credentials::default(), Duration::from_secs(10));
         wait_until(|| connect().and_then(|mut client| client.execute(&["PING"])).is_ok());
         server
@@ -69,19 +72,9 @@ impl Valkey {
     }
 }
 
-impl Drop for Valkey {
-    fn drop(&mut self) {
-        self.process.kill().ok();
-        self.process.wait().ok();
-    }
-}
-
 fn wait_until(condition: impl Fn() -> bool) {
-    let deadline = Instant::now() + Duration::from_secs(30);
-    while !condition() {
-        assert!(Instant::now() < deadline, "condition is still false after 30 s");
-        std::thread::sleep(Duration::from_millis(20));
-    }
+    let is_met = tierkv_testkit::wait_until(Duration::from_secs(30), condition);
+    assert!(is_met, "condition is still false after 30 s");
 }
 
 fn start_cluster() -> [Valkey; 2] {

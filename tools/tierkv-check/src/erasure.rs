@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use aho_corasick::AhoCorasick;
 use rand::distr::{Alphanumeric, SampleString};
-use tierkv_bench::client::Reply;
 use tierkv_bench::topology::get_tag_slot;
+use tierkv_testkit::client::Reply;
 
 use crate::deployment::{Deployment, list_files};
 use crate::recorder::{Recorder, Session};

@@ -22,8 +22,8 @@ use anyhow::ensure;
 use bytesize::ByteSize;
 use clap::{ValueEnum, value_parser};
 use humantime::parse_duration;
-use tierkv_bench::client::Credentials;
-use tierkv_bench::launch::wait_until;
+use tierkv_testkit::client::Credentials;
+use tierkv_testkit::wait_until;
 
 pub use crate::report::{Condition, Report};
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use serde_json::Value;
-use tierkv_bench::client::{Client, Credentials, Reply, resolve_address};
 use tierkv_bench::topology::Topology;
+use tierkv_testkit::client::{Client, Credentials, resolve_address};
 
 use crate::deployment::{Deployment, DeploymentOptions};
 use crate::report::Report;
@@ -112,9 +112,9 @@ impl Target {
 
     /// Returns TIERKV STATUS of each node.
     pub fn collect_status(&self) -> anyhow::Result<Vec<Value>> {
-        let get_status = |&address| match self.connect(address)?.execute(&["TIERKV", "STATUS"])? {
-            Reply::Bulk(text) => Ok(serde_json::from_slice(&text)?),
-            reply => anyhow::bail!("{address} answered TIERKV STATUS with {reply:?}"),
+        let get_status = |&address| {
+            let status = self.connect(address).and_then(|mut client| client.fetch_status());
+            status.with_context(|| format!("cannot get the status of {address}"))
         };
         self.addresses.iter().map(get_status).collect()
     }

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use tierkv_commands::differential::Reply;
 use tierkv_commands::{Keyspace, Protocol};
+use tierkv_differential::Reply;
 use tierkv_format::record::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 use tierkv_format::{Expiry, RecordKind};
 

@@ -1,7 +1,7 @@
 use proptest::collection::vec;
 use proptest::prelude::*;
-use tierkv_commands::differential::encode_request;
 use tierkv_commands::{ProtocolError, RequestLimits, RequestParser};
+use tierkv_testkit::resp::write_command;
 
 type Requests = Vec<Vec<Vec<u8>>>;
 
@@ -44,7 +44,7 @@ proptest! {
         fragment_length in 1_usize..300,
     ) {
         let mut input = Vec::new();
-        requests.iter().for_each(|arguments| encode_request(arguments, &mut input));
+        requests.iter().for_each(|arguments| write_command(&mut input, arguments));
         prop_assert_eq!(parse_in_fragments(&input, fragment_length), (requests, None));
     }
 }
@@ -102,7 +102,7 @@ fn invalid_input_is_refused_from_its_header() {
 #[test]
 fn request_limit_counts_all_arguments() {
     let mut input = Vec::new();
-    encode_request(&[[0; 9000], [0; 9000]], &mut input);
+    write_command(&mut input, &[[0; 9000], [0; 9000]]);
     let result = RequestParser::new(RequestLimits::UNAUTHENTICATED).parse(&mut input[..9100]);
     assert_eq!(result.unwrap_err(), ProtocolError::RequestTooLarge { limit: 16 << 10 });
 }
@@ -111,7 +111,7 @@ fn request_limit_counts_all_arguments() {
 #[test]
 fn partial_request_is_not_parsed_again() {
     let mut input = Vec::new();
-    encode_request(&vec!["argument"; 1 << 20], &mut input);
+    write_command(&mut input, &vec!["argument"; 1 << 20]);
     let mut parser = RequestParser::new(RequestLimits::DEFAULT);
     let length = input.len();
     assert!(parser.parse(&mut input[..length - 1]).unwrap().is_none());

@@ -2,11 +2,11 @@
 
 use std::io;
 
-use tierkv_commands::differential::{Reply, Request, Target};
 use tierkv_commands::{
     Arguments, CommandId, CommandKind, Keyspace, MemoryKeyspace, OwnedArguments, Protocol,
     ReplyWriter, execute, execute_command_introspection, resolve_command,
 };
+use tierkv_differential::{Reply, Request, Target};
 use tierkv_format::record::RecordPatch;
 use tierkv_format::{Expiry, Record, RecordKind};
 

@@ -1,5 +1,5 @@
-use tierkv_commands::differential::Reply;
 use tierkv_commands::{COMMANDS, OwnedArguments, Protocol, find_command, resolve_command};
+use tierkv_differential::Reply;
 
 use crate::session::Session;
 

@@ -5,10 +5,10 @@ use std::io;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use tierkv_commands::differential::{
+use tierkv_commands::{COMMANDS, CommandId, CommandKind, Protocol, find_command};
+use tierkv_differential::{
     Generator, Reply, Request, Target, ValkeyServer, Workload, compare_targets,
 };
-use tierkv_commands::{COMMANDS, CommandId, CommandKind, Protocol, find_command};
 
 use crate::parser::parse_in_fragments;
 use crate::session::Session;

@@ -13,9 +13,8 @@ use bytes::Bytes;
 use tierkv_runtime::Env;
 use tierkv_s3::{S3Backend, S3Config, check_store};
 use tierkv_store::{Condition, Priority, PutOutcome, Store, StoreConfig, StoreError, UploadProof};
+use tierkv_testkit::launcher::{ACCESS_KEY, SECRET_KEY};
 
-const ACCESS_KEY: &str = "testaccess";
-const SECRET_KEY: &str = "testsecret";
 /// Set in a child process of the test binary, to the endpoint that it must use.
 const CHILD_ENDPOINT_VARIABLE: &str = "TIERKV_TEST_CHILD_ENDPOINT";
 

@@ -1,12 +1,15 @@
 //! An independent server that verifies signatures and checksums.
 
 use std::net::TcpListener;
-use std::process::{Child, Command, Stdio};
+use std::process::Command;
 use std::time::Duration;
 
 use tempfile::TempDir;
 use tierkv_s3::S3Config;
 use tierkv_store::Priority;
+use tierkv_testkit::launcher::create_minio_command;
+use tierkv_testkit::process::Process;
+use tierkv_testkit::wait_until;
 
 use crate::{
     ACCESS_KEY, CHILD_ENDPOINT_VARIABLE, SECRET_KEY, check_all_operations, connect_store,
@@ -16,7 +19,7 @@ use crate::{
 const KMS_KEY_ID: &str = "test-key";
 
 struct Minio {
-    process: Child,
+    _process: Process,
     endpoint: String,
     certificate_path: String,
     _directory: TempDir,
@@ -35,28 +38,15 @@ impl Minio {
             std::fs::write(certificates.join("private.key"), certified.signing_key.serialize_pem())
                 .unwrap();
         }
-        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
-        let process = Command::new("minio")
-            .args(["server", "--quiet", "--address", &address, "--certs-dir"])
-            .args([certificates, directory.path().join("data")])
-            .envs([("MINIO_ROOT_USER", ACCESS_KEY), ("MINIO_ROOT_PASSWORD", SECRET_KEY)])
-            .envs(
-                ["MINIO_UPDATE", "MINIO_BROWSER", "MINIO_CALLHOME_ENABLE"]
-                    .map(|name| (name, "off")),
-            )
-            .env("MINIO_KMS_SECRET_KEY", format!("{KMS_KEY_ID}:{}=", "A".repeat(43)))
-            .stdout(Stdio::null())
-            .spawn()
-            .expect("minio is on PATH");
+        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let mut command = create_minio_command(address, directory.path());
+        command.env("MINIO_KMS_SECRET_KEY", format!("{KMS_KEY_ID}:{}=", "A".repeat(43)));
+        let process = Process::spawn_logged(command, &directory.path().join("minio.log")).unwrap();
         let endpoint = format!("{scheme}://{address}");
-        let minio = Self { process, endpoint, certificate_path, _directory: directory };
-        for _ in 0..600 {
-            if minio.try_put("bucket", &[]) {
-                return minio;
-            }
-            std::thread::sleep(Duration::from_millis(100));
-        }
-        panic!("minio did not start within a minute");
+        let minio = Self { _process: process, endpoint, certificate_path, _directory: directory };
+        let has_bucket = wait_until(Duration::from_secs(60), || minio.try_put("bucket", &[]));
+        assert!(has_bucket, "minio did not start within a minute");
+        minio
     }
 
     fn try_put(&self, path: &str, arguments: &[&str]) -> bool {
@@ -69,13 +59,6 @@ impl Minio {
             .arg(format!("{}/{path}", self.endpoint))
             .status();
         status.expect("curl is on PATH").success()
-    }
-}
-
-impl Drop for Minio {
-    fn drop(&mut self) {
-        let _ = self.process.kill();
-        let _ = self.process.wait();
     }
 }
 

@@ -2,7 +2,6 @@
 
 mod abandoned_writes;
 mod admission;
-mod client;
 mod cold_rows;
 mod collisions;
 mod commands;
@@ -27,3 +26,5 @@ mod threads;
 mod transactions;
 mod wait;
 mod warm_up;
+
+use tierkv_testkit::async_client as client;

@@ -48,5 +48,5 @@ pub fn parse_count(text: &str, max_count: usize) -> Result<usize, String> {
 
 /// Resolves `HOST:PORT`, preferring IPv4 so that `localhost` means the same on every machine.
 pub fn resolve_address(text: &str) -> Result<SocketAddr, String> {
-    tierkv_bench::client::resolve_address(text).map_err(|error| format!("{error:#}"))
+    tierkv_testkit::client::resolve_address(text).map_err(|error| format!("{error:#}"))
 }

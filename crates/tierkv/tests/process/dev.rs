@@ -1,68 +1,69 @@
 //! `tierkv dev`.
 
 use std::io::{BufRead, BufReader};
-use std::net::{TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::path::Path;
 use std::process::{Command, Stdio};
 
 use rustix::process::Signal;
+use tierkv_testkit::ports::PortAllocator;
 
-use crate::harness::{Client, PortBlock, Process, create_command, run_to_error, wait_until};
+use crate::harness::{Client, Process, WAIT_TIMEOUT, create_command, run_to_error, wait_until};
 use crate::model::Model;
 
-fn create_dev_command(directory: &Path, ports: &PortBlock, node_count: usize) -> Command {
+fn create_dev_command(directory: &Path, addresses: &[SocketAddr], node_count: usize) -> Command {
     let mut command = create_command();
-    let flags = format!("dev --latency none --nodes {node_count} --port {}", ports.first_port);
+    let flags = format!("dev --latency none --nodes {node_count} --port {}", addresses[0].port());
     command.args(flags.split(' ')).arg("--dir").arg(directory);
     command
 }
 
 /// Returns once `dev` has printed how to connect.
-fn start_dev(directory: &Path, ports: &PortBlock, node_count: usize) -> (Process, Client) {
-    let mut command = create_dev_command(directory, ports, node_count);
-    let mut process = Process(command.stdout(Stdio::piped()).spawn().unwrap());
-    let mut lines = BufReader::new(process.0.stdout.as_mut().unwrap()).lines();
+fn start_dev(directory: &Path, addresses: &[SocketAddr], node_count: usize) -> (Process, Client) {
+    let mut command = create_dev_command(directory, addresses, node_count);
+    command.stdout(Stdio::piped());
+    let mut process = Process::spawn(command).unwrap();
+    let mut lines = BufReader::new(process.child.stdout.as_mut().unwrap()).lines();
     assert!(lines.any(|line| line.unwrap().contains("valkey-cli")), "dev exited");
-    let mut client = Client::new((0..node_count).map(|index| ports.get_address(index)).collect());
+    let mut client = Client::new(&addresses[..node_count]);
     client.retried_codes.clear();
     (process, client)
 }
 
-fn count_listeners(ports: &PortBlock) -> usize {
-    (0..5).filter(|index| TcpStream::connect(ports.get_address(*index)).is_ok()).count()
+fn count_listeners(addresses: &[SocketAddr]) -> usize {
+    addresses.iter().filter(|address| TcpStream::connect(address).is_ok()).count()
 }
 
 #[test]
 fn data_outlives_dev_and_children_do_not() {
-    let (directory, ports) = (tempfile::tempdir().unwrap(), PortBlock::reserve());
+    let (directory, mut ports) = (tempfile::tempdir().unwrap(), PortAllocator::new(None));
+    let addresses = ports.allocate_range(5).unwrap();
     let mut model = Model::new(500);
-    let (mut process, mut client) = start_dev(directory.path(), &ports, 3);
+    let (mut process, mut client) = start_dev(directory.path(), &addresses, 3);
     model.write_round(&mut client);
-    assert_eq!(count_listeners(&ports), 4);
+    assert_eq!(count_listeners(&addresses), 4);
     process.send_signal(Signal::INT);
-    assert!(process.wait_for_exit().success());
-    assert_eq!(count_listeners(&ports), 0);
+    assert!(process.wait_for_exit(WAIT_TIMEOUT).unwrap().success());
+    assert_eq!(count_listeners(&addresses), 0);
 
-    let (process, mut client) = start_dev(directory.path(), &ports, 4);
+    let (mut process, mut client) = start_dev(directory.path(), &addresses, 4);
     model.write_round(&mut client);
     process.send_signal(Signal::KILL);
-    wait_until("all children have exited", || count_listeners(&ports) == 0);
+    wait_until("all children have exited", || count_listeners(&addresses) == 0);
 
-    let other_ports = PortBlock::reserve();
-    let (_process, mut client) = start_dev(directory.path(), &other_ports, 1);
+    let other_addresses = ports.allocate_range(5).unwrap();
+    let (_process, mut client) = start_dev(directory.path(), &other_addresses, 1);
     model.check_values(&mut client);
 }
 
 #[test]
 fn occupied_port_gives_one_line_and_leaves_no_child() {
-    let (directory, ports) = (tempfile::tempdir().unwrap(), PortBlock::reserve());
+    let (directory, mut ports) = (tempfile::tempdir().unwrap(), PortAllocator::new(None));
+    let addresses = ports.allocate_range(5).unwrap();
     for index in [1, 3] {
-        let _listener = TcpListener::bind(ports.get_address(index)).unwrap();
-        let error = run_to_error(&mut create_dev_command(directory.path(), &ports, 3));
-        assert!(
-            error.contains(&format!("cannot listen on {}", ports.get_address(index))),
-            "{error}"
-        );
-        wait_until("only the test's listener remains", || count_listeners(&ports) == 1);
+        let _listener = TcpListener::bind(addresses[index]).unwrap();
+        let error = run_to_error(&mut create_dev_command(directory.path(), &addresses, 3));
+        assert!(error.contains(&format!("cannot listen on {}", addresses[index])), "{error}");
+        wait_until("only the test's listener remains", || count_listeners(&addresses) == 1);
     }
 }

@@ -1,7 +1,7 @@
 //! Seeded random command sequences give the same replies as a real Valkey.
 
 use tierkv_commands::Protocol;
-use tierkv_commands::differential::{Connection, ValkeyServer, Workload, compare_targets};
+use tierkv_differential::{Connection, ValkeyServer, Workload, compare_targets};
 
 use crate::harness::Cluster;
 

@@ -6,8 +6,8 @@ use std::process::Stdio;
 use serde_json::{Value, json};
 
 use crate::harness::{
-    Cluster, ObjectStore, Process, StoreKind, create_command, run_to_error, run_to_success,
-    wait_until,
+    Cluster, ObjectStore, Process, StoreKind, WAIT_TIMEOUT, create_command, run_to_error,
+    run_to_success, wait_until,
 };
 use crate::model::Model;
 
@@ -56,7 +56,7 @@ fn sigterm_and_drain_hand_over_without_a_failover() {
     cluster.stop_node(0);
     model.write_round(&mut client);
     run_to_success(create_command().args(["node", "drain", "--address", &cluster.get_address(1)]));
-    assert!(cluster.nodes[1].take().unwrap().wait_for_exit().success());
+    assert!(cluster.nodes[1].take().unwrap().wait_for_exit(WAIT_TIMEOUT).unwrap().success());
     model.check_values(&mut client);
     assert_eq!(cluster.sum_statistic("/cluster/statistics/owned_namespaces"), 6);
     assert_eq!(cluster.sum_statistic("/cluster/statistics/failovers_total"), 0);
@@ -114,8 +114,9 @@ fn watch_continues_through_other_nodes() {
     command
         .args("status --watch --json --interval 100ms --address".split(' '))
         .arg(cluster.get_address(0));
-    let mut watch = Process(command.stdout(Stdio::piped()).spawn().unwrap());
-    let mut lines = BufReader::new(watch.0.stdout.take().unwrap()).lines();
+    command.stdout(Stdio::piped());
+    let mut watch = Process::spawn(command).unwrap();
+    let mut lines = BufReader::new(watch.child.stdout.take().unwrap()).lines();
     let mut read_report =
         || serde_json::from_str::<Value>(&lines.next().unwrap().unwrap()).unwrap();
     assert_eq!(read_report()["nodes"][0]["state"], "active");
@@ -136,8 +137,8 @@ fn operator_commands_use_tls_and_a_password() {
     std::fs::write(directory.path().join("key.pem"), identity.signing_key.serialize_pem()).unwrap();
     let mut serve = cluster.create_serve_command(0);
     serve.args("--log-level off --tls-certificate certificate.pem --tls-key key.pem".split(' '));
-    let _node =
-        Process(serve.current_dir(&directory).env("TIERKV_PASSWORD", "secret").spawn().unwrap());
+    serve.current_dir(&directory).env("TIERKV_PASSWORD", "secret");
+    let _node = Process::spawn(serve).unwrap();
     let create_status = || {
         let mut command = create_command();
         command.args([
@@ -162,7 +163,7 @@ fn node_disables_core_dumps() {
     let limit = getrlimit(Resource::Core);
     setrlimit(Resource::Core, Rlimit { current: limit.maximum, ..limit }).unwrap();
     let cluster = Cluster::start(1, 1, "");
-    let pid = cluster.nodes[0].as_ref().unwrap().0.id();
+    let pid = cluster.nodes[0].as_ref().unwrap().child.id();
     let limits = std::fs::read_to_string(format!("/proc/{pid}/limits")).unwrap();
     let columns = limits.lines().find_map(|line| line.strip_prefix("Max core file size")).unwrap();
     assert_eq!(columns.split_whitespace().next(), Some("0"));

@@ -11,7 +11,7 @@ fn node_takes_over_and_stops_while_its_log_is_blocked() {
     command.stderr(log.try_clone().unwrap());
     // This keeps the pipe full until its other end is dropped.
     std::thread::spawn(move || std::io::copy(&mut std::io::repeat(b'\n'), &mut log));
-    cluster.nodes[0] = Some(Process(command.spawn().unwrap()));
+    cluster.nodes[0] = Some(Process::spawn(command).unwrap());
     cluster.wait_until_converged();
     cluster.kill_node(1);
     cluster.wait_until_converged();

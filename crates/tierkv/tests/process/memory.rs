@@ -7,7 +7,7 @@ use crate::harness::{Cluster, Reply, StoreKind};
 const LIMIT_KIB: u64 = 256 << 10;
 
 fn read_peak_resident_kib(cluster: &Cluster) -> u64 {
-    let pid = cluster.nodes[0].as_ref().unwrap().0.id();
+    let pid = cluster.nodes[0].as_ref().unwrap().child.id();
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
     let line = status.lines().find(|line| line.starts_with("VmHWM")).unwrap();
     line.split_whitespace().nth(1).unwrap().parse().unwrap()

@@ -2,11 +2,11 @@
 
 use std::net::{SocketAddr, TcpStream};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command};
+use std::process::Command;
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
-use rustix::process::{Pid, Signal, kill_process};
+use anyhow::{Context, ensure};
+use rustix::process::Signal;
 use rustix::time::ClockId;
 use serde_json::Value;
 
@@ -16,47 +16,30 @@ use super::scratch_directory::ScratchDirectory;
 use super::system::{Program, System, list_node_settings};
 use crate::client::{Credentials, resolve_address};
 use crate::earlier_writes::fetch_status;
-use crate::launch::ports::PortAllocator;
-use crate::launch::process::{Spawner, pin_command};
-use crate::launch::{create_command, get_setting_variable, wait_until};
 use crate::resources::{StoreTotals, fetch_cpu_seconds, read_cpu_time};
 use crate::topology::{SLOT_COUNT, Topology};
+use tierkv_testkit::launcher::{Launcher, create_stand_in_command};
+use tierkv_testkit::ports::PortAllocator;
+use tierkv_testkit::process::{Process, pin_command};
+use tierkv_testkit::wait_until;
 
 const BUCKET: &str = "bench";
 const TIMEOUT: Duration = Duration::from_secs(120);
 
-pub struct Process {
-    child: Child,
-    log_file: PathBuf,
+/// Includes every thread.
+fn read_cpu_seconds(process: &Process) -> Option<f64> {
+    let stat = procfs::process::Process::new(process.child.id() as i32).ok()?.stat().ok()?;
+    Some((stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64)
 }
 
-impl Process {
-    /// Includes every thread.
-    fn read_cpu_seconds(&self) -> Option<f64> {
-        let stat = procfs::process::Process::new(self.child.id() as i32).ok()?.stat().ok()?;
-        Some((stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64)
-    }
+pub struct Profiler(Process);
 
-    fn check_running(&mut self) -> anyhow::Result<()> {
-        let Some(status) = self.child.try_wait()? else { return Ok(()) };
-        let log = std::fs::read_to_string(&self.log_file).unwrap_or_default();
-        let lines: Vec<_> = log.lines().collect();
-        let name = self.log_file.file_stem().unwrap_or_default().display();
-        bail!("{name} exited ({status}): {}", lines[lines.len().saturating_sub(4)..].join(" | "))
-    }
-
+impl Profiler {
+    /// Waits until the profile is written.
     pub fn interrupt(mut self) -> anyhow::Result<()> {
-        self.check_running()?;
-        kill_process(Pid::from_child(&self.child), Signal::INT)?;
-        wait_until(TIMEOUT, || self.check_running().is_err());
-        Ok(())
-    }
-}
-
-impl Drop for Process {
-    fn drop(&mut self) {
-        self.child.kill().ok();
-        self.child.wait().ok();
+        self.0.check_running()?;
+        self.0.send_signal(Signal::INT);
+        self.0.wait_for_exit(TIMEOUT).map(drop).context("the profiler did not exit after SIGINT")
     }
 }
 
@@ -68,7 +51,6 @@ pub struct Deployment {
     servers: Vec<Process>,
     /// The stand-in, and its URL.
     store: Option<(Process, String)>,
-    spawner: Spawner,
     idle_polling: IdlePolling,
     ports: PortAllocator,
     /// The path of each log file, without its suffix.
@@ -103,7 +85,6 @@ impl Deployment {
             addresses: Vec::new(),
             servers: Vec::new(),
             store: None,
-            spawner: Spawner::start(),
             ports: PortAllocator::new(machine.port),
             log_prefix: log_directory.join(&system.label).display().to_string(),
             directories: vec![directory],
@@ -120,16 +101,11 @@ impl Deployment {
                 })?
             }
             Program::Tierkv(binary) => {
-                let endpoint = deployment.start_store(machine)?;
-                initialize_cluster(binary, &endpoint, system, machine)?;
+                let launcher = Launcher::new(binary, BUCKET, deployment.start_store(machine)?);
+                initialize_cluster(&launcher, system, machine)?;
+                let settings = Vec::from_iter(list_node_settings(sizes, machine));
                 deployment.start_servers(system, &data_directory, |name, address, directory| {
-                    let arguments = ["serve", "--node-id", name, "--listen", &address.to_string()];
-                    let mut command = create_command(binary, &arguments, BUCKET, &endpoint);
-                    command.arg("--cache-dir").arg(directory);
-                    for (flag, value) in list_node_settings(sizes, machine) {
-                        command.env(get_setting_variable(flag), value);
-                    }
-                    command
+                    launcher.create_node_command(name, address, directory, &settings)
                 })?;
                 deployment.wait_for("the convergence of the cluster", Self::is_converged)?;
             }
@@ -145,7 +121,7 @@ impl Deployment {
     ) -> anyhow::Result<Process> {
         let log_file = PathBuf::from(format!("{}-{name}.log", self.log_prefix));
         pin_command(&mut command, cpus);
-        Ok(Process { child: self.spawner.spawn(command, &log_file)?, log_file })
+        Process::spawn_logged(command, &log_file)
     }
 
     fn wait_for(
@@ -158,20 +134,19 @@ impl Deployment {
         self.check_running()
     }
 
-    /// Every tierkv binary gets this binary's stand-in. Returns its URL.
-    fn start_store(&mut self, machine: &MachineOptions) -> anyhow::Result<String> {
+    /// Every tierkv binary gets this binary's stand-in.
+    fn start_store(&mut self, machine: &MachineOptions) -> anyhow::Result<SocketAddr> {
         let (address, directory) =
             (self.ports.allocate_address()?, ScratchDirectory::create(&machine.store_dir)?);
-        let mut command = Command::new(std::env::current_exe()?);
-        command.args(["s3sim", "--listen", &address.to_string(), "--latency", &machine.latency]);
-        command.arg("--opaque-etags");
-        command.args(["--seed", &rand::random::<u32>().to_string(), "--dir"]).arg(directory.path());
+        let mut command =
+            create_stand_in_command(&std::env::current_exe()?, address, directory.path());
+        command.args(["--latency", &machine.latency, "--opaque-etags"]);
+        command.args(["--seed", &rand::random::<u32>().to_string()]);
         self.directories.push(directory);
-        let endpoint = format!("http://{address}");
-        self.store =
-            Some((self.spawn_process(command, "store", &self.cpus.store)?, endpoint.clone()));
-        self.wait_for("the start of the stand-in", |_| TcpStream::connect(address).is_ok())?;
-        Ok(endpoint)
+        let mut process = self.spawn_process(command, "store", &self.cpus.store)?;
+        process.wait_until_listening(address)?;
+        self.store = Some((process, format!("http://{address}")));
+        Ok(address)
     }
 
     fn start_servers(
@@ -195,14 +170,14 @@ impl Deployment {
     }
 
     /// Runs `command_line` on the stand-in's CPUs, with the servers' process IDs in place of `{pids}`.
-    pub fn start_profiler(&self, command_line: &str) -> anyhow::Result<Process> {
+    pub fn start_profiler(&self, command_line: &str) -> anyhow::Result<Profiler> {
         ensure!(!self.servers.is_empty(), "--profile needs a system that this command starts");
         let ids: Vec<_> = self.servers.iter().map(|server| server.child.id().to_string()).collect();
         let mut words =
             command_line.split_whitespace().map(|word| word.replace("{pids}", &ids.join(",")));
         let mut command = Command::new(words.next().context("--profile is empty")?);
         command.args(words);
-        self.spawn_process(command, "profiler", &self.cpus.store)
+        self.spawn_process(command, "profiler", &self.cpus.store).map(Profiler)
     }
 
     pub fn check_running(&mut self) -> anyhow::Result<()> {
@@ -242,7 +217,7 @@ impl Deployment {
     /// Returns each server's CPU time, or NaN where it is unknown.
     pub fn read_server_cpu_seconds(&self) -> Vec<f64> {
         let read_seconds = |(index, &address)| match self.servers.get(index) {
-            Some(process) => Process::read_cpu_seconds(process),
+            Some(process) => read_cpu_seconds(process),
             None => fetch_cpu_seconds(address, &self.credentials),
         };
         self.addresses
@@ -257,19 +232,18 @@ impl Deployment {
     }
 
     pub fn read_store_cpu_seconds(&self) -> f64 {
-        self.store.as_ref().and_then(|(process, _)| process.read_cpu_seconds()).unwrap_or(0.0)
+        self.store.as_ref().and_then(|(process, _)| read_cpu_seconds(process)).unwrap_or(0.0)
     }
 }
 
 fn initialize_cluster(
-    binary: &Path,
-    endpoint: &str,
+    launcher: &Launcher,
     system: &System,
     machine: &MachineOptions,
 ) -> anyhow::Result<()> {
     const USAGE_EXIT_CODE: i32 = 2;
     let run_init = |namespace_count: Option<u16>| {
-        let mut command = create_command(binary, &["init"], BUCKET, endpoint);
+        let mut command = launcher.create_command(&["init"]);
         command.envs(system.variables.iter().cloned());
         command.args(namespace_count.map(|count| format!("--namespaces={count}"))).output()
     };

@@ -10,8 +10,8 @@ use std::thread::JoinHandle;
 
 use rustix::time::ClockId;
 
-use crate::launch::process::pin_current_thread;
 use crate::resources::read_cpu_time;
+use tierkv_testkit::process::pin_current_thread;
 
 #[derive(Default)]
 struct SharedState {

@@ -8,8 +8,8 @@ use bytesize::ByteSize;
 use clap::value_parser;
 
 use crate::client::Credentials;
-use crate::launch::process::list_allowed_cpus;
 use crate::mixed::{TableSpec, Workload};
+use tierkv_testkit::process::list_allowed_cpus;
 
 /// The reference caches: the share of the rows that is hot, and the caches as multiples of their size.
 const HOT_SHARE: f64 = 0.27;

@@ -12,12 +12,12 @@ use serde_json::Value;
 use super::deployment::Deployment;
 use super::options::{CacheSizes, MachineOptions};
 use super::system::System;
-use crate::launch::wait_until;
 use crate::mixed::{OfferedLoad, Session, Workload};
 use crate::phase::PhaseReport;
 use crate::report::format_counts;
 use crate::resources::StoreTotals;
 use crate::statistics::{FETCH_LIMIT_NS, Summary, WRITE_LIMIT_NS};
+use tierkv_testkit::wait_until;
 
 const FETCH_LIMIT_MS: f64 = FETCH_LIMIT_NS as f64 / 1e6;
 const WRITE_LIMIT_MS: f64 = WRITE_LIMIT_NS as f64 / 1e6;

@@ -13,9 +13,9 @@ use super::sweep::{Sweep, SweepKind};
 use super::traffic::{OfferedLoad, Traffic};
 use super::workload::{Backfill, Workload};
 use crate::client::Credentials;
-use crate::launch::process::pin_current_thread;
 use crate::phase::{IntervalObserver, PhaseRecorder, PhaseReport};
 use crate::topology::Topology;
+use tierkv_testkit::process::pin_current_thread;
 
 const MAX_VERIFIED_ROW_COUNT: usize = 50_000;
 

@@ -5,18 +5,18 @@ mod datagram_relay;
 mod link_relay;
 mod stream_relay;
 
-use std::net::{SocketAddr, TcpStream};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Output};
+use std::process::Output;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use parking_lot::Mutex;
-use rustix::process::{Pid, Signal, kill_process};
-use tierkv_bench::launch::ports::{self, PortAllocator};
-use tierkv_bench::launch::process::Spawner;
-use tierkv_bench::launch::{create_command, get_setting_variable};
+use rustix::process::Signal;
+use tierkv_testkit::launcher::{Launcher, create_stand_in_command, run_command};
+use tierkv_testkit::ports::{self, PortAllocator};
+use tierkv_testkit::process::Process;
 use walkdir::WalkDir;
 
 pub use self::crash_point::CrashPoint;
@@ -41,12 +41,13 @@ pub struct Node {
     pub id: String,
     listen_address: SocketAddr,
     pub advertised_address: SocketAddr,
-    store_endpoint: String,
+    /// Its endpoint is the relay of this node, if there is one.
+    launcher: Launcher,
     pub cache_directory: PathBuf,
     pub log_file: PathBuf,
     pub client_link: Arc<StreamLink>,
     pub store_link: Arc<StreamLink>,
-    process: Mutex<Option<Child>>,
+    process: Mutex<Option<Process>>,
 }
 
 pub struct Deployment {
@@ -57,11 +58,10 @@ pub struct Deployment {
     /// When a node last got an old copy of its disk, which may hold erased bytes until the node has purged it.
     pub disk_restored_at: Mutex<Option<Instant>>,
     unexpected_exits: Mutex<Vec<String>>,
-    binary: PathBuf,
-    environment: Vec<(String, String)>,
+    launcher: Launcher,
+    settings: Vec<(&'static str, String)>,
     node_arguments: Vec<String>,
-    store_process: Child,
-    spawner: Spawner,
+    _store_process: Process,
     _ports: PortAllocator,
     _relay_runtime: tokio::runtime::Runtime,
 }
@@ -72,8 +72,7 @@ impl Deployment {
         let binary = args.binary.clone().map_or_else(std::env::current_exe, Ok)?;
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
-        let (mut ports, spawner, network) =
-            (PortAllocator::new(args.port), Spawner::start(), Arc::<PeerNetwork>::default());
+        let (mut ports, network) = (PortAllocator::new(args.port), Arc::<PeerNetwork>::default());
         let store_address = ports.allocate_address()?;
         let mut nodes = Vec::new();
         for index in 0..usize::from(options.node_count) {
@@ -100,7 +99,7 @@ impl Deployment {
             nodes.push(Node {
                 listen_address,
                 advertised_address,
-                store_endpoint: format!("http://{node_store_address}"),
+                launcher: Launcher::new(&binary, BUCKET, node_store_address),
                 cache_directory: directory.join(&id),
                 log_file: directory.join(format!("{id}.log")),
                 id,
@@ -110,58 +109,42 @@ impl Deployment {
             });
         }
         let store_directory = directory.join("store");
-        let mut command = Command::new(&binary);
-        command.args(["s3sim", "--listen", &store_address.to_string(), "--latency", &args.latency]);
-        command.args(["--seed", &report.seed.to_string(), "--dir"]).arg(&store_directory);
-        let to_variable = |(flag, value)| (get_setting_variable(flag), value);
+        let mut command = create_stand_in_command(&binary, store_address, &store_directory);
+        command.args(["--latency", &args.latency, "--seed", &report.seed.to_string()]);
+        let mut store_process = Process::spawn_logged(command, &directory.join("store.log"))?;
+        store_process.wait_until_listening(store_address)?;
+        let launcher = Launcher::new(binary, BUCKET, store_address);
+        let namespace_count = args.namespaces.unwrap_or(3 * options.node_count).to_string();
+        run_command(&mut launcher.create_command(&["init", "--namespaces", &namespace_count]))?;
         let deployment = Self {
-            store_process: spawner.spawn(command, &directory.join("store.log"))?,
+            _store_process: store_process,
             nodes,
-            store: StoreControl::new(format!("http://{store_address}")),
+            store: StoreControl::new(launcher.endpoint.clone()),
             store_directory,
             network,
             disk_restored_at: Mutex::default(),
             unexpected_exits: Mutex::default(),
-            binary,
-            environment: options.settings.into_iter().map(to_variable).collect(),
+            launcher,
+            settings: options.settings,
             node_arguments: args.node_arg.clone(),
-            spawner,
             _ports: ports,
             _relay_runtime: runtime,
         };
-        let is_listening =
-            wait_until(Duration::from_secs(30), || TcpStream::connect(store_address).is_ok());
-        ensure!(is_listening, "the S3 stand-in did not start; see store.log");
-        let namespace_count = args.namespaces.unwrap_or(3 * options.node_count).to_string();
-        let output = deployment.run_tool(&["init", "--namespaces", &namespace_count])?;
-        ensure!(
-            output.status.success(),
-            "tierkv init failed: {}",
-            String::from_utf8_lossy(&output.stderr)
-        );
         deployment.start_stopped_nodes()?;
         Ok(deployment)
     }
 
-    fn create_command(&self, arguments: &[&str], endpoint: &str) -> Command {
-        create_command(&self.binary, arguments, BUCKET, endpoint)
-    }
-
     /// Runs a subcommand that takes the store's location.
     pub fn run_tool(&self, arguments: &[&str]) -> anyhow::Result<Output> {
-        let output = self.create_command(arguments, &self.store.endpoint).output();
-        output.with_context(|| format!("cannot run {}", self.binary.display()))
+        let output = self.launcher.create_command(arguments).output();
+        output.with_context(|| format!("cannot run {}", self.launcher.binary.display()))
     }
 
     /// Tells the cluster, as an operator would, that the wiped cache directories are destroyed.
     pub fn forget_former_caches(&self) -> anyhow::Result<()> {
         for node in &self.nodes {
-            let output = self.run_tool(&["node", "forget", &node.id, "--former-caches"])?;
-            ensure!(
-                output.status.success(),
-                "tierkv node forget failed: {}",
-                String::from_utf8_lossy(&output.stderr)
-            );
+            let arguments = ["node", "forget", &node.id, "--former-caches"];
+            run_command(&mut self.launcher.create_command(&arguments))?;
         }
         Ok(())
     }
@@ -174,20 +157,21 @@ impl Deployment {
             if process.is_some() {
                 continue;
             }
-            let (listen, advertised) =
-                (node.listen_address.to_string(), node.advertised_address.to_string());
-            let arguments =
-                ["serve", "--node-id", &node.id, "--listen", &listen, "--advertise", &advertised];
-            let mut command = self.create_command(&arguments, &node.store_endpoint);
-            command.arg("--cache-dir").arg(&node.cache_directory).args(&self.node_arguments);
-            command.args([
-                "--peer-advertise",
-                &ports::get_peer_address(node.advertised_address).to_string(),
-            ]);
+            let mut command = node.launcher.create_node_command(
+                &node.id,
+                node.listen_address,
+                &node.cache_directory,
+                &self.settings,
+            );
+            let peer_address = ports::get_peer_address(node.advertised_address);
+            command.args(["--advertise", &node.advertised_address.to_string()]);
+            command
+                .args(["--peer-advertise", &peer_address.to_string()])
+                .args(&self.node_arguments);
             // The stand-in tells clients apart by their access key ID.
-            command.envs(self.environment.iter().cloned()).env("AWS_ACCESS_KEY_ID", &node.id);
-            let child = process.insert(self.spawner.spawn(command, &node.log_file)?);
-            self.network.register_process(index, child.id());
+            command.env("AWS_ACCESS_KEY_ID", &node.id);
+            let process = process.insert(Process::spawn_logged(command, &node.log_file)?);
+            self.network.register_process(index, process.child.id());
         }
         Ok(())
     }
@@ -195,20 +179,9 @@ impl Deployment {
     fn record_unexpected_exits(&self) {
         for node in &self.nodes {
             let mut process = node.process.lock();
-            if let Some(status) = process.as_mut().and_then(|child| child.try_wait().ok()?) {
+            if let Some(Err(error)) = process.as_mut().map(Process::check_running) {
                 *process = None;
-                let log = std::fs::read_to_string(&node.log_file).unwrap_or_default();
-                let cause = log
-                    .lines()
-                    .rev()
-                    .take(100)
-                    .find(|line| line.contains("panicked"))
-                    .or(log.lines().last());
-                self.unexpected_exits.lock().push(format!(
-                    "{}, {status}: {}",
-                    node.id,
-                    cause.unwrap_or_default()
-                ));
+                self.unexpected_exits.lock().push(error.to_string());
             }
         }
     }
@@ -223,52 +196,42 @@ impl Deployment {
     }
 
     pub fn send_signal(&self, index: usize, signal: Signal) {
-        if let Some(child) = &*self.nodes[index].process.lock() {
-            kill_process(Pid::from_child(child), signal).ok();
+        if let Some(process) = &mut *self.nodes[index].process.lock() {
+            process.send_signal(signal);
         }
     }
 
-    /// Calls `stop` with the node's process, and then kills it. Returns `None` if the node was not running.
-    fn stop_node<T>(&self, index: usize, stop: impl FnOnce(&mut Child) -> T) -> Option<T> {
+    /// Returns `None` if the node was not running.
+    fn take_process(&self, index: usize) -> Option<Process> {
         self.record_unexpected_exits();
-        let mut child = self.nodes[index].process.lock().take()?;
-        let result = stop(&mut child);
-        child.kill().ok();
-        child.wait().ok();
-        Some(result)
+        self.nodes[index].process.lock().take()
     }
 
     pub fn kill_node(&self, index: usize) {
-        self.stop_node(index, |_| ());
+        drop(self.take_process(index));
     }
 
     /// Sends SIGTERM. Returns false if the node failed, or had to be killed because it did not exit within `timeout`.
     pub fn terminate_node(&self, index: usize, timeout: Duration) -> bool {
-        let result = self.stop_node(index, |child| {
-            kill_process(Pid::from_child(child), Signal::TERM).ok();
-            wait_until(timeout, || !matches!(child.try_wait(), Ok(None)));
-            matches!(child.try_wait(), Ok(Some(status)) if status.success())
-        });
-        result.unwrap_or(false)
+        self.take_process(index).is_some_and(|process| process.terminate(timeout))
     }
 
     /// Kills the node when it reaches `point`. Returns false if that did not happen within `timeout`.
     pub fn kill_node_at(&self, index: usize, point: CrashPoint, timeout: Duration) -> bool {
         let trigger = &self.nodes[index].store_link.crash_trigger;
-        let result = self.stop_node(index, |child| {
-            trigger.arm(point, Pid::from_child(child));
+        self.take_process(index).is_some_and(|process| {
+            trigger.arm(point, process.get_pid());
             wait_until(timeout, || !trigger.is_armed());
             !trigger.disarm()
-        });
-        result.unwrap_or(false)
+        })
     }
 
     pub fn kill_all_nodes(&self) {
         self.record_unexpected_exits();
-        let mut children: Vec<_> =
+        let mut processes: Vec<_> =
             self.nodes.iter().filter_map(|node| node.process.lock().take()).collect();
-        children.iter_mut().for_each(|child| drop(child.kill()));
-        children.iter_mut().for_each(|child| drop(child.wait()));
+        // No node may outlive the others long enough to take over.
+        processes.iter_mut().for_each(|process| process.send_signal(Signal::KILL));
     }
 
     pub fn restart_with_empty_caches(&self) -> anyhow::Result<()> {
@@ -297,8 +260,6 @@ impl Deployment {
 impl Drop for Deployment {
     fn drop(&mut self) {
         self.kill_all_nodes();
-        self.store_process.kill().ok();
-        self.store_process.wait().ok();
     }
 }
 

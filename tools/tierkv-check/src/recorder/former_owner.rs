@@ -8,8 +8,8 @@ use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use tierkv_bench::client::Client;
 use tierkv_history::{Operation, Outcome};
+use tierkv_testkit::client::Client;
 
 use super::Recorder;
 use super::session::{CONNECT_TIMEOUT, encode_commands};

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
-use tierkv_bench::client::Reply;
 use tierkv_bench::topology::get_tag_slot;
 use tierkv_history::{Operation, Response};
+use tierkv_testkit::client::Reply;
 
 use super::session::{Command, create_command};
 

@@ -14,11 +14,11 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rand::Rng;
-use tierkv_bench::client::Credentials;
-use tierkv_bench::launch::ports::get_proxy_address;
 use tierkv_bench::statistics::add_count;
 use tierkv_bench::topology::TopologyWatcher;
 use tierkv_history::Event;
+use tierkv_testkit::client::Credentials;
+use tierkv_testkit::ports::get_proxy_address;
 
 pub use self::keys::{Key, MAX_TTL, Step};
 pub use self::session::{Session, create_command};

@@ -5,10 +5,10 @@ use std::collections::btree_map::Entry;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use tierkv_bench::client::{Client, Reply};
-use tierkv_bench::resp::{get_error_code, write_command};
 use tierkv_bench::topology::parse_redirect;
 use tierkv_history::{Event, Operation, Outcome, Response};
+use tierkv_testkit::client::{Client, Reply};
+use tierkv_testkit::resp::{get_error_code, write_command};
 
 use super::{Recorder, Step};
 

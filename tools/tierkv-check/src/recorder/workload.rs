@@ -5,8 +5,8 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use tierkv_bench::client::Reply;
 use tierkv_history::{Event, Operation, Outcome, Response};
+use tierkv_testkit::client::Reply;
 
 use super::keys::{Key, KeyKind, MAX_TTL};
 use super::{READER_COUNT, Recorder, Session, Step, WRITER_COUNT};

@@ -7,10 +7,10 @@ use serde::Serialize;
 use serde_json::{Value, json};
 use tierkv_bench::report::format_counts;
 use tierkv_bench::resources::StoreTotals;
-use tierkv_bench::resp::write_command;
 use tierkv_bench::statistics::Summary;
 use tierkv_bench::topology::get_tag_slot;
 use tierkv_bench::{Generator, get_row_key};
+use tierkv_testkit::resp::write_command;
 
 use super::*;
 use crate::deployment::DeploymentOptions;

@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use rustix::process::Signal;
 use tierkv_bench::Generator;
-use tierkv_bench::client::Reply;
 use tierkv_bench::report::format_counts;
 use tierkv_bench::topology::{Topology, get_tag_slot};
+use tierkv_testkit::client::Reply;
 
 use super::*;
 use crate::deployment::{DeploymentOptions, NetworkConditions};

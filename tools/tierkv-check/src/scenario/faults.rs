@@ -11,9 +11,9 @@ use anyhow::bail;
 use clap::ValueEnum;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use tierkv_bench::client::Reply;
 use tierkv_bench::report::format_counts;
 use tierkv_history::{Event, Operation, Outcome, Response, check_history};
+use tierkv_testkit::client::Reply;
 
 use super::check_verify_passes;
 use crate::deployment::{Deployment, DeploymentOptions};

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use rustix::process::Signal;
-use tierkv_bench::client::Reply;
 use tierkv_bench::topology::get_tag_slot;
+use tierkv_testkit::client::Reply;
 
 use crate::deployment::Deployment;
 use crate::report::Report;

@@ -6,12 +6,12 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use serde::Serialize;
 use serde_json::json;
-use tierkv_bench::client::Reply;
 use tierkv_bench::options::{GeneratorOptions, TrafficOptions};
 use tierkv_bench::report::format_counts;
 use tierkv_bench::statistics::Summary;
 use tierkv_bench::topology::get_tag_slot;
 use tierkv_bench::{Generator, PhaseReport};
+use tierkv_testkit::client::Reply;
 
 use super::*;
 use crate::deployment::DeploymentOptions;
@@ -269,7 +269,7 @@ fn execute_on_counters(
         anyhow::Ok(match target.connect(owner)?.execute(&create_command(key))? {
             Reply::Integer(value) => value.to_string(),
             Reply::Error(message) => {
-                tierkv_bench::resp::get_error_code(message.as_bytes()).to_owned()
+                tierkv_testkit::resp::get_error_code(message.as_bytes()).to_owned()
             }
             reply => reply.as_text().unwrap_or("nil").to_owned(),
         })

@@ -3,7 +3,6 @@
 
 use std::io::Write;
 use std::net::{TcpListener, TcpStream};
-use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant, SystemTime};
 
 use hmac::{Hmac, KeyInit, Mac};
@@ -11,9 +10,9 @@ use serde_json::Value;
 use sha2::{Digest, Sha256};
 use tempfile::TempDir;
 use tierkv_s3sim::{Args, Server};
-
-pub const ACCESS_KEY: &str = "testaccess";
-pub const SECRET_KEY: &str = "testsecret";
+use tierkv_testkit::launcher::create_minio_command;
+pub use tierkv_testkit::launcher::{ACCESS_KEY, SECRET_KEY};
+use tierkv_testkit::process::Process;
 
 #[derive(Debug)]
 pub struct Reply {
@@ -231,36 +230,20 @@ impl StandIn {
 
 pub struct Minio {
     pub client: Client,
-    process: Child,
+    _process: Process,
     _directory: TempDir,
 }
 
 impl Minio {
     pub fn start() -> Self {
         let directory = tempfile::tempdir().unwrap();
-        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
-        let process = Command::new("minio")
-            .args(["server", "--quiet", "--address", &address, "--certs-dir", "certs", "data"])
-            .current_dir(directory.path())
-            .envs([("MINIO_ROOT_USER", ACCESS_KEY), ("MINIO_ROOT_PASSWORD", SECRET_KEY)])
-            .envs(
-                ["MINIO_UPDATE", "MINIO_BROWSER", "MINIO_CALLHOME_ENABLE"]
-                    .map(|name| (name, "off")),
-            )
-            .stdout(Stdio::null())
-            .spawn()
-            .expect("minio is on PATH");
+        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let command = create_minio_command(address, directory.path());
+        let process = Process::spawn_logged(command, &directory.path().join("minio.log")).unwrap();
         let client = Client::new(format!("http://{address}"), true);
-        let minio = Self { client, process, _directory: directory };
+        let minio = Self { client, _process: process, _directory: directory };
         let create_bucket = || minio.client.try_send("PUT", "/bucket", &[], b"");
         wait_until(|| create_bucket().is_ok_and(|reply| reply.status == 200));
         minio
-    }
-}
-
-impl Drop for Minio {
-    fn drop(&mut self) {
-        let _ = self.process.kill();
-        let _ = self.process.wait();
     }
 }

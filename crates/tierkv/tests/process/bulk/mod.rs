@@ -193,12 +193,9 @@ fn resumed_import_keeps_a_key_deleted_that_it_had_written() {
 
     // The import is killed while its first chunk is queued, so its state shows no progress.
     cluster.store.set_faults(serde_json::json!([{"fault": "unavailable", "methods": ["PUT"]}]));
-    let import = Process(
-        create_import(&cluster, directory.path(), "rows.csv")
-            .stdout(Stdio::null())
-            .spawn()
-            .unwrap(),
-    );
+    let mut command = create_import(&cluster, directory.path(), "rows.csv");
+    command.stdout(Stdio::null());
+    let import = Process::spawn(command).unwrap();
     wait_until("the first chunk is queued", || {
         cluster.sum_statistic("/engine/queue_bytes") > 100_000
     });

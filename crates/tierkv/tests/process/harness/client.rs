@@ -1,14 +1,21 @@
 //! A pipelining cluster client that shows every error other than a redirection.
 
 use std::collections::{BTreeMap, HashMap};
+use std::io;
+use std::net::SocketAddr;
 use std::time::Duration;
 
-use redis::{Connection, RedisResult, Value};
 use tierkv_format::get_slot;
+use tierkv_testkit::client::{self, Client as Connection, Credentials};
+use tierkv_testkit::resp::write_command;
 
 use super::wait_until;
 
 const PIPELINE_LENGTH: usize = 1000;
+
+pub fn connect(address: SocketAddr) -> io::Result<Connection> {
+    Connection::connect(address, &Credentials::default(), Duration::from_secs(30))
+}
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Reply {
@@ -20,14 +27,12 @@ pub enum Reply {
 }
 
 impl Reply {
-    fn from_value(value: Value) -> Self {
-        match value {
-            Value::Nil => Self::Nil,
-            Value::Int(integer) => Self::Integer(integer),
-            Value::ServerError(error) => {
-                Self::Error(format!("{} {}", error.code(), error.details().unwrap_or("")))
-            }
-            text => Self::Text(redis::from_redis_value(text).unwrap()),
+    fn from_scalar(reply: client::Reply) -> Self {
+        match reply {
+            client::Reply::Null => Self::Nil,
+            client::Reply::Integer(integer) => Self::Integer(integer),
+            client::Reply::Error(message) => Self::Error(message),
+            text => Self::Text(text.as_text().expect("the reply is UTF-8 text").to_owned()),
         }
     }
 
@@ -46,7 +51,7 @@ impl From<Option<&String>> for Reply {
 }
 
 pub struct Client {
-    addresses: Vec<String>,
+    addresses: Vec<SocketAddr>,
     /// Indexes into `addresses`.
     owners: HashMap<u16, usize>,
     connections: HashMap<usize, Connection>,
@@ -55,24 +60,24 @@ pub struct Client {
 }
 
 impl Client {
-    pub fn new(addresses: Vec<String>) -> Self {
+    pub fn new(addresses: &[SocketAddr]) -> Self {
+        let addresses = addresses.to_vec();
         let retried_codes = vec!["TRYAGAIN", "UNAVAILABLE", "INDETERMINATE"];
         Self { addresses, owners: HashMap::new(), connections: HashMap::new(), retried_codes }
     }
 
-    fn send_pipeline(&mut self, node: usize, commands: &[&[String]]) -> RedisResult<Vec<Reply>> {
+    fn send_pipeline(&mut self, node: usize, commands: &[&[String]]) -> io::Result<Vec<Reply>> {
         let mut connection = match self.connections.remove(&node) {
             Some(connection) => connection,
-            None => redis::Client::open(format!("redis://{}", self.addresses[node]))?
-                .get_connection_with_timeout(Duration::from_secs(10))?,
+            None => connect(self.addresses[node])?,
         };
-        connection.set_read_timeout(Some(Duration::from_secs(30)))?;
         let mut replies = Vec::new();
         for chunk in commands.chunks(PIPELINE_LENGTH) {
-            let pack = |words: &&[String]| redis::Cmd::new().arg(*words).get_packed_command();
-            connection.send_packed_command(&chunk.iter().flat_map(pack).collect::<Vec<u8>>())?;
+            let mut bytes = Vec::new();
+            chunk.iter().for_each(|words| write_command(&mut bytes, words));
+            connection.send(&bytes)?;
             for _ in chunk {
-                replies.push(Reply::from_value(connection.recv_response()?));
+                replies.push(Reply::from_scalar(connection.receive()?));
             }
         }
         self.connections.insert(node, connection);
@@ -101,8 +106,10 @@ impl Client {
                 for (index, reply) in indexes.into_iter().zip(batch_replies) {
                     match (reply.get_error_code(), &reply) {
                         (Some("MOVED"), Reply::Error(text)) => {
-                            let owner =
-                                self.addresses.iter().position(|address| text.ends_with(address));
+                            let owner = self
+                                .addresses
+                                .iter()
+                                .position(|address| text.ends_with(&address.to_string()));
                             self.owners.insert(get_command_slot(index), owner.unwrap());
                         }
                         (Some(code), _) if self.retried_codes.contains(&code) => {}

@@ -1,13 +1,15 @@
 //! Nodes as child processes.
 
-use std::fs::File;
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::Command;
 
 use serde_json::Value;
 use tempfile::TempDir;
+use tierkv_testkit::ports::PortAllocator;
 
-use super::{Client, ObjectStore, PortBlock, Process, StoreKind, run_to_success, wait_until};
+use super::client::connect;
+use super::{Client, ObjectStore, Process, StoreKind, WAIT_TIMEOUT, run_to_success, wait_until};
 
 /// Small sizes, so that a few megabytes pass through flush, compaction and every cache tier.
 const SMALL_SIZE_FLAGS: &str = "--threads 1 --memory-limit 512MiB --memory-cache 1MiB --disk-cache 64MiB \
@@ -20,7 +22,8 @@ pub struct Cluster {
     /// Later flags override earlier ones.
     pub flags: String,
     directory: TempDir,
-    ports: PortBlock,
+    addresses: Vec<SocketAddr>,
+    _ports: PortAllocator,
 }
 
 impl Cluster {
@@ -64,19 +67,22 @@ impl Cluster {
 
     /// `store` holds an initialized cluster.
     pub fn start_on_store(store: ObjectStore, node_count: usize, flags: String) -> Self {
+        let mut ports = PortAllocator::new(None);
         let mut cluster = Self {
             nodes: (0..node_count).map(|_| None).collect(),
             store,
             flags,
             directory: tempfile::tempdir().unwrap(),
-            ports: PortBlock::reserve(),
+            // The spare address is for a process that a test starts by itself.
+            addresses: (0..=node_count).map(|_| ports.allocate_address().unwrap()).collect(),
+            _ports: ports,
         };
         cluster.start_all_nodes();
         cluster
     }
 
     pub fn get_address(&self, index: usize) -> String {
-        self.ports.get_address(index)
+        self.addresses[index].to_string()
     }
 
     pub fn get_cache_directory(&self, index: usize) -> PathBuf {
@@ -92,20 +98,19 @@ impl Cluster {
     }
 
     pub fn create_serve_command(&self, index: usize) -> Command {
-        let mut command = self.store.create_command(&["serve"]);
-        command
-            .args(["--node-id", &format!("node{index}"), "--listen", &self.get_address(index)])
-            .arg("--cache-dir")
-            .arg(self.get_cache_directory(index))
-            .args(self.flags.split_whitespace());
+        let (node_id, cache_directory) = (format!("node{index}"), self.get_cache_directory(index));
+        let launcher = &self.store.launcher;
+        let mut command =
+            launcher.create_node_command(&node_id, self.addresses[index], &cache_directory, &[]);
+        command.args(self.flags.split_whitespace());
         command
     }
 
     pub fn start_node(&mut self, index: usize) {
         assert!(self.nodes[index].is_none(), "node{index} is running");
-        let log = File::options().create(true).append(true).open(self.get_log_path(index)).unwrap();
-        let process = self.create_serve_command(index).stderr(log).spawn().unwrap();
-        self.nodes[index] = Some(Process(process));
+        let process =
+            Process::spawn_logged(self.create_serve_command(index), &self.get_log_path(index));
+        self.nodes[index] = Some(process.unwrap());
     }
 
     /// Starts the nodes that are down, and waits until every slot is served.
@@ -126,7 +131,7 @@ impl Cluster {
     pub fn kill_all_nodes(&mut self) {
         // No node may outlive the others long enough to take over.
         self.nodes
-            .iter()
+            .iter_mut()
             .flatten()
             .for_each(|node| node.send_signal(rustix::process::Signal::KILL));
         self.nodes.fill_with(|| None);
@@ -134,9 +139,7 @@ impl Cluster {
 
     /// Sends SIGTERM, and waits for a successful exit.
     pub fn stop_node(&mut self, index: usize) {
-        let mut node = self.nodes[index].take().unwrap();
-        node.send_signal(rustix::process::Signal::TERM);
-        assert!(node.wait_for_exit().success());
+        assert!(self.nodes[index].take().unwrap().terminate(WAIT_TIMEOUT));
     }
 
     pub fn remove_cache_directories(&self) {
@@ -145,18 +148,14 @@ impl Cluster {
     }
 
     pub fn create_client(&self) -> Client {
-        Client::new((0..self.nodes.len()).map(|index| self.get_address(index)).collect())
+        Client::new(&self.addresses[..self.nodes.len()])
     }
 
     /// Returns the node's reply to `TIERKV STATUS`, or null.
     pub fn fetch_status(&self, index: usize) -> Value {
-        let fetch = || {
-            let client = redis::Client::open(format!("redis://{}", self.get_address(index)))?;
-            let mut connection =
-                client.get_connection_with_timeout(std::time::Duration::from_secs(1))?;
-            redis::cmd("TIERKV").arg("STATUS").query::<String>(&mut connection)
-        };
-        fetch().map_or(Value::Null, |text| serde_json::from_str(&text).unwrap())
+        connect(self.addresses[index])
+            .and_then(|mut client| client.fetch_status())
+            .unwrap_or_default()
     }
 
     /// Sums the counter at the JSON `pointer` over the running nodes.
@@ -173,7 +172,7 @@ impl Cluster {
         wait_until("every slot is served", || {
             (0..self.nodes.len()).all(|index| {
                 let Some(node) = &mut self.nodes[index] else { return true };
-                assert_eq!(node.0.try_wait().unwrap(), None, "node{index} exited");
+                node.check_running().unwrap();
                 self.fetch_status(index)["cluster"]["is_converged"] == true
             })
         });

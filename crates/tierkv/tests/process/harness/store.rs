@@ -1,7 +1,7 @@
 //! The object store of a test, and direct access to its objects.
 
 use std::collections::BTreeMap;
-use std::process::{Command, Stdio};
+use std::process::Command;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -9,11 +9,13 @@ use tempfile::TempDir;
 use tierkv_runtime::Env;
 use tierkv_s3::{S3Backend, S3Config};
 use tierkv_store::{Condition, Priority, PutOutcome, Store, StoreConfig, StoreError};
+use tierkv_testkit::launcher::{
+    ACCESS_KEY, Launcher, SECRET_KEY, create_minio_command, create_stand_in_command,
+};
+use tierkv_testkit::ports::PortAllocator;
 use tokio::runtime::Runtime;
 
-use super::{ACCESS_KEY, PortBlock, Process, SECRET_KEY, create_command, wait_until};
-
-const STORE_URL: &str = "s3://bucket/prefix";
+use super::{BINARY, Process, create_command, wait_until};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum StoreKind {
@@ -34,34 +36,30 @@ impl StoreKind {
 }
 
 pub struct ObjectStore {
-    pub endpoint: String,
+    pub launcher: Launcher,
     store: Store,
     runtime: Runtime,
     _process: Process,
     _shards: Vec<tierkv_s3sim::Server>,
     _directory: TempDir,
-    _ports: PortBlock,
+    _ports: PortAllocator,
 }
 
 impl ObjectStore {
     pub fn start(kind: StoreKind) -> Self {
-        let (directory, ports) = (tempfile::tempdir().unwrap(), PortBlock::reserve());
-        let address = ports.get_address(0);
-        std::fs::create_dir_all(directory.path().join("data/bucket")).unwrap();
-        let mut command = create_command();
-        command.args(["s3sim", "--listen", &address, "--dir", "data"]);
+        let (directory, mut ports) = (tempfile::tempdir().unwrap(), PortAllocator::new(None));
+        let (address, data_directory) =
+            (ports.allocate_address().unwrap(), directory.path().join("data"));
+        std::fs::create_dir_all(data_directory.join("bucket")).unwrap();
+        let launcher = Launcher::new(BINARY, "bucket", address);
+        let mut command = create_stand_in_command(&launcher.binary, address, &data_directory);
         if kind == StoreKind::Minio {
-            command = Command::new("minio");
-            command
-                .args(["server", "--quiet", "--address", &address, "--certs-dir", "certs", "data"])
-                .envs([("MINIO_ROOT_USER", ACCESS_KEY), ("MINIO_ROOT_PASSWORD", SECRET_KEY)])
-                .envs([("MINIO_UPDATE", "off"), ("MINIO_BROWSER", "off")])
-                .env("MINIO_CALLHOME_ENABLE", "off");
+            command = create_minio_command(address, directory.path());
         }
         let mut shards = Vec::new();
         if kind == StoreKind::Router {
             command = create_command();
-            command.args(["s3sim-router", "--listen", &address]);
+            command.args(["s3sim-router", "--listen", &address.to_string()]);
             for name in ["a", "b", "c"] {
                 let args = tierkv_s3sim::Args::for_directory(directory.path().join(name));
                 let shard = tierkv_s3sim::Server::start(&args).unwrap();
@@ -69,11 +67,9 @@ impl ObjectStore {
                 shards.push(shard);
             }
         }
-        let process = command.current_dir(directory.path()).stdout(Stdio::null()).spawn();
-        let process = Process(process.expect("the store's program is on PATH"));
+        let process = Process::spawn_logged(command, &directory.path().join("store.log")).unwrap();
 
-        let endpoint = format!("http://{address}");
-        let config = S3Config::new(STORE_URL, Some(&endpoint)).unwrap();
+        let config = S3Config::new(&launcher.store_url, Some(&launcher.endpoint)).unwrap();
         let config = config.with_static_credentials(ACCESS_KEY, SECRET_KEY);
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(1)
@@ -89,7 +85,7 @@ impl ObjectStore {
             Store::new(Env::for_current_runtime(), backend, StoreConfig::default())
         });
         Self {
-            endpoint,
+            launcher,
             store,
             runtime,
             _process: process,
@@ -101,9 +97,7 @@ impl ObjectStore {
 
     /// Returns a `tierkv` command with `arguments` and the flags that name this store.
     pub fn create_command(&self, arguments: &[&str]) -> Command {
-        let mut command = create_command();
-        command.args(arguments).args(["--store", STORE_URL, "--endpoint", &self.endpoint]);
-        command
+        self.launcher.create_command(arguments)
     }
 
     /// Returns the keys that contain `text`, relative to the cluster's prefix.
@@ -143,7 +137,7 @@ impl ObjectStore {
 
     /// Replaces the stand-in's fault rules.
     pub fn set_faults(&self, rules: serde_json::Value) {
-        let request = ureq::put(format!("{}/_sim/faults", self.endpoint));
+        let request = ureq::put(format!("{}/_sim/faults", self.launcher.endpoint));
         request.config().proxy(None).build().send(rules.to_string()).unwrap();
     }
 }

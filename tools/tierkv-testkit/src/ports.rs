@@ -39,6 +39,19 @@ impl PortAllocator {
         self.reservations.push(reservation);
         Ok(address)
     }
+
+    /// Returns `count` addresses with consecutive ports.
+    pub fn allocate_range(&mut self, count: usize) -> anyhow::Result<Vec<SocketAddr>> {
+        let mut addresses: Vec<SocketAddr> = Vec::new();
+        while addresses.len() < count {
+            let address = self.allocate_address()?;
+            if addresses.last().is_some_and(|last| last.port() + 1 != address.port()) {
+                addresses.clear();
+            }
+            addresses.push(address);
+        }
+        Ok(addresses)
+    }
 }
 
 pub fn get_proxy_address(client_address: SocketAddr) -> SocketAddr {

@@ -2,7 +2,7 @@
 //!
 //! ```no_run
 //! use tierkv_commands::Protocol;
-//! use tierkv_commands::differential::{Connection, ValkeyServer, Workload, compare_targets};
+//! use tierkv_differential::{Connection, ValkeyServer, Workload, compare_targets};
 //!
 //! # fn main() -> std::io::Result<()> {
 //! let valkey = ValkeyServer::start()?;
@@ -20,8 +20,9 @@ mod valkey;
 
 use std::io;
 
-pub use connection::{Connection, Reply, encode_request};
+pub use connection::Connection;
 pub use generator::{Comparison, Generator, Request, Workload};
+pub use tierkv_testkit::exact_reply::ExactReply as Reply;
 pub use valkey::ValkeyServer;
 
 /// A server, or a model of one.

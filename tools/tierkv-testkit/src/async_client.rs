@@ -1,6 +1,9 @@
-//! A RESP client that shows each reply as one line, such as `*[$value :1 $null]`.
+//! A client for any stream, which shows each reply as one line, such as `*[$value :1 $null]`.
 
-use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
+
+use crate::exact_reply::ExactReply;
+use crate::resp::write_command;
 
 pub trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
 impl<S: AsyncRead + AsyncWrite + Unpin + Send> Stream for S {}
@@ -12,11 +15,11 @@ pub struct Client(pub BufReader<Box<dyn Stream>>);
 
 /// Encodes commands whose arguments are separated by spaces.
 pub fn encode_commands(commands: &[impl AsRef<str>]) -> Vec<u8> {
-    let encode = |command: &str| {
-        let arguments = command.split(' ').map(|text| format!("${}\r\n{text}\r\n", text.len()));
-        format!("*{}\r\n{}", command.split(' ').count(), arguments.collect::<String>())
-    };
-    commands.iter().map(|command| encode(command.as_ref())).collect::<String>().into_bytes()
+    let mut output = Vec::new();
+    for command in commands {
+        write_command(&mut output, &command.as_ref().split(' ').collect::<Vec<_>>());
+    }
+    output
 }
 
 impl Client {
@@ -34,24 +37,10 @@ impl Client {
     }
 
     pub async fn receive(&mut self) -> String {
-        let mut line = String::new();
-        if self.0.read_line(&mut line).await.unwrap_or(0) == 0 {
+        if self.0.fill_buf().await.unwrap_or_default().is_empty() {
             return CLOSED.into();
         }
-        let (marker, text) = line.strip_suffix("\r\n").unwrap().split_at(1);
-        match (marker, text.parse::<usize>()) {
-            ("+" | "-" | ":", _) => format!("{marker}{text}"),
-            ("$" | "=", Ok(length)) => {
-                let mut value = vec![0; length + 2];
-                self.0.read_exact(&mut value).await.unwrap();
-                format!("{marker}{}", String::from_utf8_lossy(&value[..length]))
-            }
-            ("*" | "~" | "%" | ">", Ok(count)) => {
-                let count = if marker == "%" { 2 * count } else { count };
-                format!("{marker}[{}]", Box::pin(self.receive_replies(count)).await.join(" "))
-            }
-            _ => format!("{marker}null"),
-        }
+        format!("{:#}", ExactReply::read_async(&mut self.0).await.unwrap())
     }
 
     pub async fn receive_replies(&mut self, count: usize) -> Vec<String> {

@@ -6,9 +6,9 @@ use std::fmt;
 
 use rand::Rng;
 
-use super::operands::Operands;
-use crate::command::{Command, CommandKind, KeyRange};
-use crate::table::{COMMANDS, CommandId};
+use tierkv_commands::{COMMANDS, Command, CommandId, CommandKind, KeyRange};
+
+use crate::operands::Operands;
 
 /// Covers the delay between the two servers, and is well below the spacing of relative times.
 const TIME_TOLERANCE_SECONDS: u64 = 200;

@@ -140,6 +140,14 @@ impl Client {
         self.receive()
     }
 
+    /// Returns the reply to `TIERKV STATUS`.
+    pub fn fetch_status(&mut self) -> io::Result<serde_json::Value> {
+        match self.execute(&["TIERKV", "STATUS"])? {
+            Reply::Bulk(text) => Ok(serde_json::from_slice(&text)?),
+            reply => Err(io::Error::other(format!("TIERKV STATUS returned {reply:?}"))),
+        }
+    }
+
     /// Returns the numeric fields of INFO.
     pub fn get_info(&mut self) -> io::Result<BTreeMap<String, f64>> {
         let reply = self.execute(&["INFO"])?;
