@@ -8,7 +8,7 @@ the reads of all cores, so a hit must not write shared memory.
 
 ## Rows against blocks
 
-Miss ratios with a cache of 10% of the data (`experiments/cache-policies`, `ram`). The row cache is the real one, with its
+Miss ratios with a cache of 10% of the data (`experiments/cache-policies` of commit 242c769, `ram`). The row cache is the real one, with its
 overhead; the others are models with none.
 
 | Trace | Row cache | Row LRU | Block LRU |

@@ -8,7 +8,7 @@ client's CPU time on the thread that also runs commits.
 
 ## Options
 
-`experiments/s3-clients` (`cpu`), client thread time per request, three runs on a loaded machine, unsigned payloads and CRC-64 for all:
+`experiments/s3-clients` of commit 242c769 (`cpu`), client thread time per request, three runs on a loaded machine, unsigned payloads and CRC-64 for all:
 
 | Client | GET 4 KiB | PUT 4 KiB | GET 8 MiB | PUT 8 MiB | Returned checksum | Profiles, SSO |
 |---|---|---|---|---|---|---|

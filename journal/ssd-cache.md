@@ -7,7 +7,7 @@ cache, index 2 TB in 4 GB of RAM, restart in seconds and delete a segment's byte
 or more for each of 2 to 7 billion rows, which is 32 GB or more.
 
 "Ideal" needed a definition. LRU is too easy and Belady's bound is out of reach, so we used an oracle that knows each row's
-current popularity. All figures come from `experiments/cache-policies`; those of the real cache are in `docs/performance/components.md`.
+current popularity. All figures come from `experiments/cache-policies` of commit 242c769; those of the real cache are in `docs/performance/components.md`.
 
 ## Options
 
@@ -83,7 +83,7 @@ sooner failed:
 | Attempt | Segments | Zipf 0.99 | Zipf 1.3 | Bytes written |
 |---|---|---|---|---|
 | Evict all cold rows from the file with the most replaced rows | 512 KiB | 1.39 to 1.46 | 1.53 to 1.58 | +14% and +36% |
-| A bit per replaced row, and drop only those (`experiments/cache-policies/replaced-rows.patch`) | 1 MiB | 1.33 to 1.33 | 1.51 to 1.48 | +8% and +28% |
+| A bit per replaced row, and drop only those (`experiments/cache-policies/replaced-rows.patch` of commit 242c769) | 1 MiB | 1.33 to 1.33 | 1.51 to 1.48 | +8% and +28% |
 
 The first evicts new rows before their second read. The second halves the old versions, but the space goes to rows outside the
 ideal set. We had expected about 0.1 from it.

@@ -7,7 +7,7 @@ only 90.7% are. A hedge helps only if it too finishes by 50 ms, so it must start
 
 ## Options
 
-Fetches within 50 ms at 1% cold. Simulated: `store_experiments hedging`. Real: `experiments/s3-clients`, three alternating runs.
+Fetches within 50 ms at 1% cold. Simulated: `store_experiments hedging`. Real: `experiments/s3-clients` of commit 242c769, three alternating runs.
 
 | First hedge at quantile | Simulated | Real | Extra GETs |
 |---|---|---|---|

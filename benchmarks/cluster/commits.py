@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Measures commit requests, write latency, idle cost, failover and restart for a namespace count."""
 
 import json
@@ -11,15 +10,16 @@ from collections import Counter
 from functools import partial
 from pathlib import Path
 
-from deployment import ENVIRONMENT, Deployment, create_parser, wait_until
-from scale import find_key, measure_failover, measure_idle_cost
+from benchmarks.cluster.deployment import Deployment, create_parser, run_deployment
+from benchmarks.cluster.scale import find_key, measure_failover, measure_idle_cost
+from tools.launcher import ENVIRONMENT, is_listening, wait_until
 
 WARM_UP_SECONDS = 5
 
 
 def start_writes(deployment: Deployment, rate: int, seconds: int) -> subprocess.Popen[bytes]:
     settings = {
-        "address": f"127.0.0.1:{deployment.get_port(0)}",
+        "address": f"127.0.0.1:{deployment.ports[0]}",
         "phases": "run",
         "keys": 1_000_000,
         "value-size": deployment.options.value_size,
@@ -32,14 +32,15 @@ def start_writes(deployment: Deployment, rate: int, seconds: int) -> subprocess.
     }
     flags = [f"--{name}={value}" for name, value in settings.items()]
     command = [deployment.options.tool_binary, "bench", "--json", "--quiet", *flags]
-    deployment.processes.append(subprocess.Popen(command, env=ENVIRONMENT, stdout=subprocess.PIPE))
-    return deployment.processes[-1]
+    generator = subprocess.Popen(command, env=ENVIRONMENT, stdout=subprocess.PIPE)
+    deployment.callback(generator.kill)
+    return generator
 
 
 def count_puts(deployment: Deployment) -> Counter[str]:
     """Returns the number of PUTs for each kind of object, with any status."""
     counts: Counter[str] = Counter()
-    for name, count in deployment.get_store_statistics()["responses"].items():
+    for name, count in deployment.fetch_store_statistics()["responses"].items():
         method, kind, _ = name.split()
         counts[kind] += count if method == "PUT" else 0
     return counts
@@ -63,7 +64,7 @@ def measure_writes(deployment: Deployment, rate: int, seconds: int) -> str:
 
 def measure_restart(deployment: Deployment, signal_number: signal.Signals) -> str:
     """Restarts the only node, and returns the time until every namespace has taken a write."""
-    keys = [find_key(namespace["slots"]) for namespace in deployment.get_status(0)["namespaces"]]
+    keys = [find_key(namespace["slots"]) for namespace in deployment.fetch_view(0)["namespaces"]]
     stop_time = time.monotonic()
     deployment.nodes[0].send_signal(signal_number)
     deployment.nodes[0].wait()
@@ -72,12 +73,12 @@ def measure_restart(deployment: Deployment, signal_number: signal.Signals) -> st
 
     def write_all_keys() -> bool:
         time.sleep(0.1)
-        with socket.create_connection(("127.0.0.1", deployment.get_port(0)), 10) as connection:
+        with socket.create_connection(("127.0.0.1", deployment.ports[0]), 10) as connection:
             connection.sendall("".join(f"SET {key} value\r\n" for key in keys).encode())
             reader = connection.makefile("rb")
             return all(reader.readline() == b"+OK\r\n" for _ in keys)
 
-    wait_until("the first writes", write_all_keys)
+    wait_until(lambda: is_listening(deployment.ports[0]) and write_all_keys(), "the first writes")
     return f"stop {start_time - stop_time:.2f} s, start {time.monotonic() - start_time:.2f} s"
 
 
@@ -98,7 +99,7 @@ def main() -> None:
     parser.add_argument("--idle", action="store_true", help="also measure the idle cost")
     options = parser.parse_args()
     report = partial(print, flush=True)
-    with Deployment(options, options.nodes, namespace_count=options.namespaces) as deployment:
+    with run_deployment(options, options.nodes, namespace_count=options.namespaces) as deployment:
         deployment.memory_limit = options.memory_limit
         start_time = time.monotonic()
         deployment.start_all_nodes()

@@ -1,11 +1,11 @@
-#!/usr/bin/env python3
 """Compares the settings of read confirmation with the read lease, alternately, under the same open-loop load."""
 
 import json
 import subprocess
 from typing import Any
 
-from deployment import ENVIRONMENT, Deployment, create_parser
+from benchmarks.cluster.deployment import Deployment, create_parser, run_deployment
+from tools.launcher import ENVIRONMENT
 
 RUN_SECONDS = 4
 MODES = {
@@ -18,7 +18,7 @@ MODES = {
 
 
 def run_bench(deployment: Deployment, *arguments: str) -> Any:
-    address = f"--address=127.0.0.1:{deployment.get_port(0)}"
+    address = f"--address=127.0.0.1:{deployment.ports[0]}"
     command = [
         deployment.options.binary,
         "bench",
@@ -71,7 +71,7 @@ def main() -> None:
     options = parser.parse_args()
     for node_count in options.nodes:
         for mode in options.modes * options.repeats:
-            with Deployment(options, node_count, MODES[mode]) as deployment:
+            with run_deployment(options, node_count, MODES[mode]) as deployment:
                 deployment.start_all_nodes()
                 run_bench(deployment, "--phases=load,warm")
                 for read_rate in options.read_rates:

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Measures convergence, idle cost and failover time for several cluster sizes."""
 
 import binascii
@@ -7,7 +6,8 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from deployment import Deployment, create_parser, execute_command, wait_until
+from benchmarks.cluster.deployment import Deployment, create_parser, run_deployment
+from tools.launcher import execute_command, wait_until
 
 IDLE_SECONDS = 20
 FAILOVER_COUNT = 3
@@ -44,26 +44,30 @@ def measure_idle_cost(deployment: Deployment) -> str:
 
 def measure_failover(deployment: Deployment, index: int, signal_number: signal.Signals) -> str:
     """Returns the time from the signal until a write and a read of each of the node's namespaces succeed."""
-    failed_port = deployment.get_port(index)
-    namespaces = deployment.get_status(index)["namespaces"]
+    failed_port = deployment.ports[index]
+    namespaces = deployment.fetch_view(index)["namespaces"]
     keys = [
         find_key(namespace["slots"]) for namespace in namespaces if namespace["state"] == "serving"
     ]
     value = str(time.time_ns())
 
     def is_served(key: str) -> bool:
-        port = deployment.get_port((index + 1) % len(deployment.indexes))
-        reply = execute_command(port, "SET", key, value)
-        while (
-            reply.startswith(b"-MOVED") and (port := int(reply.rsplit(b":", 1)[1])) != failed_port
-        ):
+        port = deployment.ports[(index + 1) % len(deployment.indexes)]
+        try:
             reply = execute_command(port, "SET", key, value)
-        return reply == b"+OK" and execute_command(port, "GET", key) == value.encode()
+            while (
+                reply.startswith(b"-MOVED")
+                and (port := int(reply.rsplit(b":", 1)[1])) != failed_port
+            ):
+                reply = execute_command(port, "SET", key, value)
+            return reply == b"+OK" and execute_command(port, "GET", key) == value.encode()
+        except OSError:
+            return False
 
     start = time.monotonic()
     deployment.nodes[index].send_signal(signal_number)
     with ThreadPoolExecutor(len(keys)) as pool:
-        list(pool.map(lambda key: wait_until("the failover", lambda: is_served(key)), keys))
+        list(pool.map(lambda key: wait_until(lambda: is_served(key), "the failover"), keys))
     duration = time.monotonic() - start
     if signal_number == signal.SIGKILL:
         deployment.nodes[index].wait()
@@ -80,7 +84,7 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, nargs="+", default=[10, 40, 200])
     options = parser.parse_args()
     for node_count in options.nodes:
-        with Deployment(options, node_count) as deployment:
+        with run_deployment(options, node_count) as deployment:
             start, initial_requests = (
                 time.monotonic(),
                 sum(deployment.count_store_requests().values()),

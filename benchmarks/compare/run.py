@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Compares tierkv with RocksDB, SlateDB and fio, in alternating runs.
 
 Needs Linux, cargo and micromamba, and 32 CPUs for undisturbed figures. See docs/performance.md.
@@ -14,8 +13,8 @@ import tempfile
 from collections import defaultdict
 from pathlib import Path
 
-from processes import Build, Settings
-from suites import SUITES
+from benchmarks.compare.processes import Build, Settings
+from benchmarks.compare.suites import SUITES
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parent
 REPOSITORY = SOURCE_DIRECTORY.parents[1]
@@ -49,7 +48,6 @@ def parse_options() -> argparse.Namespace:
     add("--size-scale", type=float, default=1, help="multiplies every row count")
     add("--cases", type=int, help="stop each suite after this many results")
     add("--profile", type=Path, help="write a perf profile of the servers in the last run")
-    add("--port", type=int, default=11000, help="the first of 100 ports")
     add("--generator", type=Path, default=BINARY, help="runs `bench` and `s3sim`")
     add("--tools-directory", type=Path, default=REPOSITORY / ".tools/compare")
     add("--disk-directory", type=Path, default=tempfile.gettempdir(), help="on the SSD to measure")
@@ -83,7 +81,6 @@ def main() -> None:
         tools_directory=options.tools_directory.resolve(),
         disk_directory=options.disk_directory.resolve(),
         store_directory=options.store_directory.resolve(),
-        ports=itertools.cycle(range(options.port, options.port + 100)),
         time_scale=options.time_scale,
         size_scale=options.size_scale,
         profile_path=options.profile,

@@ -7,17 +7,15 @@ from collections.abc import Callable, Generator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
-from processes import (
+from benchmarks.compare.processes import (
     CPUS,
     SERVER_CPUS,
     Build,
     Deployment,
-    Json,
     Settings,
-    format_flags,
     run_json_command,
-    wait_until,
 )
+from tools.launcher import Json, format_flags, wait_until
 
 Figures = dict[str, float]
 Results = Generator[tuple[str, str, Figures], None, None]
@@ -63,7 +61,7 @@ def wait_until_idle(deployment: Deployment) -> None:
         time.sleep(0.3)
         return deployment.read_cpu_seconds() - start_cpu_seconds < 0.03
 
-    wait_until("the end of background work", is_idle)
+    wait_until(is_idle, "the end of background work", timeout=120)
 
 
 def measure_peak_reads(deployment: Deployment, seconds: int, **options: object) -> Figures:
@@ -94,7 +92,7 @@ def measure_ssd(settings: Settings, builds: Sequence[Build], has_peers: bool) ->
     for build in builds:
         with Deployment(settings) as deployment:
             sizes = {"memory_cache": "8MiB", "memtable_size": "16MiB"}
-            deployment.start_cluster(build, [SERVER_CPUS], 1, "none", threads=1, **sizes)
+            deployment.start_cluster(build, SERVER_CPUS, 1, "none", threads=1, **sizes)
             load_rows(deployment, rows)
             wait_until_idle(deployment)
             os.sync()
@@ -132,9 +130,9 @@ def measure_latency(settings: Settings, builds: Sequence[Build], has_peers: bool
     seconds = scale_seconds(settings, 60)
 
     def measure_subject(deployment: Deployment, slatedb_flags: list[str]) -> Figures:
-        start_put_count = deployment.read_store_statistics()["requests"]["PUT"]
+        start_put_count = deployment.fetch_store_statistics()["requests"]["PUT"]
         figures: Figures
-        if deployment.servers:
+        if deployment.nodes:
             rows = {"row_type": "string", "keys": 1_000_000, "skew": 0, "write_mix": "updates=1"}
             traffic = {"read_rate": 0, "write_rate": 1500, "duration": f"{seconds}s", "threads": 1}
             run = deployment.run_generator("run,verify", **traffic, **rows)["run"]
@@ -146,7 +144,7 @@ def measure_latency(settings: Settings, builds: Sequence[Build], has_peers: bool
             figures = run_embedded_peer(
                 settings, "slatedb-latency", SERVER_CPUS, *slatedb_flags, **options
             )
-        put_count = deployment.read_store_statistics()["requests"]["PUT"] - start_put_count
+        put_count = deployment.fetch_store_statistics()["requests"]["PUT"] - start_put_count
         return figures | {"puts_per_s": put_count / seconds}
 
     with ExitStack() as stack:
@@ -156,7 +154,7 @@ def measure_latency(settings: Settings, builds: Sequence[Build], has_peers: bool
                 tuning = {"commit_interval": "0ms", "commit_copies": copy_count}
                 deployment = stack.enter_context(Deployment(settings))
                 options = tuning if copy_count else {}
-                deployment.start_cluster(build, [SERVER_CPUS], 1, "s3", threads=1, **options)
+                deployment.start_cluster(build, SERVER_CPUS, 1, "s3", threads=1, **options)
                 label = f"{build.label}-x{copy_count}" if copy_count else build.label
                 subjects.append((label, deployment, []))
         for label, flags in (("slatedb", []), ("slatedb-tuned", ["--tuned"])) if has_peers else ():
@@ -177,7 +175,8 @@ def summarize_writes(deployment: Deployment, run: Json, key_count: int, seconds:
         "k_per_s": write_count / seconds / 1e3,
         "cores": run["cpu_seconds"] / seconds,
         "max_ms": run["slowest_write_ms"],
-        "write_amp": deployment.read_store_statistics()["bytes_written"] / (write_count * ROW_SIZE),
+        "write_amp": deployment.fetch_store_statistics()["bytes_written"]
+        / (write_count * ROW_SIZE),
         "space_amp": run["table_bytes"] / (live_count * ROW_SIZE),
     }
 
@@ -188,7 +187,7 @@ def measure_throughput(settings: Settings, builds: Sequence[Build], has_peers: b
     key_count, concurrency, cpus = scale_count(settings, 10_000_000), 131_072, SERVER_CPUS[:4]
     for build in builds:
         with Deployment(settings) as deployment:
-            deployment.start_cluster(build, [cpus], 3, "s3", threads=4)
+            deployment.start_cluster(build, cpus, 3, "s3", threads=4)
             traffic = {"row_type": "string", "skew": 0, "write_mix": "updates=1", "read_rate": 0}
             # Reading back every row takes longer than the run, so a small job checks a sample.
             sample = {"keys": 2000, "key_prefix": "sample:", "read_rate": 400, "write_rate": 100}

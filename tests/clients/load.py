@@ -7,8 +7,9 @@ from contextlib import ExitStack, contextmanager
 
 from redis.crc import key_slot
 
-from cluster import NAMESPACE_COUNT, wait_until
+from cluster import NAMESPACE_COUNT
 from driver import Driver, start_driver
+from tools.launcher import wait_until
 
 Step = Callable[[Driver, str, int], None]
 """Takes a driver, the workload's key prefix and the round number, from 1. Asserts the replies."""

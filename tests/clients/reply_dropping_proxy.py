@@ -6,7 +6,7 @@ import threading
 from contextlib import suppress
 from select import select
 
-from cluster import HOST
+from tools.launcher import HOST
 
 
 class ReplyDroppingProxy(socketserver.ThreadingTCPServer):

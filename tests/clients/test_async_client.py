@@ -12,10 +12,11 @@ import pytest
 import redis
 
 import tierkv
-from cluster import HOST, Cluster
+from cluster import Cluster
 from driver import REPOSITORY
 from reply_dropping_proxy import ReplyDroppingProxy
 from tierkv.pipeline_pool import PipelinePool
+from tools.launcher import HOST
 
 pytestmark = pytest.mark.anyio
 

@@ -11,10 +11,11 @@ from typing import Any
 import pytest
 import redis
 
-from cluster import HOST, Cluster, run_cluster, wait_until
+from cluster import Cluster, run_cluster
 from driver import STANDALONE_LIBRARIES, ClientError, Driver
 from load import HASH_TAGS, Load, Step, run_load, select_key
 from test_failover import write_and_read
+from tools.launcher import HOST, wait_until
 
 FIXED_KEYS = sorted(f"fixed{tag}{index}" for tag in HASH_TAGS for index in range(3))
 COUNTER_BOUNDS: dict[str, tuple[int, int]] = defaultdict(lambda: (0, 0))

@@ -4,9 +4,10 @@ import signal
 
 import pytest
 
-from cluster import CLUSTER_SIZE, run_cluster, wait_until
+from cluster import CLUSTER_SIZE, run_cluster
 from driver import LIBRARIES, ClientError, Driver
 from load import HASH_TAGS, Load, Step, run_load, select_key
+from tools.launcher import wait_until
 
 TAG_COUNT = len(HASH_TAGS)
 

@@ -10,7 +10,8 @@ import redis
 from feast import Entity, FeatureStore, FeatureView, Field, FileSource, RepoConfig, ValueType
 from feast.types import Float64, Int64, String
 
-from cluster import HOST, Cluster, run_cluster
+from cluster import Cluster, run_cluster
+from tools.launcher import HOST
 
 ROW_COUNT = 20_000
 ABSENT_ROW_COUNT = 100

@@ -4,8 +4,9 @@ import subprocess
 import sys
 from pathlib import Path
 
-from cluster import HOST, run_cluster
+from cluster import run_cluster
 from driver import REPOSITORY
+from tools.launcher import HOST
 
 EXPECTED_OUTPUT = """\
 card 4, payment 1: approve []

@@ -13,9 +13,10 @@ import pytest
 import redis
 
 import tierkv
-from cluster import HOST, Cluster, run_cluster, wait_until
+from cluster import Cluster, run_cluster
 from load import HASH_TAGS
 from reply_dropping_proxy import ReplyDroppingProxy
+from tools.launcher import HOST, wait_until
 
 
 @pytest.fixture

@@ -6,9 +6,10 @@ from pathlib import Path
 
 import redis
 
-from cluster import HOST, run_cluster
+from cluster import run_cluster
 from driver import ClientError, Driver
 from load import Step, run_load
+from tools.launcher import HOST
 
 KEYS = [f"key:{index:03}".encode() for index in range(300)]
 

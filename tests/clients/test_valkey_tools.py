@@ -5,8 +5,9 @@ import subprocess
 
 import redis
 
-from cluster import CLUSTER_SIZE, HOST, Cluster
+from cluster import CLUSTER_SIZE, Cluster
 from load import HASH_TAGS
+from tools.launcher import HOST
 
 
 def run_tool(program: str, port: int, *arguments: str, commands: str = "") -> str:
