@@ -1,6 +1,5 @@
 //! An independent server that verifies signatures and checksums.
 
-use std::net::TcpListener;
 use std::process::Command;
 use std::time::Duration;
 
@@ -8,6 +7,7 @@ use tempfile::TempDir;
 use tierkv_s3::S3Config;
 use tierkv_store::Priority;
 use tierkv_testkit::launcher::create_minio_command;
+use tierkv_testkit::ports::PortAllocator;
 use tierkv_testkit::process::Process;
 use tierkv_testkit::wait_until;
 
@@ -20,6 +20,7 @@ const KMS_KEY_ID: &str = "test-key";
 
 struct Minio {
     _process: Process,
+    _ports: PortAllocator,
     endpoint: String,
     certificate_path: String,
     _directory: TempDir,
@@ -38,12 +39,21 @@ impl Minio {
             std::fs::write(certificates.join("private.key"), certified.signing_key.serialize_pem())
                 .unwrap();
         }
-        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let mut ports = PortAllocator::new(None);
+        let address = ports.allocate_address().unwrap();
         let mut command = create_minio_command(address, directory.path());
         command.env("MINIO_KMS_SECRET_KEY", format!("{KMS_KEY_ID}:{}=", "A".repeat(43)));
-        let process = Process::spawn_logged(command, &directory.path().join("minio.log")).unwrap();
+        let mut process =
+            Process::spawn_logged(command, &directory.path().join("minio.log")).unwrap();
+        process.wait_until_listening(address).unwrap();
         let endpoint = format!("{scheme}://{address}");
-        let minio = Self { _process: process, endpoint, certificate_path, _directory: directory };
+        let minio = Self {
+            _process: process,
+            _ports: ports,
+            endpoint,
+            certificate_path,
+            _directory: directory,
+        };
         let has_bucket = wait_until(Duration::from_secs(60), || minio.try_put("bucket", &[]));
         assert!(has_bucket, "minio did not start within a minute");
         minio

@@ -2,7 +2,7 @@
 #![allow(dead_code)]
 
 use std::io::Write;
-use std::net::{TcpListener, TcpStream};
+use std::net::TcpStream;
 use std::time::{Duration, Instant, SystemTime};
 
 use hmac::{Hmac, KeyInit, Mac};
@@ -12,6 +12,7 @@ use tempfile::TempDir;
 use tierkv_s3sim::{Args, Server};
 use tierkv_testkit::launcher::create_minio_command;
 pub use tierkv_testkit::launcher::{ACCESS_KEY, SECRET_KEY};
+use tierkv_testkit::ports::PortAllocator;
 use tierkv_testkit::process::Process;
 
 #[derive(Debug)]
@@ -231,17 +232,21 @@ impl StandIn {
 pub struct Minio {
     pub client: Client,
     _process: Process,
+    _ports: PortAllocator,
     _directory: TempDir,
 }
 
 impl Minio {
     pub fn start() -> Self {
         let directory = tempfile::tempdir().unwrap();
-        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let mut ports = PortAllocator::new(None);
+        let address = ports.allocate_address().unwrap();
         let command = create_minio_command(address, directory.path());
-        let process = Process::spawn_logged(command, &directory.path().join("minio.log")).unwrap();
+        let mut process =
+            Process::spawn_logged(command, &directory.path().join("minio.log")).unwrap();
+        process.wait_until_listening(address).unwrap();
         let client = Client::new(format!("http://{address}"), true);
-        let minio = Self { client, _process: process, _directory: directory };
+        let minio = Self { client, _process: process, _ports: ports, _directory: directory };
         let create_bucket = || minio.client.try_send("PUT", "/bucket", &[], b"");
         wait_until(|| create_bucket().is_ok_and(|reply| reply.status == 200));
         minio
