@@ -2,9 +2,9 @@
 #![no_main]
 
 #[allow(dead_code)]
-#[path = "../../crates/tierkv-server/src/link/clock.rs"]
+#[path = "../../../crates/tierkv-server/src/link/clock.rs"]
 mod clock;
-#[path = "../../crates/tierkv-server/src/link/message.rs"]
+#[path = "../../../crates/tierkv-server/src/link/message.rs"]
 mod message;
 
 use clock::{ClockOffset, OffsetEstimator, decode_time};

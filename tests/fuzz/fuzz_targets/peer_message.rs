@@ -2,10 +2,10 @@
 #![no_main]
 
 #[allow(dead_code)]
-#[path = "../../crates/tierkv-cluster/src/transport/client_message.rs"]
+#[path = "../../../crates/tierkv-cluster/src/transport/client_message.rs"]
 mod client_message;
 #[allow(dead_code)]
-#[path = "../../crates/tierkv-cluster/src/transport/message.rs"]
+#[path = "../../../crates/tierkv-cluster/src/transport/message.rs"]
 mod message;
 
 use std::net::SocketAddr;
