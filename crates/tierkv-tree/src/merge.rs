@@ -163,7 +163,7 @@ pub(crate) enum Status {
     /// It is the newest version.
     Current,
     /// A damaged object may have held a newer version.
-    Doubtful,
+    PossiblySuperseded,
     /// An operator dropped a range that may have held a newer version.
     Dropped,
 }
@@ -243,7 +243,7 @@ impl Merger {
         match ranges.find(|range| range.affects(record.get_position())) {
             Some(range) if range.info.is_dropped => Status::Dropped,
             None if !is_marked => Status::Current,
-            _ => Status::Doubtful,
+            _ => Status::PossiblySuperseded,
         }
     }
 

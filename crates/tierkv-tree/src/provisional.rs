@@ -213,14 +213,17 @@ fn merge_logs(
         {
             records.entry(record.get_key()).or_insert_with(|| {
                 let position = record.get_position();
-                let is_doubtful = damage.iter().any(|damage| {
+                let may_be_superseded = damage.iter().any(|damage| {
                     damage.contains_position(position)
                         && filters
                             .get(&damage.object)
                             .is_none_or(|filter| filter.may_contain(position))
                 });
                 let record = resolve_logged_record(logs, record);
-                is_doubtful.then(|| record.view().mark_as_damaged()).flatten().unwrap_or(record)
+                may_be_superseded
+                    .then(|| record.view().mark_as_damaged())
+                    .flatten()
+                    .unwrap_or(record)
             });
         }
         damage.extend(log.damaged.iter().map(|positions| DamageInfo {

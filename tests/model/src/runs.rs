@@ -48,7 +48,7 @@ pub struct State {
     flush_count: u8,
     value: Option<u8>,
     deleted_objects: u32,
-    rotten_objects: u32,
+    corrupt_objects: u32,
     reader: Option<Reader>,
     has_finished_read: bool,
     violation: Option<&'static str>,
@@ -71,11 +71,11 @@ impl Runs {
             None => Some(None),
             Some(run) => {
                 let object = run.get_objects()[usize::from(reader.has_run_index)];
-                let is_unreadable = (state.deleted_objects | state.rotten_objects) & object != 0;
+                let is_unreadable = (state.deleted_objects | state.corrupt_objects) & object != 0;
                 if is_unreadable && !self.has_defect(Defect::SkipUnreadableRun) {
                     let is_redirected = reader.is_on_former_owner
                         && !self.has_defect(Defect::NoConfirmationAfterMissing);
-                    if state.rotten_objects & object == 0 && !is_redirected {
+                    if state.corrupt_objects & object == 0 && !is_redirected {
                         state.violation = Some("a reader reports a collected object as missing");
                     }
                     (state.reader, state.has_finished_read) = (None, true);
@@ -99,7 +99,7 @@ impl Runs {
     fn add_compaction_steps(&self, steps: &mut Steps<'_, State>) {
         let state = steps.state;
         let is_readable = |index: usize| {
-            state.runs[index].get_objects().iter().all(|object| state.rotten_objects & object == 0)
+            state.runs[index].get_objects().iter().all(|object| state.corrupt_objects & object == 0)
         };
         for older in 1..state.runs.len() {
             let first_newer = if self.has_defect(Defect::MergeDistantRuns) { 0 } else { older - 1 };
@@ -164,9 +164,9 @@ impl Protocol for Runs {
             .runs
             .iter()
             .flat_map(|run| run.get_objects())
-            .filter(|_| state.rotten_objects == 0)
+            .filter(|_| state.corrupt_objects == 0)
         {
-            steps.add(ENVIRONMENT, "an object rots", |state| state.rotten_objects = object);
+            steps.add(ENVIRONMENT, "an object rots", |state| state.corrupt_objects = object);
         }
         match &state.reader {
             None => steps.add(1, "starts a read", |state| {

@@ -31,7 +31,7 @@ pub enum Fault {
     /// SIGKILL one node and give it the cache directory that it had earlier
     OldDisk,
     /// SIGKILL one node and flip bits in its larger cache files
-    RottenDisk,
+    CorruptDisk,
     /// SIGKILL every node and remove all cache directories
     WipeAll,
     /// SIGSTOP one node
@@ -81,7 +81,7 @@ impl Fault {
     pub fn get_layer(self) -> Layer {
         use Fault::*;
         match self {
-            Kill | CrashPoint | Wipe | OldDisk | RottenDisk | WipeAll | Pause | Terminate => {
+            Kill | CrashPoint | Wipe | OldDisk | CorruptDisk | WipeAll | Pause | Terminate => {
                 Layer::Process
             }
             Isolate | IsolateFully | HoldStore | OneWay | Split | Lossy | ResetClients => {
@@ -185,7 +185,7 @@ impl<'a> Nemesis<'a> {
         }
         match fault {
             Fault::Wipe => remove_directory(cache_directory)?,
-            Fault::RottenDisk => {
+            Fault::CorruptDisk => {
                 flip_bits(cache_directory, &mut SmallRng::from_rng(&mut self.random))?
             }
             _ => {}

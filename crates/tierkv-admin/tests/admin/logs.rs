@@ -52,7 +52,7 @@ async fn overwritten_head_is_reported_and_every_repair_keeps_its_commit() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn rotten_log_after_an_overwritten_head_is_given_up_only_on_request() {
+async fn corrupt_log_after_an_overwritten_head_is_given_up_only_on_request() {
     let (bucket, values, head, log) = create_crashed_bucket(1).await;
     bucket.backend.write_object(&head, "");
     bucket.backend.corrupt_object(&log, 30);

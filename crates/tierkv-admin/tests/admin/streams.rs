@@ -84,7 +84,7 @@ async fn lost_stream_manifests_are_rebuilt_only_on_request_and_lose_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn rotten_log_after_an_overwritten_stream_head_shows_no_older_value() {
+async fn corrupt_log_after_an_overwritten_stream_head_shows_no_older_value() {
     let (bucket, values, manifests, logs) = create_crashed_bucket().await;
     let get_sequence = |key: &&String| {
         StreamManifest::from_bytes(&bucket.backend.read_object(key).unwrap().bytes)

@@ -1,5 +1,5 @@
-//! Forming a key from cells. A key in another spelling is missed by reads and by erasure, so a
-//! doubtful one is an error.
+//! Forming a key from cells. A key in another spelling is missed by reads and by erasure, so an
+//! ambiguous one is an error.
 
 use anyhow::{Context, Result, bail, ensure};
 

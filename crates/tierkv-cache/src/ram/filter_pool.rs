@@ -194,7 +194,7 @@ impl FilterSlot {
 
     /// Returns the level and size of a filter for `info`, or `None` if the slot needs or gets none.
     /// It evicts filters that were built when memory allowed wider ones.
-    fn make_room(&self, family: Family, info: &FilterInfo) -> Option<(Level, usize)> {
+    fn reserve_capacity(&self, family: Family, info: &FilterInfo) -> Option<(Level, usize)> {
         let limit_bytes = get_limit_bytes(family, self.pool.capacity_bytes);
         while !self.has_filter(family) {
             let state = self.pool.state.lock();
@@ -216,7 +216,7 @@ impl FilterSlot {
 
     /// Returns whether the slot lacks a filter for `info`, and memory allows one.
     pub fn needs_filter(&self, family: Family, info: &FilterInfo) -> bool {
-        self.make_room(family, info).is_some()
+        self.reserve_capacity(family, info).is_some()
     }
 
     /// Returns an empty filter for the codes in `pages`, if the slot needs one.
@@ -226,7 +226,7 @@ impl FilterSlot {
         info: &FilterInfo,
         pages: &[u8],
     ) -> Option<PlannedFilter> {
-        let (level, byte_count) = self.make_room(family, info)?;
+        let (level, byte_count) = self.reserve_capacity(family, info)?;
         let code_space = info.get_code_space(pages);
         let filter = BloomFilter::new(code_space, info.position_count as usize, byte_count);
         Some(PlannedFilter { filter, family, level })

@@ -11,8 +11,8 @@ mod garbage_planner;
 mod idle_flush;
 mod log_recovery;
 mod merge_delay;
+mod periodic;
 pub(crate) mod scrub_limit;
-mod upkeep;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -43,7 +43,7 @@ impl Namespace {
         self.spawn_task(TaskClass::Control, self.clone().run_log_recovery());
         self.spawn_task(TaskClass::Control, self.clone().run_erasure_confirmations(purger));
         self.spawn_task(TaskClass::Control, self.clone().start_ledger().map(drop));
-        self.start_upkeep();
+        self.start_periodic_tasks();
         if self.id == 0 {
             self.spawn_task(TaskClass::Control, self.clone().run_stream_scans());
         }

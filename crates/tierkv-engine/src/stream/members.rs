@@ -25,7 +25,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(25);
 const TRIM_DELAY: Duration = Duration::from_secs(1);
 /// After this long without a commit, a long stream is flushed, so that a takeover has less to read.
 const IDLE_FLUSH_DELAY: Duration = Duration::from_secs(60);
-/// An idle leader swaps this often, which overwrites a rotten manifest object and detects a seal.
+/// An idle leader swaps this often, which overwrites a corrupt manifest object and detects a seal.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(600);
 /// A stream is retired once it has this many times the logs at which flushes are due.
 const OVERDUE_FACTOR: usize = 4;

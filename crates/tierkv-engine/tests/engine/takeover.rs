@@ -77,7 +77,7 @@ async fn release_commits_the_queue() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn lost_or_rotten_manifest_is_an_error_unless_the_owner_overwrites_it() {
+async fn lost_or_corrupt_manifest_is_an_error_unless_the_owner_overwrites_it() {
     for index in 0..2 {
         let cluster = Cluster::create(5).await;
         let node = cluster.take_over().await;

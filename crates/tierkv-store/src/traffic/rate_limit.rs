@@ -13,9 +13,9 @@ use tokio::time::Instant;
 use super::RequestInfo;
 
 const WINDOW: Duration = Duration::from_millis(250);
-/// A window with `STORM_THROTTLE_COUNT` throttled requests ends after `STORM_WINDOW`.
-const STORM_WINDOW: Duration = Duration::from_millis(50);
-const STORM_THROTTLE_COUNT: u32 = 16;
+/// A window with `BURST_THROTTLE_COUNT` throttled requests ends after `BURST_WINDOW`.
+const BURST_WINDOW: Duration = Duration::from_millis(50);
+const BURST_THROTTLE_COUNT: u32 = 16;
 /// One throttled request in a window is no reason to create a limit.
 const MIN_THROTTLE_COUNT: u32 = 2;
 /// Requests per second.
@@ -183,9 +183,9 @@ impl RateLimiter {
 
     /// Adjusts the limits if the window has ended.
     pub fn advance_window(&mut self, now: Instant) {
-        let is_storm = self.total_counts.throttled >= STORM_THROTTLE_COUNT;
+        let is_burst = self.total_counts.throttled >= BURST_THROTTLE_COUNT;
         let duration = now - self.window_start;
-        if duration < if is_storm { STORM_WINDOW } else { WINDOW } {
+        if duration < if is_burst { BURST_WINDOW } else { WINDOW } {
             return;
         }
         let seconds = duration.min(2 * WINDOW).as_secs_f64();

@@ -82,7 +82,7 @@ impl RangeMerge<'_> {
         while merger.advance().await? {
             let replacement = match merger.get_status() {
                 Status::Current => apply_retention(merger.get_record(), self.retention),
-                Status::Doubtful => {
+                Status::PossiblySuperseded => {
                     record_probe("tree.record_marked_as_damaged");
                     merger.get_record().mark_as_damaged()
                 }

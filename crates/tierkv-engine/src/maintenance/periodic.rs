@@ -20,7 +20,7 @@ const FIRST_CHECK_DELAY: Duration = Duration::from_secs(2);
 const SPARE_SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(20);
 
 impl Namespace {
-    pub(super) fn start_upkeep(self: &Arc<Self>) {
+    pub(super) fn start_periodic_tasks(self: &Arc<Self>) {
         self.spawn_task(TaskClass::Control, self.clone().run_manifest_checks());
         self.spawn_task(TaskClass::Control, self.clone().run_scrubber());
         self.spawn_task(TaskClass::Control, self.clone().run_cache_warming());
@@ -106,7 +106,7 @@ impl Namespace {
             if let Err(error @ EngineError::Unreadable { .. }) =
                 read_head(&self.engine.store, self.id).await
             {
-                record_probe("engine.rotten_manifest_overwritten");
+                record_probe("engine.corrupt_manifest_overwritten");
                 self.report_error("manifest check", &error, 1);
                 let _ = self.publish_barrier().await;
                 let _ = self.publish_barrier().await;
