@@ -1,76 +1,63 @@
 //! The counters of one node.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use tierkv_runtime::define_statistics;
 
-use serde::Serialize;
-
-#[derive(Default)]
-pub(crate) struct Counter(AtomicU64);
-
-impl Counter {
-    pub fn increment(&self) {
-        self.0.fetch_add(1, Ordering::Relaxed);
+define_statistics! {
+    pub struct ClusterStatistics {
+        /// Nodes that this node considers running, including itself.
+        live_nodes: u64 => Gauge,
+        /// Nodes that were declared failed, and have neither returned nor been forgotten.
+        failed_nodes: u64 => Gauge,
+        /// Namespaces that this node serves.
+        owned_namespaces: u64 => Gauge,
+        /// Namespaces that this node should serve, and cannot take over.
+        blocked_namespaces: u64 => Gauge,
+        /// Whether this node has given up its namespaces because it is slow.
+        is_slow: bool => Gauge,
+        /// The median round trip to the nearest neighbor.
+        round_trip_seconds: f32 => Gauge,
+        /// The share of recent pings to neighbors that were lost.
+        packet_loss_ratio: f32 => Gauge,
+        /// The share of the last seconds in which the process was stopped or throttled.
+        stall_ratio: f32 => Gauge,
+        /// The latency of cache reads while the disk counts as slow, and otherwise 0.
+        slow_disk_read_seconds: f32 => Gauge,
     }
-}
 
-macro_rules! define_counters {
-    ($($(#[$documentation:meta])* $name:ident,)*) => {
-        #[derive(Default)]
-        pub(crate) struct Counters {
-            $(pub $name: Counter,)*
-        }
-
-        /// Running totals (`_total`) and current values.
-        #[derive(Clone, Debug, Default, Serialize)]
-        pub struct ClusterStatistics {
-            $($(#[$documentation])* pub $name: u64,)*
-            pub live_nodes: u64,
-            pub failed_nodes: u64,
-            pub owned_namespaces: u64,
-            pub blocked_namespaces: u64,
-            /// Whether this node has given up its namespaces because it is slow.
-            pub is_slow: bool,
-            /// This field and the following ones are the node's [`SlownessMetrics`](crate::SlownessMetrics).
-            pub round_trip_seconds: f32,
-            pub packet_loss_ratio: f32,
-            pub stall_ratio: f32,
-            pub slow_disk_read_seconds: f32,
-        }
-
-        impl Counters {
-            pub fn load(&self) -> ClusterStatistics {
-                ClusterStatistics {
-                    $($name: self.$name.0.load(Ordering::Relaxed),)*
-                    ..ClusterStatistics::default()
-                }
-            }
-        }
-    };
-}
-
-define_counters! {
-    messages_sent_total,
-    messages_received_total,
-    /// Datagrams with a wrong version, authentication tag or encoding.
-    messages_rejected_total,
-    /// Authentic datagrams for another process, or from one that is not registered in this node's store.
-    messages_foreign_total,
-    /// Datagrams that had been received before.
-    messages_replayed_total,
-    confirmation_rounds_total,
-    /// Rounds that also asked the remaining witnesses.
-    confirmation_hedges_total,
-    store_confirmations_total,
-    confirmation_timeouts_total,
-    /// Failures of peers that this node declared.
-    failures_declared_total,
-    /// Reports of this node's failure that it refuted.
-    failures_refuted_total,
-    takeovers_total,
-    /// Takeovers from an owner that did not answer.
-    failovers_total,
-    takeover_errors_total,
-    handovers_total,
-    witness_changes_total,
-    rollbacks_refused_total,
+    pub(crate) struct Counters {
+        /// Datagrams sent to other nodes.
+        messages_sent_total,
+        /// Datagrams received from other nodes.
+        messages_received_total,
+        /// Datagrams with a wrong version, authentication tag or encoding.
+        messages_rejected_total,
+        /// Authentic datagrams for another process, or from one that is not registered in this node's store.
+        messages_foreign_total,
+        /// Datagrams that had been received before.
+        messages_replayed_total,
+        /// Rounds in which witnesses were asked to confirm ownership.
+        confirmation_rounds_total,
+        /// Rounds that also asked the remaining witnesses.
+        confirmation_hedges_total,
+        /// Confirmations of ownership that read the object store.
+        store_confirmations_total,
+        /// Rounds that neither the witnesses nor the store confirmed in time.
+        confirmation_timeouts_total,
+        /// Failures of peers that this node declared.
+        failures_declared_total,
+        /// Reports of this node's failure that it refuted.
+        failures_refuted_total,
+        /// Namespaces that this node began to serve.
+        takeovers_total,
+        /// Takeovers from an owner that did not answer.
+        failovers_total,
+        /// Takeover attempts that failed.
+        takeover_errors_total,
+        /// Namespaces that this node gave up in a planned move.
+        handovers_total,
+        /// Replacements of the witnesses of an owned namespace.
+        witness_changes_total,
+        /// Manifests that were refused because a later one had been published.
+        rollbacks_refused_total,
+    }
 }

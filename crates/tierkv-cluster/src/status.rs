@@ -143,7 +143,7 @@ pub(crate) fn get_topology(parts: &Parts) -> Topology {
 }
 
 pub(crate) fn get_statistics(parts: &Parts) -> ClusterStatistics {
-    let mut statistics = parts.node.counters.load();
+    let mut statistics = parts.node.counters.get_statistics();
     SlownessMetrics {
         round_trip_seconds: statistics.round_trip_seconds,
         packet_loss_ratio: statistics.packet_loss_ratio,

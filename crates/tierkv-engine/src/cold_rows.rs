@@ -57,7 +57,7 @@ impl Namespace {
         let Some(memory) = self.engine.background_loads.try_reserve(keys.len(), key_bytes) else {
             return false;
         };
-        self.engine.counters.prefetched_keys.add(keys.len() as u64);
+        self.engine.counters.prefetched_keys_total.inc_by(keys.len() as u64);
         let (namespace, keys) =
             (self.clone(), Vec::from_iter(keys.iter().map(|key| key.to_owned_key())));
         self.spawn_task(TaskClass::Current, async move {
@@ -93,7 +93,7 @@ impl Namespace {
             if let Ok(result) = timeout_at(deadline, &mut load).await {
                 return result;
             }
-            namespace.engine.counters.timed_out_reads.add(1);
+            namespace.engine.counters.timed_out_reads_total.inc();
             if let Some(memory) =
                 namespace.engine.background_loads.try_reserve(key_count, key_bytes)
             {

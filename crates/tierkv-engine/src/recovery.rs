@@ -97,7 +97,7 @@ pub(crate) async fn end_claimed_attachment(
     };
     if !tail.following_logs.is_empty() {
         record_probe("engine.following_stream_log_adopted");
-        engine.counters.adopted_logs.add(tail.following_logs.len() as u64);
+        engine.counters.adopted_logs_total.inc_by(tail.following_logs.len() as u64);
     }
     record_probe("engine.stream_tail_read");
     tail.append_to(&mut manifest);
@@ -207,7 +207,7 @@ pub(crate) async fn flush_unreadable_logs(
     let allocator = Arc::new(EpochAllocator { env: engine.env.clone(), epoch: proposal.epoch });
     proposal.tree = tree.apply(&tree.flush_logs(allocator, flushed).await?)?.get_manifest();
     let head = swap_manifest(engine, &head, proposal).await?;
-    engine.counters.unreadable_logs.add(objects.len() as u64);
+    engine.counters.unreadable_logs_total.inc_by(objects.len() as u64);
     for object in objects {
         tracing::error!(
             namespace,

@@ -151,7 +151,7 @@ impl Claim {
         let (head, mut logs) = try_join(run_step("the activation", publish), replay).await?;
         if !adopted.logs.is_empty() {
             record_probe("engine.following_log_adopted");
-            engine.counters.adopted_logs.add(adopted.logs.len() as u64);
+            engine.counters.adopted_logs_total.inc_by(adopted.logs.len() as u64);
             tracing::info!(namespace = id, log_count = adopted.logs.len(), "adopted log segments");
         }
         logs.extend(adopted.logs);

@@ -7,6 +7,7 @@ mod env;
 mod event_loop;
 pub mod instrument;
 mod memory;
+pub mod metrics;
 mod scheduling;
 mod shedding;
 mod slice;

@@ -1,48 +1,67 @@
 //! Counters since the store was created, and current gauges.
 
-use serde::Serialize;
+use tierkv_runtime::define_statistics;
 
 use crate::backend::Method;
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize)]
-pub struct StoreStatistics {
-    /// Requests sent, by method, with retries and hedges.
-    pub gets_total: u64,
-    pub heads_total: u64,
-    pub puts_total: u64,
-    pub lists_total: u64,
-    pub deletes_total: u64,
-    /// Bytes requested by range GETs, and bytes sent by PUTs.
-    pub requested_bytes_total: u64,
-    pub uploaded_bytes_total: u64,
-    pub retries_total: u64,
-    pub hedges_total: u64,
-    /// The hedges that are GETs, HEADs or LISTs.
-    pub read_hedges_total: u64,
-    /// Range reads that were served, at least in part, by another read's GET.
-    pub merged_reads_total: u64,
-    /// Requests that ended with SlowDown, a refusal, a server or transport error, or a timeout.
-    pub throttled_requests_total: u64,
-    pub denied_requests_total: u64,
-    pub failed_requests_total: u64,
-    pub timeouts_total: u64,
-    /// Downloads that failed verification, and uploads that were stored with other bytes.
-    pub invalid_downloads_total: u64,
-    pub damaged_uploads_total: u64,
-    /// Verified reads that succeeded after a 404.
-    pub recovered_not_found_total: u64,
-    /// Calls that failed without a request, because of overload or the circuit breaker.
-    pub shed_calls_total: u64,
-    pub breaker_refusals_total: u64,
-
-    pub in_flight_requests: u64,
-    pub in_flight_bytes: u64,
-    pub queued_requests: u64,
-    /// Requests per second; 0 if there is no limit.
-    pub bucket_read_rate_limit: u64,
-    pub limited_prefixes: u64,
-    pub is_throttled: bool,
-    pub is_breaker_open: bool,
+define_statistics! {
+    #[derive(PartialEq)]
+    pub struct StoreStatistics {
+        /// GET requests, with retries and hedges.
+        gets_total: u64 => Counter,
+        /// HEAD requests, with retries and hedges.
+        heads_total: u64 => Counter,
+        /// PUT requests, with retries and hedges.
+        puts_total: u64 => Counter,
+        /// LIST requests, with retries and hedges.
+        lists_total: u64 => Counter,
+        /// DELETE requests, with retries.
+        deletes_total: u64 => Counter,
+        /// Bytes requested by range GETs.
+        requested_bytes_total: u64 => Counter,
+        /// Bytes sent by PUTs.
+        uploaded_bytes_total: u64 => Counter,
+        /// Requests that repeated a failed one.
+        retries_total: u64 => Counter,
+        /// Requests that duplicated a slow one.
+        hedges_total: u64 => Counter,
+        /// The hedges that are GETs, HEADs or LISTs.
+        read_hedges_total: u64 => Counter,
+        /// Range reads that were served, at least in part, by another read's GET.
+        merged_reads_total: u64 => Counter,
+        /// Requests that the store answered with SlowDown.
+        throttled_requests_total: u64 => Counter,
+        /// Requests that the store refused, as for invalid credentials.
+        denied_requests_total: u64 => Counter,
+        /// Requests that ended with a server or transport error.
+        failed_requests_total: u64 => Counter,
+        /// Requests that got no answer in time.
+        timeouts_total: u64 => Counter,
+        /// Downloads that failed verification.
+        invalid_downloads_total: u64 => Counter,
+        /// Uploads that were stored with other bytes.
+        damaged_uploads_total: u64 => Counter,
+        /// Verified reads that succeeded after a 404.
+        recovered_not_found_total: u64 => Counter,
+        /// Calls that failed without a request because of overload.
+        shed_calls_total: u64 => Counter,
+        /// Calls that failed without a request because the circuit breaker was open.
+        breaker_refusals_total: u64 => Counter,
+        /// Requests that wait for their answer.
+        in_flight_requests: u64 => Gauge,
+        /// The size of those requests.
+        in_flight_bytes: u64 => Gauge,
+        /// Requests that wait to be sent.
+        queued_requests: u64 => Gauge,
+        /// The node's own limit on reads per second, or 0 if it has none.
+        bucket_read_rate_limit: u64 => Gauge,
+        /// Key prefixes whose request rate the node limits.
+        limited_prefixes: u64 => Gauge,
+        /// Whether the store has recently throttled this node.
+        is_throttled: bool => Gauge,
+        /// Whether the store counts as unavailable.
+        is_breaker_open: bool => Gauge,
+    }
 }
 
 impl StoreStatistics {

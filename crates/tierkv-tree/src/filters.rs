@@ -218,7 +218,7 @@ impl Source {
         position: Position,
     ) -> Option<bool> {
         let page = self.read_page(id, filter, filter.find_page(position)).await?;
-        self.context.counters.filter_page_reads_total.add(1);
+        self.context.counters.filter_page_reads_total.inc();
         Some(page.may_contain(position))
     }
 
@@ -245,7 +245,7 @@ impl Source {
         // Concurrent lookups share the GET. The first fills the caches, even if it is cancelled.
         if is_first {
             record_probe("tree.filter_fetched");
-            self.context.counters.metadata_fetches_total.add(1);
+            self.context.counters.metadata_fetches_total.inc();
             self.count_non_read_fetch(access);
             let (source, info, slot) = (self.clone(), info.clone(), slot.clone());
             let (sender, receiver) = tokio::sync::oneshot::channel();
@@ -323,7 +323,7 @@ impl Source {
         let range = segment.data_length..segment.get_metadata_end();
         let _memory = context.reserve_memory(2 * (range.end - range.start) as usize).await;
         let frames = self.fetch_frames(segment.id, range, Access::WARM_UP).await?;
-        context.counters.warm_up_fetched_bytes_total.add(frames.bytes.len() as u64);
+        context.counters.warm_up_fetched_bytes_total.inc_by(frames.bytes.len() as u64);
         if let Some(slot) = &slot {
             self.fill_ram(segment, &frames, slot).await?;
         }

@@ -253,8 +253,8 @@ impl Tree {
         source.count_non_read_fetch(access);
         let block_index = partition.find_block(key.position);
         let range = partition.get_extent(block_index..block_index + 1).bytes;
-        source.context.counters.block_fetches_total.add(1);
-        source.context.counters.read_fetches_total.add((access.kind == AccessKind::Read).into());
+        source.context.counters.block_fetches_total.inc();
+        source.context.counters.read_fetches_total.inc_by((access.kind == AccessKind::Read).into());
         let verify = |bytes: &[u8]| is_frame_intact(id, range.start, bytes);
         let frame = source.fetch(id, range.clone(), access, verify).await?;
         let block = decode_block(id, range.start, &frame)
@@ -271,7 +271,7 @@ impl Tree {
                 return Ok(Some(record.to_record()));
             }
         }
-        source.context.counters.false_positive_fetches_total.add(1);
+        source.context.counters.false_positive_fetches_total.inc();
         if !has_position {
             disk_cache.insert_absent(source.namespace, id, key.position);
         }

@@ -54,7 +54,7 @@ impl Tree {
         source.suspects.lock().record_check(id, check, result, Instant::now());
         if (check, result) == (Check::Checksum, CheckResult::Passed) {
             record_probe("tree.suspicion_cleared");
-            source.context.counters.recovered_objects_total.add(1);
+            source.context.counters.recovered_objects_total.inc();
             let object = source.get_object_key(id, SegmentKind::Table);
             tracing::warn!(
                 namespace = source.namespace,

@@ -88,7 +88,7 @@ impl Tree {
             result,
             Instant::now(),
         );
-        self.source.context.counters.scrubbed_bytes_total.add(object.length);
+        self.source.context.counters.scrubbed_bytes_total.inc_by(object.length);
         Ok(ScrubStep { next: Some(next), byte_count: object.length, damage })
     }
 

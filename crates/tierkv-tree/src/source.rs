@@ -106,7 +106,7 @@ impl Source {
         }
         if self.suspects.lock().record_damage(id, Instant::now()) {
             self.suspect_added.notify_one();
-            self.context.counters.damaged_objects_total.add(1);
+            self.context.counters.damaged_objects_total.inc();
             tracing::error!(namespace = self.namespace, %error, "found a damaged table object");
         }
     }
@@ -154,7 +154,7 @@ impl Source {
         if let Some(bytes) = cached.filter(|bytes| verify(bytes)) {
             return Ok(bytes);
         }
-        self.context.counters.metadata_fetches_total.add(1);
+        self.context.counters.metadata_fetches_total.inc();
         self.count_non_read_fetch(access);
         let bytes = self.fetch(id, range.clone(), access, verify).await?;
         if access.fills_caches {
@@ -164,7 +164,10 @@ impl Source {
     }
 
     pub fn count_non_read_fetch(&self, access: Access) {
-        self.context.counters.non_read_fetches_total.add((access.kind != AccessKind::Read).into());
+        self.context
+            .counters
+            .non_read_fetches_total
+            .inc_by((access.kind != AccessKind::Read).into());
     }
 
     pub fn cache_metadata(&self, id: SegmentId, offset: u64, bytes: &[u8]) {

@@ -85,7 +85,7 @@ impl Uploader {
 
     /// Reports that a new object does not decode to what was encoded. The caller's step is repeated.
     fn reject_output(&self, error: FormatError) -> ReadError {
-        self.source.context.counters.rejected_outputs_total.add(1);
+        self.source.context.counters.rejected_outputs_total.inc();
         tracing::error!(namespace = self.source.namespace, %error, "a new table object failed verification");
         ReadError::Unavailable(format!("a new table object failed verification: {error}"))
     }
@@ -366,7 +366,7 @@ pub(crate) async fn write_run(
     let added = uploader.append_segments(&mut run, writer.finish().await?).await?;
     run.damage = input.damage.into_iter().map(DamagedRange::new).collect();
     uploader.source.save_schedule.record_use();
-    context.counters.flushes_total.add(1);
-    context.counters.flush_written_bytes_total.add(run.estimate_total(|part| part.byte_count));
+    context.counters.flushes_total.inc();
+    context.counters.flush_written_bytes_total.inc_by(run.estimate_total(|part| part.byte_count));
     Ok((run, added))
 }

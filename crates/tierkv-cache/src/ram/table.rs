@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
+use tierkv_runtime::define_statistics;
 use tierkv_runtime::instrument::record_probe;
 use tierkv_runtime::{Env, Task, TaskClass};
 use tokio::sync::Notify;
@@ -23,18 +24,25 @@ const GARBAGE_BATCH_BYTES: usize = 64 << 10;
 const RECLAIM_DELAY: Duration = Duration::from_secs(1);
 const RECLAIM_RETRY_DELAY: Duration = Duration::from_millis(10);
 
-#[derive(Clone, Debug, Default, serde::Serialize)]
-pub struct RamStatistics {
-    pub capacity_bytes: usize,
-    /// Entries at their allocated size, plus the hash table and the eviction state.
-    pub used_bytes: usize,
-    /// Removed entries that are not freed yet.
-    pub retired_bytes: usize,
-    pub entries: usize,
-    pub hits_total: u64,
-    pub misses_total: u64,
-    pub inserts_total: u64,
-    pub evictions_total: u64,
+define_statistics! {
+    pub struct RamStatistics {
+        /// The size at which entries are evicted.
+        capacity_bytes: usize => Gauge,
+        /// Entries at their allocated size, plus the hash table and the eviction state.
+        used_bytes: usize => Gauge,
+        /// Removed entries that are not freed yet.
+        retired_bytes: usize => Gauge,
+        /// The number of cached entries.
+        entries: usize => Gauge,
+        /// Lookups that found an entry.
+        hits_total: u64 => Counter,
+        /// Lookups that found no entry.
+        misses_total: u64 => Counter,
+        /// Entries added.
+        inserts_total: u64 => Counter,
+        /// Entries evicted.
+        evictions_total: u64 => Counter,
+    }
 }
 
 pub(super) struct Table<E: Entry> {

@@ -95,7 +95,8 @@ impl Appender {
             .then(|| self.memory.try_reserve(body.len() + PENDING_OVERHEAD_BYTES))
             .flatten();
         let Some((memory, segment)) = memory.zip(self.storage.catalog.admit_segment(key)) else {
-            return self.storage.device.counts.dropped_inserts.add(1);
+            self.storage.device.counts.dropped_inserts_total.inc();
+            return;
         };
         segment.add_pending(pending_key, body.into(), level, memory);
         self.queue_segment(segment);
@@ -147,7 +148,7 @@ impl Appender {
             None => self.append_to_log(&segment, &pending).await,
         };
         if result.is_err() {
-            device.counts.dropped_inserts.add(pending.len());
+            device.counts.dropped_inserts_total.inc_by(pending.len() as u64);
         }
         segment.remove_pending(&pending);
     }

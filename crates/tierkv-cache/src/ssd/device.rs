@@ -116,7 +116,7 @@ impl Device {
             self.record_slow_writes();
             Err(elapsed.into())
         });
-        self.counts.maintenance_operations.add(1);
+        self.counts.maintenance_operations_total.inc();
         result.inspect_err(|error| self.record_error(error))
     }
 
@@ -139,7 +139,7 @@ impl Device {
     }
 
     fn record_error(&self, error: &io::Error) {
-        self.counts.errors.add(1);
+        self.counts.errors_total.inc();
         let mut faults = self.faults.lock();
         let is_due =
             |time: Option<Instant>| time.is_none_or(|time| time.elapsed() > WARNING_INTERVAL);
@@ -159,7 +159,7 @@ impl Device {
 
     pub fn record_damage(&self) {
         record_probe("cache.checksum_failure");
-        self.counts.checksum_failures.add(1);
+        self.counts.checksum_failures_total.inc();
     }
 
     #[inline]
@@ -183,8 +183,8 @@ impl Device {
                 }
             })?
         };
-        self.counts.reads.add(1);
-        self.counts.read_bytes.add(pages.len());
+        self.counts.reads_total.inc();
+        self.counts.read_bytes_total.inc_by(pages.len() as u64);
         Ok(pages)
     }
 
@@ -196,7 +196,7 @@ impl Device {
     ) -> io::Result<()> {
         let byte_count = pages.len();
         self.run_transfer(byte_count, file.write_pages(first_page, pages)).await?;
-        self.counts.written_bytes.add(byte_count);
+        self.counts.written_bytes_total.inc_by(byte_count as u64);
         Ok(())
     }
 }

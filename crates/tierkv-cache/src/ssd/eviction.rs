@@ -103,7 +103,7 @@ impl Evictor {
                 None => {
                     storage.totals.apply_aging(aging.ok_or(io::ErrorKind::StorageFull)?);
                     record_probe("cache.aging_forced");
-                    storage.device.counts.forced_agings.add(1);
+                    storage.device.counts.forced_agings_total.inc();
                     false
                 }
             };
@@ -135,7 +135,7 @@ impl Evictor {
             let total_gain = levels.map_or(space.file_bytes, |levels| space.count_bytes(levels));
             let average_gain = total_gain as f64 / space.file_bytes.max(1) as f64;
             let measure_gain = |segment: &Segment| {
-                self.storage.device.counts.examined_files.add(1);
+                self.storage.device.counts.examined_files_total.inc();
                 match levels {
                     Some(levels) => segment.count_level_bytes(levels),
                     None => segment.get_evictable_bytes(),
@@ -191,7 +191,7 @@ impl Evictor {
             }
         }
         record_probe("cache.file_evicted");
-        device.counts.evicted_bytes.add(segment.get_evictable_bytes());
+        device.counts.evicted_bytes_total.inc_by(segment.get_evictable_bytes() as u64);
         segment.delete_file(&guard, device).await.map(|()| true)
     }
 }

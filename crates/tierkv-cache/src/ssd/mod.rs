@@ -243,11 +243,11 @@ impl DiskCache {
             })
         };
         match answer {
-            RowLookup::Hit(_) => device.counts.hits.add(1),
-            RowLookup::Absent => device.counts.absences.add(1),
-            RowLookup::Miss => device.counts.misses.add(1),
-            RowLookup::Overloaded => device.counts.overloads.add(1),
-        }
+            RowLookup::Hit(_) => device.counts.hits_total.inc(),
+            RowLookup::Absent => device.counts.absences_total.inc(),
+            RowLookup::Miss => device.counts.misses_total.inc(),
+            RowLookup::Overloaded => device.counts.overloads_total.inc(),
+        };
         answer
     }
 
@@ -291,7 +291,8 @@ impl DiskCache {
 
     fn count_metadata_lookup(&self, block: Option<Bytes>) -> Option<Bytes> {
         let counts = &self.get_storage()?.device.counts;
-        if block.is_some() { &counts.metadata_hits } else { &counts.metadata_misses }.add(1);
+        if block.is_some() { &counts.metadata_hits_total } else { &counts.metadata_misses_total }
+            .inc();
         block
     }
 

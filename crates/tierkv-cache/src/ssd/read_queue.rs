@@ -80,7 +80,7 @@ impl ReadQueue {
 
     pub fn get_read_counts(&self) -> ReadCounts {
         let (timely_count, slow_count) =
-            (self.counts.timely_reads.get(), self.counts.slow_reads.get());
+            (self.counts.timely_reads_total.get(), self.counts.slow_reads_total.get());
         ReadCounts { timely_count, slow_count }
     }
 
@@ -128,11 +128,11 @@ impl ReadQueue {
     ) -> io::Result<PageRead> {
         let mut start = pin!(self.dispatchers[kind as usize].wait_for_start(receiver));
         for _ in 0..QUEUE_TIMEOUT.as_millis() / QUEUE_CHECK_INTERVAL.as_millis() {
-            let timely_count = self.counts.timely_reads.get();
+            let timely_count = self.counts.timely_reads_total.get();
             let result = timeout(QUEUE_CHECK_INTERVAL, &mut start).await;
             if result.is_err()
                 && kind != QueueKind::Large
-                && self.counts.timely_reads.get() == timely_count
+                && self.counts.timely_reads_total.get() == timely_count
             {
                 self.record_delay();
             }
@@ -186,7 +186,7 @@ impl ReadQueue {
                 return self.record_timely_read(result, is_probe);
             }
         }
-        self.counts.slow_reads.add(1);
+        self.counts.slow_reads_total.inc();
         self.record_delay();
         timeout(SLOW_READ_TIMEOUT, read).await.inspect_err(|_| self.record_delay())?
     }
@@ -197,7 +197,7 @@ impl ReadQueue {
         result: io::Result<PageBuffer>,
         is_probe: bool,
     ) -> io::Result<PageBuffer> {
-        self.counts.timely_reads.add(1);
+        self.counts.timely_reads_total.inc();
         if is_probe && result.is_ok() {
             self.health.lock().record_timely_probe(Instant::now());
             tracing::info!("the cache disk responds in time again");
@@ -211,7 +211,7 @@ impl ReadQueue {
         if health.record_delay(Instant::now(), self.get_read_counts()) {
             record_probe("cache.disk_bypassed");
             self.may_be_bypassed.store(true, Relaxed);
-            self.counts.bypasses.add(1);
+            self.counts.bypasses_total.inc();
             tracing::warn!(
                 "reads of the cache disk take over {SLOW_READ_DURATION:?}; using the object store instead"
             );

@@ -79,9 +79,9 @@ impl FileWriter<'_> {
             if level == DEAD_HEAT || !is_hot_in_ram(self.row_cache, item) {
                 self.remaining_eviction_bytes =
                     self.remaining_eviction_bytes.saturating_sub(length);
-                self.device.counts.evicted_bytes.add(length);
+                self.device.counts.evicted_bytes_total.inc_by(length as u64);
                 if level >= COLD_HEAT && !self.is_standby {
-                    self.device.counts.evicted_read_bytes.add(length);
+                    self.device.counts.evicted_read_bytes_total.inc_by(length as u64);
                 }
                 self.is_complete &= matches!(item, Item::Absent(_));
                 return;

@@ -213,7 +213,7 @@ impl Storage {
                 }
                 Err(_) => segment.close_file(guard, file.get_file_bytes()),
             }
-            device.counts.rewrites.add(1);
+            device.counts.rewrites_total.inc();
             Ok(())
         };
         let result = create.await;

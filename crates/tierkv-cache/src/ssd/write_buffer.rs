@@ -135,9 +135,11 @@ impl WriteBuffer {
             }
         };
         selection.limit_to_space(storage, segment.key.namespace, self.get_buffered_bytes());
-        let skipped_bytes =
-            selection.admitted_bytes[..skipped_level_count].iter_mut().map(std::mem::take).sum();
-        storage.device.counts.skipped_bytes.add(skipped_bytes);
+        let skipped_bytes = selection.admitted_bytes[..skipped_level_count]
+            .iter_mut()
+            .map(std::mem::take)
+            .sum::<usize>();
+        storage.device.counts.skipped_bytes_total.inc_by(skipped_bytes as u64);
         if skipped_level_count == LEVEL_COUNT {
             return false;
         }
@@ -203,7 +205,7 @@ impl WriteBuffer {
     /// Never returns.
     async fn detect_slow_writes(&self) {
         let device = &self.storage.device;
-        let operations = &device.counts.maintenance_operations;
+        let operations = &device.counts.maintenance_operations_total;
         loop {
             let operation_count = operations.get();
             sleep(PROGRESS_INTERVAL).await;

@@ -20,7 +20,7 @@ pub struct SlotHealth {
 impl ClientSupport<'_> {
     pub fn get_slot_health(self) -> SlotHealth {
         let (clients, is_isolated) = (self.0, self.0.membership.is_isolated());
-        let local_epoch = clients.node.counters.load().takeovers_total;
+        let local_epoch = clients.node.counters.get_statistics().takeovers_total;
         let mut health = SlotHealth { is_isolated, local_epoch, ..SlotHealth::default() };
         for namespace in clients.node.list_namespaces() {
             let count = clients.ownership.routes.read(namespace, |entry| {

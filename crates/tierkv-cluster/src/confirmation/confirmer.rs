@@ -312,7 +312,7 @@ impl Confirmer {
             is_overdue: false,
             is_tracked,
         };
-        ownership.node.counters.confirmation_rounds_total.increment();
+        ownership.node.counters.confirmation_rounds_total.inc();
         round.ask_witnesses(first_witnesses, ownership, &*self.socket);
         for entry in &round.entries {
             let progress = &mut *entry.state.progress.lock();
@@ -439,7 +439,7 @@ impl Confirmer {
                     }
                 }
                 if !is_resolved && !round.plan.witnesses.is_empty() {
-                    ownership.node.counters.confirmation_hedges_total.increment();
+                    ownership.node.counters.confirmation_hedges_total.inc();
                     round.ask_witnesses(u8::MAX, ownership, &*self.socket);
                 }
             }
@@ -447,7 +447,7 @@ impl Confirmer {
                 return false;
             }
             if age >= ownership.node.config.confirmation_timeout {
-                ownership.node.counters.confirmation_timeouts_total.increment();
+                ownership.node.counters.confirmation_timeouts_total.inc();
                 for entry in &round.entries {
                     entry.state.update(|progress| progress.record_timeout(entry.attempt));
                 }
@@ -485,7 +485,7 @@ fn start_store_checks(state: &Arc<ConfirmationState>, progress: &mut AttemptProg
                 (progress.start_attempt(), progress.required_clock_ms)
             };
             record_probe("cluster.store_confirmation");
-            ownership.node.counters.store_confirmations_total.increment();
+            ownership.node.counters.store_confirmations_total.inc();
             let namespace = &state.owned.namespace;
             let check = namespace.confirm_by_store(required_clock_ms);
             match timeout(ownership.node.config.confirmation_timeout, check).await {

@@ -221,7 +221,7 @@ impl Membership {
         let record = peer.create_failure_report();
         if !self.is_stopped() && merge_member(self, record.clone()) {
             tracing::warn!(node_id = peer.node_id, "declared a node failed");
-            self.node.counters.failures_declared_total.increment();
+            self.node.counters.failures_declared_total.inc();
             announce_member_later(self, record);
         }
     }
@@ -232,7 +232,7 @@ impl Membership {
         if !self.is_stopped() && self.is_reported_failed.swap(false, Ordering::Relaxed) {
             record_probe("cluster.failure_refuted");
             tracing::warn!("other nodes could not reach this node");
-            self.node.counters.failures_refuted_total.increment();
+            self.node.counters.failures_refuted_total.inc();
             self.health.lock().extend_move_backoff();
             announce_member_later(self, change_local_member(self, |_| {}));
         }

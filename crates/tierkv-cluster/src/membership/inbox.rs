@@ -102,7 +102,7 @@ impl Inbox {
             }
             AdmissionDecision::Replayed if !is_bug_planted("accept_replayed_datagram") => {
                 record_probe("cluster.datagram_replayed");
-                self.membership.node.counters.messages_replayed_total.increment();
+                self.membership.node.counters.messages_replayed_total.inc();
                 return None;
             }
             _ => {}
@@ -176,6 +176,6 @@ impl Inbox {
 
     fn count_unknown_sender(&self) {
         record_probe("cluster.unknown_sender");
-        self.membership.node.counters.messages_foreign_total.increment();
+        self.membership.node.counters.messages_foreign_total.inc();
     }
 }

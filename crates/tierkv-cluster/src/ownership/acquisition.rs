@@ -254,7 +254,7 @@ impl NamespaceManager {
         }
         if is_failover {
             record_probe("cluster.failover");
-            self.ownership.node.counters.failovers_total.increment();
+            self.ownership.node.counters.failovers_total.inc();
         }
         Ok(result)
     }
@@ -374,7 +374,7 @@ impl NamespaceManager {
         ownership
             .membership
             .announce_ownership(namespace, owned.namespace.get_published_sequence());
-        ownership.node.counters.takeovers_total.increment();
+        ownership.node.counters.takeovers_total.inc();
         let total_ms = start_time.elapsed().as_millis();
         tracing::info!(namespace, epoch, claim_ms, total_ms, "serving a namespace");
         Ok((owned, witnesses))
@@ -424,7 +424,7 @@ impl NamespaceManager {
                 LocalState::Idle
             }
             _ => {
-                ownership.node.counters.takeover_errors_total.increment();
+                ownership.node.counters.takeover_errors_total.inc();
                 let reason = format!("namespace {namespace} has no owner: {error}");
                 if !matches!(old_state, LocalState::Blocked(old_reason) if *old_reason == reason) {
                     tracing::warn!("{reason}");

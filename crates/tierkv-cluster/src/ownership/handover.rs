@@ -259,7 +259,7 @@ pub(crate) async fn hand_over_namespace(
             drop(permit);
         });
     }
-    ownership.node.counters.handovers_total.increment();
+    ownership.node.counters.handovers_total.inc();
     true
 }
 

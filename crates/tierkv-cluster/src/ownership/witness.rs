@@ -118,7 +118,7 @@ impl Ownership {
         }
         let head_sequence = self.node.engine.read_commit_sequence(manifest, known_sequence).await?;
         if head_sequence < known_sequence {
-            self.node.counters.rollbacks_refused_total.increment();
+            self.node.counters.rollbacks_refused_total.inc();
             return Err(HeadError::RolledBack { head_sequence, known_sequence });
         }
         self.membership.observe_sequence(namespace, manifest.get_commit_sequence());

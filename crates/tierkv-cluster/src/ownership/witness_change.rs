@@ -48,7 +48,7 @@ pub(super) async fn maintain_witnesses(
         if owned.namespace.change_witnesses(list_processes(&proposed)).await.is_err() {
             return;
         }
-        ownership.node.counters.witness_changes_total.increment();
+        ownership.node.counters.witness_changes_total.inc();
         current = proposed;
         ownership.set_witness_plan(owned, WitnessPlan::new(&current, &current));
     }

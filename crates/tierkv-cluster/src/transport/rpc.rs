@@ -244,7 +244,7 @@ impl Transport {
 
     /// Returns the message in `datagram` if it is authentic and names this process as its recipient.
     pub fn decode(&self, address: SocketAddr, datagram: &[u8]) -> Option<Received> {
-        self.counters.messages_received_total.increment();
+        self.counters.messages_received_total.inc();
         let decoded = self.codec.decode(datagram);
         if decoded == Err(DecodeError::UnknownVersion(MessageVersion::PeerSecret as u8)) {
             self.missing_key.notify_one();
@@ -253,14 +253,14 @@ impl Transport {
             .ok()
             .filter(|(version, _)| *version >= self.version || self.supports_legacy_messages());
         let Some((version, message @ Message { body: Some(_), .. })) = decoded else {
-            self.counters.messages_rejected_total.increment();
+            self.counters.messages_rejected_total.inc();
             return None;
         };
         let process_id = match version {
             MessageVersion::Legacy => 0,
             _ if message.recipient_process == self.process_id => message.sender_process,
             _ => {
-                self.counters.messages_foreign_total.increment();
+                self.counters.messages_foreign_total.inc();
                 return None;
             }
         };
@@ -282,7 +282,7 @@ impl Transport {
         (message.sender_process, message.recipient_process) =
             if is_legacy { (0, 0) } else { (self.process_id, recipient.process_id) };
         if let Some(datagram) = self.codec.encode(recipient.version, message) {
-            self.counters.messages_sent_total.increment();
+            self.counters.messages_sent_total.inc();
             socket.send(recipient.address, &datagram);
         }
     }

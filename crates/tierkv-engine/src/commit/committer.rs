@@ -236,7 +236,7 @@ impl Committer {
             .await
             .inspect_err(|_| namespace.fence())?;
         namespace.set_published_head(&self.head);
-        namespace.engine.counters.swaps.add(1);
+        namespace.engine.counters.swaps_total.inc();
         Ok(())
     }
 }

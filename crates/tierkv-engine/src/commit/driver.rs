@@ -117,7 +117,11 @@ impl<S: LogSource> Driver<S> {
     }
 
     async fn take_log(&mut self, plan: LogPlan) -> S::Log {
-        self.source.get_engine().counters.write_delay_ms.add(plan.added_delay.as_millis() as u64);
+        self.source
+            .get_engine()
+            .counters
+            .write_delay_ms_total
+            .inc_by(plan.added_delay.as_millis() as u64);
         match self.source.take_log(&plan.batches) {
             Some(log) => log,
             None => std::future::pending().await,

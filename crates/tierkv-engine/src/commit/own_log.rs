@@ -80,8 +80,8 @@ impl Log for OwnLog {
         }
         let id = self.uploads.allocate_log(self.batch.number);
         let segment = LogSegment::encode(id, &records, &self.metadata).await;
-        engine.counters.batches.add(1);
-        engine.counters.log_bytes.add(segment.info.length);
+        engine.counters.batches_total.inc();
+        engine.counters.log_bytes_total.inc_by(segment.info.length);
         // The encoded segment is a second copy of the records.
         let reservation = engine.queue_memory.force_reserve(segment.bytes.len());
         self.encoded = Some((segment, digest, reservation));

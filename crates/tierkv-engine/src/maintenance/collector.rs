@@ -120,7 +120,7 @@ impl Namespace {
         removed_tables: Vec<SegmentId>,
         removed_logs: &[SegmentId],
     ) {
-        self.engine.counters.replaced_table_objects.add(removed_tables.len() as u64);
+        self.engine.counters.replaced_table_objects_total.inc_by(removed_tables.len() as u64);
         self.engine.tree_context.disk_cache.retire_segments(self.id, &removed_tables);
         let mut object_keys = self.get_object_keys(&removed_tables, SegmentKind::Table);
         object_keys.extend(self.get_object_keys(removed_logs, SegmentKind::Log));
@@ -193,7 +193,7 @@ impl Namespace {
         let object_keys = std::mem::take(&mut plan.object_keys);
         self.assert_unnamed(&object_keys);
         let (deleted, result) = deleter.delete_objects(&self.engine.store, object_keys).await;
-        self.engine.counters.deleted_objects.add(deleted.len() as u64);
+        self.engine.counters.deleted_objects_total.inc_by(deleted.len() as u64);
         self.collector.planner.lock().record_deletions(&plan, &deleted);
         Ok(result?)
     }
@@ -278,7 +278,7 @@ impl Namespace {
         let orphan_count = object_keys.len();
         if orphan_count > 0 {
             record_probe("engine.orphan_found");
-            self.engine.counters.orphans.add(orphan_count as u64);
+            self.engine.counters.orphans_total.inc_by(orphan_count as u64);
             // An edit that stops naming an object without retiring it makes an orphan that the
             // previous manifest still names. The barrier overwrites that manifest.
             if !is_bug_planted("gc_later_epoch") {

@@ -237,7 +237,7 @@ impl Namespace {
         if !tree.get_damage().is_empty() {
             tree.schedule_rechecks();
         }
-        self.engine.counters.compaction_steps.add(1);
+        self.engine.counters.compaction_steps_total.inc();
         Ok(true)
     }
 

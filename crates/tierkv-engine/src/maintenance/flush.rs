@@ -103,7 +103,7 @@ impl Namespace {
             flushed_through_batch: Some(last_batch),
         })
         .await?;
-        self.engine.counters.flushes.add(1);
+        self.engine.counters.flushes_total.inc();
         Ok(())
     }
 

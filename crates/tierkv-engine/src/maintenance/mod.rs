@@ -93,7 +93,7 @@ impl Namespace {
 
     fn report_error(&self, operation: &'static str, error: &EngineError, attempt_count: u64) {
         if self.is_serving() {
-            self.engine.counters.maintenance_errors.add(1);
+            self.engine.counters.maintenance_errors_total.inc();
             if attempt_count.is_power_of_two() {
                 tracing::warn!(namespace = self.id, operation, attempt_count, %error, "background work failed");
             }

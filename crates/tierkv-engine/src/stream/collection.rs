@@ -72,7 +72,7 @@ impl Engine {
                 }
                 Ok(false) => {}
                 Err(error) => {
-                    self.counters.maintenance_errors.add(1);
+                    self.counters.maintenance_errors_total.inc();
                     error_count += 1;
                     if error_count.is_power_of_two() {
                         tracing::warn!(%stream, %error, "cannot collect a commit stream");
@@ -142,7 +142,7 @@ impl Engine {
         }
         sleep(self.get_gc_grace()).await;
         let (deleted, result) = state.deleter.delete_objects(&self.store, keys).await;
-        self.counters.deleted_objects.add(deleted.len() as u64);
+        self.counters.deleted_objects_total.inc_by(deleted.len() as u64);
         result?;
         Ok(list_logs().await?.is_empty())
     }

@@ -156,8 +156,8 @@ async fn swap_once(
     proposal: StreamManifest,
 ) -> Result<StreamHead, EngineError> {
     let head = swap_pair(engine, parent, proposal).await.map_err(|_| EngineError::Fenced)?;
-    engine.counters.swaps.add(1);
-    engine.counters.stream_swaps.add(1);
+    engine.counters.swaps_total.inc();
+    engine.counters.stream_swaps_total.inc();
     Ok(head)
 }
 
@@ -169,6 +169,6 @@ async fn delete_logs(engine: Arc<Engine>, mut unnamed_logs: mpsc::UnboundedRecei
         sleep(engine.get_gc_grace().max(MIN_DELETION_INTERVAL)).await;
         let deleted = engine.store.delete(&std::mem::take(&mut keys)).await.unwrap_or_default();
         record_probe("engine.stream_log_deleted");
-        engine.counters.deleted_objects.add(deleted.len() as u64);
+        engine.counters.deleted_objects_total.inc_by(deleted.len() as u64);
     }
 }

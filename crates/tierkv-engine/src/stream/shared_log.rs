@@ -108,8 +108,8 @@ impl SharedLog {
 impl Log for SharedLog {
     async fn encode(&mut self) {
         self.encode_attempt().await;
-        self.engine.counters.batches.add(self.batches.len() as u64);
-        self.engine.counters.log_bytes.add(self.info.length);
+        self.engine.counters.batches_total.inc_by(self.batches.len() as u64);
+        self.engine.counters.log_bytes_total.inc_by(self.info.length);
         // The encoded log is a second copy of the records.
         self.reservation = Some(self.engine.queue_memory.force_reserve(self.bytes.len()));
     }

@@ -1,10 +1,13 @@
 //! How long tasks keep the event loops from their connections.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use serde::Serialize;
 
 use super::run_queue::QueueClass;
+use crate::define_statistics;
+use crate::metrics::{Sample, ToSamples};
 
 pub(super) const LONG_SLICE: Duration = Duration::from_millis(1);
 const WINDOW_DURATION: Duration = Duration::from_secs(15);
@@ -24,15 +27,28 @@ impl<T> ByClass<T> {
     }
 }
 
-/// The totals of all loops. Maxima cover the last 15 to 30 seconds.
-#[derive(Clone, Copy, Debug, Default, Serialize)]
-pub struct EventLoopStatistics {
-    pub task_seconds_total_by_class: ByClass<f64>,
-    /// The slices of over 1 ms.
-    pub long_slices_total_by_class: ByClass<u64>,
-    pub max_slice_seconds_by_class: ByClass<f64>,
-    /// The longest time for which connections or the kernel kept a loop from a runnable task.
-    pub max_delay_seconds: f64,
+impl<T: ToSamples + Copy> ToSamples for ByClass<T> {
+    fn to_samples(&self) -> Vec<Sample> {
+        BTreeMap::from([("control", self.control), ("background", self.background)]).to_samples()
+    }
+}
+
+define_statistics! {
+    /// The totals of all loops. Maxima cover the last 15 to 30 seconds.
+    #[derive(Copy)]
+    pub struct EventLoopStatistics {
+        /// The time that loops spent in tasks.
+        task_seconds_total_by_class: ByClass<f64>
+            => Counter.with_name("task_seconds_total").with_label("class"),
+        /// The slices of over 1 ms.
+        long_slices_total_by_class: ByClass<u64>
+            => Counter.with_name("long_slices_total").with_label("class"),
+        /// The longest time for which a task kept a loop from its connections.
+        max_slice_seconds_by_class: ByClass<f64>
+            => Gauge.with_name("max_slice_seconds").with_label("class"),
+        /// The longest time for which connections or the kernel kept a loop from a runnable task.
+        max_delay_seconds: f64 => Gauge,
+    }
 }
 
 #[derive(Clone, Copy, Default)]

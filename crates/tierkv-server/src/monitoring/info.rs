@@ -3,10 +3,8 @@
 use std::collections::BTreeMap;
 use std::fmt::{Display, Write};
 
-use serde_json::Value;
 use tierkv_commands::Arguments;
 
-use super::prometheus::list_samples;
 use super::status::ProcessStatistics;
 use crate::server::Server;
 
@@ -138,10 +136,15 @@ impl Server {
                 }
             }
             _ => {
-                let sections: Value = self.get_statistics_sections();
-                for sample in list_samples(&sections) {
-                    let labels = sample.labels.iter().map(|(_, value)| format!("_{value}"));
-                    add(&(sample.name + &labels.collect::<String>()), &sample.value);
+                for section in self.list_sections() {
+                    for metric in section.metrics {
+                        for sample in metric.samples {
+                            let parts = [section.name, metric.name]
+                                .into_iter()
+                                .chain(sample.label_value.as_deref());
+                            add(&Vec::from_iter(parts).join("_"), &sample.value);
+                        }
+                    }
                 }
             }
         }

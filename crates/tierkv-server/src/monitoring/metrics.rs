@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::MutexGuard;
-use serde::Serialize;
 use tierkv_commands::COMMANDS;
+use tierkv_runtime::define_statistics;
 use tokio::time::Instant;
 
 use super::slow_log::SlowCommand;
@@ -67,25 +67,30 @@ impl Histogram {
     }
 }
 
-#[derive(Clone, Debug, Default, Serialize)]
-pub struct ConnectionCounters {
-    pub authentication_failures_total: u64,
-    pub tls_handshake_failures_total: u64,
-    pub protocol_errors_total: u64,
-    /// Connections that were closed because they did not authenticate, send or read in time.
-    pub client_timeouts_total: u64,
-    /// Connections that their client closed while a write was unanswered.
-    pub abandoned_write_connections_total: u64,
-    /// Writes that were refused because they, or an earlier write, did not start in `write_timeout`.
-    pub expired_writes_total: u64,
-    /// Writes of closed connections that were dropped because a later write had overtaken them.
-    pub superseded_writes_total: u64,
-    /// Groups of reads whose replies had to wait for an earlier write of their connection.
-    pub read_batches_behind_writes_total: u64,
-    /// Forwarded messages that were repeated because the owner's witnesses did not confirm them.
-    pub failed_entry_rounds_total: u64,
-    /// How often flow control made a connection wait before a write.
-    pub write_delays_total_by_cause: BTreeMap<WriteDelay, u64>,
+define_statistics! {
+    pub struct ConnectionCounters {
+        /// Logins with a wrong user name or password.
+        authentication_failures_total: u64 => Counter,
+        /// TLS handshakes that failed or timed out.
+        tls_handshake_failures_total: u64 => Counter,
+        /// Connections that were closed because of malformed input.
+        protocol_errors_total: u64 => Counter,
+        /// Connections that were closed because they did not authenticate, send or read in time.
+        client_timeouts_total: u64 => Counter,
+        /// Connections that their client closed while a write was unanswered.
+        abandoned_write_connections_total: u64 => Counter,
+        /// Writes that were refused because they, or an earlier write, did not start in `write_timeout`.
+        expired_writes_total: u64 => Counter,
+        /// Writes of closed connections that were dropped because a later write had overtaken them.
+        superseded_writes_total: u64 => Counter,
+        /// Groups of reads whose replies had to wait for an earlier write of their connection.
+        read_batches_behind_writes_total: u64 => Counter,
+        /// Forwarded messages that were repeated because the owner's witnesses did not confirm them.
+        failed_entry_rounds_total: u64 => Counter,
+        /// How often flow control made a connection wait before a write.
+        write_delays_total_by_cause: BTreeMap<WriteDelay, u64>
+            => Counter.with_name("write_delays_total").with_label("cause"),
+    }
 }
 
 #[repr(align(128))]

@@ -4,43 +4,62 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use serde::Serialize;
 use serde_json::{Value, json};
 use tierkv_engine::NamespaceStatistics;
+use tierkv_runtime::define_statistics;
+use tierkv_runtime::metrics::Metric;
 
 use super::metrics::{ConnectionCounters, TIER_NAMES, WorkerMetrics};
 use crate::failure::FAILURE_CODES;
 use crate::server::Server;
 
-#[derive(Clone, Debug, Serialize)]
-pub struct ServerStatistics {
-    pub uptime_seconds: u64,
-    pub is_ready: bool,
-    pub threads: usize,
-    pub erasure_deadline_seconds: u64,
-    pub connections: usize,
-    /// Those that their client closed with an unanswered write, and whose writes may still apply.
-    pub abandoned_connections: usize,
-    pub connection_limit: usize,
-    pub inbound_peer_links: usize,
-    pub connections_total: u64,
-    pub refused_connections_total: u64,
-    pub client_buffer_bytes: usize,
-    pub client_buffer_limit_bytes: usize,
-    /// The tiers are `ram`, `miss` (SSD or store), `commit` and `none`. A command of the
-    /// non-cluster endpoint also counts as `forwarded` on its entry node.
-    pub commands_total_by_tier: BTreeMap<&'static str, u64>,
-    /// Errors that the node's state caused; not those in a command itself, such as `WRONGTYPE`.
-    pub errors_total_by_code: BTreeMap<&'static str, u64>,
-    #[serde(flatten)]
-    pub counters: ConnectionCounters,
+define_statistics! {
+    pub struct ServerStatistics {
+        /// The time since the node started.
+        uptime_seconds: u64 => Gauge,
+        /// Whether `/readyz` answers 200.
+        is_ready: bool => Gauge,
+        /// The event loops that serve clients.
+        threads: usize => Gauge,
+        /// The cluster's `erasure_deadline`.
+        erasure_deadline_seconds: u64 => Gauge,
+        /// Open client connections.
+        connections: usize => Gauge,
+        /// Connections that their client closed with an unanswered write, which may still apply.
+        abandoned_connections: usize => Gauge,
+        /// The setting `max_connections`.
+        connection_limit: usize => Gauge,
+        /// Links on which other nodes forward commands to this one.
+        inbound_peer_links: usize => Gauge,
+        /// Client connections accepted.
+        connections_total: u64 => Counter,
+        /// Connections refused because of `max_connections`.
+        refused_connections_total: u64 => Counter,
+        /// The memory of all connections' buffers.
+        client_buffer_bytes: usize => Gauge,
+        /// The setting `client_buffer_limit`.
+        client_buffer_limit_bytes: usize => Gauge,
+        /// Commands by what they waited for: `ram`, `miss` (SSD or store), `commit` or `none`. A command
+        /// of the non-cluster endpoint also counts as `forwarded` on its entry node.
+        commands_total_by_tier: BTreeMap<&'static str, u64>
+            => Counter.with_name("commands_total").with_label("tier"),
+        /// Errors that the node's state caused; not those in a command itself, such as `WRONGTYPE`.
+        errors_total_by_code: BTreeMap<&'static str, u64>
+            => Counter.with_name("errors_total").with_label("code"),
+        #[serde(flatten)]
+        counters: ConnectionCounters,
+    }
 }
 
-#[derive(Default, Serialize)]
-pub(super) struct ProcessStatistics {
-    pub user_cpu_seconds_total: f64,
-    pub system_cpu_seconds_total: f64,
-    pub resident_memory_bytes: u64,
+define_statistics! {
+    pub(super) struct ProcessStatistics {
+        /// CPU time in user mode.
+        user_cpu_seconds_total: f64 => Counter,
+        /// CPU time in the kernel.
+        system_cpu_seconds_total: f64 => Counter,
+        /// The resident set size.
+        resident_memory_bytes: u64 => Gauge,
+    }
 }
 
 impl ProcessStatistics {
@@ -56,6 +75,13 @@ impl ProcessStatistics {
             },
         )
     }
+}
+
+/// The statistics of one layer. `name` is its key in `TIERKV STATUS`, and the prefix of its metrics.
+pub(super) struct Section {
+    pub name: &'static str,
+    fields: Value,
+    pub metrics: Vec<Metric>,
 }
 
 impl Server {
@@ -95,27 +121,38 @@ impl Server {
         }
     }
 
-    /// Returns the statistics of each layer, by section name.
-    pub(super) fn get_statistics_sections(&self) -> Value {
+    pub(super) fn list_sections(&self) -> Vec<Section> {
+        macro_rules! create_sections {
+            ($($name:literal => $statistics:expr,)*) => {
+                vec![$({
+                    let statistics = $statistics;
+                    Section { name: $name, fields: json!(statistics), metrics: statistics.list_metrics() }
+                }),*]
+            };
+        }
         let tree_context = self.engine.get_tree_context();
-        json!({
-            "server": self.get_statistics(),
-            "process": ProcessStatistics::read(),
-            "event_loop": self.env.get_event_loop_statistics(),
-            "cluster": self.cluster.get_statistics(),
-            "engine": self.engine.get_statistics(),
-            "tree": tree_context.get_statistics(),
-            "tiers": self.get_tier_statistics(),
-            "row_cache": self.engine.get_row_cache().get_statistics(),
-            "metadata_cache": tree_context.metadata_cache.get_statistics(),
-            "disk_cache": tree_context.disk_cache.get_statistics(),
-            "store": self.engine.get_store().get_statistics(),
-        })
+        create_sections! {
+            "server" => self.get_statistics(),
+            "process" => ProcessStatistics::read(),
+            "event_loop" => self.env.get_event_loop_statistics(),
+            "cluster" => self.cluster.get_statistics(),
+            "engine" => self.engine.get_statistics(),
+            "tree" => tree_context.get_statistics(),
+            "tiers" => self.get_tier_statistics(),
+            "row_cache" => self.engine.get_row_cache().get_statistics(),
+            "metadata_cache" => tree_context.metadata_cache.get_statistics(),
+            "disk_cache" => tree_context.disk_cache.get_statistics(),
+            "store" => self.engine.get_store().get_statistics(),
+        }
     }
 
     /// Returns the reply to `TIERKV STATUS`; `docs/reference/monitoring.md` describes it.
     pub fn get_status(&self) -> Value {
-        let mut status = self.get_statistics_sections();
+        let mut status: Value = self
+            .list_sections()
+            .into_iter()
+            .map(|section| (section.name, section.fields))
+            .collect();
         status["node_id"] = json!(self.cluster.get_node_id());
         status["version"] = json!(env!("CARGO_PKG_VERSION"));
         status["cluster"] = json!(self.cluster.get_status());

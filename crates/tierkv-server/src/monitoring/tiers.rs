@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Weak;
 use std::time::Duration;
 
-use serde::Serialize;
 use tierkv_cache::COLD_HEAT;
 use tierkv_engine::WarmUpStatistics;
+use tierkv_runtime::define_statistics;
 
 use crate::server::Server;
 
@@ -27,17 +27,20 @@ struct ReadCounts {
 #[derive(Default)]
 pub(crate) struct ReadHistory(VecDeque<ReadCounts>);
 
-#[derive(Serialize)]
-pub(super) struct TierStatistics {
-    /// Over the last 50 to 60 seconds. Empty without reads.
-    recent_read_ratio_by_tier: BTreeMap<&'static str, f64>,
-    recent_reads: u64,
-    /// The owned rows that were read from the SSD, with all metadata and overhead.
-    hot_set_bytes: usize,
-    /// `hot_set_bytes` as a share of the SSD cache.
-    hot_set_ratio: Option<f64>,
-    #[serde(flatten)]
-    warm_up: WarmUpStatistics,
+define_statistics! {
+    pub(super) struct TierStatistics {
+        /// Each tier's share of `recent_reads`. Empty without reads.
+        recent_read_ratio_by_tier: BTreeMap<&'static str, f64>
+            => Gauge.with_name("recent_read_ratio").with_label("tier"),
+        /// Read commands in the last 50 to 60 seconds.
+        recent_reads: u64 => Gauge,
+        /// The owned rows that were read from the SSD, with all metadata and overhead.
+        hot_set_bytes: usize => Gauge,
+        /// `hot_set_bytes` as a share of the SSD cache.
+        hot_set_ratio: Option<f64> => Gauge,
+        #[serde(flatten)]
+        warm_up: WarmUpStatistics,
+    }
 }
 
 pub(crate) async fn sample_read_counts(server: Weak<Server>) {

@@ -87,7 +87,7 @@ pub(super) async fn repair_object(
     let Repair { run, added, has_loss, .. } = repair;
     if !has_loss {
         record_probe("tree.object_republished");
-        tree.source.context.counters.repaired_objects_total.add(1);
+        tree.source.context.counters.repaired_objects_total.inc();
     }
     let create_edit =
         || TreeEdit::replace_runs(&tree, vec![old_run.clone()], vec![run], added, removable);

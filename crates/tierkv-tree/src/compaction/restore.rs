@@ -151,7 +151,7 @@ pub(super) async fn withdraw_damage(
         return Ok(None);
     }
     source.withdrawal_count.fetch_add(1, Ordering::SeqCst);
-    source.context.counters.recovered_objects_total.add(1);
+    source.context.counters.recovered_objects_total.inc();
     let object = source.get_object_key(object, SegmentKind::Table);
     tracing::warn!(namespace = source.namespace, object, "withdrawing recorded damage");
     Ok(Some(edit))

@@ -87,9 +87,9 @@ pub(super) async fn run_step(
             .extend(segments.map(|segment| segment.id).inspect(|_| replaced_segment_count += 1));
     }
     let counters = &source.context.counters;
-    counters.compaction_steps_total.add(1);
-    counters.compaction_written_bytes_total.add(written_bytes);
-    counters.replaced_segments_total.add(replaced_segment_count);
+    counters.compaction_steps_total.inc();
+    counters.compaction_written_bytes_total.inc_by(written_bytes);
+    counters.replaced_segments_total.inc_by(replaced_segment_count);
 
     let new_runs = if let Some(cursor) = last.checked_add(1) {
         record_probe("tree.partial_compaction_step");

@@ -132,7 +132,7 @@ impl Source {
         let mut chunks = read_segments(self, reads, MAX_CHUNK_BYTES as u64, Access::WARM_UP);
         let (mut blocks, mut rows, mut fetched_bytes) = (Vec::new(), Vec::new(), 0);
         while let Some(chunk) = chunks.try_next().await? {
-            self.context.counters.warm_up_fetched_bytes_total.add(chunk.byte_count);
+            self.context.counters.warm_up_fetched_bytes_total.inc_by(chunk.byte_count);
             fetched_bytes += chunk.byte_count;
             blocks.extend(chunk.blocks);
         }

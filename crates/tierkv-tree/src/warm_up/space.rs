@@ -8,10 +8,10 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use serde::Serialize;
 use tierkv_cache::{COLD_HEAT, DiskUsage, MAX_HEAT, READ_HEAT};
 use tierkv_format::NamespaceId;
 use tierkv_runtime::MemoryPool;
+use tierkv_runtime::define_statistics;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::WarmUpRole;
@@ -126,15 +126,17 @@ impl Plan {
     }
 }
 
-#[derive(Clone, Debug, Default, Serialize)]
-pub struct WarmUpStatistics {
-    /// Owned and incoming namespaces whose hot rows are still being loaded.
-    pub warming_namespaces: usize,
-    /// Standby namespaces whose hot rows were all on the SSD at their last refresh.
-    pub warm_standby_namespaces: usize,
-    pub partial_standby_namespaces: usize,
-    /// The estimated size of the hot rows of all standby namespaces.
-    pub standby_hot_set_bytes: u64,
+define_statistics! {
+    pub struct WarmUpStatistics {
+        /// Owned and incoming namespaces whose hot rows are still being loaded.
+        warming_namespaces: usize => Gauge,
+        /// Standby namespaces whose hot rows were all on the SSD at their last refresh.
+        warm_standby_namespaces: usize => Gauge,
+        /// Standby namespaces that lack some of their hot rows.
+        partial_standby_namespaces: usize => Gauge,
+        /// The estimated size of the hot rows of all standby namespaces.
+        standby_hot_set_bytes: u64 => Gauge,
+    }
 }
 
 /// What the warm-ups of one node share.
