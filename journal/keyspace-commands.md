@@ -47,6 +47,21 @@ that answered its `COMMAND` now remembers its host for an hour. GLIDE needed no 
 
 node-redis 4 lists a node once for each of its slot ranges, so a loop over its `masters` must remove duplicates.
 
+## Maps that no history contains
+
+One simulation seed in 200,000 still missed keys. A starting node that no peer had answered gave all slots to itself, as it must on a copy of the
+bucket. Its history did not show that map, so it later listed nothing. The rules above all infer the client's map from the scanning node's own view.
+A directed test showed a second case of that kind: a client loaded its map just before a node's first join, and connected just after it.
+
+| Option | Result |
+|---|---|
+| Record that one map in the history | Fixes the seed, but not a map from another node |
+| Distrust new connections for 5 s after every join | Duplicates and `DBSIZE` errors after each start of a cluster, although no client has a map yet |
+| Broadcast each incomplete map | Its sender does not know that it is incomplete |
+| **Ask each node what it has sent** | Chosen. A node keeps one time for each owner. The first page costs one more round of datagrams |
+
+If some map since the connection opened, less 5 s, lacked an owner, the node also covers the owner that entered last, or else all namespaces.
+
 ## Cursors
 
 A 64-bit position does not fit a double, and node-redis 4 returned 14 of 20 keys. A table of cursors on the server would need a bound and an

@@ -39,7 +39,9 @@ mod statistics;
 mod status;
 mod transport;
 
-pub use clients::{ClientSupport, FlushError, ScanScope, SlotHealth, SlotMapVersion};
+pub use clients::{
+    ClientSlotMap, ClientSupport, FlushError, ScanScope, SlotHealth, SlotMapVersion,
+};
 pub use cluster::{Cluster, ClusterContext};
 pub use config::ClusterConfig;
 pub use confirmation::{

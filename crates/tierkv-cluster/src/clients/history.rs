@@ -15,7 +15,7 @@ use crate::placement::Layout;
 pub(super) const MAX_SCAN_GAP: Duration = Duration::from_secs(70);
 /// A new connection's client may use a slot map that is this much older, because it loaded the map
 /// earlier, or from a node that had not heard of a change yet.
-const MAX_SLOT_MAP_AGE: Duration = Duration::from_secs(5);
+pub(super) const MAX_SLOT_MAP_AGE: Duration = Duration::from_secs(5);
 /// A node that has had no reply for this many ticks has lost contact with its peers.
 const CUT_OFF_TICK_COUNT: u32 = 2;
 
@@ -108,6 +108,12 @@ impl SlotMapHistory {
         (age <= self.version.0 - self.first_version.0).then(|| SlotMapVersion(self.version.0 - age))
     }
 
+    /// Returns the earliest version of this process that has `tag`.
+    pub fn find_first_version(&self, tag: u64) -> Option<SlotMapVersion> {
+        let offset = tag.wrapping_sub(self.first_version.0) & SlotMapVersion::TAG_MASK;
+        Some(SlotMapVersion(self.first_version.0 + offset)).filter(|first| *first <= self.version)
+    }
+
     fn record_map(&mut self, assignments: &[Assignment], is_cut_off: bool, now: Instant) {
         let next_version = SlotMapVersion(self.version.0 + 1);
         let listed_nodes: BTreeSet<_> =
@@ -168,6 +174,26 @@ impl SlotMapHistory {
     pub fn may_lack_an_owner(&self, client_version: SlotMapVersion) -> bool {
         let mut assignments = self.namespaces.iter().filter_map(|history| history.current);
         assignments.any(|assignment| self.may_lack_node(client_version, assignment.node))
+    }
+
+    /// Returns the other owners that have been in every map since `client_version`.
+    pub fn list_known_owners(&self, client_version: SlotMapVersion) -> Vec<NodeKey> {
+        let owners = self.namespaces.iter().filter_map(|history| Some(history.current?.node));
+        let is_known =
+            |node: &NodeKey| *node != self.local_node && !self.may_lack_node(client_version, *node);
+        BTreeSet::from_iter(owners).into_iter().filter(is_known).collect()
+    }
+
+    /// Returns the latest version that lacks one of [`Self::list_known_owners`].
+    pub fn get_version_before_last_entry(&self, client_version: SlotMapVersion) -> SlotMapVersion {
+        let owners = self.list_known_owners(client_version);
+        let last_entry = owners.iter().map(|node| self.entry_versions[node]).max();
+        last_entry.map_or(client_version, |version| SlotMapVersion(version.0 - 1))
+    }
+
+    /// Returns the version that has no node.
+    pub fn get_first_version(&self) -> SlotMapVersion {
+        self.first_version
     }
 
     /// Returns whether, during the scan, `namespace` was on this node or on one that the client may
@@ -272,5 +298,11 @@ mod tests {
             assert_eq!(history.find_version(version.get_tag()), Some(version));
         }
         assert_eq!(history.find_version(100), None);
+        for index in 0..2 * SlotMapVersion::TAG_MASK {
+            record_nodes(&mut history, [index % 2; 3]);
+        }
+        for version in versions {
+            assert_eq!(history.find_first_version(version.get_tag()), Some(version));
+        }
     }
 }

@@ -5,6 +5,7 @@ mod flush;
 mod history;
 mod redirect;
 mod scan;
+mod sent_maps;
 mod slot_health;
 mod write_order;
 
@@ -21,6 +22,7 @@ use self::history::SlotMapHistory;
 pub use self::history::SlotMapVersion;
 pub(crate) use self::history::record_slot_map;
 pub use self::scan::ScanScope;
+pub use self::sent_maps::ClientSlotMap;
 pub use self::slot_health::SlotHealth;
 use crate::hash::NodeKey;
 use crate::local_node::LocalNode;
@@ -37,6 +39,7 @@ pub(crate) struct ClientState {
     ownership: Arc<Ownership>,
 
     history: Mutex<SlotMapHistory>,
+    sent_maps: Mutex<sent_maps::SentMaps>,
     announcer: scan::Announcer,
     clears: flush::Clears,
     liveness: redirect::LivenessCache,
@@ -62,6 +65,7 @@ impl ClientState {
             placement: ownership.placement.clone(),
             ownership,
             history: Mutex::new(history),
+            sent_maps: Default::default(),
             announcer: Default::default(),
             clears: Default::default(),
             liveness: Default::default(),
@@ -107,6 +111,9 @@ pub(crate) fn handle_request(
         RequestKind::Scanning(()) => {
             clients.history.lock().record_scan(Instant::now());
             Body::Outcome(true)
+        }
+        RequestKind::CheckSlotMaps(check) => {
+            Body::Outcome(clients.sent_maps.lock().has_sent_nodes(&check, Instant::now()))
         }
         RequestKind::PrepareClear(number) => {
             flush::prepare_clear(clients, clients.node.parse_namespace(number)?)

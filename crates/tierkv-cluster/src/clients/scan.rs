@@ -12,7 +12,8 @@ use tierkv_format::NamespaceId;
 use tierkv_runtime::instrument::is_bug_planted;
 use tokio::time::Instant;
 
-use super::{ClientSupport, SlotMapVersion, can_send_client_requests};
+use super::history::MAX_SLOT_MAP_AGE;
+use super::{ClientSlotMap, ClientSupport, SlotMapVersion, can_send_client_requests};
 use crate::membership::Member;
 use crate::transport::{Attempts, Body, RequestKind};
 
@@ -36,18 +37,24 @@ pub(super) struct Announcer {
 }
 
 impl ClientSupport<'_> {
-    pub fn get_slot_map_version(self) -> SlotMapVersion {
-        self.0.history.lock().get_version()
+    /// Returns the map of a client that loads it now or later.
+    pub fn get_current_client_map(self) -> ClientSlotMap {
+        let version = self.0.history.lock().get_version();
+        ClientSlotMap { version, load_time: Instant::now() }
     }
 
-    /// Returns the version to assume for a new connection, until it loads the slot map.
-    pub fn get_oldest_client_version(self) -> SlotMapVersion {
-        self.0.history.lock().get_oldest_client_version(Instant::now())
+    /// Returns the map to assume for a new connection, until it loads one.
+    pub fn get_oldest_client_map(self) -> ClientSlotMap {
+        let now = Instant::now();
+        let version = self.0.history.lock().get_oldest_client_version(now);
+        ClientSlotMap { version, load_time: now.checked_sub(MAX_SLOT_MAP_AGE).unwrap_or(now) }
     }
 
     /// Returns the version with this [tag](SlotMapVersion::get_tag), if this process has had one.
-    pub fn find_slot_map_version(self, tag: u64) -> Option<SlotMapVersion> {
-        self.0.history.lock().find_version(tag)
+    /// Tags repeat, and the map of a stale client can have any age, so it gets the earliest.
+    pub fn find_slot_map_version(self, tag: u64, is_client_stale: bool) -> Option<SlotMapVersion> {
+        let history = self.0.history.lock();
+        if is_client_stale { history.find_first_version(tag) } else { history.find_version(tag) }
     }
 
     /// Returns whether some slot map since `client_version` lacked a node that now has slots.
@@ -74,25 +81,42 @@ impl ClientSupport<'_> {
         if !is_due || !can_send_client_requests(clients) || is_bug_planted("no_scan_announcement") {
             return Ok(start_version);
         }
+        self.ask_live_peers(RequestKind::Scanning(())).await?;
+        *clients.announcer.last_time.lock() = Some(now);
+        Ok(start_version)
+    }
+
+    /// Returns whether no live peer denies `request`. The error is the ID of one that does not answer.
+    pub(super) async fn ask_live_peers(self, request: RequestKind) -> Result<bool, String> {
+        let (clients, request) = (self.0, &request);
+        if !can_send_client_requests(clients) {
+            return Ok(true);
+        }
         let requests =
             clients.membership.list_peers(Member::is_live).into_iter().map(|peer| async move {
-                let body = RequestKind::Scanning(()).into();
-                let outcome =
-                    clients.transport.get_outcome(&peer, body, ANNOUNCEMENT_ATTEMPTS).await;
-                clients
-                    .membership
-                    .get_member(peer.key)
-                    .filter(|peer| outcome.is_none() && peer.is_live())
+                match clients
+                    .transport
+                    .get_outcome(&peer, request.clone().into(), ANNOUNCEMENT_ATTEMPTS)
+                    .await
+                {
+                    None if clients
+                        .membership
+                        .get_member(peer.key)
+                        .is_some_and(|peer| peer.is_live()) =>
+                    {
+                        Err(peer.node_id.clone())
+                    }
+                    outcome => Ok(outcome != Some(false)),
+                }
             });
         let mut results =
             stream::iter(requests.collect::<Vec<_>>()).buffer_unordered(ANNOUNCEMENT_CONCURRENCY);
-        while let Some(silent_peer) = results.next().await {
-            if let Some(peer) = silent_peer {
-                return Err(peer.node_id.clone());
+        while let Some(is_affirmed) = results.next().await {
+            if !is_affirmed? {
+                return Ok(false);
             }
         }
-        *clients.announcer.last_time.lock() = Some(now);
-        Ok(start_version)
+        Ok(true)
     }
 
     /// Opens the published state of another node's namespace, with every write that was acknowledged

@@ -4,7 +4,7 @@ use tierkv_format::Position;
 
 #[derive(Clone, PartialEq, prost::Message)]
 pub(crate) struct ClientRequest {
-    #[prost(oneof = "RequestKind", tags = "1, 2, 3, 4")]
+    #[prost(oneof = "RequestKind", tags = "1, 2, 3, 4, 5")]
     pub kind: Option<RequestKind>,
 }
 
@@ -23,6 +23,18 @@ pub(crate) enum RequestKind {
     /// The sender is about to redirect this write to the recipient.
     #[prost(message, tag = "4")]
     RedirectedWrite(WriteSummary),
+    /// The `Outcome` says whether the recipient's recent slot maps all gave slots to these nodes.
+    #[prost(message, tag = "5")]
+    CheckSlotMaps(SlotMapCheck),
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub(crate) struct SlotMapCheck {
+    #[prost(fixed64, repeated, tag = "1")]
+    pub nodes: Vec<u64>,
+    /// Maps that were sent to clients longer ago do not count.
+    #[prost(uint64, tag = "2")]
+    pub max_age_ms: u64,
 }
 
 /// Permits one clear of a namespace, in one epoch and for a short time.

@@ -24,7 +24,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tierkv_cache::Guard;
-use tierkv_cluster::SlotMapVersion;
+use tierkv_cluster::ClientSlotMap;
 use tierkv_commands::{
     Arguments, CommandError, CommandId, CommandKind, Protocol, ProtocolError, ReplyWriter, Role,
 };
@@ -86,9 +86,9 @@ pub(crate) struct Session {
     protocol: Protocol,
     library: Library,
     /// The client may have loaded its slot map at any time since this version.
-    slot_map_version: SlotMapVersion,
-    /// The version when the connection opened. `slot_map_version` can start lower.
-    initial_slot_map_version: SlotMapVersion,
+    client_map: ClientSlotMap,
+    /// The current map when the connection opened. `client_map` can start older.
+    initial_client_map: ClientSlotMap,
     has_sent_cluster_command: bool,
     /// The sequence number of the latest `COMMAND`.
     introspection_sequence: Option<u64>,
@@ -121,16 +121,8 @@ impl Session {
             client_id,
             write_gate: WriteGate::new(client_id, connect_time, incarnation),
             router: Router::new(worker.clone()),
-            slot_map_version: worker
-                .server
-                .cluster
-                .get_client_support()
-                .get_oldest_client_version(),
-            initial_slot_map_version: worker
-                .server
-                .cluster
-                .get_client_support()
-                .get_slot_map_version(),
+            client_map: worker.server.cluster.get_client_support().get_oldest_client_map(),
+            initial_client_map: worker.server.cluster.get_client_support().get_current_client_map(),
             worker,
             peer_address,
             replies: ReplyQueue::default(),

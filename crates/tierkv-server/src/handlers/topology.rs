@@ -2,7 +2,7 @@
 
 use std::fmt::Write;
 
-use tierkv_cluster::{NodeInfo, SlotHealth, SlotRange, Topology};
+use tierkv_cluster::{Cluster, NodeInfo, SlotHealth, SlotRange, Topology};
 use tierkv_commands::{Arguments, Protocol, ReplyWriter};
 use tierkv_format::{SLOT_COUNT, get_slot};
 
@@ -11,22 +11,32 @@ use super::{HandlerResult, Session, get_keyword, refuse_subcommand};
 
 const SUBCOMMANDS: [&str; 6] = ["slots", "shards", "nodes", "info", "myid", "keyslot"];
 
+/// Returns the topology for a reply from which a client can build its slot map.
+fn issue_slot_map(cluster: &Cluster) -> Topology {
+    let topology = cluster.get_topology();
+    let owners = topology.ranges.iter().map(|range| &*topology.nodes[range.node_index].node_id);
+    cluster.get_client_support().record_client_map(owners);
+    topology
+}
+
 impl Session {
     pub(super) fn run_cluster_command(&mut self, arguments: Arguments<'_>) -> HandlerResult<()> {
         let (cluster, subcommand) = (&self.worker.server.cluster, get_keyword(arguments, 1));
         let support = cluster.get_client_support();
         self.has_sent_cluster_command = true;
         if matches!((&*subcommand, arguments.len()), ("slots" | "shards", 2)) {
-            self.slot_map_version = support.get_slot_map_version();
+            self.client_map = support.get_current_client_map();
         }
         let writer = &mut self.replies.get_writer(self.protocol);
         match (&*subcommand, arguments.len()) {
-            ("slots", 2) => write_slots(&cluster.get_topology(), writer),
+            ("slots", 2) => write_slots(&issue_slot_map(cluster), writer),
             ("shards", 2) => {
-                write_shards(&cluster.get_topology(), support.get_slot_health(), writer)
+                write_shards(&issue_slot_map(cluster), support.get_slot_health(), writer)
             }
-            ("nodes", 2) => writer
-                .write_verbatim(describe_nodes(&cluster.get_topology(), support.get_slot_health())),
+            ("nodes", 2) => writer.write_verbatim(describe_nodes(
+                &issue_slot_map(cluster),
+                support.get_slot_health(),
+            )),
             ("info", 2) => writer.write_verbatim(describe_cluster(
                 &cluster.get_topology(),
                 support.get_slot_health(),

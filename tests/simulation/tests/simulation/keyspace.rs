@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use tierkv_cluster::NetworkFaults;
 use tierkv_history::{Operation, Outcome, Response};
+use tierkv_runtime::instrument::is_bug_planted;
 use tierkv_simulation::client::Client;
 use tierkv_simulation::keyspace::{ClusterScan, flush_keys, load_slot_map};
 use tierkv_simulation::parameters::Parameters;
 use tierkv_simulation::process::Process;
 use tierkv_simulation::recovery::read_all_keys;
 use tierkv_simulation::request::KeyKind;
+use tierkv_simulation::resp::Reply;
 use tierkv_simulation::world::World;
 use tokio::time::sleep;
 
@@ -24,17 +26,21 @@ fn create_keyspace_parameters(namespace_count: u16) -> Parameters {
     Parameters { namespace_count, key_count: 120, tag_count: 120, ..parameters }
 }
 
-/// Writes the hashes, and stops a node. Returns a client and the two nodes of its slot map. It is
-/// connected only to the first.
-async fn load_map_without_a_node(world: &Arc<World>) -> (Client, Vec<Arc<Process>>) {
+async fn write_hashes(world: &Arc<World>) {
     let keys =
         (0..world.parameters.key_count).filter(|key| KeyKind::from_key(*key) == KeyKind::Hash);
-    world.start_nodes();
-    world.wait_until_converged().await;
     let mut writer = Client::new(world);
     for key in keys.collect::<Vec<_>>() {
         writer.write_key(key, Operation::Write { value: world.take_timestamp_us() }).await;
     }
+}
+
+/// Writes the hashes, and stops a node. Returns a client and the two nodes of its slot map. It is
+/// connected only to the first.
+async fn load_map_without_a_node(world: &Arc<World>) -> (Client, Vec<Arc<Process>>) {
+    world.start_nodes();
+    world.wait_until_converged().await;
+    write_hashes(world).await;
     world.kill_node(RETURNING_NODE);
     sleep(5 * SECOND).await;
     let mut client = Client::new(world);
@@ -128,4 +134,52 @@ fn delayed_clear_request_keeps_later_writes() {
         let faults = NetworkFaults { latency: 8 * SECOND, ..Default::default() };
         write_after_a_flush(world, faults)
     });
+}
+
+async fn start_without_a_node(world: &Arc<World>) {
+    for index in 0..RETURNING_NODE {
+        world.start_node(index);
+    }
+    world.wait_until_converged().await;
+    write_hashes(world).await;
+}
+
+/// A node that no peer has answered yet gives all slots to itself.
+#[test]
+fn scan_with_the_map_of_an_unrecognized_node_is_complete() {
+    async fn run(world: Arc<World>) {
+        start_without_a_node(&world).await;
+        world.network.set_faults(NetworkFaults { loss_probability: 1.0, ..Default::default() });
+        world.start_node(RETURNING_NODE);
+        let (mut client, process) = (Client::new(&world), world.get_process(RETURNING_NODE));
+        world.wait_until("the start", || process.get_node().is_some()).await;
+        assert_eq!(load_slot_map(&mut client, &process).await.unwrap().len(), 1);
+        world.network.set_faults(world.get_healthy_network());
+        world.wait_until_converged().await;
+        let mut scan = ClusterScan::new(&client);
+        scan.scan_node(&mut client, &process).await.unwrap();
+        scan.record_absent_keys(&client);
+        let replies = client.send_commands(&process, &["DBSIZE".into()]).await.unwrap();
+        assert!(matches!(replies[0].0, Reply::Error(_)) || is_bug_planted("ignore_sent_slot_maps"));
+    }
+    check_rule("ignore_sent_slot_maps", create_keyspace_parameters(6), run);
+}
+
+/// The client opens its connections only after a node has joined for the first time.
+#[test]
+fn scan_with_a_map_from_just_before_a_join_is_complete() {
+    async fn run(world: Arc<World>) {
+        start_without_a_node(&world).await;
+        let seed = world.get_process(0);
+        let processes = load_slot_map(&mut Client::new(&world), &seed).await.unwrap();
+        world.start_node(RETURNING_NODE);
+        world.wait_until_converged().await;
+        let mut client = Client::new(&world);
+        let mut scan = ClusterScan::new(&client);
+        for process in processes {
+            scan.scan_node(&mut client, &process).await.unwrap();
+        }
+        scan.record_absent_keys(&client);
+    }
+    check_rule("ignore_sent_slot_maps", create_keyspace_parameters(6), run);
 }

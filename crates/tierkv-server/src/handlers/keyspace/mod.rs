@@ -14,7 +14,7 @@ mod single_namespace;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tierkv_cluster::{FlushError, NamespaceGuard, Route, SlotMapVersion};
+use tierkv_cluster::{ClientSlotMap, FlushError, NamespaceGuard, Route};
 use tierkv_commands::{CommandError, Protocol, ScanOptions};
 use tierkv_format::NamespaceId;
 use tokio::time::{Instant, sleep};
@@ -55,47 +55,50 @@ impl Session {
         Flow::Started
     }
 
-    /// Advances `slot_map_version` for a client that has reloaded its map, or that does so on the
+    /// Advances `client_map` for a client that has reloaded its map, or that does so on the
     /// returned error.
-    fn update_slot_map_version(&mut self) -> HandlerResult<()> {
+    fn update_client_map(&mut self) -> HandlerResult<()> {
         let support = self.worker.server.cluster.get_client_support();
         if self.library.reloads_after_cluster_down() {
             // It reconnects after each reload, so distrusting new connections would exhaust its retries.
-            self.slot_map_version = self.slot_map_version.max(self.initial_slot_map_version);
+            self.client_map.version = self.client_map.version.max(self.initial_client_map.version);
         }
-        if !support.may_lack_an_owner(self.slot_map_version) {
+        if !support.may_lack_an_owner(self.client_map.version) {
             return Ok(());
         }
         if self.library.reloads_after_cluster_down() {
-            self.slot_map_version = support.get_slot_map_version();
+            self.client_map = support.get_current_client_map();
             return Err(Refusal::Fixed(RELOAD_REQUEST));
         }
         let mut namespaces = 0..self.worker.server.slot_map.get_namespace_count();
         if self.library.reloads_periodically()
             && !namespaces.any(|namespace| support.has_owner_changed_recently(namespace))
         {
-            self.slot_map_version = support.get_slot_map_version();
+            self.client_map = support.get_current_client_map();
         }
         Ok(())
     }
 
     /// Returns `None` for a connection that shows no sign of a slot map, such as that of `valkey-cli`.
-    fn get_client_version(&self) -> Option<SlotMapVersion> {
-        (self.library != Library::Unnamed || self.has_sent_cluster_command)
-            .then_some(self.slot_map_version)
+    fn get_client_map(&self) -> Option<ClientSlotMap> {
+        let mut map = self.client_map;
+        if self.library.reloads_after_cluster_down() {
+            map.load_time = map.load_time.max(self.initial_client_map.load_time);
+        }
+        (self.library != Library::Unnamed || self.has_sent_cluster_command).then_some(map)
     }
 
-    fn get_scan_client_version(&self, is_first_page: bool) -> SlotMapVersion {
+    fn get_scan_client_map(&self, is_first_page: bool) -> ClientSlotMap {
         let server = &self.worker.server;
         if self.library.tracks_scanned_slots() {
-            server.cluster.get_client_support().get_slot_map_version()
+            server.cluster.get_client_support().get_current_client_map()
         } else if is_first_page && self.library.detaches_after_start() {
             let topology = server.cluster.get_topology();
             let version =
                 server.detached_clients.lock().find_stale_version(&self.peer_address, &topology);
-            version.unwrap_or(self.slot_map_version)
+            ClientSlotMap { version: version.unwrap_or(self.client_map.version), ..self.client_map }
         } else {
-            self.slot_map_version
+            self.client_map
         }
     }
 
@@ -112,7 +115,7 @@ impl Session {
             server.detached_clients.lock().record_client(
                 &self.peer_address,
                 &topology,
-                self.slot_map_version,
+                self.client_map.version,
             );
         }
     }
@@ -120,22 +123,21 @@ impl Session {
     pub(super) fn start_scan(&mut self, request: Request<'_>) -> HandlerResult {
         let options = ScanOptions::parse(request.arguments)?;
         let cursor = if options.cursor == 0 {
-            self.update_slot_map_version()?;
+            self.update_client_map()?;
             None
         } else {
             Some(Cursor::from_number(options.cursor).ok_or(Refusal::Fixed("ERR invalid cursor"))?)
         };
-        let client_version = self.get_scan_client_version(cursor.is_none());
+        let client_map = self.get_scan_client_map(cursor.is_none());
         Ok(self.start_behind_barrier(request, |worker, protocol| {
-            scan::scan_keys(worker, protocol, Arc::new(options), cursor, client_version)
+            scan::scan_keys(worker, protocol, Arc::new(options), cursor, client_map)
         }))
     }
 
     pub(super) fn start_key_count(&mut self, request: Request<'_>) -> HandlerResult {
-        self.update_slot_map_version()?;
-        let client_version = self.get_client_version();
-        Ok(self
-            .start_behind_barrier(request, |worker, _| count::count_keys(worker, client_version)))
+        self.update_client_map()?;
+        let client_map = self.get_client_map();
+        Ok(self.start_behind_barrier(request, |worker, _| count::count_keys(worker, client_map)))
     }
 
     pub(super) fn start_flush(&mut self, request: Request<'_>) -> HandlerResult {
@@ -147,9 +149,13 @@ impl Session {
                 "ERR FLUSHALL and FLUSHDB need a node started with --allow-flush",
             ));
         }
-        let client_version = self.get_client_version();
-        Ok(self.start_behind_barrier(request, |worker, _| delete_all_keys(worker, client_version)))
+        let client_map = self.get_client_map();
+        Ok(self.start_behind_barrier(request, |worker, _| delete_all_keys(worker, client_map)))
     }
+}
+
+fn create_silent_node_error(node_id: String) -> Failure {
+    Failure::unavailable(&format!("node {node_id} does not answer, so a scan could miss keys"))
 }
 
 /// Returns the guard of `namespace`, or `None` if another node owns it. A namespace without an owner
@@ -173,7 +179,7 @@ async fn find_local_namespace(
 /// Returns this node's namespaces, if the client's other nodes have exactly the remaining ones.
 async fn find_stable_namespaces(
     worker: &Worker,
-    client_version: Option<SlotMapVersion>,
+    client_map: Option<ClientSlotMap>,
 ) -> Result<Vec<NamespaceGuard>, Failure> {
     let support = worker.server.cluster.get_client_support();
     let deadline = Instant::now() + worker.server.config.hold_timeout;
@@ -185,7 +191,10 @@ async fn find_stable_namespaces(
     for namespace in 0..worker.server.slot_map.get_namespace_count() {
         guards.extend(find_local_namespace(worker, namespace, deadline).await?);
     }
-    if client_version.is_some_and(|version| support.may_lack_an_owner(version)) {
+    if let Some(map) = client_map
+        && (!support.confirm_client_map(map).await.map_err(create_silent_node_error)?
+            || support.may_lack_an_owner(map.version))
+    {
         return Err(Failure::unavailable(STALE_MAP_ERROR));
     }
     Ok(guards)
@@ -193,13 +202,13 @@ async fn find_stable_namespaces(
 
 async fn delete_all_keys(
     worker: Arc<Worker>,
-    client_version: Option<SlotMapVersion>,
+    client_map: Option<ClientSlotMap>,
 ) -> OperationResult {
     let (support, config) = (worker.server.cluster.get_client_support(), &worker.server.config);
     let namespaces = if support.can_clear_remote_namespaces() {
         (0..worker.server.slot_map.get_namespace_count()).collect()
     } else {
-        let guards = find_stable_namespaces(&worker, client_version).await?;
+        let guards = find_stable_namespaces(&worker, client_map).await?;
         guards.iter().map(|guard| guard.get_namespace().get_id()).collect()
     };
     match support.clear_namespaces(namespaces, config.hold_timeout, config.write_timeout).await {

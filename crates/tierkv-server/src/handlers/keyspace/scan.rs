@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tierkv_cluster::{ScanScope, SlotMapVersion};
+use tierkv_cluster::{ClientSlotMap, ScanScope};
 use tierkv_commands::{Protocol, ReplyWriter, ScanOptions, write_scan_header};
 use tierkv_format::Record;
 use tierkv_format::key::get_position_slot;
@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use super::cursor::Cursor;
 use super::page::{PageRequest, read_owned_page, read_stored_page};
-use super::{MAX_PAGE_BYTES, find_local_namespace};
+use super::{MAX_PAGE_BYTES, create_silent_node_error, find_local_namespace};
 use crate::connection::OperationResult;
 use crate::failure::Failure;
 use crate::server::Server;
@@ -61,19 +61,22 @@ pub(super) fn render_keys(
 async fn find_scope(
     server: &Server,
     cursor: Option<Cursor>,
-    connection_version: SlotMapVersion,
+    client_map: ClientSlotMap,
 ) -> Result<(ScanScope, bool), Failure> {
     let support = server.cluster.get_client_support();
-    let running_version = support.announce_scan(cursor.is_none()).await.map_err(|node_id| {
-        Failure::unavailable(&format!("node {node_id} does not answer, so a scan could miss keys"))
-    })?;
+    let running_version =
+        support.announce_scan(cursor.is_none()).await.map_err(create_silent_node_error)?;
+    let connection_version = match cursor {
+        None => support.find_client_version(client_map).await.map_err(create_silent_node_error)?,
+        Some(_) => client_map.version,
+    };
     let (start_version, is_client_stale) = match cursor {
         None if support.may_lack_an_owner(connection_version) => {
             (running_version.min(connection_version), true)
         }
         None => (running_version, false),
         Some(cursor) => {
-            let version = support.find_slot_map_version(cursor.version_tag);
+            let version = support.find_slot_map_version(cursor.version_tag, cursor.is_client_stale);
             (
                 version.ok_or_else(|| Failure::Invalid(FOREIGN_CURSOR_ERROR.into()))?,
                 cursor.is_client_stale,
@@ -89,11 +92,11 @@ pub(super) async fn scan_keys(
     protocol: Protocol,
     options: Arc<ScanOptions>,
     cursor: Option<Cursor>,
-    connection_version: SlotMapVersion,
+    client_map: ClientSlotMap,
 ) -> OperationResult {
     let (server, start_time) = (&worker.server, Instant::now());
     let (slot_map, hold_deadline) = (server.slot_map, start_time + server.config.hold_timeout);
-    let (scope, is_client_stale) = find_scope(server, cursor, connection_version).await?;
+    let (scope, is_client_stale) = find_scope(server, cursor, client_map).await?;
     let mut byte_limit = get_page_bytes(&options);
     let render = move |records: &[Record]| render_keys(records, &options, protocol);
     let first_position = cursor.map_or(0, |cursor| cursor.position);
