@@ -41,6 +41,19 @@ Three nodes of an unoptimized build on the S3 stand-in, a 40 s deadline, 1,200 d
 
 A replaced process retried its upload as soon as it resumed. Uploads now wait for the registration read that already guards its reads.
 
-For a PUT that the network delays, the default wait of an hour exceeds a signature's validity. Rejected for shorter deadlines: more orphan scans after
-completion, since the PUT's arrival is unrelated to that time; and an empty object in place of each upload that got no reply, which would make
-the late create fail but needs its own collection.
+That read counted even if it failed, so a replaced process that had been cut off for days could still upload its queue. Uploads now also need a
+successful read within 30 minutes. With the 30 minutes for which a signature can be valid, the default wait of an hour covers them.
+
+Shorter deadlines wait less, and a process knows which of its PUTs got no reply.
+
+| Option | Result |
+|---|---|
+| More orphan scans after completion | The PUT's arrival is unrelated to that time |
+| Stay `pending` while such a PUT may apply | One timeout would miss a short deadline by 30 minutes |
+| **An empty object under its key** | Chosen. The late create gets 412. It equals a torn upload, which every reader handles, and collection skips it for 30 minutes |
+
+## Streams without listings
+
+A namespace deletes its own logs by name, but a stream's were found by a listing. While every LIST failed, 64 and 123 of 1,200 deleted values outlasted
+a 40 s deadline. Remembering the names would miss unpublished logs, and would not survive a move. Logs are numbered, so after a thirty-second of the
+deadline without a listing, the collector deletes every number. Receipts stay `pending` meanwhile, because only a listing excludes orphans.

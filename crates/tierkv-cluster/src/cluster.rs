@@ -134,6 +134,7 @@ impl Cluster {
         running.spawn_task(watch_cluster_record(
             membership.clone(),
             requested_settings,
+            running.create_stop_handler(),
             get_live_count.clone(),
         ));
         running.spawn_task(watch_members(membership.clone(), get_live_count));

@@ -19,6 +19,10 @@ pub enum ClusterError {
     Superseded(String),
     #[error("an operator ran `tierkv node forget` for this node, {0}")]
     Forgotten(String),
+    #[error(
+        "the store no longer holds this node's cluster; its prefix was deleted or initialized again"
+    )]
+    ClusterDeleted,
     #[error("the registration of node {node_id} is unusable: {reason}")]
     Registration { node_id: String, reason: String },
     #[error("no other node can take over this node's namespaces")]

@@ -130,7 +130,10 @@ impl PeerService {
                 let is_claiming = parts.ownership.routes.read(namespace, |entry| entry.is_claiming);
                 let is_complete = !parts.membership.has_unreachable_cache();
                 let purge = async move {
-                    !is_claiming && engine.purge_caches(namespace).await.is_ok() && is_complete
+                    !is_claiming
+                        && engine.purge_caches(namespace).await.is_ok()
+                        && engine.fence_late_uploads(namespace).await.is_ok()
+                        && is_complete
                 };
                 self.start_task(origin, TaskClass::Control, purge);
             }

@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use tierkv_format::{ClusterRecord, FeatureSet, StoredSettings};
+use tierkv_store::MAX_REQUEST_LIFETIME;
 use tokio::sync::watch;
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
@@ -51,10 +52,10 @@ impl ClusterSettings {
         ]
     }
 
-    /// Returns how long after it was sent an upload may apply without making `ERASURE` early. S3
-    /// accepts a signature for 15 minutes, and from a clock that is 15 minutes fast for 30.
+    /// Returns how long erasure waits for the uploads of processes that it cannot ask. A replaced
+    /// process may send requests during the first half, and the store may apply them in the second.
     pub fn get_max_upload_delay(&self) -> Duration {
-        Duration::from_secs(60 * 60).min(self.erasure_deadline / 16)
+        (2 * MAX_REQUEST_LIFETIME).min(self.erasure_deadline / 16)
     }
 
     /// Returns how long compaction keeps expired data at least.

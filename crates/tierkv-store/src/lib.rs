@@ -22,6 +22,7 @@ mod probe;
 mod statistics;
 mod store;
 mod traffic;
+mod unresolved_uploads;
 mod upload;
 mod upload_gate;
 mod verified_read;
@@ -39,5 +40,6 @@ pub use memory::{Fault, FaultRule, Latency, MemoryBackend, MemoryStatistics, Mut
 pub use probe::{ProbeError, UploadProof};
 pub use statistics::StoreStatistics;
 pub use store::Store;
+pub use unresolved_uploads::MAX_REQUEST_LIFETIME;
 pub use upload::PutOutcome;
 pub use verified_read::Download;

@@ -14,6 +14,7 @@ use crate::error::StoreError;
 use crate::executor::{Call, Executor};
 use crate::merge::Merger;
 use crate::statistics::StoreStatistics;
+use crate::unresolved_uploads::UnresolvedUploads;
 use crate::upload_gate::UploadGate;
 
 /// Access to one cluster's objects. Any runtime may call it, and every call has a deadline.
@@ -22,6 +23,9 @@ pub struct Store {
     pub(crate) executor: Arc<Executor>,
     pub(crate) merger: Arc<Merger>,
     pub(crate) upload_gate: Arc<UploadGate>,
+    pub(crate) unresolved_uploads: Arc<UnresolvedUploads>,
+    /// See [`Self::hide_fences`].
+    pub(crate) hides_fences: bool,
     /// How many more ETags that differ from an upload's MD5 overrule its read-back.
     pub(crate) md5_mismatch_budget: Arc<AtomicU8>,
 }
@@ -33,6 +37,8 @@ impl Store {
             merger: Arc::new(Merger::new(executor.clone())),
             executor,
             upload_gate: Arc::default(),
+            unresolved_uploads: Arc::default(),
+            hides_fences: false,
             md5_mismatch_budget: Arc::default(),
         }
     }
@@ -95,7 +101,11 @@ impl Store {
             let token = token.map(str::to_owned);
             async move { backend.list(&prefix, token.as_deref()).await }
         };
-        self.executor.run_call(call, send).await
+        let mut page = self.executor.run_call(call, send).await?;
+        if self.hides_fences {
+            self.remove_fences(&mut page);
+        }
+        Ok(page)
     }
 
     /// Deletes objects at [`Priority::Compaction`], and returns the keys that are now absent; the

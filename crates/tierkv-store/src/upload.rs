@@ -60,6 +60,7 @@ impl Store {
 
     async fn create_object(&self, call: Call<'_>, bytes: Bytes) -> Result<(), StoreError> {
         let Call { key, priority, deadline, .. } = call;
+        let _guard = self.unresolved_uploads.start_call(key);
         let upload = Upload::create_in_slices(bytes).await;
         let condition = match is_bug_planted("no_segment_create_only") {
             true => Condition::None,
@@ -127,13 +128,23 @@ impl Store {
         let is_create = call.is_repeatable;
         let send = |backend: Arc<dyn Backend>, key: String| {
             let gate = is_create.then(|| self.upload_gate.clone());
+            let unresolved = is_create.then(|| self.unresolved_uploads.clone());
             let (upload, condition, on_stored) =
                 (upload.clone(), condition.clone(), on_stored.clone());
             async move {
                 if let Some(gate) = gate {
                     gate.wait_until_open().await;
                 }
-                match backend.put(&key, &upload, &condition).await {
+                if let Some(unresolved) = &unresolved {
+                    unresolved.record_request(&key);
+                }
+                let reply = backend.put(&key, &upload, &condition).await;
+                if let Some(unresolved) = &unresolved
+                    && !matches!(reply, Err(BackendError::Failed(_)))
+                {
+                    unresolved.record_reply(&key);
+                }
+                match reply {
                     Err(BackendError::PreconditionFailed) => Ok(None),
                     Err(error) => Err(error),
                     Ok(metadata) => {

@@ -65,7 +65,8 @@ impl BucketMonitor {
     }
 
     pub fn record_upload(&self, key: &str, bytes: &Bytes, is_sender_replaced: bool) {
-        if !is_segment_key(key) {
+        // An empty upload is a fence. It fails `check_object` if a manifest names its key.
+        if !is_segment_key(key) || bytes.is_empty() {
             return;
         }
         let (bytes, last_send_time) = (bytes.clone(), Instant::now());

@@ -146,7 +146,8 @@ pub async fn check_erasure(world: &Arc<World>, markers: &mut MarkerClient) {
     record_probe("simulation.erasure_checked");
 }
 
-/// Returns the keys of the segments that no head names.
+/// Returns the keys of the segments that no head names. Empty ones fence late uploads, and stay
+/// for `MAX_REQUEST_LIFETIME`.
 pub fn list_garbage(world: &World) -> Vec<String> {
     let mut live_keys: BTreeSet<_> = world.monitor.list_live_keys().into_iter().collect();
     for (namespace, head) in (0..).zip(world.monitor.list_heads()) {
@@ -156,6 +157,9 @@ pub fn list_garbage(world: &World) -> Vec<String> {
     }
     let mut keys = world.backend.list_keys("");
     keys.retain(|key| is_segment_key(key) && !live_keys.contains(key));
+    keys.retain(|key| {
+        world.backend.read_object(key).is_some_and(|object| !object.bytes.is_empty())
+    });
     keys
 }
 

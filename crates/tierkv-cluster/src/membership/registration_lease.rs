@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tierkv_runtime::instrument::is_bug_planted;
 use tokio::time::Instant;
 
@@ -36,6 +37,8 @@ pub(crate) struct RegistrationLease {
     read_deadline: Deadline,
     /// After a pause, only a successful read extends this.
     pause_deadline: Deadline,
+    /// The start of the latest successful read.
+    confirmation_time: Mutex<Instant>,
 }
 
 impl RegistrationLease {
@@ -44,6 +47,7 @@ impl RegistrationLease {
         Self {
             read_deadline: Deadline::new(start_time, READ_VALIDITY),
             pause_deadline: Deadline::new(Instant::now(), PAUSE_THRESHOLD),
+            confirmation_time: Mutex::new(start_time),
         }
     }
 
@@ -69,6 +73,13 @@ impl RegistrationLease {
     /// Records that a read that began at `start_time` returned this process's registration.
     pub fn record_successful_read(&self, start_time: Instant) {
         self.pause_deadline.extend_to(start_time + PAUSE_THRESHOLD);
+        let mut time = self.confirmation_time.lock();
+        *time = start_time.max(*time);
+    }
+
+    /// Returns how long ago this process was certainly neither replaced nor forgotten.
+    pub fn get_confirmation_age(&self) -> Duration {
+        self.confirmation_time.lock().elapsed()
     }
 
     /// Records that the process is running.

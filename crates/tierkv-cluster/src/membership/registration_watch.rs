@@ -13,13 +13,15 @@ use super::member::{Member, NodeState};
 use super::registration::Registration;
 use super::registry::StoredRegistration;
 use super::state::Membership;
-use super::{gossip, registry};
+use super::{gossip, registry, upgrade};
 use crate::error::ClusterError;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The timeout of a read is counted in steps, so that a pause of the process does not exhaust it.
 const TIMEOUT_STEP: Duration = Duration::from_millis(200);
 const TIMEOUT_STEP_COUNT: u32 = 5;
+/// A successful read permits uploads for at least this long. A slow store needs 20 s for two reads.
+const MIN_UPLOAD_VALIDITY: Duration = Duration::from_secs(30);
 
 /// Stops the process, which another has replaced or an operator has forgotten.
 pub(crate) type StopHandler = Arc<dyn Fn(ClusterError) + Send + Sync>;
@@ -131,10 +133,11 @@ async fn rewrite_registration(
     let StoredRegistration { content: latest, etag } =
         membership.latest_registration.lock().clone();
     let node_id = &membership.node.config.node_id;
-    let decide = |registration: &Registration| {
+    let decide = |registration: &Registration, may_create: bool| {
         ensure_not_replaced(membership, registration)?;
         let mut content = match registration {
             Registration::Unreadable => return Err(registry::create_unreadable_error(node_id)),
+            Registration::Missing if !may_create => return Err(ClusterError::ClusterDeleted),
             Registration::Missing | Registration::Damaged => latest.clone(),
             Registration::Intact(..) => registration.clone(),
         };
@@ -144,14 +147,19 @@ async fn rewrite_registration(
         }
         Ok(content)
     };
-    let stored = registry::update_registration(
-        &membership.node.env,
-        &membership.node.store,
-        node_id,
-        etag,
-        decide,
-    )
-    .await?;
+    let node = &membership.node;
+    let update = |may_create| {
+        let decide = move |registration: &Registration| decide(registration, may_create);
+        registry::update_registration(&node.env, &node.store, node_id, etag.clone(), decide)
+    };
+    let stored = match update(false).await {
+        Err(ClusterError::ClusterDeleted)
+            if upgrade::is_own_cluster_stored(&node.engine).await == Some(true) =>
+        {
+            update(true).await?
+        }
+        result => result?,
+    };
     let member = stored.content.get_member().expect("`decide` returns a member").clone();
     *membership.latest_registration.lock() = stored;
     Ok(member)
@@ -172,10 +180,15 @@ fn ensure_not_replaced(
     }
 }
 
-/// No purge reaches a replaced process, so after a pause it must read its registration before it uploads.
+/// No purge reaches a replaced process, so after a pause or a long outage it must read its
+/// registration before it uploads.
 pub(crate) fn set_upload_gate(membership: &Arc<Membership>) {
     let weak_membership = Arc::downgrade(membership);
     membership.node.store.set_upload_gate(move || {
-        weak_membership.upgrade().is_none_or(|membership| membership.has_registration_lease())
+        weak_membership.upgrade().is_none_or(|membership| {
+            let max_age = membership.node.engine.get_settings().get_max_upload_delay() / 2;
+            membership.has_registration_lease()
+                && membership.lease.get_confirmation_age() < max_age.max(MIN_UPLOAD_VALIDITY)
+        })
     });
 }

@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
-use tierkv_engine::{Engine, EngineError, read_cluster_record, update_cluster_record};
+use tierkv_engine::{Engine, EngineError, read_cluster_record, read_head, update_cluster_record};
 use tierkv_format::{ClusterRecord, Feature, FeatureSet, StoredSettings};
 use tierkv_runtime::Env;
 use tierkv_store::Store;
 use tokio::time::{sleep, timeout};
 
 use super::registration::Registration;
+use super::registration_watch::StopHandler;
 use super::registry;
 use super::state::Membership;
 use crate::error::ClusterError;
@@ -100,10 +101,21 @@ pub(crate) async fn store_requested_settings(
     Ok(())
 }
 
-/// Adopts each new revision of the cluster record.
+/// Returns whether the cluster record or the first namespace belongs to the cluster of `engine`.
+/// One foreign object proves nothing, so the result is `None` if the other is unreadable.
+pub(super) async fn is_own_cluster_stored(engine: &Engine) -> Option<bool> {
+    let (store, own_id) = (engine.get_store(), engine.get_cluster_record().cluster_id);
+    let (record, head) = tokio::join!(biased; read_cluster_record(store), read_head(store, 0));
+    let ids = [record.map(|record| record.cluster_id), head.map(|head| head.manifest.cluster_id)];
+    let is_own = ids.iter().flatten().any(|id| *id == own_id);
+    (is_own || ids.iter().all(Result::is_ok)).then_some(is_own)
+}
+
+/// Adopts each new revision of the cluster record, and stops the process if another cluster replaces it.
 pub(crate) async fn watch_cluster_record(
     membership: Arc<Membership>,
     mut requested: StoredSettings,
+    stop_process: StopHandler,
     get_live_count: impl Fn() -> usize,
 ) {
     loop {
@@ -123,6 +135,13 @@ pub(crate) async fn watch_cluster_record(
         };
         match refresh.await {
             Ok(()) | Err(EngineError::Store(_)) => {}
+            Err(EngineError::Foreign { .. })
+                if is_own_cluster_stored(&membership.node.engine).await == Some(false) =>
+            {
+                let error = ClusterError::ClusterDeleted;
+                tracing::error!(%error, "this node stops");
+                return stop_process(error);
+            }
             Err(error) => tracing::warn!(%error, "cannot read the cluster record"),
         }
     }

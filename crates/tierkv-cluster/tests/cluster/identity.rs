@@ -2,9 +2,10 @@
 
 use futures::future::join_all;
 use tierkv_cluster::{ClusterConfig, ClusterError, ensure_no_node_runs, upgrade_cluster};
+use tierkv_engine::initialize_cluster;
 use tierkv_format::FeatureSet;
-use tierkv_store::{Fault, FaultRule};
-use tokio::time::{Instant, sleep};
+use tierkv_store::{Fault, FaultRule, Method, Priority};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::client::{Reply, Request};
 use crate::harness::{
@@ -202,4 +203,41 @@ async fn former_cache_directory_stays_on_record_through_damage_to_the_registrati
             is_abandoned
         );
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn processes_of_a_deleted_cluster_stop_and_do_not_join_its_successor() {
+    let cluster = TestCluster::start(1, 3).await;
+    let old_nodes = cluster.list_running_nodes();
+    cluster.backend.remove_object("nodes/node0");
+    wait_until("the new registration", || cluster.backend.list_keys("nodes/").len() == 3).await;
+
+    for key in cluster.backend.list_keys("") {
+        cluster.backend.remove_object(&key);
+    }
+    sleep(10 * SECOND).await;
+    let store = cluster.backend.create_store(&cluster.env);
+    initialize_cluster(&cluster.env, &store, 9, FeatureSet::STABLE).await.unwrap();
+    sleep(10 * SECOND).await;
+    assert_eq!(cluster.backend.list_keys("nodes/"), [""; 0]);
+    for node in old_nodes {
+        let error = timeout(SECOND, node.cluster.wait_for_fatal_error()).await.unwrap();
+        assert!(matches!(error, ClusterError::ClusterDeleted), "{error}");
+    }
+}
+
+/// Its successor may have completed an erasure while the process could not read its registration.
+#[tokio::test(start_paused = true)]
+async fn process_uploads_nothing_after_a_long_outage_until_it_has_read_its_registration() {
+    let cluster = TestCluster::start(1, 1).await;
+    let node = cluster.get_node(0);
+    let create = |key| node.engine.get_store().create(key, "value".into(), Priority::Commit);
+    let rule = FaultRule::new(Fault::Unavailable).with_method(Method::Get).with_key("nodes/");
+    node.store_client.set_client_faults([rule]);
+    sleep(29 * 60 * SECOND).await;
+    create("early").await.unwrap();
+    sleep(60 * SECOND).await;
+    assert!(create("late").await.is_err() && cluster.backend.read_object("late").is_none());
+    node.store_client.set_client_faults([]);
+    create("late").await.unwrap();
 }

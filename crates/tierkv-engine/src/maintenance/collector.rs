@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tierkv_format::id::list_segment_prefixes;
 use tierkv_format::{Feature, Manifest, SegmentId, SegmentKind};
@@ -251,11 +252,13 @@ impl Namespace {
     pub(super) async fn retire_orphans(&self) -> Result<usize, EngineError> {
         self.ensure_no_damage(&*self.get_tree()?)?;
         let mut candidates = Vec::new();
-        let prefixes: Vec<_> = list_segment_prefixes(self.id).collect();
-        for prefixes in prefixes.chunks(LISTING_CONCURRENCY) {
-            let list = |prefix| self.engine.store.list_all(prefix, Priority::Compaction);
-            let listings: Vec<_> = prefixes.iter().map(String::as_str).map(list).collect();
-            for entry in futures::future::try_join_all(listings).await?.into_iter().flatten() {
+        let store = &self.engine.store.hide_fences();
+        let list =
+            |prefix: String| async move { store.list_all(&prefix, Priority::Compaction).await };
+        let listings = Vec::from_iter(list_segment_prefixes(self.id).map(list));
+        let mut listings = stream::iter(listings).buffer_unordered(LISTING_CONCURRENCY);
+        while let Some(entries) = listings.next().await {
+            for entry in entries? {
                 let id = SegmentId::parse_object_key(&entry.key);
                 let id = id.filter(|id| id.epoch <= self.epoch || is_bug_planted("gc_later_epoch"));
                 candidates.extend(id.map(|id| (id, entry.key)));

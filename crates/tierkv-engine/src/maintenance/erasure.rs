@@ -11,15 +11,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use tierkv_format::id::{STREAM_LOG_PREFIX, list_segment_prefixes};
 use tierkv_format::key::get_table_hash;
 use tierkv_format::manifest::ErasureProgress;
 use tierkv_format::{Manifest, NamespaceId, StreamId};
 use tierkv_runtime::TaskClass;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
+use tierkv_store::MAX_REQUEST_LIFETIME;
 use tokio::sync::{mpsc, oneshot};
 
 use super::compaction::FullCompactionRequest;
 use crate::commit::Change;
+use crate::engine::Engine;
 use crate::error::EngineError;
 use crate::namespace::Namespace;
 use crate::settings::ClusterSettings;
@@ -28,7 +31,8 @@ use crate::settings::ClusterSettings;
 #[async_trait]
 pub trait PeerPurger: Send + Sync {
     /// Returns true only if every registered node that is not forgotten finished
-    /// [`crate::Engine::purge_caches`] for `namespace`, starting after this call began.
+    /// [`crate::Engine::purge_caches`] and [`crate::Engine::fence_late_uploads`] for `namespace`,
+    /// starting after this call began.
     async fn purge_peers(&self, namespace: NamespaceId) -> bool;
 }
 
@@ -49,6 +53,20 @@ fn list_erased_streams(manifest: &Manifest) -> Vec<StreamId> {
     let mut streams = manifest.list_streams(last_batch + 1);
     streams.retain(|_| !is_bug_planted("erasure_ignores_streams"));
     streams
+}
+
+impl Engine {
+    /// Makes sure that no abandoned upload of this process creates a deleted object of `namespace`
+    /// after erasure's wait for late uploads.
+    pub async fn fence_late_uploads(&self, namespace: NamespaceId) -> Result<(), EngineError> {
+        if self.get_settings().get_max_upload_delay() >= MAX_REQUEST_LIFETIME
+            || is_bug_planted("no_upload_fence")
+        {
+            return Ok(());
+        }
+        let prefixes = list_segment_prefixes(namespace).chain([STREAM_LOG_PREFIX.into()]);
+        Ok(self.store.fence_unresolved_uploads(&Vec::from_iter(prefixes)).await?)
+    }
 }
 
 impl Namespace {
@@ -140,6 +158,7 @@ impl Namespace {
             while get_target_ms() == Some(target_ms) {
                 if !self.engine.store.is_bucket_versioned()
                     && !self.has_unevicted_objects()
+                    && self.engine.fence_late_uploads(self.id).await.is_ok()
                     && purger.purge_peers(self.id).await
                 {
                     // Every former owner is fenced now, because it has purged its caches. An upload

@@ -9,7 +9,7 @@ use tierkv_format::id::STREAM_LOG_PREFIX;
 use tierkv_format::{Manifest, NamespaceId, SegmentId, StreamId, StreamManifest};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_store::Priority;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::tail::{FollowingStreamLogs, list_stream_logs};
 use crate::engine::Engine;
@@ -22,6 +22,12 @@ const HEAD_READ_CONCURRENCY: usize = 16;
 const FIRST_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Longer than the wait of a takeover for a superseded owner, which an evacuation would restart.
 const MIN_EVACUATION_DELAY: Duration = Duration::from_secs(5);
+/// Without a listing, this many logs after the last named one are deleted too. It exceeds the number
+/// of concurrent uploads of a leader.
+const UNNAMED_LOG_COUNT: u32 = 64;
+/// Without a listing, each log is deleted under its first name, and that after a damaged upload.
+const UNLISTED_ATTEMPT_COUNT: u32 = 2;
+const UNLISTED_BATCH_KEY_COUNT: usize = 8000;
 
 /// Returns the age at which a leader retires its stream. Erasure waits for whole streams to be
 /// collected, so that no namespace depends on another's flush schedule.
@@ -37,6 +43,11 @@ pub(super) struct CollectionState {
     finished_namespaces: BTreeSet<NamespaceId>,
     /// For each of the others, the sequence number of its head and when that was first seen.
     waiting_namespaces: BTreeMap<NamespaceId, (u64, Instant)>,
+    /// The start of the first attempt to list the collected stream since one succeeded.
+    unlisted_since: Option<Instant>,
+    /// The logs below this number were deleted without a listing, except for `undeleted_keys`.
+    next_unlisted_log: u32,
+    undeleted_keys: Vec<String>,
     deleter: Deleter,
 }
 
@@ -90,7 +101,8 @@ impl Engine {
     /// Tries once to collect each stream that has a log. That finds an upload which the store applied
     /// after every namespace had forgotten its stream.
     pub(crate) async fn collect_listed_streams(self: &Arc<Self>) -> Result<(), EngineError> {
-        let entries = self.store.list_all(STREAM_LOG_PREFIX, Priority::Compaction).await?;
+        let entries =
+            self.store.hide_fences().list_all(STREAM_LOG_PREFIX, Priority::Compaction).await?;
         let streams = entries
             .iter()
             .filter_map(|entry| SegmentId::parse_object_key(&entry.key)?.get_stream());
@@ -135,8 +147,20 @@ impl Engine {
             head = swap_pair(self, &head, proposal).await.unwrap_or_else(|later_head| later_head);
             record_probe("engine.stream_collected");
         }
-        let list_logs = || list_stream_logs(&self.store, stream, 0, Priority::Compaction);
-        let keys = Vec::from_iter(list_logs().await?.into_iter().map(|id| stream.get_log_key(id)));
+        let store = self.store.hide_fences();
+        let list_logs = || list_stream_logs(&store, stream, 0, Priority::Compaction);
+        // The timeout is at least `gc_grace`.
+        let listing_deadline = *state.unlisted_since.get_or_insert_with(Instant::now)
+            + self.get_settings().erasure_deadline / 32;
+        let ids = match timeout_at(listing_deadline, list_logs()).await {
+            Ok(result) if result.is_ok() || Instant::now() < listing_deadline => result?,
+            _ => {
+                self.delete_unlisted_logs(&head.manifest, state).await;
+                list_logs().await?
+            }
+        };
+        state.unlisted_since = None;
+        let keys = Vec::from_iter(ids.into_iter().map(|id| stream.get_log_key(id)));
         if keys.is_empty() {
             return Ok(true);
         }
@@ -145,6 +169,28 @@ impl Engine {
         self.counters.deleted_objects_total.inc_by(deleted.len() as u64);
         result?;
         Ok(list_logs().await?.is_empty())
+    }
+
+    /// Deletes the logs of the collected `stream` by their numbers, so that failing listings delay
+    /// only the evidence of an erasure. The next call continues after a failed deletion.
+    async fn delete_unlisted_logs(&self, stream: &StreamManifest, state: &mut CollectionState) {
+        record_probe("engine.stream_logs_deleted_unlisted");
+        let end_log = stream.get_next_log().saturating_add(UNNAMED_LOG_COUNT);
+        let CollectionState { next_unlisted_log, undeleted_keys, deleter, .. } = state;
+        while *next_unlisted_log < end_log || !undeleted_keys.is_empty() {
+            while *next_unlisted_log < end_log && undeleted_keys.len() < UNLISTED_BATCH_KEY_COUNT {
+                let ids = (0..UNLISTED_ATTEMPT_COUNT)
+                    .map(|attempt| stream.stream.get_log_id(*next_unlisted_log, attempt));
+                undeleted_keys.extend(ids.map(|id| stream.stream.get_log_key(id)));
+                *next_unlisted_log += 1;
+            }
+            let (deleted, _) = deleter.delete_objects(&self.store, undeleted_keys.clone()).await;
+            let former_count = undeleted_keys.len();
+            undeleted_keys.retain(|key| !deleted.contains(key));
+            if undeleted_keys.len() == former_count {
+                return;
+            }
+        }
     }
 
     /// Returns whether no manifest of any namespace needs a log of the sealed `stream`.
@@ -161,12 +207,12 @@ impl Engine {
             return Ok(false);
         }
         // A lost manifest may have acknowledged the first batch of another namespace.
-        let following = FollowingStreamLogs::read(&self.store, stream).await?;
-        let others = match following.unreadable_log {
-            Some(_) => (0..stream.namespace_count as NamespaceId).collect(),
-            None => (following.logs.iter().flat_map(|(directory, _)| &directory.entries))
-                .map(|entry| entry.namespace as NamespaceId)
-                .collect(),
+        let others = match FollowingStreamLogs::read(&self.store, stream).await {
+            Ok(FollowingStreamLogs { logs, unreadable_log: None }) => {
+                let entries = logs.iter().flat_map(|(directory, _)| &directory.entries);
+                entries.map(|entry| entry.namespace as NamespaceId).collect()
+            }
+            _ => (0..stream.namespace_count as NamespaceId).collect(),
         };
         self.have_namespaces_finished(stream.stream, others, state).await
     }

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use tierkv_engine::{StoredSnapshot, read_head, read_pair_head};
 use tierkv_format::{NamespaceId, StreamManifest, get_slot};
 use tierkv_runtime::instrument::{plant_bug, take_probe_counts};
-use tierkv_store::{Fault, FaultRule, Latency, Method};
+use tierkv_store::{Fault, FaultRule, Latency, MAX_REQUEST_LIFETIME, Method};
 use tokio::time::Instant;
 
 use crate::harness::{Cluster, Node, sleep_seconds};
@@ -255,4 +255,67 @@ async fn damaged_upload_of_an_embedded_log_is_replaced() {
     assert_eq!(read_stream(&cluster, 0).await.logs[0].attempt, 1);
     crash_process(nodes);
     assert_round(&start_process(&cluster, 0..NAMESPACE_COUNT).await, 1, Some("value")).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn stream_logs_are_erased_while_every_listing_fails() {
+    for fault in [Fault::Unavailable, Fault::Denied, Fault::Timeout] {
+        let mut cluster = Cluster::create_with_namespaces(10, NAMESPACE_COUNT).await;
+        cluster.config.default_settings.erasure_deadline = Duration::from_secs(320);
+        let nodes = start_attached_process(&cluster).await;
+        write_round(&nodes, 1, "<marker>").await;
+        assert!(!read_stream(&cluster, 0).await.logs.is_empty());
+        cluster.backend.set_faults([FaultRule::new(fault).with_method(Method::List)]);
+        write_round(&nodes, 1, "overwritten").await;
+        let receipt_ms = nodes[0].namespace.get_time_ms();
+        sleep_seconds(320).await;
+        assert!(!cluster.contains_bytes("<marker>"), "{fault:?}");
+        assert!(!nodes.iter().any(|node| node.namespace.is_erased(receipt_ms)));
+        cluster.backend.clear_faults();
+        sleep_seconds(80).await;
+        assert!(nodes.iter().all(|node| node.namespace.is_erased(receipt_ms)), "{fault:?}");
+        crash_process(nodes);
+        let nodes = start_process(&cluster, 0..NAMESPACE_COUNT).await;
+        assert_round(&nodes, 1, Some("overwritten")).await;
+    }
+}
+
+/// The store applies the first request of an upload long after the deadline.
+#[tokio::test(start_paused = true)]
+async fn late_upload_creates_no_object_after_an_erasure() {
+    for (is_stream_log, bug) in
+        [false, true].into_iter().flat_map(|flag| [(flag, None), (flag, Some("no_upload_fence"))])
+    {
+        plant_bug(bug);
+        let mut cluster = Cluster::create_with_namespaces(11, NAMESPACE_COUNT).await;
+        cluster.config.default_settings.erasure_deadline = Duration::from_secs(640);
+        let nodes = start_attached_process(&cluster).await;
+        let rule = FaultRule::new(Fault::DelayedApply(Duration::from_secs(900)));
+        let pattern = if is_stream_log { "/log/" } else { "/table/" };
+        cluster.backend.set_faults([rule.with_method(Method::Put).with_key(pattern).with_count(1)]);
+        write_round(&nodes[..1], 1, "<marker>").await;
+        nodes[0].namespace.flush_memtable().await.unwrap();
+        write_round(&nodes[..1], 1, "overwritten").await;
+        let receipt_ms = nodes[0].namespace.get_time_ms();
+        sleep_seconds(640).await;
+        assert!(nodes[0].namespace.is_erased(receipt_ms) && !cluster.contains_bytes("<marker>"));
+        assert_eq!(cluster.backend.get_pending_write_count(), 1);
+        while cluster.backend.get_pending_write_count() > 0 {
+            sleep_seconds(1).await;
+        }
+        assert_eq!(cluster.contains_bytes("<marker>"), bug.is_some(), "{pattern}");
+
+        let count_fences = || {
+            let is_empty =
+                |key: &&String| cluster.backend.read_object(key).unwrap().bytes.is_empty();
+            cluster.backend.list_keys("").iter().filter(is_empty).count()
+        };
+        assert_eq!(count_fences(), usize::from(bug.is_none()));
+        let deadline =
+            Instant::now() + MAX_REQUEST_LIFETIME + 2 * cluster.config.orphan_scan_interval;
+        while count_fences() > 0 {
+            assert!(Instant::now() < deadline, "the fence is never deleted");
+            sleep_seconds(60).await;
+        }
+    }
 }
