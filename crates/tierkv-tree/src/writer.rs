@@ -36,6 +36,8 @@ const MAX_COMPRESSED_SIZE_RATIO: u64 = 32;
 /// Commits wait for a slow flush, so it uploads up to this many smaller segments in parallel.
 const FLUSH_SEGMENT_COUNT: usize = 4;
 const MIN_FLUSH_SEGMENT_BYTES: usize = 8 << 20;
+/// Latency limits the upload of small segments, so up to this many are sent at once, within these bytes.
+const SMALL_UPLOAD_LIMITS: (usize, usize) = (8, 8 << 20);
 
 /// Creates objects in the store (W1).
 #[derive(Clone)]
@@ -232,8 +234,11 @@ impl RunWriter {
         run_size: RunSize,
         expected_bytes: u64,
         segment_bytes: usize,
-        max_upload_count: usize,
+        min_upload_count: usize,
     ) -> Self {
+        let (small_count, small_bytes) = SMALL_UPLOAD_LIMITS;
+        let max_upload_count =
+            (small_bytes / segment_bytes.max(1)).clamp(min_upload_count, small_count);
         let config = &uploader.source.context.config;
         let is_large = run_size.record_bytes / MIN_COMPRESSED_SEGMENT_COUNT
             >= config.segment_bytes as u64

@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
+use slatedb::config::GarbageCollectorDirectoryOptions;
 use slatedb::object_store::aws::AmazonS3Builder;
 use slatedb::{Db, Settings};
 use tokio::runtime::Runtime;
@@ -18,6 +19,8 @@ use crate::rows::{check_value, create_key, create_value, read_cpu_seconds};
 const WINDOW_SIZE: u64 = 32;
 /// Rows that are read back after a workload.
 const SAMPLE_COUNT: usize = 2000;
+/// With the default of several minutes, replaced objects would fill the stand-in in a long run.
+const GARBAGE_LIFETIME: Duration = Duration::from_secs(5);
 
 async fn open_database(options: &Options) -> Result<Db> {
     let store = AmazonS3Builder::new()
@@ -39,9 +42,19 @@ async fn open_database(options: &Options) -> Result<Db> {
         let compactor = compactor.context("the default settings lack a compactor")?;
         compactor.poll_interval = poll_interval;
         compactor.commit_compacted_interval = poll_interval;
+        compactor.checkpoint_lifetime = GARBAGE_LIFETIME;
         let worker = compactor.worker.as_mut();
         let worker = worker.context("the default settings lack a compaction worker")?;
         worker.compactions_poll_interval = poll_interval;
+        let collector = settings.garbage_collector_options.get_or_insert_default();
+        let directory_options = Some(GarbageCollectorDirectoryOptions {
+            interval: Some(GARBAGE_LIFETIME),
+            min_age: GARBAGE_LIFETIME,
+            dry_run: false,
+        });
+        collector.wal_options = directory_options;
+        collector.compacted_options = directory_options;
+        collector.manifest_options = directory_options;
     }
     let builder = Db::builder("rows", Arc::new(store)).with_settings(settings);
     Ok(builder.build().await?)

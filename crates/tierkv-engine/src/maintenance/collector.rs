@@ -25,6 +25,8 @@ const LISTING_CONCURRENCY: usize = 4;
 const ABANDONED_UPLOAD_DELAY: Duration = Duration::from_secs(8);
 /// While a namespace publishes nothing, `orphan_scan_interval` grows by up to this factor.
 const IDLE_SCAN_FACTOR: u32 = 16;
+/// Only the namespaces of a node beyond this count delay the first scans.
+const EARLY_SCAN_NAMESPACE_COUNT: usize = 12;
 
 pub(crate) struct Collector {
     planner: Mutex<GarbagePlanner<Tree>>,
@@ -214,9 +216,9 @@ impl Namespace {
         let first_interval = Duration::from_secs(4).min(usual_interval);
         // Each scan sends 17 requests, so a node with many namespaces skips the early ones.
         sleep(first_interval / 2).await;
-        let namespace_count = self.engine.namespaces.lock().len().max(1) as u32;
-        let mut interval =
-            (first_interval * namespace_count).min(usual_interval) - first_interval / 2;
+        let namespace_count = self.engine.namespaces.lock().len();
+        let factor = namespace_count.saturating_sub(EARLY_SCAN_NAMESPACE_COUNT) as u32 + 1;
+        let mut interval = (first_interval * factor).min(usual_interval) - first_interval / 2;
         loop {
             let sequence = self.get_published().sequence;
             let abandonment = self.collector.upload_abandoned.notified();

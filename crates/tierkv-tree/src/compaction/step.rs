@@ -18,6 +18,8 @@ use crate::writer::{RunSize, Uploader};
 
 /// Bounds the manifest, and leaves the inputs in place after a loss of many objects.
 const MAX_DAMAGED_RANGE_COUNT: usize = 512;
+/// A full SSD cache shortens no step below this. Each takes several round trips, whatever its size.
+const MIN_LIMITED_STEP_BYTES: u64 = 512 << 10;
 
 pub(super) async fn run_step(
     compaction: super::Compaction,
@@ -115,7 +117,7 @@ async fn choose_last_position(
 ) -> Result<Position, ReadError> {
     let config = &source.context.config;
     let step_bytes = config.segment_bytes.saturating_mul(config.step_segment_count) as u64;
-    let step_bytes = step_bytes.min(source.get_max_duplicate_bytes());
+    let step_bytes = step_bytes.min(source.get_max_duplicate_bytes().max(MIN_LIMITED_STEP_BYTES));
     let mut segment_ends = Vec::new();
     for run in inputs {
         let mut byte_count = 0;
