@@ -57,6 +57,8 @@ enum Command {
     Compare(compare::CompareArgs),
     /// Start tierkv with a hot set that fits its SSD, and count the fetches that wait for the store
     Tiers(compare::TierArgs),
+    /// Start tierkv, and compare the latency of fetches with and without an unthrottled backfill
+    Backfill(compare::BackfillArgs),
 }
 
 /// Runs the fraud-scoring job against a Redis-protocol server or cluster, and checks every answer.
@@ -93,6 +95,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     match &args.command {
         Some(Command::Compare(args)) => compare::run_comparison(args),
         Some(Command::Tiers(args)) => compare::run_tier_scenario(args),
+        Some(Command::Backfill(args)) => compare::run_backfill_scenario(args),
         None => run_job(&args),
     }
 }

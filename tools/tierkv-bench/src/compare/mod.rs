@@ -1,5 +1,6 @@
 //! `tierkv bench compare`: runs seeded workloads against several systems in turn, on the same cores.
 
+mod backfill;
 mod deployment;
 mod idle_polling;
 mod options;
@@ -21,6 +22,7 @@ use clap::value_parser;
 use humantime::parse_duration;
 use serde::Serialize;
 
+pub use self::backfill::{BackfillArgs, run_backfill_scenario};
 use self::options::{CacheMode, MachineOptions, NumberList};
 use self::search::{CapacitySearch, Step};
 use self::summary::Comparison;

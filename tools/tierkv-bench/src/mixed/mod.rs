@@ -3,6 +3,7 @@
 //! Unlike the fraud-scoring job, which runs through faults, they pipeline many writes to one row, and
 //! do not reconnect or follow redirects within a phase.
 
+mod backfill;
 mod checker;
 mod dataset;
 mod event_loop;
@@ -18,6 +19,7 @@ mod tests;
 mod traffic;
 mod workload;
 
+pub use self::backfill::BackfillLoad;
 pub use self::session::Session;
 pub use self::traffic::OfferedLoad;
 pub use self::workload::{Backfill, TableSpec, Workload, WorkloadClass};

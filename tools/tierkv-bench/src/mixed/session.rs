@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 
+use super::backfill::{BackfillLoad, UnthrottledBackfill};
 use super::checker::Checker;
 use super::dataset::{Dataset, Partition, RowId};
 use super::event_loop::{EventLoop, REPORT_INTERVAL, Source};
@@ -49,6 +50,18 @@ impl Session {
             cpus,
             traffic_phase_count: 0,
             traffic_duration_s: 0.0,
+        })
+    }
+
+    /// Returns a session for another `workload`, which takes one of this session's threads.
+    pub fn split_off_thread(&mut self, workload: Workload) -> anyhow::Result<Self> {
+        let cpus = self.cpus.split_off(self.cpus.len() - 1);
+        Self::new(workload, self.topology.clone(), self.credentials.clone(), cpus)
+    }
+
+    pub fn run_backfill(&self, load: BackfillLoad) -> anyhow::Result<PhaseReport> {
+        self.run_phase(Duration::MAX, &mut |_| {}, |partition| {
+            UnthrottledBackfill::new(&self.dataset, partition, load)
         })
     }
 
