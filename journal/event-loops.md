@@ -101,3 +101,9 @@ With 9 namespaces at the full rate, the one virtual disk served 47,000 reads/s a
 
 The short churn check once replaced 97,000 tables an hour, where it requires 100,000. Skipping the merge delay for 30 s after a takeover was tried and dropped:
 idle machines gave 200,000-234,000 with it and 260,000-292,000 without. The failing run shared its cores and disk with the other test groups.
+
+The guess that busy CPUs starved compaction was wrong: each node used 0.3 cores. The failing runs had a slow cache disk, and a full SSD cache limited
+each step to two segments of 64 KiB, so a step read the heat of a dozen inputs and made about six serial requests to replace two tables. Garbage that a crash
+left waited 12 to 36 s for the first orphan scan, and nodes lived about 6 s. Steps now read at least 512 KiB, small segments upload eight at a time, and a node with up to
+12 namespaces scans within 4 s. On 4 shared cores and a shared disk, `tierkv check --scenario churn --nodes 3 --duration 30s --keys 20000 --read-rate 300 --write-rate 2500`
+went from 113,000 to 326,000 tables an hour (one run each; the three changes were not measured separately).
