@@ -144,7 +144,7 @@ impl Cluster {
         }
         running.spawn_task(save_sequences_periodically(ownership.clone(), directory));
         running.spawn_task(purge_periodically(ownership.clone(), unpurged));
-        if let Some(interval) = node.config.standby_interval {
+        if let Some(interval) = node.config.standby_interval.clone() {
             running.spawn_task(warm_standbys(ownership.clone(), interval));
         }
         Ok(Self(Arc::new(running)))

@@ -3,6 +3,8 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use tierkv_runtime::LiveSetting;
+
 use crate::error::ClusterError;
 
 /// The longest node ID or zone name, in bytes.
@@ -26,7 +28,7 @@ pub struct ClusterConfig {
     /// Identifies the cache directory's path and mount point; 0 if they are unknown. When it differs
     /// from the node's previous start, files may remain where no purge reaches them.
     pub cache_location: u64,
-    pub heartbeat_interval: Duration,
+    pub heartbeat_interval: LiveSetting<Duration>,
     /// After this many unanswered heartbeats, other nodes are asked to probe the peer.
     pub missed_heartbeat_limit: u32,
     /// 3, or 2. With 2, a round needs one witness instead of two, which halves its messages. That
@@ -35,7 +37,7 @@ pub struct ClusterConfig {
     /// `journal/read-confirmation.md`.
     pub witness_count: usize,
     /// The time after which an unconfirmed read fails.
-    pub confirmation_timeout: Duration,
+    pub confirmation_timeout: LiveSetting<Duration>,
     /// The time between the rounds of a worker at which reads arrive continuously. A longer one saves
     /// CPU time, and adds half of its length to the mean latency. See `journal/read-confirmation.md`.
     pub confirmation_spacing: Duration,
@@ -53,9 +55,9 @@ pub struct ClusterConfig {
     /// How long the target of a planned move warms its caches, at most.
     pub warm_up_timeout: Duration,
     /// How long a drain or a shutdown waits for successors.
-    pub shutdown_timeout: Duration,
+    pub shutdown_timeout: LiveSetting<Duration>,
     /// How often standby caches are refreshed. `None` keeps no standby caches.
-    pub standby_interval: Option<Duration>,
+    pub standby_interval: Option<LiveSetting<Duration>>,
 }
 
 impl ClusterConfig {
@@ -70,18 +72,18 @@ impl ClusterConfig {
             address: address.into(),
             peer_address,
             cache_location: 0,
-            heartbeat_interval: Duration::from_millis(100),
+            heartbeat_interval: Duration::from_millis(100).into(),
             missed_heartbeat_limit: 3,
             witness_count: MAX_WITNESS_COUNT,
-            confirmation_timeout: Duration::from_millis(1500),
+            confirmation_timeout: Duration::from_millis(1500).into(),
             confirmation_spacing: Duration::from_micros(500),
             read_lease: None,
             requested_settings: Default::default(),
             concurrent_move_limit: 2,
             pipeline_timeout: Duration::from_secs(2),
             warm_up_timeout: Duration::from_secs(60),
-            shutdown_timeout: Duration::from_secs(25),
-            standby_interval: Some(Duration::from_secs(30)),
+            shutdown_timeout: Duration::from_secs(25).into(),
+            standby_interval: Some(Duration::from_secs(30).into()),
         }
     }
 
@@ -98,7 +100,7 @@ impl ClusterConfig {
             format!("the advertised address {:?} is not HOST:PORT", self.address)
         } else if self.peer_address.ip().is_unspecified() || self.peer_address.port() == 0 {
             format!("other nodes cannot reach peer address {}; set --advertise", self.peer_address)
-        } else if self.heartbeat_interval.is_zero() || self.missed_heartbeat_limit == 0 {
+        } else if self.heartbeat_interval.get().is_zero() || self.missed_heartbeat_limit == 0 {
             "heartbeat_interval and missed_heartbeat_limit must be above zero".into()
         } else if !(2..=MAX_WITNESS_COUNT).contains(&self.witness_count) {
             format!("witness_count is {}, expected 2 or {MAX_WITNESS_COUNT}", self.witness_count)
@@ -106,7 +108,7 @@ impl ClusterConfig {
             format!("confirmation_spacing must be at most {MAX_CONFIRMATION_SPACING:?}")
         } else if self.concurrent_move_limit == 0 {
             "concurrent_move_limit must be above zero".into()
-        } else if self.standby_interval == Some(Duration::ZERO) {
+        } else if self.standby_interval.as_ref().is_some_and(|interval| interval.get().is_zero()) {
             "standby_interval must be above zero".into()
         } else {
             return Ok(());

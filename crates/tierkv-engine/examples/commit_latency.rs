@@ -36,7 +36,7 @@ async fn measure_setting(setting: Setting, put_median_ms: u64) {
         .backend
         .set_latency(Latency::LogNormal { put_median, other_median: put_median * 2 / 3 });
     cluster.config.commit_mode = setting.mode;
-    cluster.config.commit_interval = Duration::from_millis(setting.interval_ms);
+    cluster.config.commit_interval = Duration::from_millis(setting.interval_ms).into();
     cluster.config.commit_copies = setting.copies;
     match setting.hedge_quantile {
         Some(quantile) => cluster.store_config.put_hedge.quantile = quantile,

@@ -72,7 +72,7 @@ impl Namespace {
         let _permit = self.engine.background_loads.prefetch_permits.acquire().await;
         let view = self.rows.create_view(&[key.view()], |_| Ok(None));
         if let Some(runs) = view.ok().and_then(|view| view.runs) {
-            let deadline = Instant::now() + self.engine.config.read_timeout;
+            let deadline = Instant::now() + self.engine.config.read_timeout.get();
             // The client's own read reports any error.
             let _ = self.rows.load_row(&runs, key, deadline, AccessKind::Load).await;
         }

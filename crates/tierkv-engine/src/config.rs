@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tierkv_format::ledger::LedgerKey;
+use tierkv_runtime::LiveSetting;
 
 use crate::settings::ClusterSettings;
 
@@ -22,7 +23,7 @@ pub enum CommitMode {
 pub struct EngineConfig {
     pub commit_mode: CommitMode,
     /// The minimum time between the starts of two commits of a stream or namespace, unless a log is full.
-    pub commit_interval: Duration,
+    pub commit_interval: LiveSetting<Duration>,
     /// Sends this many copies of each commit request at once, and uses the first reply. Above 1 it
     /// lowers write latency and multiplies PUT cost, so the default is 1 with adaptive hedging.
     /// Raise it where write latency is worth the cost; see `journal/commit-path.md`.
@@ -45,16 +46,16 @@ pub struct EngineConfig {
     pub compaction_concurrency: usize,
     /// The longest time for which a due merge waits for more runs.
     pub max_merge_delay: Duration,
-    pub read_timeout: Duration,
+    pub read_timeout: LiveSetting<Duration>,
     /// How long callers wait for a write. A backlog that stays older makes new writes fail.
-    pub write_timeout: Option<Duration>,
+    pub write_timeout: Option<LiveSetting<Duration>>,
     /// How long an object outlives the last manifest that names it, for `verify` and `export`.
-    pub gc_grace: Duration,
-    pub orphan_scan_interval: Duration,
+    pub gc_grace: LiveSetting<Duration>,
+    pub orphan_scan_interval: LiveSetting<Duration>,
     /// The bytes per second that the scrubber reads, over all namespaces. Zero disables it.
-    pub scrub_bytes_per_second: u64,
+    pub scrub_bytes_per_second: LiveSetting<usize>,
     /// The pause between two passes of the scrubber.
-    pub scrub_interval: Duration,
+    pub scrub_interval: LiveSetting<Duration>,
     /// `None` derives the key from the cluster's secret.
     pub ledger_key: Option<LedgerKey>,
     /// The values of the settings that the cluster record does not hold.
@@ -65,7 +66,7 @@ impl Default for EngineConfig {
     fn default() -> Self {
         Self {
             commit_mode: CommitMode::Embedded,
-            commit_interval: Duration::from_millis(100),
+            commit_interval: Duration::from_millis(100).into(),
             commit_copies: 1,
             min_stream_namespace_count: 2,
             write_queue_bytes: 1_000_000_000,
@@ -76,13 +77,13 @@ impl Default for EngineConfig {
             batch_bytes: 4 << 20,
             compaction_concurrency: 4,
             max_merge_delay: Duration::from_secs(60),
-            read_timeout: Duration::from_millis(1500),
+            read_timeout: Duration::from_millis(1500).into(),
             write_timeout: None,
-            gc_grace: Duration::from_secs(60),
-            orphan_scan_interval: Duration::from_secs(60 * 60),
-            scrub_bytes_per_second: 4 << 20,
+            gc_grace: Duration::from_secs(60).into(),
+            orphan_scan_interval: Duration::from_secs(60 * 60).into(),
+            scrub_bytes_per_second: (4 << 20).into(),
             ledger_key: None,
-            scrub_interval: Duration::from_secs(24 * 60 * 60),
+            scrub_interval: Duration::from_secs(24 * 60 * 60).into(),
             default_settings: ClusterSettings::default(),
         }
     }

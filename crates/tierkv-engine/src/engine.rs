@@ -108,6 +108,10 @@ impl Engine {
         &self.row_cache
     }
 
+    pub fn set_write_queue_limit(&self, limit_bytes: usize) {
+        self.queue_memory.set_limit_bytes(limit_bytes);
+    }
+
     pub fn get_config(&self) -> &EngineConfig {
         &self.config
     }
@@ -134,7 +138,7 @@ impl Engine {
 
     /// Returns `gc_grace`, limited so that it cannot delay erasure past the deadline.
     pub(crate) fn get_gc_grace(&self) -> Duration {
-        self.config.gc_grace.min(self.get_settings().erasure_deadline / 32)
+        self.config.gc_grace.get().min(self.get_settings().erasure_deadline / 32)
     }
 
     pub fn adopt_cluster_record(&self, record: &ClusterRecord) -> Result<(), EngineError> {

@@ -319,7 +319,7 @@ impl Namespace {
             record_probe("engine.confirmation_by_swap");
             self.publish_barrier().await
         };
-        let result = tokio::time::timeout(self.engine.config.read_timeout, confirm).await;
+        let result = tokio::time::timeout(self.engine.config.read_timeout.get(), confirm).await;
         if !self.is_serving() {
             return Err(EngineError::Fenced);
         }

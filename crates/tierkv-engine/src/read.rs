@@ -118,7 +118,7 @@ impl Namespace {
             let queued = QueuedWrites {
                 versions,
                 progress: self.progress.clone(),
-                deadline: Instant::now() + self.engine.config.read_timeout,
+                deadline: Instant::now() + self.engine.config.read_timeout.get(),
             };
             (view, Some(Box::new(queued)))
         } else {
@@ -167,7 +167,7 @@ impl Namespace {
         runs: Runs,
         mut read: LoadedRead,
     ) -> Result<LoadedRead, ReadError> {
-        let deadline = Instant::now() + self.engine.config.read_timeout;
+        let deadline = Instant::now() + self.engine.config.read_timeout.get();
         let load = |source| self.load_source(&runs, source, deadline);
         read.records = match sources.into_inner() {
             Ok([source]) => SmallVec::from_buf([load(source).await?]),

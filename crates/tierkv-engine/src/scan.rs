@@ -37,7 +37,7 @@ impl Namespace {
         let TimeBounds { now_ms, latest_ms } = self.get_time();
         let oldest_queued_ms = self.writer.get_oldest_evaluation_ms();
         let page = self.rows.read_dirty_page(cursor, byte_limit)?;
-        let deadline = Instant::now() + self.engine.config.read_timeout;
+        let deadline = Instant::now() + self.engine.config.read_timeout.get();
         let (records, next) = read_page(page, cursor, byte_limit, deadline).await?;
         let mut result = ScanResult { records: Vec::new(), next, required_clock_ms: 0 };
         for record in records {

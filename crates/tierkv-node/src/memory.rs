@@ -62,6 +62,23 @@ impl MemoryBudget {
     /// Divides the limit, which defaults to half of `machine_bytes`. The default grows up to
     /// `machine_bytes` if the overrides need it.
     pub fn divide(machine_bytes: usize, overrides: MemoryOverrides) -> Result<Self, MemoryError> {
+        Self::divide_limit(machine_bytes, overrides, None)
+    }
+
+    /// Is [`Self::divide`] for a running node, where the pools without a setting keep their sizes.
+    pub fn resize(
+        &self,
+        machine_bytes: usize,
+        overrides: MemoryOverrides,
+    ) -> Result<Self, MemoryError> {
+        Self::divide_limit(machine_bytes, overrides, Some(self))
+    }
+
+    fn divide_limit(
+        machine_bytes: usize,
+        overrides: MemoryOverrides,
+        current: Option<&Self>,
+    ) -> Result<Self, MemoryError> {
         let limit_bytes = overrides.limit_bytes.unwrap_or((machine_bytes / 2).max(MIN_LIMIT_BYTES));
         if limit_bytes < MIN_LIMIT_BYTES {
             return Err(MemoryError::LimitTooLow(limit_bytes));
@@ -88,6 +105,17 @@ impl MemoryBudget {
             reserve_bytes,
             row_cache_bytes: overrides.row_cache_bytes.unwrap_or(0),
         };
+        if let Some(current) = current {
+            budget = Self {
+                limit_bytes,
+                reserve_bytes,
+                write_queue_bytes: budget.write_queue_bytes,
+                client_buffer_bytes: budget.client_buffer_bytes,
+                metadata_cache_bytes: budget.metadata_cache_bytes,
+                row_cache_bytes: budget.row_cache_bytes,
+                ..*current
+            };
+        }
         let required_bytes = budget.get_total_bytes();
         let (limit_name, max_bytes) = match overrides.limit_bytes {
             Some(limit_bytes) => ("memory_limit", limit_bytes),

@@ -75,13 +75,36 @@ impl NodeConfig {
         }
     }
 
+    /// Gives the live settings the values of `other`. A node that was started from a clone of `self` uses them.
+    pub fn copy_live_settings(&self, other: &Self) {
+        macro_rules! copy_settings {
+            ($($layer:ident: $($name:ident),*;)*) => {
+                $($(self.$layer.$name.set(other.$layer.$name.get());)*)*
+            };
+        }
+        copy_settings! {
+            store: read_timeout;
+            engine: read_timeout, commit_interval, gc_grace, orphan_scan_interval;
+            engine: scrub_bytes_per_second, scrub_interval;
+            cluster: heartbeat_interval, confirmation_timeout, shutdown_timeout;
+            server: read_timeout, write_timeout, hold_timeout, slowlog_threshold;
+            server: shutdown_delay, topology_reload_timeout, max_connections;
+        }
+        if let (Some(setting), Some(other)) =
+            (&self.cluster.standby_interval, &other.cluster.standby_interval)
+        {
+            setting.set(other.get());
+        }
+    }
+
     /// Sets the read timeout of every layer, and keeps the waits within a read below it.
     pub fn set_read_timeout(&mut self, timeout: Duration) {
-        self.store.read_timeout = timeout;
-        self.engine.read_timeout = timeout;
-        self.server.read_timeout = timeout;
-        self.server.hold_timeout = self.server.hold_timeout.min(timeout);
-        self.cluster.confirmation_timeout = self.cluster.confirmation_timeout.min(timeout);
+        self.store.read_timeout = timeout.into();
+        self.engine.read_timeout = timeout.into();
+        self.server.read_timeout = timeout.into();
+        self.server.hold_timeout = self.server.hold_timeout.get().min(timeout).into();
+        self.cluster.confirmation_timeout =
+            self.cluster.confirmation_timeout.get().min(timeout).into();
     }
 }
 
@@ -135,8 +158,10 @@ impl Node {
             MemoryPool::new(config.compaction_memory_bytes),
             config.tree,
         );
-        let engine_config =
-            EngineConfig { write_timeout: Some(config.server.write_timeout), ..config.engine };
+        let engine_config = EngineConfig {
+            write_timeout: Some(config.server.write_timeout.clone()),
+            ..config.engine
+        };
         let engine = Engine::new(tree_context, row_cache, record, engine_config);
 
         let start_cluster = || {

@@ -6,6 +6,7 @@
 mod env;
 mod event_loop;
 pub mod instrument;
+mod live_setting;
 mod memory;
 pub mod metrics;
 mod scheduling;
@@ -19,6 +20,7 @@ pub use event_loop::{
     BacklogReport, ByClass, EventLoopStatistics, EventLoops, get_loop_task_time,
     set_loop_checkpoint, spawn_beside_caller,
 };
+pub use live_setting::LiveSetting;
 pub use memory::{MemoryPool, Reservation};
 pub use scheduling::{ThreadClass, set_thread_class};
 pub use shedding::ReadShedder;

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use tokio::sync::Notify;
 
 struct PoolState {
-    limit_bytes: usize,
+    limit_bytes: AtomicUsize,
     used_bytes: AtomicUsize,
     released: Notify,
 }
@@ -18,14 +18,20 @@ pub struct MemoryPool(Arc<PoolState>);
 impl MemoryPool {
     pub fn new(limit_bytes: usize) -> Self {
         Self(Arc::new(PoolState {
-            limit_bytes,
+            limit_bytes: limit_bytes.into(),
             used_bytes: AtomicUsize::new(0),
             released: Notify::new(),
         }))
     }
 
     pub fn get_limit_bytes(&self) -> usize {
-        self.0.limit_bytes
+        self.0.limit_bytes.load(Ordering::SeqCst)
+    }
+
+    /// Existing reservations stay, also above the new limit.
+    pub fn set_limit_bytes(&self, limit_bytes: usize) {
+        self.0.limit_bytes.store(limit_bytes, Ordering::SeqCst);
+        self.0.released.notify_waiters();
     }
 
     pub fn get_used_bytes(&self) -> usize {
@@ -49,7 +55,7 @@ impl MemoryPool {
     pub async fn reserve(&self, byte_count: usize) -> Reservation {
         loop {
             let released = self.0.released.notified();
-            if let Some(reservation) = self.try_reserve(byte_count.min(self.0.limit_bytes)) {
+            if let Some(reservation) = self.try_reserve(byte_count.min(self.get_limit_bytes())) {
                 return reservation;
             }
             released.await;
@@ -70,9 +76,8 @@ impl Reservation {
 
     /// Adds `byte_count` bytes, and returns false if that exceeds the pool's limit.
     pub fn try_grow(&mut self, byte_count: usize) -> bool {
-        let state = &self.pool.0;
-        let add =
-            |used: usize| used.checked_add(byte_count).filter(|total| *total <= state.limit_bytes);
+        let (state, limit_bytes) = (&self.pool.0, self.pool.get_limit_bytes());
+        let add = |used: usize| used.checked_add(byte_count).filter(|total| *total <= limit_bytes);
         let is_reserved =
             state.used_bytes.fetch_update(Ordering::SeqCst, Ordering::SeqCst, add).is_ok();
         if is_reserved {

@@ -2,27 +2,29 @@
 
 use std::time::Duration;
 
+use tierkv_runtime::LiveSetting;
+
 use crate::security::Users;
 
 #[derive(Clone, Debug)]
 pub struct ServerConfig {
     /// Bounds `SCAN`, `DBSIZE` and `ERASURE`. The engine bounds point reads.
-    pub read_timeout: Duration,
+    pub read_timeout: LiveSetting<Duration>,
     /// A write that is not committed in this time gets `INDETERMINATE`.
-    pub write_timeout: Duration,
+    pub write_timeout: LiveSetting<Duration>,
     /// How long a request waits for its namespace to get an owner before it gets `TRYAGAIN`.
-    pub hold_timeout: Duration,
+    pub hold_timeout: LiveSetting<Duration>,
     /// The time for the TLS handshake, and again for `AUTH`.
     pub authentication_timeout: Duration,
     /// Closes a connection that makes no progress in a partial request or in reading its replies.
     pub client_timeout: Duration,
     /// How long [`Server::drain`](crate::Server::drain) first keeps accepting connections and
     /// answering `MOVED`. Some clients reload the topology on no other event.
-    pub shutdown_delay: Duration,
+    pub shutdown_delay: LiveSetting<Duration>,
     /// How long it continues to do so while a Valkey GLIDE client is connected. That client reloads
     /// the topology every 60 to 90 s and then disconnects. If the node stops earlier, it spreads the
     /// commands of a pipeline over random nodes, which reorders them. See `journal/client-retries.md`.
-    pub topology_reload_timeout: Duration,
+    pub topology_reload_timeout: LiveSetting<Duration>,
     /// How long [`Server::drain`](crate::Server::drain) then keeps taking requests on busy connections.
     pub drain_timeout: Duration,
     /// Enables `FLUSHALL` and `FLUSHDB`. It is off because one command then deletes all keys of the
@@ -34,8 +36,8 @@ pub struct ServerConfig {
     pub split_transactions: bool,
     /// The memory of all connections' buffers.
     pub client_buffer_bytes: usize,
-    pub max_connections: usize,
-    pub slowlog_threshold: Duration,
+    pub max_connections: LiveSetting<usize>,
+    pub slowlog_threshold: LiveSetting<Duration>,
     pub users: Users,
     /// The names and values that `CONFIG GET` reports. They must not hold secrets.
     pub settings: Vec<(String, String)>,
@@ -44,19 +46,19 @@ pub struct ServerConfig {
 impl Default for ServerConfig {
     fn default() -> Self {
         Self {
-            read_timeout: Duration::from_millis(1500),
-            write_timeout: Duration::from_secs(3),
-            hold_timeout: Duration::from_millis(1400),
+            read_timeout: Duration::from_millis(1500).into(),
+            write_timeout: Duration::from_secs(3).into(),
+            hold_timeout: Duration::from_millis(1400).into(),
             authentication_timeout: Duration::from_secs(10),
             client_timeout: Duration::from_secs(30),
-            shutdown_delay: Duration::from_secs(5),
-            topology_reload_timeout: Duration::from_secs(100),
+            shutdown_delay: Duration::from_secs(5).into(),
+            topology_reload_timeout: Duration::from_secs(100).into(),
             drain_timeout: Duration::from_secs(2),
             allow_flush: false,
             split_transactions: false,
             client_buffer_bytes: 512 << 20,
-            max_connections: 10_000,
-            slowlog_threshold: Duration::from_millis(250),
+            max_connections: 10_000.into(),
+            slowlog_threshold: Duration::from_millis(250).into(),
             users: Users::default(),
             settings: Vec::new(),
         }

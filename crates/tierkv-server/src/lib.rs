@@ -12,11 +12,13 @@ mod monitoring;
 mod network;
 mod security;
 mod server;
+mod settings;
 mod worker;
 
 pub use config::ServerConfig;
 pub use monitoring::ServerStatistics;
 pub use network::{IoBackend, Listeners, NetworkConfig, NetworkError, RunningNetwork};
-pub use security::{TlsConfig, TlsError, UserRole, Users, UsersError};
+pub use security::{SharedAcceptor, TlsConfig, TlsError, UserRole, Users, UsersError};
 pub use server::Server;
+pub use settings::{ReloadStatistics, SettingsChange};
 pub use worker::{Port, Worker};

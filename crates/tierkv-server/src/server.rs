@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -11,7 +11,7 @@ use tierkv_cluster::{Cluster, NodeState};
 use tierkv_engine::Engine;
 use tierkv_format::{KeyHasher, SlotMap};
 use tierkv_runtime::{Env, MemoryPool, TaskClass};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -21,10 +21,18 @@ use crate::connection::{PollMonitor, RecentWrites, WriteScheduler, create_commit
 use crate::handlers::{ClientInfo, DetachedClients};
 use crate::link::{LinkState, accept_links};
 use crate::monitoring::{ReadHistory, SlowLog, WorkerMetrics, sample_read_counts};
+use crate::security::Users;
+use crate::settings::SettingsState;
 use crate::worker::Worker;
 
 /// Counts one connection against `max_connections`.
-pub(crate) type ConnectionPermit = OwnedSemaphorePermit;
+pub(crate) struct ConnectionPermit(Arc<AtomicUsize>);
+
+impl Drop for ConnectionPermit {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Ordering::Relaxed);
+    }
+}
 
 pub(crate) const CONNECTION_LIMIT_REPLY: &[u8] = b"-ERR max number of clients reached\r\n";
 
@@ -34,7 +42,10 @@ pub struct Server {
     pub(crate) env: Env,
     pub(crate) engine: Arc<Engine>,
     pub(crate) cluster: Cluster,
+    /// Without `users` and `settings`, which the next fields hold.
     pub(crate) config: ServerConfig,
+    pub(crate) users: Mutex<Users>,
+    pub(crate) settings: SettingsState,
     pub(crate) key_hasher: KeyHasher,
     pub(crate) slot_map: SlotMap,
     pub(crate) start_time: Instant,
@@ -52,7 +63,7 @@ pub struct Server {
     pub(crate) connections: TaskTracker,
     /// Each connection that its client closed with an unanswered write holds a clone.
     pub(crate) abandonment_token: Arc<()>,
-    connection_permits: Arc<Semaphore>,
+    connection_count: Arc<AtomicUsize>,
     pub(crate) refused_connection_count: AtomicU64,
     pub(crate) last_client_id: AtomicU64,
     pub(crate) clients: Mutex<BTreeMap<u64, ClientInfo>>,
@@ -63,8 +74,12 @@ pub struct Server {
 }
 
 impl Server {
-    pub fn new(env: Env, engine: Arc<Engine>, cluster: Cluster, config: ServerConfig) -> Arc<Self> {
-        let permit_count = config.max_connections.min(Semaphore::MAX_PERMITS);
+    pub fn new(
+        env: Env,
+        engine: Arc<Engine>,
+        cluster: Cluster,
+        mut config: ServerConfig,
+    ) -> Arc<Self> {
         if config.allow_flush {
             cluster.get_client_support().allow_flush();
         }
@@ -85,7 +100,7 @@ impl Server {
             drain_request: CancellationToken::new(),
             connections: TaskTracker::new(),
             abandonment_token: Arc::default(),
-            connection_permits: Arc::new(Semaphore::new(permit_count)),
+            connection_count: Arc::default(),
             refused_connection_count: AtomicU64::new(0),
             last_client_id: AtomicU64::new(0),
             clients: Mutex::default(),
@@ -93,6 +108,8 @@ impl Server {
             read_history: Mutex::default(),
             slow_log: Mutex::default(),
             worker_metrics: Mutex::default(),
+            users: Mutex::new(std::mem::take(&mut config.users)),
+            settings: SettingsState::new(std::mem::take(&mut config.settings)),
             config,
         });
         server.env.spawn_detached(TaskClass::Control, sample_read_counts(Arc::downgrade(&server)));
@@ -115,7 +132,7 @@ impl Server {
             routes,
             metrics,
             write_scheduler: WriteScheduler::start(&self.env),
-            commit_window: create_commit_window(self.config.write_timeout),
+            commit_window: create_commit_window(self.config.write_timeout.get()),
             poll_monitor: PollMonitor::start(&self.env),
         }))
     }
@@ -132,7 +149,7 @@ impl Server {
         let topology = self.cluster.get_topology();
         let mut owners = topology.ranges.iter().map(|range| &topology.nodes[range.node_index]);
         if owners.any(|owner| !owner.is_local && owner.state == NodeState::Active) {
-            tokio::time::sleep(self.config.shutdown_delay).await;
+            tokio::time::sleep(self.config.shutdown_delay.get()).await;
             self.wait_for_topology_reloads().await;
         }
         self.is_draining.store(true, Ordering::SeqCst);
@@ -140,7 +157,8 @@ impl Server {
         self.connections.close();
         // Only a client that does not read its replies can outlast this.
         let config = &self.config;
-        let timeout = config.drain_timeout + config.write_timeout + 2 * config.hold_timeout;
+        let timeout =
+            config.drain_timeout + config.write_timeout.get() + 2 * config.hold_timeout.get();
         if tokio::time::timeout(timeout, self.connections.wait()).await.is_err() {
             let connection_count = self.connections.len();
             tracing::warn!(connection_count, "closing connections that have unread replies");
@@ -150,7 +168,7 @@ impl Server {
     async fn wait_for_topology_reloads(&self) {
         let has_stale_client =
             || self.clients.lock().values().any(ClientInfo::needs_topology_reload);
-        let timeout = self.config.topology_reload_timeout;
+        let timeout = self.config.topology_reload_timeout.get();
         let deadline = Instant::now() + timeout;
         if has_stale_client() {
             tracing::info!(?timeout, "waiting for Valkey GLIDE clients to reload the topology");
@@ -166,7 +184,10 @@ impl Server {
     }
 
     pub(crate) fn admit_connection(&self) -> Option<ConnectionPermit> {
-        let permit = self.connection_permits.clone().try_acquire_owned().ok();
+        let increment = |count| (count < self.config.max_connections.get()).then_some(count + 1);
+        let result =
+            self.connection_count.fetch_update(Ordering::Relaxed, Ordering::Relaxed, increment);
+        let permit = result.ok().map(|_| ConnectionPermit(self.connection_count.clone()));
         if permit.is_none() {
             self.refused_connection_count.fetch_add(1, Ordering::Relaxed);
         }
@@ -174,8 +195,7 @@ impl Server {
     }
 
     pub(crate) fn count_connections(&self) -> usize {
-        self.config.max_connections.min(Semaphore::MAX_PERMITS)
-            - self.connection_permits.available_permits()
+        self.connection_count.load(Ordering::Relaxed)
     }
 
     #[inline]

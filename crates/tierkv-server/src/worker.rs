@@ -102,7 +102,7 @@ impl Worker {
             drop(metrics);
             tracing::warn!(
                 peer_address,
-                write_timeout = ?self.server.config.write_timeout,
+                write_timeout = ?self.server.config.write_timeout.get(),
                 "a client closed its connection with an unanswered write; a retry without ONCE can \
                  apply twice, so set the client's timeout above write_timeout"
             );
@@ -121,7 +121,7 @@ impl Worker {
     /// Holds a request that this node could not finish until it knows where to send the client.
     pub(crate) async fn find_redirect(&self, namespace: NamespaceId) -> Redirect {
         record_probe("server.ownership_lost_during_request");
-        let deadline = Instant::now() + self.server.config.hold_timeout;
+        let deadline = Instant::now() + self.server.config.hold_timeout.get();
         // Boxed, so that this rare path does not enlarge the future of every request.
         match Box::pin(self.wait_for_route(namespace, deadline)).await {
             Route::Moved(address) => Redirect::Moved(address),

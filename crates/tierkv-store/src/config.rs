@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use tierkv_runtime::LiveSetting;
+
 /// The class of a request, from the most to the least urgent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Priority {
@@ -47,7 +49,7 @@ pub struct StoreConfig {
     /// The default duration of a whole [`Priority::Commit`] call, retries included.
     pub commit_timeout: Duration,
     /// The same for [`Priority::Read`].
-    pub read_timeout: Duration,
+    pub read_timeout: LiveSetting<Duration>,
     /// The same for [`Priority::Warmup`] and [`Priority::Compaction`].
     pub background_timeout: Duration,
     /// The longest wait for one small request. Each MB of its body adds 250 ms.
@@ -69,7 +71,7 @@ impl Default for StoreConfig {
         let min_delay = Duration::from_millis(10);
         Self {
             commit_timeout: Duration::from_secs(10),
-            read_timeout: Duration::from_millis(1500),
+            read_timeout: Duration::from_millis(1500).into(),
             background_timeout: Duration::from_secs(60),
             request_timeout: Duration::from_secs(5),
             max_attempt_count: 8,
@@ -91,7 +93,7 @@ impl StoreConfig {
     pub(crate) fn get_call_timeout(&self, priority: Priority) -> Duration {
         match priority {
             Priority::Commit => self.commit_timeout,
-            Priority::Read => self.read_timeout,
+            Priority::Read => self.read_timeout.get(),
             Priority::Warmup | Priority::Compaction => self.background_timeout,
         }
     }

@@ -124,7 +124,7 @@ pub async fn run_abandonment_scenario(world: Arc<World>) {
     recovery::check_service(&world).await;
     ordinary_client.await;
     let deleted = join_all(clients).await;
-    sleep(2 * world.parameters.node.server.write_timeout).await;
+    sleep(2 * world.parameters.node.server.write_timeout.get()).await;
     let mut client = Client::new(&world);
     for rows in deleted.iter().flatten() {
         rows.check_deleted(&mut client).await;

@@ -48,7 +48,7 @@ impl DamageOracle {
         tokio::time::sleep(world.parameters.node.store.commit_timeout).await;
         world.wait_until(description, are_all_recovered).await;
         // A request can share a load that began earlier.
-        tokio::time::sleep(world.parameters.node.engine.read_timeout).await;
+        tokio::time::sleep(world.parameters.node.engine.read_timeout.get()).await;
         *self.wrong_replies_end_us.lock() = world.take_timestamp_us();
     }
 

@@ -257,7 +257,7 @@ fn draw_node_config(random: &mut Random, config: &mut NodeConfig, has_markers: b
     if random.draw_flag(0.3) {
         engine.commit_mode = CommitMode::Sequential;
     }
-    engine.commit_interval = random.draw_duration(1, 100);
+    engine.commit_interval = random.draw_duration(1, 100).into();
     engine.commit_copies = random.choose(&[1, 1, 1, 2]);
     engine.write_queue_bytes = random.choose(&[32 << 10, 1 << 20, 1 << 20]);
     engine.memtable_memory_bytes = random.choose(&[64 << 10, 16 << 20]);
@@ -266,9 +266,9 @@ fn draw_node_config(random: &mut Random, config: &mut NodeConfig, has_markers: b
     engine.batch_bytes = random.draw_size(256, 1 << 20);
     engine.compaction_concurrency = random.draw(1..=4);
     engine.max_merge_delay = Duration::from_millis(random.choose(&[0, 0, 300, 5000]));
-    engine.gc_grace = Duration::from_millis(random.choose(&[0, 0, 0, 500, 60_000]));
-    engine.orphan_scan_interval = random.draw_duration(700, 30_000);
-    engine.scrub_interval = random.draw_duration(1000, 100_000);
+    engine.gc_grace = Duration::from_millis(random.choose(&[0, 0, 0, 500, 60_000])).into();
+    engine.orphan_scan_interval = random.draw_duration(700, 30_000).into();
+    engine.scrub_interval = random.draw_duration(1000, 100_000).into();
     engine.default_settings.request_id_retention = random.draw_duration(1000, 1_000_000);
     if has_markers {
         engine.default_settings.erasure_deadline = random.draw_duration(3000, 6000);
@@ -276,8 +276,9 @@ fn draw_node_config(random: &mut Random, config: &mut NodeConfig, has_markers: b
     engine.default_settings.max_clock_skew = Duration::from_millis(random.choose(&[100, 500]));
 
     let cluster = &mut config.cluster;
-    cluster.standby_interval = random.draw_flag(0.8).then(|| random.draw_duration(1000, 30_000));
+    cluster.standby_interval =
+        random.draw_flag(0.8).then(|| random.draw_duration(1000, 30_000).into());
     cluster.missed_heartbeat_limit = random.choose(&[1, 2, 3]);
-    config.server.write_timeout = random.draw_duration(200, 3000);
-    config.server.hold_timeout = random.draw_duration(100, 1400);
+    config.server.write_timeout = random.draw_duration(200, 3000).into();
+    config.server.hold_timeout = random.draw_duration(100, 1400).into();
 }

@@ -117,9 +117,9 @@ impl Bucket {
         let config = EngineConfig {
             memtable_bytes,
             min_stream_namespace_count: self.min_stream_namespace_count,
-            gc_grace: std::time::Duration::ZERO,
+            gc_grace: std::time::Duration::ZERO.into(),
             max_merge_delay: std::time::Duration::ZERO,
-            scrub_bytes_per_second: 0,
+            scrub_bytes_per_second: 0.into(),
             ..Default::default()
         };
         let hasher = record.get_hasher();

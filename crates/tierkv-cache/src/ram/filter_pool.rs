@@ -11,6 +11,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tierkv_format::segment::{Family, FilterInfo};
 use tierkv_format::{NamespaceId, SegmentId};
+use tierkv_runtime::LiveSetting;
 use tokio::time::Instant;
 
 use super::bloom::BloomFilter;
@@ -54,19 +55,31 @@ struct State {
 pub struct FilterPool {
     /// Shares the capacity and the guards.
     table: Arc<Table<MetadataPointer>>,
-    capacity_bytes: usize,
+    capacity_bytes: LiveSetting<usize>,
     state: Mutex<State>,
 }
 
 impl FilterPool {
     pub(super) fn new(table: Arc<Table<MetadataPointer>>, capacity_bytes: usize) -> Arc<Self> {
-        let pool = Arc::new(Self { table, capacity_bytes, state: Mutex::default() });
+        let pool = Arc::new(Self {
+            table,
+            capacity_bytes: capacity_bytes.into(),
+            state: Mutex::default(),
+        });
         pool.replace_counts(&Default::default(), &Default::default());
         pool
     }
 
     pub(super) fn get_capacity_bytes(&self) -> usize {
-        self.capacity_bytes
+        self.capacity_bytes.get()
+    }
+
+    /// Existing filters keep their size until others need their memory.
+    pub(super) fn set_capacity(&self, capacity_bytes: usize) {
+        self.capacity_bytes.set(capacity_bytes);
+        self.replace_counts(&Default::default(), &Default::default());
+        let deducted_bytes = self.state.lock().deducted_bytes;
+        self.table.set_capacity(capacity_bytes.saturating_sub(deducted_bytes));
     }
 
     /// Returns the number of filters and their total size.
@@ -81,7 +94,7 @@ impl FilterPool {
                 *count =
                     *count + new_counts[family as usize][rank] - old_counts[family as usize][rank];
             }
-            state.level = choose_level(family, self.capacity_bytes, &state.position_counts);
+            state.level = choose_level(family, self.capacity_bytes.get(), &state.position_counts);
         }
     }
 
@@ -195,7 +208,7 @@ impl FilterSlot {
     /// Returns the level and size of a filter for `info`, or `None` if the slot needs or gets none.
     /// It evicts filters that were built when memory allowed wider ones.
     fn reserve_capacity(&self, family: Family, info: &FilterInfo) -> Option<(Level, usize)> {
-        let limit_bytes = get_limit_bytes(family, self.pool.capacity_bytes);
+        let limit_bytes = get_limit_bytes(family, self.pool.capacity_bytes.get());
         while !self.has_filter(family) {
             let state = self.pool.state.lock();
             let FamilyState { level, used_bytes, installed, .. } = &state.families[family as usize];
@@ -266,9 +279,9 @@ impl FilterSlot {
             installed.insert((level, self.key));
         }
         let total_bytes = state.families[0].used_bytes + state.families[1].used_bytes;
-        if total_bytes.abs_diff(state.deducted_bytes) > pool.capacity_bytes / 64 {
+        if total_bytes.abs_diff(state.deducted_bytes) > pool.capacity_bytes.get() / 64 {
             state.deducted_bytes = total_bytes;
-            pool.table.set_capacity(pool.capacity_bytes.saturating_sub(total_bytes));
+            pool.table.set_capacity(pool.capacity_bytes.get().saturating_sub(total_bytes));
         }
         (!pointer.is_null()).then(|| RetiredFilter(pointer.into()))
     }

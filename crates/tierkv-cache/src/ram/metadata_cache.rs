@@ -111,6 +111,10 @@ impl MetadataCache {
         Arc::new(Self { index: Arc::default(), filter_pool, table, _reclaim_task })
     }
 
+    pub fn set_capacity(&self, capacity_bytes: usize) {
+        self.filter_pool.set_capacity(capacity_bytes);
+    }
+
     pub fn get_filter_pool(&self) -> &Arc<FilterPool> {
         &self.filter_pool
     }

@@ -2,6 +2,7 @@
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -54,7 +55,7 @@ pub(super) struct Device {
     pub counts: Arc<Counts>,
     pub admission: Admission,
     pub read_queue: Arc<ReadQueue>,
-    capacity_bytes: usize,
+    capacity_bytes: AtomicUsize,
     totals: Arc<Totals>,
     faults: Mutex<Faults>,
     /// Held by the one maintenance transfer that runs beside lookups.
@@ -74,7 +75,7 @@ impl Device {
             read_queue: ReadQueue::new(env, counts.clone()),
             counts,
             admission: Admission::default(),
-            capacity_bytes,
+            capacity_bytes: capacity_bytes.into(),
             totals,
             faults: Mutex::default(),
             maintenance_turn: tokio::sync::Mutex::default(),
@@ -85,10 +86,15 @@ impl Device {
         self.directory.get_disk()
     }
 
+    pub fn set_capacity(&self, capacity_bytes: usize) {
+        self.capacity_bytes.store(capacity_bytes, Ordering::Relaxed);
+        self.faults.lock().lowered_capacity = None;
+    }
+
     pub fn get_capacity_bytes(&self) -> usize {
         match self.faults.lock().lowered_capacity {
             Some((time, capacity_bytes)) if time.elapsed() < FULL_DISK_DURATION => capacity_bytes,
-            _ => self.capacity_bytes,
+            _ => self.capacity_bytes.load(Ordering::Relaxed),
         }
     }
 
@@ -148,7 +154,11 @@ impl Device {
         {
             // Without free space for new rows, the cached set could never change again.
             record_probe("cache.disk_full");
-            let used_bytes = self.totals.get_usage(0).get_used_bytes().min(self.capacity_bytes);
+            let used_bytes = self
+                .totals
+                .get_usage(0)
+                .get_used_bytes()
+                .min(self.capacity_bytes.load(Ordering::Relaxed));
             faults.lowered_capacity = Some((Instant::now(), used_bytes / 8 * 7));
         }
         if is_due(faults.last_warning) {

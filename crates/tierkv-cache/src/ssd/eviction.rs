@@ -38,6 +38,11 @@ impl Evictor {
         Self { storage, finders: Mutex::default(), usage_changed: Notify::new() }
     }
 
+    pub fn set_capacity(&self, capacity_bytes: usize) {
+        self.storage.device.set_capacity(capacity_bytes);
+        self.usage_changed.notify_one();
+    }
+
     /// Keeps some space free, so that writes seldom wait.
     pub async fn run(self: Arc<Self>) {
         loop {

@@ -182,6 +182,15 @@ impl DiskCache {
         })))
     }
 
+    /// Resizes a cache that was opened with a capacity above zero. Eviction follows in the background.
+    pub fn set_capacity(&self, capacity_bytes: usize) {
+        if let Some(Components { storage, evictor, .. }) = &self.0
+            && storage.device.directory.is_usable()
+        {
+            evictor.set_capacity(capacity_bytes);
+        }
+    }
+
     /// Returns a cache without a directory, which stores nothing.
     pub fn disabled() -> Arc<Self> {
         Arc::new(Self(None))

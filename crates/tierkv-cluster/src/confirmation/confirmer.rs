@@ -446,7 +446,7 @@ impl Confirmer {
             if is_resolved {
                 return false;
             }
-            if age >= ownership.node.config.confirmation_timeout {
+            if age >= ownership.node.config.confirmation_timeout.get() {
                 ownership.node.counters.confirmation_timeouts_total.inc();
                 for entry in &round.entries {
                     entry.state.update(|progress| progress.record_timeout(entry.attempt));
@@ -488,7 +488,7 @@ fn start_store_checks(state: &Arc<ConfirmationState>, progress: &mut AttemptProg
             ownership.node.counters.store_confirmations_total.inc();
             let namespace = &state.owned.namespace;
             let check = namespace.confirm_by_store(required_clock_ms);
-            match timeout(ownership.node.config.confirmation_timeout, check).await {
+            match timeout(ownership.node.config.confirmation_timeout.get(), check).await {
                 Ok(Ok(())) => state.update(|progress| progress.record_success(attempt, 0)),
                 _ if !namespace.is_serving() => {
                     state.update(|progress| progress.record_timeout(attempt + 1));

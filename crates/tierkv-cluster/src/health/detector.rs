@@ -9,7 +9,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tierkv_runtime::instrument::record_probe;
 use tierkv_runtime::{Task, TaskClass};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::context::HealthContext;
 use crate::hash::NodeKey;
@@ -39,10 +39,10 @@ pub(crate) async fn monitor_peers(context: Arc<HealthContext>) {
 }
 
 async fn monitor_peer(context: Arc<HealthContext>, key: NodeKey) {
-    let interval = context.node.config.heartbeat_interval;
-    let heartbeats = Attempts { count: context.node.config.missed_heartbeat_limit, interval };
     let mut has_answered = false;
     loop {
+        let interval = context.node.config.heartbeat_interval.get();
+        let heartbeats = Attempts { count: context.node.config.missed_heartbeat_limit, interval };
         // The record is read before the pings, so the verdict cannot apply to a later incarnation.
         if let Some(peer) = context.membership.get_member(key).filter(|peer| peer.is_live()) {
             let is_failed = tokio::select! {
@@ -66,7 +66,8 @@ async fn monitor_peer(context: Arc<HealthContext>, key: NodeKey) {
                 context.membership.declare_failure(&peer);
             }
         }
-        sleep(interval).await;
+        let change = context.node.config.heartbeat_interval.wait_until(|new| new != interval);
+        let _ = timeout(interval, change).await;
     }
 }
 
@@ -88,7 +89,7 @@ async fn is_unreachable_for_others(context: &HealthContext, suspect: &Member) ->
         context.node.sample(others, RANDOM_PROBER_COUNT),
     ]
     .concat();
-    let attempts = Attempts { count: 4, interval: context.node.config.heartbeat_interval };
+    let attempts = Attempts { count: 4, interval: context.node.config.heartbeat_interval.get() };
     let mut replies: FuturesUnordered<_> = (probers.iter())
         .map(|prober| context.transport.get_outcome(prober, Body::Probe(suspect.key), attempts))
         .collect();

@@ -357,7 +357,7 @@ pub(crate) async fn drain_namespaces(ownership: &Ownership) -> Result<(), Cluste
     };
     let create_timeout_error =
         |_| Err(ClusterError::DrainTimeout { remaining_count: list_remaining().count() });
-    timeout(ownership.node.config.shutdown_timeout, finish)
+    timeout(ownership.node.config.shutdown_timeout.get(), finish)
         .await
         .unwrap_or_else(create_timeout_error)
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use tierkv_engine::{EngineError, ForeignCache, WarmUpOutcome, WarmUpRole};
 use tierkv_format::NamespaceId;
+use tierkv_runtime::LiveSetting;
 use tokio::time::{Instant, timeout};
 
 use super::state::Ownership;
@@ -98,7 +99,7 @@ fn list_standby_namespaces(ownership: &Ownership, layout: &Layout) -> Vec<Namesp
 }
 
 /// Checks each standby namespace for changes every `interval`, and loads them in turns.
-pub(crate) async fn warm_standbys(ownership: Arc<Ownership>, interval: Duration) {
+pub(crate) async fn warm_standbys(ownership: Arc<Ownership>, interval: LiveSetting<Duration>) {
     let (mut standbys, mut unused_since) = (BTreeMap::<_, Standby>::new(), BTreeMap::new());
     let mut check_time = Instant::now();
     loop {
@@ -111,7 +112,7 @@ pub(crate) async fn warm_standbys(ownership: Arc<Ownership>, interval: Duration)
         standbys.retain(|namespace, _| namespaces.contains(namespace));
         let is_check_due = Instant::now() >= check_time;
         if is_check_due {
-            check_time = Instant::now() + ownership.node.env.apply_jitter(interval);
+            check_time = Instant::now() + ownership.node.env.apply_jitter(interval.get());
         }
         for namespace in namespaces {
             let standby =

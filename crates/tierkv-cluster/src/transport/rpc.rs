@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tierkv_runtime::LiveSetting;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::timeout;
 
@@ -42,7 +43,7 @@ pub(crate) struct Transport {
     socket: Arc<dyn Socket>,
     codec: Codec,
     admission: Mutex<Admission>,
-    heartbeat_interval: Duration,
+    heartbeat_interval: LiveSetting<Duration>,
     /// Signals a datagram that needs a key which `codec` does not have yet.
     missing_key: Notify,
     /// Until this is set, nodes of release 0.1.0 receive only messages that have no effect.
@@ -77,7 +78,7 @@ impl Transport {
             network,
             codec: Codec::new(node.engine.get_cluster_record()),
             admission: Mutex::default(),
-            heartbeat_interval: node.config.heartbeat_interval,
+            heartbeat_interval: node.config.heartbeat_interval.clone(),
             missing_key: Notify::new(),
             is_known_to_legacy_nodes: AtomicBool::new(false),
             local_key: node.key,
@@ -138,7 +139,7 @@ impl Transport {
 
     /// Returns the timeout of a request that a healthy peer answers at once.
     pub fn get_probe_attempts(&self) -> Attempts {
-        Attempts { count: 3, interval: self.heartbeat_interval * 2 / 5 }
+        Attempts { count: 3, interval: self.heartbeat_interval.get() * 2 / 5 }
     }
 
     pub fn forward_to_peer_thread(&self, message: Received) {

@@ -235,7 +235,7 @@ async fn partitioned_owner_that_keeps_committing_fails_over_within_two_seconds()
         cases.flat_map(|case| [(case, false), (case, true)])
     {
         let mut cluster = TestCluster::create(seed as u64, 9).await;
-        cluster.engine_config.commit_interval = Duration::from_millis(commit_interval_ms);
+        cluster.engine_config.commit_interval = Duration::from_millis(commit_interval_ms).into();
         cluster.start_nodes(0..3).await;
         let namespaces = cluster.list_owned_namespaces(0);
         let write_continuously = async {

@@ -64,11 +64,13 @@ impl<S: LogSource> Driver<S> {
     pub async fn wait_for_swap(&mut self) -> Option<SwapInput<S::Log>> {
         let min_interval = self.source.get_engine().store.get_min_commit_interval();
         self.sequencer.set_min_commit_interval(min_interval);
+        let interval_setting = self.source.get_engine().config.commit_interval.clone();
         loop {
             while let Some(Some(log)) = self.uploads.next().now_or_never() {
                 self.record_upload(log);
             }
-            let now = Instant::now();
+            let (now, interval) = (Instant::now(), interval_setting.get());
+            self.sequencer.set_commit_interval(interval, now);
             let demand = self.source.collect_demand(&mut self.sequencer, now)?;
             match self.sequencer.plan_action(&demand, now) {
                 Action::Upload(plan) => {
@@ -98,6 +100,7 @@ impl<S: LogSource> Driver<S> {
                     Some(log) = self.uploads.next() => self.record_upload(log),
                     () = self.source.wait_for_change() => {}
                     () = sleep_until(deadline.unwrap_or(now)), if deadline.is_some() => {}
+                    _ = interval_setting.wait_until(|new| new < interval), if deadline.is_some() => {}
                 },
             }
         }

@@ -136,7 +136,7 @@ impl LogSource for OwnSource {
         namespace.start_due_flush();
         let next_batch = namespace.writer.get_next_batch();
         if next_batch.is_some_and(|batch| batch.is_full) {
-            self.earliest_attach = now + ATTACH_DELAY.min(config.commit_interval * 20);
+            self.earliest_attach = now + ATTACH_DELAY.min(config.commit_interval.get() * 20);
         }
         let has_barrier =
             namespace.swap_requests.get_barrier_count() > namespace.published.get_barrier_count();

@@ -107,7 +107,7 @@ pub(crate) struct Sequencer {
 impl Sequencer {
     pub fn new(config: &EngineConfig, now: Instant) -> Self {
         Self {
-            commit_interval: config.commit_interval,
+            commit_interval: config.commit_interval.get(),
             min_commit_interval: Duration::ZERO,
             embeds_logs: config.commit_mode == CommitMode::Embedded,
             full_log_bytes: config.batch_bytes,
@@ -120,6 +120,13 @@ impl Sequencer {
             progress_time: now,
             earliest_commit: now,
             unmirrored_since: Some(now),
+        }
+    }
+
+    /// A shorter interval also ends the running one sooner.
+    pub fn set_commit_interval(&mut self, interval: Duration, now: Instant) {
+        if interval < std::mem::replace(&mut self.commit_interval, interval) {
+            self.earliest_commit = self.earliest_commit.min(now + interval);
         }
     }
 

@@ -52,7 +52,7 @@ impl Namespace {
         key: Key<'_>,
         receipt: &[u8],
     ) -> Result<ErasureState, ReadError> {
-        let deadline = Instant::now() + self.engine.config.read_timeout;
+        let deadline = Instant::now() + self.engine.config.read_timeout.get();
         let signed_ms = self.ledger.get_signer().verify_receipt(receipt, key.bytes);
         let erase_ms = match (signed_ms, parse_unbound_receipt(receipt)) {
             (Some(receipt_ms), _) => match self.load_last_erase_ms(key, deadline).await {

@@ -212,7 +212,7 @@ impl Namespace {
     pub(super) async fn run_orphan_scans(self: Arc<Self>) {
         // The first scan finds what the former owner left. Later ones find uploads that the store
         // applies late, so the interval starts short, grows, and starts again after a failed upload.
-        let usual_interval = self.engine.config.orphan_scan_interval;
+        let usual_interval = self.engine.config.orphan_scan_interval.get();
         let first_interval = Duration::from_secs(4).min(usual_interval);
         // Each scan sends 17 requests, so a node with many namespaces skips the early ones.
         sleep(first_interval / 2).await;
@@ -233,14 +233,15 @@ impl Namespace {
             self.retry_until_done("orphan scan", scan).await;
             let factor =
                 if self.get_published().sequence == sequence { IDLE_SCAN_FACTOR } else { 1 };
-            interval = (interval * 4).min(usual_interval * factor);
+            interval = (interval * 4).min(self.engine.config.orphan_scan_interval.get() * factor);
         }
     }
 
     /// One namespace runs this for the whole cluster.
     pub(super) async fn run_stream_scans(self: Arc<Self>) {
         loop {
-            sleep(self.engine.env.apply_jitter(self.engine.config.orphan_scan_interval)).await;
+            sleep(self.engine.env.apply_jitter(self.engine.config.orphan_scan_interval.get()))
+                .await;
             if self.has_feature(Feature::CommitStreams)
                 && let Err(error) = self.engine.collect_listed_streams().await
             {

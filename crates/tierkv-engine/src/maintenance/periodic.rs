@@ -70,20 +70,20 @@ impl Namespace {
     /// Verifies every stored object in turn. Compaction republishes damaged ones from the cache.
     async fn run_scrubber(self: Arc<Self>) {
         let (env, config) = (&self.engine.env, &self.engine.config);
-        if config.scrub_bytes_per_second == 0 {
-            return;
-        }
+        let wait_until_enabled = || config.scrub_bytes_per_second.wait_until(|rate| rate > 0);
+        wait_until_enabled().await;
         // A random start keeps frequent takeovers from starving the end of the namespace.
         let positions = self.engine.get_cluster_record().get_slot_map().get_positions(self.id);
         let mut cursor = ScrubCursor::new(
             positions.start() + env.next_u64() % (positions.end() - positions.start()),
         );
-        sleep(env.apply_jitter(config.scrub_interval.min(FIRST_SCRUB_DELAY))).await;
+        sleep(env.apply_jitter(config.scrub_interval.get().min(FIRST_SCRUB_DELAY))).await;
         loop {
+            let bytes_per_second = wait_until_enabled().await as u64;
             let scrub = async |cursor: ScrubCursor| {
                 let permit = self.engine.scrub_limit.acquire_permit().await;
                 let step = self.get_tree()?.scrub_step(cursor).await?;
-                permit.record_step(step.byte_count, config.scrub_bytes_per_second);
+                permit.record_step(step.byte_count, bytes_per_second);
                 Ok(step)
             };
             let step = self.retry_until_done("scrubbing", || scrub(cursor)).await;
@@ -93,7 +93,7 @@ impl Namespace {
                 let _ = self.publish_barrier().await;
             }
             if step.next.is_none() {
-                sleep(env.apply_jitter(config.scrub_interval)).await;
+                sleep(env.apply_jitter(config.scrub_interval.get())).await;
             }
             cursor = step.next.unwrap_or(ScrubCursor::new(0));
         }

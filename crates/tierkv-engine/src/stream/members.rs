@@ -285,7 +285,7 @@ impl LogSource for Members {
                 {
                     POLL_INTERVAL
                 }
-                _ => config.commit_interval,
+                _ => config.commit_interval.get(),
             };
         self.next_poll_time = now + poll_delay;
         self.batch_wait = if has_batches {

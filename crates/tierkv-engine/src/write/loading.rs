@@ -186,7 +186,7 @@ impl Writer {
         };
         state.next_load_id += 1;
         let (writer, key, load_id) = (self.clone(), key.to_owned_key(), state.next_load_id);
-        let deadline = Instant::now() + self.context.engine.config.read_timeout;
+        let deadline = Instant::now() + self.context.engine.config.read_timeout.get();
         let task = self.context.engine.env.spawn(TaskClass::Current, async move {
             let load = async {
                 let record = tree?.load(key.view(), deadline).await?;

@@ -7,37 +7,43 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use tierkv_runtime::LiveSetting;
+
 pub(crate) struct OverloadDetector {
-    timeout_ms: u64,
+    write_timeout: Option<LiveSetting<Duration>>,
     /// The first and the last of the consecutive commits that left a timed-out write in the queue.
     late_commits_ms: Option<Range<u64>>,
 }
 
 impl OverloadDetector {
-    pub fn new(write_timeout: Option<Duration>) -> Self {
-        let timeout_ms = write_timeout.map_or(u64::MAX, |timeout| timeout.as_millis() as u64);
-        Self { timeout_ms, late_commits_ms: None }
+    pub fn new(write_timeout: Option<LiveSetting<Duration>>) -> Self {
+        Self { write_timeout, late_commits_ms: None }
+    }
+
+    fn get_timeout_ms(&self) -> u64 {
+        self.write_timeout.as_ref().map_or(u64::MAX, |timeout| timeout.get().as_millis() as u64)
     }
 
     /// `oldest_queued_ms` is the evaluation time of the oldest write that remains queued.
     pub fn record_commit(&mut self, oldest_queued_ms: Option<u64>, now_ms: u64) {
         let first_ms = self.get_recent_commits(now_ms).map_or(now_ms, |commits| commits.start);
         let is_late =
-            oldest_queued_ms.is_some_and(|ms| now_ms.saturating_sub(ms) > self.timeout_ms);
+            oldest_queued_ms.is_some_and(|ms| now_ms.saturating_sub(ms) > self.get_timeout_ms());
         self.late_commits_ms = is_late.then_some(first_ms..now_ms);
     }
 
     /// A backlog that commits within one timeout, as after a short stall, is no overload.
     #[inline]
     pub fn is_overloaded(&self, now_ms: u64) -> bool {
-        (self.get_recent_commits(now_ms))
-            .is_some_and(|commits| commits.end.saturating_sub(commits.start) >= self.timeout_ms)
+        (self.get_recent_commits(now_ms)).is_some_and(|commits| {
+            commits.end.saturating_sub(commits.start) >= self.get_timeout_ms()
+        })
     }
 
     #[inline]
     fn get_recent_commits(&self, now_ms: u64) -> Option<&Range<u64>> {
         let is_recent =
-            |commits: &&Range<u64>| now_ms.saturating_sub(commits.end) <= self.timeout_ms;
+            |commits: &&Range<u64>| now_ms.saturating_sub(commits.end) <= self.get_timeout_ms();
         self.late_commits_ms.as_ref().filter(is_recent)
     }
 }
@@ -48,7 +54,7 @@ mod tests {
 
     #[test]
     fn only_a_lasting_backlog_with_commits_is_an_overload() {
-        let mut detector = OverloadDetector::new(Some(Duration::from_secs(3)));
+        let mut detector = OverloadDetector::new(Some(Duration::from_secs(3).into()));
         let mut commit = |oldest_queued_ms, now_ms| {
             detector.record_commit(oldest_queued_ms, now_ms);
             [now_ms, now_ms + 3001].map(|time_ms| detector.is_overloaded(time_ms))

@@ -82,7 +82,7 @@ impl Writer {
             slot_queues: BTreeMap::new(),
             inputs: InputReader::new(context.rows.clone()),
             next_load_id: 0,
-            overload: OverloadDetector::new(config.write_timeout),
+            overload: OverloadDetector::new(config.write_timeout.clone()),
             watches: WatchRegistry::default(),
             transaction: Transaction::new(context.ledger.clone(), pool.clone()),
         };

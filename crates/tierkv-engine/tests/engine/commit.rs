@@ -107,7 +107,7 @@ async fn reply_that_depends_on_a_queued_write_waits_for_it() {
 async fn full_batches_skip_the_interval_and_are_published_in_order() {
     let mut cluster = Cluster::create(5).await;
     cluster.config.batch_bytes = 1;
-    cluster.config.commit_interval = Duration::from_secs(600);
+    cluster.config.commit_interval = Duration::from_secs(600).into();
     let node = cluster.take_over().await;
     cluster.backend.set_faults([FaultRule::new(Fault::Timeout).with_key("/log/").with_count(1)]);
     let start = tokio::time::Instant::now();
@@ -116,7 +116,7 @@ async fn full_batches_skip_the_interval_and_are_published_in_order() {
         assert_eq!(get_reply(ticket).await.unwrap().len(), index + 1);
         assert!(node.get("key").await.unwrap().len() > index);
     }
-    assert!(start.elapsed() < cluster.config.commit_interval);
+    assert!(start.elapsed() < cluster.config.commit_interval.get());
     drop(node);
     assert_eq!(cluster.take_over().await.get("key").await.unwrap().len(), 40);
 }

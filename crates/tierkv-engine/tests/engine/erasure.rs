@@ -13,7 +13,7 @@ async fn dead_bytes_are_gone_by_the_deadline_whenever_they_died() {
     for delay_seconds in (0..100).step_by(9) {
         let mut cluster = Cluster::create(delay_seconds).await;
         cluster.config.default_settings.erasure_deadline = Duration::from_secs(100);
-        cluster.config.gc_grace = Duration::from_secs(3600);
+        cluster.config.gc_grace = Duration::from_secs(3600).into();
         let node = cluster.take_over().await;
         node.set("MARKER-key", "MARKER-deleted").await;
         node.set("overwritten", "MARKER-overwritten").await;

@@ -145,7 +145,7 @@ async fn log_after_a_batch_that_was_never_stored_is_not_adopted() {
 async fn log_that_is_stored_after_the_next_activation_is_never_adopted() {
     check_rule("adopt_superseded_logs", async || {
         let mut cluster = Cluster::create(5).await;
-        cluster.config.gc_grace = Duration::from_secs(60);
+        cluster.config.gc_grace = Duration::from_secs(60).into();
         let former = cluster.take_over().await;
         let delay =
             FaultRule::new(Fault::DelayedApply(Duration::from_secs(5))).with_method(Method::Put);

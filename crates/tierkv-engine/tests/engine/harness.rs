@@ -55,7 +55,7 @@ impl Cluster {
         .await
         .unwrap();
         let config = EngineConfig {
-            gc_grace: Duration::ZERO,
+            gc_grace: Duration::ZERO.into(),
             max_merge_delay: Duration::ZERO,
             ..EngineConfig::default()
         };

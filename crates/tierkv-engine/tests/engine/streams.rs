@@ -312,7 +312,7 @@ async fn late_upload_creates_no_object_after_an_erasure() {
         };
         assert_eq!(count_fences(), usize::from(bug.is_none()));
         let deadline =
-            Instant::now() + MAX_REQUEST_LIFETIME + 2 * cluster.config.orphan_scan_interval;
+            Instant::now() + MAX_REQUEST_LIFETIME + 2 * cluster.config.orphan_scan_interval.get();
         while count_fences() > 0 {
             assert!(Instant::now() < deadline, "the fence is never deleted");
             sleep_seconds(60).await;

@@ -36,7 +36,7 @@ async fn write_runs(node: &Node, run_count: u64, interval_seconds: u64) {
 async fn damage_is_published_after_six_hours_and_withdrawn_by_the_next_owner() {
     for fault in [Fault::NotFound, Fault::RepeatedFlipDownload] {
         let mut cluster = Cluster::create(1).await;
-        cluster.config.gc_grace = EngineConfig::default().gc_grace;
+        cluster.config.gc_grace = EngineConfig::default().gc_grace.get().into();
         let node = start_with_fault(&cluster, fault).await;
         let get_counts = |node: &Node| {
             let statistics = node.namespace.get_statistics();

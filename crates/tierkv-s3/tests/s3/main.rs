@@ -27,8 +27,10 @@ fn create_config(store_url: &str, endpoint: &str) -> S3Config {
 async fn connect_store(config: S3Config) -> (Arc<S3Backend>, Store) {
     let backend = Arc::new(S3Backend::connect(config).await.unwrap());
     // A loaded machine must not turn a slow reply into a timeout.
-    let config =
-        StoreConfig { read_timeout: std::time::Duration::from_secs(30), ..Default::default() };
+    let config = StoreConfig {
+        read_timeout: std::time::Duration::from_secs(30).into(),
+        ..Default::default()
+    };
     (backend.clone(), Store::new(Env::for_current_runtime(), backend, config))
 }
 

@@ -25,6 +25,7 @@ const CONNECTION_WINDOW_BYTES: usize = 32 * 1024;
 const LATE_CONNECTION_WINDOW_BYTES: usize = 128 * 1024;
 /// The unacknowledged requests that a worker may always have.
 const MIN_COMMIT_WINDOW_BYTES: usize = 16 << 20;
+const COMMIT_DELAY_DIVISOR: u32 = 5;
 /// Above this share of the write queue, only late writes start. Above the second, none does.
 const MAX_QUEUE_SHARE: f64 = 0.75;
 const MAX_LATE_QUEUE_SHARE: f64 = 0.875;
@@ -52,7 +53,11 @@ impl WriteDelay {
 
 /// Limits a worker's unacknowledged writes to those that commit in a fifth of `write_timeout`.
 pub(crate) fn create_commit_window(write_timeout: Duration) -> Mutex<ThroughputWindow> {
-    Mutex::new(ThroughputWindow::new(write_timeout / 5, MIN_COMMIT_WINDOW_BYTES, Instant::now()))
+    Mutex::new(ThroughputWindow::new(
+        write_timeout / COMMIT_DELAY_DIVISOR,
+        MIN_COMMIT_WINDOW_BYTES,
+        Instant::now(),
+    ))
 }
 
 pub(super) struct FlowControl {
@@ -117,7 +122,7 @@ impl FlowControl {
         }
         self.report_unacknowledged_bytes(unacknowledged_bytes);
         let (server, now) = (&self.worker.server, batch.start_time);
-        let write_timeout = server.config.write_timeout;
+        let write_timeout = server.config.write_timeout.get();
         // Only a failing store delays a write this long. The write queue then takes or refuses it.
         let resume_time = batch.arrival.time + write_timeout * 2 / 3;
         let is_late = now >= batch.arrival.time + write_timeout / 4;
@@ -156,6 +161,9 @@ impl FlowControl {
             self.worker.commit_window.lock().record_start(byte_count - previous_count);
         } else if byte_count < previous_count {
             let mut window = self.worker.commit_window.lock();
+            window.set_target_delay(
+                self.worker.server.config.write_timeout.get() / COMMIT_DELAY_DIVISOR,
+            );
             window.record_completion(previous_count - byte_count, Instant::now());
         }
     }

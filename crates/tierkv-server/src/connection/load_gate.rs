@@ -47,7 +47,7 @@ async fn wait_for_room(server: Arc<Server>) -> LoadDecision {
             sleep(POLL_INTERVAL).await;
         }
     };
-    let result = timeout(server.config.read_timeout / 2, wait).await;
+    let result = timeout(server.config.read_timeout.get() / 2, wait).await;
     result.map_or(LoadDecision::Refused, |()| LoadDecision::Admitted)
 }
 

@@ -35,7 +35,7 @@ impl RequestBatch {
         backlog: Backlog,
         ticket: RoundTicket,
     ) -> Self {
-        let deadline = arrival.time + config.write_timeout;
+        let deadline = arrival.time + config.write_timeout.get();
         let (admission, time, write_timing) = Default::default();
         Self { start_time, arrival, deadline, backlog, ticket, admission, time, write_timing }
     }

@@ -220,13 +220,13 @@ impl Router {
             let now = Instant::now();
             let hold_timeout = match self.has_wait_timed_out {
                 true => Duration::ZERO,
-                false if self.has_extended_hold => 2 * worker.server.config.hold_timeout,
-                false => worker.server.config.hold_timeout,
+                false if self.has_extended_hold => 2 * worker.server.config.hold_timeout.get(),
+                false => worker.server.config.hold_timeout.get(),
             };
             // With an overloaded store, takeovers and loads take seconds. A request must then not wait
             // for several takeovers in turn, and needs time for its load.
             let short_deadline = batch.backlog.start_time.unwrap_or(now)
-                + hold_timeout.min(worker.server.config.hold_timeout) / 2;
+                + hold_timeout.min(worker.server.config.hold_timeout.get()) / 2;
             let wait = async move {
                 let is_overloaded = || worker.server.engine.get_store().is_overloaded();
                 let mut wait = Box::pin(worker.wait_for_route(namespace, now + hold_timeout));

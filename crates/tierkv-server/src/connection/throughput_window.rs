@@ -20,6 +20,10 @@ impl ThroughputWindow {
         Self { target_delay, min_size, running_size: 0, completed_size: 0.0, update_time: now }
     }
 
+    pub fn set_target_delay(&mut self, target_delay: Duration) {
+        self.target_delay = target_delay;
+    }
+
     pub fn record_start(&mut self, size: usize) {
         self.running_size += size;
     }

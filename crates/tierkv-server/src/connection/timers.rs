@@ -217,7 +217,7 @@ impl<T: Transport> Connection<T> {
         if !self.session.write_gate.is_closed() || self.session.is_closing {
             return false;
         }
-        let write_timeout = self.worker.server.config.write_timeout;
+        let write_timeout = self.worker.server.config.write_timeout.get();
         let deadline = *self.timers.close_deadline.get_or_insert(schedule.now + write_timeout);
         let is_idle = self.input.get_length() == 0 && self.session.replies.is_empty();
         self.session.is_closing =

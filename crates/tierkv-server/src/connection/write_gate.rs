@@ -42,7 +42,7 @@ impl WriteTiming {
         let to_timestamp = |time| server.recent_writes.to_timestamp(time);
         Self {
             first_write_deadline: batch.deadline
-                - server.config.write_timeout / CONTINUATION_TIME_DIVISOR,
+                - server.config.write_timeout.get() / CONTINUATION_TIME_DIVISOR,
             latest_time: to_timestamp(batch.arrival.latest_time),
             earliest_close_time: to_timestamp(batch.arrival.earliest_close_time),
             concurrency_end_time: to_timestamp(batch.arrival.concurrency_end_time),

@@ -1,4 +1,4 @@
-//! `CONFIG GET`, `SLOWLOG` and `TIERKV`.
+//! `CONFIG`, `SLOWLOG` and `TIERKV`.
 
 use std::collections::BTreeMap;
 
@@ -21,20 +21,55 @@ const COMPATIBILITY_SETTINGS: [(&str, &str); 5] = [
 ];
 
 impl Session {
-    pub(super) fn run_config_command(&mut self, arguments: Arguments<'_>) -> HandlerResult<()> {
-        let subcommand = get_keyword(arguments, 1);
-        if subcommand != "get" || arguments.len() < 3 {
-            return Err(refuse_subcommand("config", &subcommand, &["get"]));
+    pub(super) fn start_config_command(&mut self, request: Request<'_>) -> HandlerResult {
+        match (&*get_keyword(request.arguments, 1), request.arguments.len()) {
+            ("get", 3..) => {
+                self.run_config_get(request.arguments)?;
+                Ok(self.finish_immediate(request))
+            }
+            ("set", count @ 4..) if count % 2 == 0 => self.start_config_set(request),
+            (subcommand, _) => Err(refuse_subcommand("config", subcommand, &["get", "set"])),
         }
+    }
+
+    fn start_config_set(&mut self, request: Request<'_>) -> HandlerResult {
+        const MAX_ARGUMENT_COUNT: usize = 128;
+        const MAX_ARGUMENT_BYTES: usize = 64;
+        self.require_role(UserRole::Admin, "config|set")?;
+        let arguments = request.arguments.skip(2);
+        let is_valid = |argument: &[u8]| {
+            argument.len() <= MAX_ARGUMENT_BYTES
+                && argument.iter().all(|byte| (b' '..=b'~').contains(byte))
+        };
+        if arguments.len() > MAX_ARGUMENT_COUNT || !arguments.iter().all(is_valid) {
+            return Err(Refusal::Formatted(format!(
+                "ERR CONFIG SET takes up to {MAX_ARGUMENT_COUNT} arguments, each of up to \
+                 {MAX_ARGUMENT_BYTES} printable ASCII characters"
+            )));
+        }
+        let get_change = |index| {
+            let value = String::from_utf8_lossy(arguments.get(index + 1)).into_owned();
+            (get_keyword(arguments, index).replace('_', "-"), value)
+        };
+        let changes = (0..arguments.len()).step_by(2).map(get_change).collect();
+        Ok(self.start_behind_barrier(request, |worker, _| async move {
+            worker.server.settings.request_change(changes).await.map_err(Failure::Invalid)?;
+            Ok(b"+OK\r\n".to_vec())
+        }))
+    }
+
+    fn run_config_get(&mut self, arguments: Arguments<'_>) -> HandlerResult<()> {
         // The cluster's values come last, so they replace this node's flags.
         let cluster_settings = (self.worker.server.engine.get_settings().list_values())
             .map(|(name, value)| (name.to_owned(), humantime::format_duration(value).to_string()));
-        let settings = self.worker.server.config.settings.iter().chain(&cluster_settings);
+        let node_settings = self.worker.server.settings.list_values();
+        let settings = node_settings.iter().chain(&cluster_settings);
         let settings =
             settings.map(|(name, value)| (&**name, &**value)).chain(COMPATIBILITY_SETTINGS);
         let mut matches = BTreeMap::new();
         for index in 2..arguments.len() {
-            let pattern = GlobPattern::compile(get_keyword(arguments, index).as_bytes())?;
+            let pattern =
+                GlobPattern::compile(get_keyword(arguments, index).replace('_', "-").as_bytes())?;
             matches.extend(settings.clone().filter(|(name, _)| pattern.matches(name.as_bytes())));
         }
         let mut writer = self.replies.get_writer(self.protocol);

@@ -153,7 +153,8 @@ impl Session {
         (self.protocol, self.transaction) = Default::default();
         self.take_watches();
         self.update_client_info(|info| (info.name, info.protocol) = Default::default());
-        self.set_user(self.worker.server.config.users.get_initial_user());
+        let user = self.worker.server.users.lock().get_initial_user();
+        self.set_user(user);
     }
 
     fn set_user(&mut self, user: Option<User>) {
@@ -169,8 +170,9 @@ impl Session {
     }
 
     fn authenticate(&mut self, name: &[u8], password: &[u8]) -> HandlerResult<()> {
-        if let Some(user) = self.worker.server.config.users.authenticate(name, password) {
-            self.set_user(Some(user));
+        let user = self.worker.server.users.lock().authenticate(name, password);
+        if user.is_some() {
+            self.set_user(user);
             return Ok(());
         }
         self.worker.metrics.lock().counters.authentication_failures_total += 1;
@@ -183,7 +185,7 @@ impl Session {
 
     pub(super) fn run_auth(&mut self, arguments: Arguments<'_>) -> HandlerResult<()> {
         match arguments.len() {
-            2 if !self.worker.server.config.users.is_authentication_required() => {
+            2 if !self.worker.server.users.lock().is_authentication_required() => {
                 return Err(Refusal::Fixed(
                     "ERR AUTH <password> called without any password configured for the default \
                      user. Are you sure your configuration is correct?",

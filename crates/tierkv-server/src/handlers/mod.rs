@@ -169,7 +169,10 @@ impl Session {
             return Flow::Started;
         }
         let result = match self.check_permission(request) {
-            Err(refusal) => Err(refusal),
+            Err(refusal) => {
+                self.is_closing |= self.user.as_ref().is_some_and(User::is_revoked);
+                Err(refusal)
+            }
             Ok(()) if self.transaction.is_some() => self.start_in_transaction(request),
             Ok(()) if self.proxy.is_some() => self.start_proxied_command(request),
             Ok(()) if request.command.kind == CommandKind::Read => {
@@ -211,6 +214,9 @@ impl Session {
     #[inline]
     fn require_role(&self, role: UserRole, command_name: &str) -> HandlerResult<()> {
         match &self.user {
+            Some(user) if user.is_revoked() => {
+                Err(Refusal::Fixed("NOAUTH This user was changed or removed."))
+            }
             Some(user) if user.role >= role => Ok(()),
             Some(User { name, .. }) => Err(Refusal::Formatted(format!(
                 "NOPERM User {name} has no permissions to run the '{command_name}' command"
@@ -237,6 +243,7 @@ impl Session {
                 self.start_node_wide_write(request, Self::start_flush)
             }
             CommandId::Tierkv => self.start_tierkv_command(request),
+            CommandId::Config => self.start_config_command(request),
             _ => {
                 self.run_immediate_command(request)?;
                 Ok(self.finish_immediate(request))
@@ -252,7 +259,6 @@ impl Session {
             CommandId::Auth => self.run_auth(arguments)?,
             CommandId::Client => self.run_client_command(arguments)?,
             CommandId::Cluster => self.run_cluster_command(arguments)?,
-            CommandId::Config => self.run_config_command(arguments)?,
             CommandId::SlowLog => self.run_slowlog_command(arguments)?,
             CommandId::Info => {
                 let text = self.worker.server.render_info(arguments.skip(1), self.proxy.is_some());

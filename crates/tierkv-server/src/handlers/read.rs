@@ -140,7 +140,7 @@ impl Session {
                 deadline,
             );
         }
-        let read_timeout = worker.server.config.read_timeout;
+        let read_timeout = worker.server.config.read_timeout.get();
         let deadline =
             request.batch.backlog.get_load_deadline(read_timeout, self.replies.last_load_failure);
         self.replies.push_operation(label, cost, async move {

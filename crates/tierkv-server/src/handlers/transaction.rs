@@ -203,7 +203,7 @@ impl Session {
             let watches = watched_keys.watches[watched_keys.watches.len() - keys.len()..].to_vec();
             let cost = Cost { request_bytes: key_bytes, read_count: 1 };
             let operation =
-                load_watched_keys(namespace.clone(), watches, server.config.read_timeout);
+                load_watched_keys(namespace.clone(), watches, server.config.read_timeout.get());
             self.replies.push_operation(CommandLabel::new(request, Some(slot)), cost, operation);
             return Ok(Flow::Started);
         }

@@ -448,7 +448,7 @@ impl Submitter<'_> {
     fn get_deadline(&self, is_write: bool) -> Instant {
         match is_write {
             true => self.batch.deadline,
-            false => self.batch.start_time + self.worker.server.config.write_timeout,
+            false => self.batch.start_time + self.worker.server.config.write_timeout.get(),
         }
     }
 
@@ -631,7 +631,7 @@ async fn finish_write(
     match result {
         Ok(Outcome { reply, confirmation: None }) => Ok(reply),
         Ok(Outcome { reply, confirmation: Some(required_clock_ms) }) => {
-            let deadline = deadline + worker.server.config.hold_timeout;
+            let deadline = deadline + worker.server.config.hold_timeout.get();
             Box::pin(timeout_at(deadline, worker.confirm_ownership(guard, required_clock_ms)))
                 .await
                 .map_err(|_| Failure::unavailable("ownership was not confirmed in time"))??;

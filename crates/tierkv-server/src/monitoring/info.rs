@@ -70,7 +70,7 @@ impl Server {
             }
             "Clients" => {
                 add("connected_clients", &self.connections.len());
-                add("maxclients", &self.config.max_connections);
+                add("maxclients", &self.config.max_connections.get());
             }
             "Memory" => {
                 let resident_bytes = ProcessStatistics::read().resident_memory_bytes;

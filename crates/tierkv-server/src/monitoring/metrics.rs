@@ -181,7 +181,8 @@ impl<'a> LatencyRecorder<'a> {
         let duration = self.now.duration_since(start_time);
         self.duration_us = duration.as_micros() as u64;
         self.bucket_index = BUCKET_BOUNDS_US.partition_point(|bound| *bound < self.duration_us);
-        self.is_slow = !self.has_logged && duration >= self.worker.server.config.slowlog_threshold;
+        self.is_slow =
+            !self.has_logged && duration >= self.worker.server.config.slowlog_threshold.get();
     }
 
     #[inline]

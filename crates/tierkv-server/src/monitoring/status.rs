@@ -109,7 +109,7 @@ impl Server {
             threads: self.worker_metrics.lock().len(),
             connections: self.connections.len(),
             abandoned_connections: Arc::strong_count(&self.abandonment_token) - 1,
-            connection_limit: self.config.max_connections,
+            connection_limit: self.config.max_connections.get(),
             inbound_peer_links: self.links.count_inbound_links(),
             connections_total: self.last_client_id.load(Ordering::Relaxed),
             refused_connections_total: self.refused_connection_count.load(Ordering::Relaxed),
@@ -133,6 +133,7 @@ impl Server {
         let tree_context = self.engine.get_tree_context();
         create_sections! {
             "server" => self.get_statistics(),
+            "reload" => self.settings.get_reload_statistics(),
             "process" => ProcessStatistics::read(),
             "event_loop" => self.env.get_event_loop_statistics(),
             "cluster" => self.cluster.get_statistics(),

@@ -6,19 +6,20 @@ use std::net::TcpStream;
 
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::runtime::{Builder, Runtime};
-use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConnection;
 use tokio_rustls::server::TlsStream;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::security::SharedAcceptor;
+
 pub(super) struct Handshaker {
-    acceptor: TlsAcceptor,
+    acceptor: SharedAcceptor,
     /// Present until the drop.
     runtime: Option<Runtime>,
 }
 
 impl Handshaker {
-    pub fn start(acceptor: TlsAcceptor) -> io::Result<Self> {
+    pub fn start(acceptor: SharedAcceptor) -> io::Result<Self> {
         let runtime = Builder::new_multi_thread()
             .worker_threads(1)
             .thread_name("tierkv-tls")
@@ -32,7 +33,7 @@ impl Handshaker {
         &self,
         stream: TcpStream,
     ) -> io::Result<(TcpStream, ServerConnection)> {
-        let acceptor = self.acceptor.clone();
+        let acceptor = self.acceptor.get_acceptor();
         let task = self.runtime.as_ref().expect("the runtime is present").spawn(async move {
             let stream = tokio::net::TcpStream::from_std(stream)?;
             let (stream, session) = acceptor.accept(stream).await?.into_inner();
@@ -47,7 +48,7 @@ impl Handshaker {
         stream: S,
         session: ServerConnection,
     ) -> io::Result<TlsStream<S>> {
-        self.acceptor.accept_with(stream, |new_session| *new_session = session).await
+        self.acceptor.get_acceptor().accept_with(stream, |new_session| *new_session = session).await
     }
 }
 

@@ -17,12 +17,11 @@ use std::time::Duration;
 use socket2::{Domain, Socket, Type};
 use tierkv_runtime::EventLoops;
 use tokio::net::{TcpListener, TcpStream};
-use tokio_rustls::TlsAcceptor;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::worker_thread::WorkerThread;
 use crate::monitoring::serve_http;
-use crate::security::{TlsConfig, TlsError, Users};
+use crate::security::{SharedAcceptor, TlsConfig, TlsError, Users};
 use crate::server::CONNECTION_LIMIT_REPLY;
 use crate::{Port, Server};
 
@@ -105,7 +104,7 @@ pub enum NetworkError {
 /// backlog their requests would wait with no timeout.
 pub struct Listeners {
     config: NetworkConfig,
-    tls_acceptor: Option<TlsAcceptor>,
+    tls_acceptor: Option<SharedAcceptor>,
     client_socket: Socket,
     proxy_socket: Socket,
     http_socket: Socket,
@@ -121,11 +120,20 @@ impl Listeners {
     pub fn bind(mut config: NetworkConfig, users: &Users) -> Result<Self, NetworkError> {
         config.check_exposure(users)?;
         crate::link::seed_random_generator();
-        let tls_acceptor = config.tls.as_ref().map(TlsConfig::create_acceptor).transpose()?;
+        let tls_acceptor = config
+            .tls
+            .as_ref()
+            .map(TlsConfig::create_acceptor)
+            .transpose()?
+            .map(SharedAcceptor::new);
         let client_socket = bind_socket(&mut config.listen)?;
         let proxy_socket = bind_socket(&mut config.proxy_listen)?;
         let http_socket = bind_socket(&mut config.http_listen)?;
         Ok(Self { config, tls_acceptor, client_socket, proxy_socket, http_socket })
+    }
+
+    pub fn get_tls_acceptor(&self) -> Option<SharedAcceptor> {
+        self.tls_acceptor.clone()
     }
 
     pub fn get_client_address(&self) -> SocketAddr {

@@ -10,13 +10,13 @@ use std::sync::Arc;
 use tierkv_runtime::EventLoops;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_local;
-use tokio_rustls::TlsAcceptor;
 
 use super::IoBackend;
 use super::driver::SocketDriver;
 use super::handshake::Handshaker;
 use super::socket_stream::{SocketStream, SocketTransport};
 use super::tcp_state::{PeerMonitor, read_connect_time};
+use crate::security::SharedAcceptor;
 use crate::server::ConnectionPermit;
 use crate::{Port, Server, Worker};
 
@@ -40,7 +40,7 @@ impl WorkerThread {
         loops: &EventLoops,
         index: usize,
         server: Arc<Server>,
-        tls_acceptor: Option<TlsAcceptor>,
+        tls_acceptor: Option<SharedAcceptor>,
         io_backend: IoBackend,
     ) -> io::Result<Self> {
         let (assignments, receiver) = mpsc::unbounded_channel();
@@ -89,7 +89,7 @@ struct ThreadState {
 impl ThreadState {
     fn start(
         worker: Arc<Worker>,
-        tls_acceptor: Option<TlsAcceptor>,
+        tls_acceptor: Option<SharedAcceptor>,
         io_backend: IoBackend,
     ) -> io::Result<Rc<Self>> {
         let driver = SocketDriver::start(worker.clone(), io_backend)?;

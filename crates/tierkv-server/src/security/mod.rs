@@ -3,6 +3,6 @@
 mod tls;
 mod users;
 
-pub use tls::{TlsConfig, TlsError};
+pub use tls::{SharedAcceptor, TlsConfig, TlsError};
 pub(crate) use users::MAX_READ_TIMEOUT;
 pub use users::{DEFAULT_USER_NAME, User, UserRole, Users, UsersError};

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::crypto::aws_lc_rs;
 use tokio_rustls::rustls::pki_types::pem::{self, PemObject};
@@ -32,8 +33,27 @@ pub enum TlsError {
     ClientAuthority(#[from] VerifierBuilderError),
 }
 
+/// The certificates that new connections get. Clones share them.
+#[derive(Clone)]
+pub struct SharedAcceptor(Arc<Mutex<TlsAcceptor>>);
+
+impl SharedAcceptor {
+    pub(crate) fn new(acceptor: TlsAcceptor) -> Self {
+        Self(Arc::new(Mutex::new(acceptor)))
+    }
+
+    pub(crate) fn get_acceptor(&self) -> TlsAcceptor {
+        self.0.lock().clone()
+    }
+
+    pub fn set_acceptor(&self, acceptor: TlsAcceptor) {
+        *self.0.lock() = acceptor;
+    }
+}
+
 impl TlsConfig {
-    pub(crate) fn create_acceptor(&self) -> Result<TlsAcceptor, TlsError> {
+    /// Reads the files, and checks that the key matches the certificate.
+    pub fn create_acceptor(&self) -> Result<TlsAcceptor, TlsError> {
         let provider = Arc::new(aws_lc_rs::default_provider());
         let builder = ServerConfig::builder_with_provider(provider.clone())
             .with_safe_default_protocol_versions()?;

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use serde::Deserialize;
@@ -32,6 +33,25 @@ pub struct User {
     pub split_transactions: Option<bool>,
     /// What `CLIENT READTIMEOUT` starts as on this user's connections.
     pub read_timeout: Option<Duration>,
+    /// Shared by all connections of this user.
+    is_revoked: Arc<AtomicBool>,
+}
+
+impl User {
+    fn new(name: &str, role: UserRole) -> Self {
+        Self {
+            name: name.into(),
+            role,
+            split_transactions: None,
+            read_timeout: None,
+            is_revoked: Arc::default(),
+        }
+    }
+
+    #[inline]
+    pub(crate) fn is_revoked(&self) -> bool {
+        self.is_revoked.load(Ordering::Relaxed)
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -80,8 +100,21 @@ struct Account {
 }
 
 /// The users of a node. With none, every connection has the admin role.
-#[derive(Clone, Default)]
-pub struct Users(BTreeMap<Vec<u8>, Account>);
+#[derive(Clone)]
+pub struct Users {
+    accounts: BTreeMap<Vec<u8>, Account>,
+    /// The identity of all connections while there are no accounts.
+    anonymous_user: User,
+}
+
+impl Default for Users {
+    fn default() -> Self {
+        Self {
+            accounts: BTreeMap::new(),
+            anonymous_user: User::new(DEFAULT_USER_NAME, UserRole::Admin),
+        }
+    }
+}
 
 impl Users {
     /// Reads the configured secrets. `password_file` and `password` both define the user `default`,
@@ -103,7 +136,8 @@ impl Users {
         if let Some(path) = users_file {
             for (name, definition) in parse_users_file(path)?.users {
                 users.add_user(&name, definition.role, &definition.passwords)?;
-                let account = users.0.get_mut(name.as_bytes()).expect("the user was just added");
+                let account =
+                    users.accounts.get_mut(name.as_bytes()).expect("the user was just added");
                 account.user.split_transactions = definition.split_transactions;
                 if let Some(text) = definition.read_timeout {
                     users.set_read_timeout(name, &text)?;
@@ -117,7 +151,7 @@ impl Users {
         let range = Duration::from_millis(1)..=MAX_READ_TIMEOUT;
         let timeout =
             humantime::parse_duration(text).ok().filter(|timeout| range.contains(timeout));
-        let account = self.0.get_mut(name.as_bytes()).expect("the user was just added");
+        let account = self.accounts.get_mut(name.as_bytes()).expect("the user was just added");
         account.user.read_timeout = Some(timeout.ok_or(UsersError::InvalidReadTimeout { name })?);
         Ok(())
     }
@@ -135,37 +169,48 @@ impl Users {
         if passwords.is_empty() || passwords.iter().any(|password| password.as_ref().is_empty()) {
             return Err(UsersError::EmptyPassword { name: name.to_owned() });
         }
-        if self.0.contains_key(name.as_bytes()) {
+        if self.accounts.contains_key(name.as_bytes()) {
             return Err(UsersError::Duplicate { name: name.to_owned() });
         }
         let password_digests =
             passwords.iter().map(|password| blake3::hash(password.as_ref().as_bytes())).collect();
-        let user = User { name: name.into(), role, split_transactions: None, read_timeout: None };
-        self.0.insert(name.as_bytes().to_vec(), Account { user, password_digests });
+        let user = User::new(name, role);
+        self.accounts.insert(name.as_bytes().to_vec(), Account { user, password_digests });
         Ok(())
     }
 
+    /// Revokes each user that `new_users` lacks, or defines with another role or other settings.
+    pub(crate) fn replace_with(&mut self, mut new_users: Self) {
+        for (name, Account { user: old, .. }) in &self.accounts {
+            let get_definition =
+                |user: &User| (user.role, user.split_transactions, user.read_timeout);
+            match new_users.accounts.get_mut(name).map(|account| &mut account.user) {
+                Some(new) if get_definition(new) == get_definition(old) => *new = old.clone(),
+                _ => old.is_revoked.store(true, Ordering::Relaxed),
+            }
+        }
+        if self.is_authentication_required() || new_users.is_authentication_required() {
+            self.anonymous_user.is_revoked.store(true, Ordering::Relaxed);
+            *self = new_users;
+        }
+    }
+
     pub fn is_authentication_required(&self) -> bool {
-        !self.0.is_empty()
+        !self.accounts.is_empty()
     }
 
     /// Returns the identity of a new connection.
     pub(crate) fn get_initial_user(&self) -> Option<User> {
-        self.0.is_empty().then(|| User {
-            name: DEFAULT_USER_NAME.into(),
-            role: UserRole::Admin,
-            split_transactions: None,
-            read_timeout: None,
-        })
+        self.accounts.is_empty().then(|| self.anonymous_user.clone())
     }
 
     /// Returns the user if `password` is one of its passwords.
     pub(crate) fn authenticate(&self, name: &[u8], password: &[u8]) -> Option<User> {
-        if self.0.is_empty() {
+        if self.accounts.is_empty() {
             return self.get_initial_user().filter(|user| user.name.as_bytes() == name);
         }
         let digest = blake3::hash(password);
-        let account = self.0.get(name)?;
+        let account = self.accounts.get(name)?;
         // `blake3::Hash` compares in constant time.
         account.password_digests.contains(&digest).then(|| account.user.clone())
     }
@@ -173,7 +218,7 @@ impl Users {
 
 impl fmt::Debug for Users {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_list().entries(self.0.values().map(|account| &account.user)).finish()
+        formatter.debug_list().entries(self.accounts.values().map(|account| &account.user)).finish()
     }
 }
 

@@ -144,7 +144,7 @@ async fn pipeline_that_makes_progress_may_outlast_write_timeout() {
     let (write, start_time) = (format!("SET key {}", "x".repeat(4000)), Instant::now());
     let replies = node.connect().run_pipeline(&[&write, "WATCH key"].repeat(400)).await;
     assert_eq!(replies.iter().find(|reply| *reply != "+OK"), None);
-    assert!(start_time.elapsed() > 2 * ServerConfig::default().write_timeout);
+    assert!(start_time.elapsed() > 2 * ServerConfig::default().write_timeout.get());
 }
 
 #[tokio::test(start_paused = true)]

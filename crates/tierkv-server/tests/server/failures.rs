@@ -114,7 +114,11 @@ async fn command_is_not_redirected_before_a_write_that_may_apply() {
 #[tokio::test(start_paused = true)]
 async fn request_is_held_until_its_namespace_has_an_owner() {
     let hold_timeout = Duration::from_secs(30);
-    let node = start_single_node(ServerConfig { hold_timeout, ..ServerConfig::default() }).await;
+    let node = start_single_node(ServerConfig {
+        hold_timeout: hold_timeout.into(),
+        ..ServerConfig::default()
+    })
+    .await;
     node.cluster.list_owned_namespaces().iter().for_each(|namespace| namespace.fence());
     node.connect().check_pipeline(&[("SET a 1", "+OK"), ("GET a", "$1")]).await;
 }
@@ -122,7 +126,11 @@ async fn request_is_held_until_its_namespace_has_an_owner() {
 #[tokio::test(start_paused = true)]
 async fn refusal_repeats_until_the_pipeline_ends() {
     let hold_timeout = Duration::ZERO;
-    let node = start_single_node(ServerConfig { hold_timeout, ..ServerConfig::default() }).await;
+    let node = start_single_node(ServerConfig {
+        hold_timeout: hold_timeout.into(),
+        ..ServerConfig::default()
+    })
+    .await;
     let mut client = node.connect();
     let is_owner = || find_owner(std::slice::from_ref(&node), "a").is_some();
     // Repeats until the node regains the slot in the middle of a pipeline.
@@ -259,7 +267,7 @@ async fn stopping_node_redirects_for_the_shutdown_delay() {
     let (key, mut client) = (node.find_owned_key(), node.connect());
     node.cluster.shut_down().await;
     let redirect = async {
-        sleep(ServerConfig::default().shutdown_delay - Duration::from_millis(100)).await;
+        sleep(ServerConfig::default().shutdown_delay.get() - Duration::from_millis(100)).await;
         client.call(&format!("GET {key}")).await
     };
     let ((), reply) = tokio::join!(node.server.drain(), redirect);
@@ -314,7 +322,7 @@ async fn refusals_end_on_a_connection_that_never_pauses() {
     // One cold read per round keeps replies outstanding. Five also reach the limit on loads.
     for cold_read_count in [1, 5] {
         let mut deployment = create_cold_deployment();
-        deployment.server_config.hold_timeout = Duration::ZERO;
+        deployment.server_config.hold_timeout = Duration::ZERO.into();
         let [node] = deployment.start_nodes().await;
         let mut client = node.connect();
         client.call(&format!("SET key {}", "v".repeat(1000))).await;

@@ -26,7 +26,7 @@ async fn backfill_of_many_times_the_write_queue_fails_no_write() {
     let engine_config = EngineConfig { write_queue_bytes: 512 << 10, ..EngineConfig::default() };
     let [node] = Deployment { engine_config, ..Deployment::default() }.start_nodes().await;
     let durations = join_all((0..4).map(|prefix| write_rows(&node, prefix, 1500))).await;
-    assert!(durations.iter().max() > Some(&ServerConfig::default().write_timeout));
+    assert!(durations.iter().max() > Some(&ServerConfig::default().write_timeout.get()));
     assert!(node.server.render_metrics().contains(r#"write_delays_total{cause="write_queue"}"#));
 }
 

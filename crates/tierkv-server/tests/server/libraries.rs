@@ -113,7 +113,7 @@ async fn epoch_of_a_node_changes_when_it_gains_slots() {
 async fn ioredis_is_held_longer_and_never_told_to_try_again() {
     for (hold_ms, expected) in [(100, "-UNAVAILABLE"), (950, "+OK")] {
         let mut deployment = Deployment::default();
-        deployment.server_config.hold_timeout = Duration::from_millis(hold_ms);
+        deployment.server_config.hold_timeout = Duration::from_millis(hold_ms).into();
         let [node] = deployment.start_nodes().await;
         let (mut ioredis, mut other) = (connect_as(&node, "ioredis").await, node.connect());
         node.cluster.list_owned_namespaces().iter().for_each(|namespace| namespace.fence());

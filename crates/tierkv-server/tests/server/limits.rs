@@ -42,7 +42,8 @@ async fn oversized_arguments_are_refused_on_an_open_connection() {
 #[tokio::test(start_paused = true)]
 async fn connection_limit_refuses_until_one_closes() {
     let node =
-        start_single_node(ServerConfig { max_connections: 1, ..ServerConfig::default() }).await;
+        start_single_node(ServerConfig { max_connections: 1.into(), ..ServerConfig::default() })
+            .await;
     let mut first = node.connect();
     first.call("PING").await;
     assert_eq!(node.connect().receive().await, "-ERR max number of clients reached");

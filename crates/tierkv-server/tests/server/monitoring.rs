@@ -15,8 +15,11 @@ use crate::pipelines::create_cold_deployment;
 #[tokio::test(start_paused = true)]
 async fn monitoring_counts_commands_and_never_shows_data() {
     let slowlog_threshold = Duration::from_millis(10);
-    let node =
-        start_single_node(ServerConfig { slowlog_threshold, ..ServerConfig::default() }).await;
+    let node = start_single_node(ServerConfig {
+        slowlog_threshold: slowlog_threshold.into(),
+        ..ServerConfig::default()
+    })
+    .await;
     let mut client = node.connect();
     let steps =
         [("SET {foo}marker marker", "+OK"), ("GET {foo}marker", "$marker"), ("SLOWLOG LEN", ":1")];

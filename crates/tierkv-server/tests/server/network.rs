@@ -30,7 +30,11 @@ pub struct ListeningNode {
 pub async fn start_listening_node(network_config: NetworkConfig) -> ListeningNode {
     // These tests run in real time, possibly on a loaded machine.
     let write_timeout = std::time::Duration::from_secs(60);
-    let node = start_single_node(ServerConfig { write_timeout, ..ServerConfig::default() }).await;
+    let node = start_single_node(ServerConfig {
+        write_timeout: write_timeout.into(),
+        ..ServerConfig::default()
+    })
+    .await;
     let loops = tierkv_runtime::EventLoops::start(network_config.thread_count).unwrap();
     let listeners = Listeners::bind(network_config, &Users::default()).unwrap();
     let (client_address, http_address) =

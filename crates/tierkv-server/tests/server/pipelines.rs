@@ -127,7 +127,11 @@ async fn reads_never_go_back_after_a_command_saw_a_queued_write() {
 #[tokio::test]
 async fn expired_key_does_not_reappear_later_in_its_pipeline() {
     let write_timeout = Duration::from_secs(60);
-    let node = start_single_node(ServerConfig { write_timeout, ..ServerConfig::default() }).await;
+    let node = start_single_node(ServerConfig {
+        write_timeout: write_timeout.into(),
+        ..ServerConfig::default()
+    })
+    .await;
     let mut client = node.connect();
     let commands = ["GET k", "MGET k k"].repeat(100);
     for _ in 0..10 {

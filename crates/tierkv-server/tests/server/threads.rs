@@ -14,8 +14,8 @@ use crate::interleavings::wait_for_flushes;
 async fn start_node(flush_log_count: usize) -> Node {
     let mut deployment = Deployment { row_cache_bytes: 1 << 30, ..Deployment::default() };
     deployment.backend.set_latency(Latency::None);
-    deployment.engine_config.commit_interval = Duration::ZERO;
-    deployment.engine_config.gc_grace = Duration::ZERO;
+    deployment.engine_config.commit_interval = Duration::ZERO.into();
+    deployment.engine_config.gc_grace = Duration::ZERO.into();
     deployment.engine_config.flush_log_count = flush_log_count;
     let [node] = deployment.start_nodes().await;
     node

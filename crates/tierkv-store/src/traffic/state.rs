@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tierkv_runtime::LiveSetting;
 use tierkv_runtime::ReadShedder;
 use tierkv_runtime::instrument::record_probe;
 use tokio::sync::oneshot;
@@ -65,7 +66,7 @@ pub(super) struct TrafficState {
     merge_limit: MergeLimit,
     queue: WaitQueue,
     read_shedder: ReadShedder,
-    read_timeout: Duration,
+    read_timeout: LiveSetting<Duration>,
     pub in_flight: InFlight,
     pub commit_backoff: CommitBackoff,
     /// When a timer will next dispatch the queue.
@@ -86,7 +87,7 @@ impl TrafficState {
             merge_limit: MergeLimit::new(),
             queue: WaitQueue::default(),
             read_shedder: ReadShedder::new(MAX_READ_QUEUE_DELAY),
-            read_timeout: config.read_timeout,
+            read_timeout: config.read_timeout.clone(),
             in_flight: InFlight::new(config),
             commit_backoff: CommitBackoff::default(),
             timer_time: None,
@@ -160,7 +161,7 @@ impl TrafficState {
             }
             // A retry, or the second GET of a lookup, belongs to a fetch that was admitted earlier.
             let start_time =
-                deadline.checked_sub(self.read_timeout).map_or(now, |time| time.min(now));
+                deadline.checked_sub(self.read_timeout.get()).map_or(now, |time| time.min(now));
             is_overloaded |= delay_s > 2.0 * MAX_READ_QUEUE_DELAY.as_secs_f64()
                 || (bucket_rate.or(prefix_rate).is_some()
                     && self.read_shedder.is_refused(start_time));

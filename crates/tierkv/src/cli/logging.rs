@@ -6,8 +6,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::Duration;
 
-use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
+use tracing_subscriber::prelude::*;
+use tracing_subscriber::{EnvFilter, Registry, reload};
 
 /// Further events are dropped and counted.
 const QUEUED_EVENT_LIMIT: usize = 8192;
@@ -77,18 +78,33 @@ impl Drop for LogGuard {
 
 /// `level` applies to tierkv's own events. Libraries, which may log credentials at lower levels,
 /// log warnings and errors only.
-pub fn install_logger(level: LevelFilter, format: LogFormat) -> io::Result<LogGuard> {
+fn create_filter(level: LevelFilter) -> EnvFilter {
+    EnvFilter::new(format!("{},tierkv={level}", level.min(LevelFilter::WARN)))
+}
+
+pub struct LogLevelHandle(reload::Handle<EnvFilter, Registry>);
+
+impl LogLevelHandle {
+    pub fn set_level(&self, level: LevelFilter) {
+        self.0.reload(create_filter(level)).expect("the global subscriber is never dropped");
+    }
+}
+
+pub fn install_logger(
+    level: LevelFilter,
+    format: LogFormat,
+) -> io::Result<(LogGuard, LogLevelHandle)> {
     let (sender, receiver) = sync_channel(QUEUED_EVENT_LIMIT);
     let queue = LogQueue { sender: sender.clone(), dropped_count: Arc::default() };
     let dropped_count = queue.dropped_count.clone();
     let thread = std::thread::Builder::new().name("tierkv-log".into());
     thread.spawn(move || write_events(receiver, &dropped_count))?;
-    let filter = EnvFilter::new(format!("{},tierkv={level}", level.min(LevelFilter::WARN)));
-    let builder =
-        tracing_subscriber::fmt().with_env_filter(filter).with_writer(move || queue.clone());
+    let (filter, handle) = reload::Layer::new(create_filter(level));
+    let subscriber = tracing_subscriber::registry().with(filter);
+    let output = tracing_subscriber::fmt::layer().with_writer(move || queue.clone());
     match format {
-        LogFormat::Text => builder.with_ansi(io::stderr().is_terminal()).init(),
-        LogFormat::Json => builder.json().flatten_event(true).init(),
+        LogFormat::Text => subscriber.with(output.with_ansi(io::stderr().is_terminal())).init(),
+        LogFormat::Json => subscriber.with(output.json().flatten_event(true)).init(),
     }
-    Ok(LogGuard(sender))
+    Ok((LogGuard(sender), LogLevelHandle(handle)))
 }

@@ -23,7 +23,7 @@ use std::ffi::OsString;
 use std::io::Write;
 
 use anyhow::Result;
-use clap::{CommandFactory, FromArgMatches, Parser};
+use clap::{ArgMatches, CommandFactory, FromArgMatches, Parser};
 
 pub use self::settings::summarize_error;
 
@@ -74,18 +74,30 @@ enum Command {
     Completions { shell: clap_complete::Shell },
 }
 
-pub fn run_command(arguments: Vec<OsString>) -> Result<()> {
-    let command = settings::apply_settings(Command::command(), &arguments)?;
+/// Reads the flags, the variables and the configuration file.
+fn parse_arguments(arguments: &[OsString]) -> Result<ArgMatches> {
+    let command = settings::apply_settings(Command::command(), arguments)?;
     let matches = command.try_get_matches_from(arguments)?;
     paths::refuse_urls(&matches)?;
+    Ok(matches)
+}
+
+fn list_serve_settings(matches: &ArgMatches) -> Vec<(String, String)> {
+    settings::list_effective_settings(
+        matches.subcommand_matches("serve").expect("serve was selected"),
+    )
+}
+
+pub fn run_command(arguments: Vec<OsString>) -> Result<()> {
+    let matches = parse_arguments(&arguments)?;
     system::raise_open_file_limit()?;
     system::reserve_file_descriptors();
     match Command::from_arg_matches(&matches)? {
         Command::Dev(args) => block_on(dev::run_dev(args)),
         Command::Init(args) => block_on(init::run_init(args)),
         Command::Serve(args) => {
-            let matches = matches.subcommand_matches("serve").expect("serve was selected");
-            serve::run_serve(*args, settings::list_effective_settings(matches))
+            let read_settings = move || Ok(list_serve_settings(&parse_arguments(&arguments)?));
+            serve::run_serve(*args, list_serve_settings(&matches), Box::new(read_settings))
         }
         Command::Status(args) => status::run_status(args),
         Command::Configure(args) => block_on(cluster_settings::run_configure(args)),

@@ -148,7 +148,7 @@ pub struct ServeOptions {
     pub http_listen: Option<SocketAddr>,
     /// Limit on client connections
     #[arg(long, help_heading = "Network", value_name = "COUNT", value_parser = |text: &str| parse_count(text, 1_000_000))]
-    #[arg(default_value_t = ServerConfig::default().max_connections)]
+    #[arg(default_value_t = ServerConfig::default().max_connections.get())]
     pub max_connections: usize,
 
     /// TOML file with named users and their roles
@@ -195,11 +195,11 @@ pub struct ServeOptions {
 
     /// Time after which a read gets UNAVAILABLE
     #[arg(long, help_heading = "Timeouts", value_name = "DURATION", value_parser = parse_positive_duration)]
-    #[arg(default_value = format_duration(EngineConfig::default().read_timeout))]
+    #[arg(default_value = format_duration(EngineConfig::default().read_timeout.get()))]
     pub read_timeout: Duration,
     /// Time from its arrival after which a write gets INDETERMINATE, or is refused if it has not started
     #[arg(long, help_heading = "Timeouts", value_name = "DURATION", value_parser = parse_positive_duration)]
-    #[arg(default_value = format_duration(ServerConfig::default().write_timeout))]
+    #[arg(default_value = format_duration(ServerConfig::default().write_timeout.get()))]
     pub write_timeout: Duration,
     /// How long a starting node waits for an unavailable store
     #[arg(long, help_heading = "Timeouts", value_name = "DURATION", value_parser = parse_duration)]
@@ -207,19 +207,19 @@ pub struct ServeOptions {
     pub start_timeout: Duration,
     /// How long a stopping node waits for other nodes to take its namespaces
     #[arg(long, help_heading = "Timeouts", value_name = "DURATION", value_parser = parse_duration)]
-    #[arg(default_value = format_duration(get_cluster_defaults().shutdown_timeout))]
+    #[arg(default_value = format_duration(get_cluster_defaults().shutdown_timeout.get()))]
     pub shutdown_timeout: Duration,
     /// How long a stopping node keeps answering MOVED after it has handed over its namespaces
     #[arg(long, help_heading = "Timeouts", value_name = "DURATION", value_parser = parse_duration)]
-    #[arg(default_value = format_duration(ServerConfig::default().shutdown_delay))]
+    #[arg(default_value = format_duration(ServerConfig::default().shutdown_delay.get()))]
     pub shutdown_delay: Duration,
     /// How much longer it does so while a Valkey GLIDE client has not reloaded the topology
     #[arg(long, help_heading = "Timeouts", value_name = "DURATION", value_parser = parse_duration)]
-    #[arg(default_value = format_duration(ServerConfig::default().topology_reload_timeout))]
+    #[arg(default_value = format_duration(ServerConfig::default().topology_reload_timeout.get()))]
     pub topology_reload_timeout: Duration,
     /// Interval of heartbeats between nodes
     #[arg(long, help_heading = "Timeouts", value_name = "DURATION", value_parser = parse_positive_duration)]
-    #[arg(default_value = format_duration(get_cluster_defaults().heartbeat_interval))]
+    #[arg(default_value = format_duration(get_cluster_defaults().heartbeat_interval.get()))]
     pub heartbeat_interval: Duration,
 
     #[command(flatten)]
@@ -227,24 +227,24 @@ pub struct ServeOptions {
 
     /// How long a replaced object remains, for verify and export
     #[arg(long, help_heading = "Retention", value_name = "DURATION", value_parser = parse_duration)]
-    #[arg(default_value = format_duration(EngineConfig::default().gc_grace))]
+    #[arg(default_value = format_duration(EngineConfig::default().gc_grace.get()))]
     pub gc_grace: Duration,
     /// Interval of the search for objects that no manifest names
     #[arg(long, help_heading = "Retention", value_name = "DURATION", value_parser = parse_positive_duration)]
-    #[arg(default_value = format_duration(EngineConfig::default().orphan_scan_interval))]
+    #[arg(default_value = format_duration(EngineConfig::default().orphan_scan_interval.get()))]
     pub orphan_scan_interval: Duration,
     /// Bytes per second that the scrubber reads on this node; 0 disables it
     #[arg(long, help_heading = "Retention", value_name = "SIZE", value_parser = parse_cache_size)]
-    #[arg(default_value_t = EngineConfig::default().scrub_bytes_per_second as usize)]
+    #[arg(default_value_t = EngineConfig::default().scrub_bytes_per_second.get())]
     pub scrub_rate: usize,
     /// Time between the scrubber's passes over a namespace
     #[arg(long, help_heading = "Retention", value_name = "DURATION", value_parser = parse_positive_duration)]
-    #[arg(default_value = format_duration(EngineConfig::default().scrub_interval))]
+    #[arg(default_value = format_duration(EngineConfig::default().scrub_interval.get()))]
     pub scrub_interval: Duration,
 
     /// Minimum time between two commits of a namespace
     #[arg(long, help_heading = "Tuning", value_name = "DURATION", value_parser = parse_duration)]
-    #[arg(default_value = format_duration(EngineConfig::default().commit_interval))]
+    #[arg(default_value = format_duration(EngineConfig::default().commit_interval.get()))]
     pub commit_interval: Duration,
     /// Upload a log segment beside its manifest, or before it
     #[arg(long, help_heading = "Tuning", value_name = "MODE")]
@@ -271,7 +271,7 @@ pub struct ServeOptions {
     pub compression: Compression,
     /// Interval at which the caches of standby namespaces are refreshed; 0 keeps none
     #[arg(long, help_heading = "Tuning", value_name = "DURATION", value_parser = parse_duration)]
-    #[arg(default_value = format_duration(get_cluster_defaults().standby_interval.unwrap_or_default()))]
+    #[arg(default_value = format_duration(get_cluster_defaults().standby_interval.map_or(Duration::ZERO, |interval| interval.get())))]
     pub standby_interval: Duration,
     /// Time between the confirmation rounds of a busy thread. A longer one saves CPU time and adds latency
     #[arg(long, help_heading = "Tuning", value_name = "DURATION", value_parser = parse_duration)]
@@ -302,6 +302,6 @@ pub struct ServeOptions {
     pub log_format: LogFormat,
     /// Commands that take longer go to SLOWLOG
     #[arg(long, help_heading = "Logging", value_name = "DURATION", value_parser = parse_duration)]
-    #[arg(default_value = format_duration(ServerConfig::default().slowlog_threshold))]
+    #[arg(default_value = format_duration(ServerConfig::default().slowlog_threshold.get()))]
     pub slowlog_threshold: Duration,
 }

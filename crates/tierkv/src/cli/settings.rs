@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail};
 use clap::builder::BoolishValueParser;
-use clap::{Arg, ArgAction, ArgMatches, Args, Command};
+use clap::{Arg, ArgAction, ArgMatches, Args, Command, FromArgMatches};
 
 use super::options::{ServeOptions, StoreOptions};
 
@@ -190,6 +190,21 @@ pub fn list_effective_settings(matches: &ArgMatches) -> Vec<(String, String)> {
     };
     let args = list_args::<ServeOptions>().into_iter();
     args.filter(|arg| arg.get_id() != CONFIG_KEY).filter_map(get_setting).collect()
+}
+
+/// Fails, with a suggestion, unless `flag` names a setting of `serve`.
+pub fn check_setting_name(flag: &str) -> Result<()> {
+    find_arg(&list_args::<ServeOptions>(), &flag.replace('-', "_")).map(drop)
+}
+
+/// Parses values by flag name. It reads no variable and no file.
+pub fn parse_settings(settings: &BTreeMap<String, String>) -> Result<ServeOptions> {
+    let flags = settings.iter().map(|(flag, value)| format!("--{flag}={value}"));
+    let command = Command::new("").no_binary_name(true).args(list_args::<ServeOptions>());
+    let options = command
+        .try_get_matches_from(flags)
+        .and_then(|matches| ServeOptions::from_arg_matches(&matches));
+    options.map_err(|error| anyhow!(summarize_error(&error)))
 }
 
 #[cfg(test)]

@@ -15,4 +15,5 @@ mod lifecycle;
 mod logging;
 mod memory;
 mod model;
+mod reload;
 mod repair;

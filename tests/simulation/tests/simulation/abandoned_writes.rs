@@ -154,7 +154,7 @@ fn held_write_does_not_run_after_a_planned_move() {
         rows.check_deleted(&mut stage.client).await;
     }
     let mut parameters = create_parameters(2);
-    parameters.node.server.write_timeout = 60 * SECOND;
+    parameters.node.server.write_timeout = (60 * SECOND).into();
     check_rule("no_conflict_after_move", parameters, run);
 }
 

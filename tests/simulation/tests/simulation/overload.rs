@@ -18,7 +18,7 @@ fn retry_storm_ends() {
         let mut parameters = create_parameters(1);
         parameters.store_latency = Latency::Fixed(Duration::from_millis(40));
         parameters.node.engine.batch_bytes = 263;
-        parameters.node.server.write_timeout = Duration::from_millis(208);
+        parameters.node.server.write_timeout = Duration::from_millis(208).into();
         let report = run_scenario(seed, parameters, None, async |world| {
             Stage::start(world.clone()).await;
             let erase = async |key| {

@@ -32,9 +32,9 @@ pub fn create_churn_parameters(node_count: usize) -> Parameters {
     let config = &mut parameters.node;
     config.row_cache_bytes = 0;
     config.engine.flush_log_count = 2;
-    config.engine.commit_interval = Duration::ZERO;
-    config.engine.gc_grace = Duration::ZERO;
-    config.engine.orphan_scan_interval = SECOND;
+    config.engine.commit_interval = Duration::ZERO.into();
+    config.engine.gc_grace = Duration::ZERO.into();
+    config.engine.orphan_scan_interval = SECOND.into();
     config.tree.block_bytes = 64;
     config.tree.segment_bytes = 256;
     config.tree.index_segment_count = 4;

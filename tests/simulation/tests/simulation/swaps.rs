@@ -108,7 +108,7 @@ fn replacing_a_void_object_proves_nothing() {
             .await;
     }
     let mut parameters = create_parameters(3);
-    parameters.node.server.write_timeout = 9 * SECOND;
+    parameters.node.server.write_timeout = (9 * SECOND).into();
     check_rule("no_read_after_void", parameters, run);
 }
 

@@ -137,6 +137,6 @@ fn pipeline_stays_redirected_after_its_first_redirect() {
         stage.read_at(process.node_index).await;
     }
     let mut parameters = create_parameters(3);
-    parameters.node.server.hold_timeout = SECOND / 10;
+    parameters.node.server.hold_timeout = (SECOND / 10).into();
     check_rule("no_sticky_redirect", parameters, run);
 }

@@ -256,7 +256,7 @@ impl Dispatcher {
         arrivals: &ArrivalTracker,
     ) {
         let (worker, now) = (self.worker.clone(), Instant::now());
-        let write_timeout = worker.server.config.write_timeout;
+        let write_timeout = worker.server.config.write_timeout.get();
         // Reads and writes are separate messages, so that no read waits for another slot's commit.
         let mut messages = BTreeMap::<(u64, bool), (Arc<Link>, Vec<Part>)>::new();
         let (mut unsent, mut group, mut expired) = (Vec::new(), Vec::new(), Vec::new());
@@ -463,7 +463,8 @@ async fn wait_for_event(
             let writes = (parts.iter().filter(|part| part.is_write()))
                 .map(|part| (server.slot_map.get_namespace(part.slot), (part.slot, part.epoch)))
                 .collect();
-            let deadline = send_time + server.config.write_timeout + server.config.hold_timeout;
+            let deadline =
+                send_time + server.config.write_timeout.get() + server.config.hold_timeout.get();
             return match timeout_at(deadline, wait_until_settled(&worker, &link, writes)).await {
                 Ok(()) => Event::Loss(parts),
                 Err(_) => Event::UnsettledWrite,

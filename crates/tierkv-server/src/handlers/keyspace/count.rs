@@ -47,7 +47,8 @@ pub(super) async fn count_namespace_keys(
         }
         Ok(key_count)
     });
-    let counts = match timeout(worker.server.config.read_timeout, try_join_all(counts)).await {
+    let counts = match timeout(worker.server.config.read_timeout.get(), try_join_all(counts)).await
+    {
         Err(_) => return Err(Failure::unavailable(TIMEOUT_ERROR)),
         // A redirect cannot name a slot here.
         Ok(Err(Failure::Redirect(_))) => return Err(Failure::unavailable(MOVE_PENDING_ERROR)),

@@ -182,7 +182,7 @@ async fn find_stable_namespaces(
     client_map: Option<ClientSlotMap>,
 ) -> Result<Vec<NamespaceGuard>, Failure> {
     let support = worker.server.cluster.get_client_support();
-    let deadline = Instant::now() + worker.server.config.hold_timeout;
+    let deadline = Instant::now() + worker.server.config.hold_timeout.get();
     // Waiting for the move would be wrong: the client may have asked the other node before it.
     if support.is_move_pending() {
         return Err(Failure::unavailable(MOVE_PENDING_ERROR));
@@ -211,7 +211,10 @@ async fn delete_all_keys(
         let guards = find_stable_namespaces(&worker, client_map).await?;
         guards.iter().map(|guard| guard.get_namespace().get_id()).collect()
     };
-    match support.clear_namespaces(namespaces, config.hold_timeout, config.write_timeout).await {
+    match support
+        .clear_namespaces(namespaces, config.hold_timeout.get(), config.write_timeout.get())
+        .await
+    {
         Ok(()) => Ok(b"+OK\r\n".to_vec()),
         Err(error @ FlushError::NoOwner(_)) => Err(Failure::unavailable(&error.to_string())),
         Err(error @ FlushError::NotAllowed(_)) => Err(Failure::Invalid(error.to_string())),

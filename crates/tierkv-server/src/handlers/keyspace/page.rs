@@ -24,7 +24,7 @@ pub(super) type Page<T> = (T, Option<Position>);
 async fn reserve_memory(server: &Server, request: PageRequest) -> Result<Reservation, Failure> {
     const MEMORY_PER_PAGE_BYTE: usize = 4;
     let reserve = server.client_memory.reserve(MEMORY_PER_PAGE_BYTE * request.byte_limit);
-    timeout(server.config.read_timeout, reserve).await.map_err(|_| Failure::ClientBuffersFull)
+    timeout(server.config.read_timeout.get(), reserve).await.map_err(|_| Failure::ClientBuffersFull)
 }
 
 /// Reads from `start` with `read`, and ends the result at a position that a cursor can hold.
@@ -77,7 +77,7 @@ pub(super) async fn read_stored_page<T: Send + 'static>(
 ) -> Result<Page<T>, Failure> {
     record_probe("server.stored_page_scanned");
     // One `read_timeout` each for the head, the logs and the page.
-    let deadline = Instant::now() + 3 * server.config.read_timeout;
+    let deadline = Instant::now() + 3 * server.config.read_timeout.get();
     let _reservation = reserve_memory(server, request).await?;
     let cluster = server.cluster.clone();
     let scan = async move {

@@ -95,7 +95,8 @@ pub(super) async fn scan_keys(
     client_map: ClientSlotMap,
 ) -> OperationResult {
     let (server, start_time) = (&worker.server, Instant::now());
-    let (slot_map, hold_deadline) = (server.slot_map, start_time + server.config.hold_timeout);
+    let (slot_map, hold_deadline) =
+        (server.slot_map, start_time + server.config.hold_timeout.get());
     let (scope, is_client_stale) = find_scope(server, cursor, client_map).await?;
     let mut byte_limit = get_page_bytes(&options);
     let render = move |records: &[Record]| render_keys(records, &options, protocol);

@@ -93,13 +93,15 @@ impl ServeOptions {
         Ok(ClusterConfig {
             zone: self.zone.clone().unwrap_or_default(),
             cache_location: identify_location(&self.cache_dir).context("invalid cache_dir")?,
-            heartbeat_interval: self.heartbeat_interval,
-            shutdown_timeout: self.shutdown_timeout,
+            heartbeat_interval: self.heartbeat_interval.into(),
+            shutdown_timeout: self.shutdown_timeout.into(),
             confirmation_spacing: self.confirmation_spacing,
             read_lease: Some(self.read_lease).filter(|lease| !lease.is_zero()),
             requested_settings: self.cluster_settings.to_stored_settings(),
             witness_count: self.witness_count.into(),
-            standby_interval: Some(self.standby_interval).filter(|interval| !interval.is_zero()),
+            standby_interval: Some(self.standby_interval)
+                .filter(|interval| !interval.is_zero())
+                .map(Into::into),
             ..ClusterConfig::new(&self.node_id, address, peer_address)
         })
     }
@@ -113,11 +115,11 @@ impl ServeOptions {
         engine.ledger_key = self.ledger_key_file.as_deref().map(read_ledger_key).transpose()?;
         // A small merge spends most of its time waiting for the store.
         engine.compaction_concurrency *= self.threads.unwrap_or_else(get_core_count).min(8);
-        engine.gc_grace = self.gc_grace;
-        engine.orphan_scan_interval = self.orphan_scan_interval;
-        engine.scrub_bytes_per_second = self.scrub_rate as u64;
-        engine.scrub_interval = self.scrub_interval;
-        engine.commit_interval = self.commit_interval;
+        engine.gc_grace = self.gc_grace.into();
+        engine.orphan_scan_interval = self.orphan_scan_interval.into();
+        engine.scrub_bytes_per_second = self.scrub_rate.into();
+        engine.scrub_interval = self.scrub_interval.into();
+        engine.commit_interval = self.commit_interval.into();
         engine.commit_copies = self.commit_copies;
         engine.commit_mode = match self.commit_mode {
             CommitMode::Embedded => tierkv_engine::CommitMode::Embedded,
@@ -136,6 +138,16 @@ impl ServeOptions {
         Ok(())
     }
 
+    pub(super) fn get_memory_overrides(&self) -> MemoryOverrides {
+        MemoryOverrides {
+            limit_bytes: self.memory_limit,
+            row_cache_bytes: self.memory_cache,
+            metadata_cache_bytes: self.metadata_cache,
+            write_queue_bytes: self.write_queue_limit,
+            client_buffer_bytes: self.client_buffer_limit,
+        }
+    }
+
     /// Checks the settings against each other. It reads the password files, and changes nothing.
     pub fn create_config(&self, settings: Vec<(String, String)>) -> Result<ServeConfig> {
         ensure!(
@@ -152,26 +164,20 @@ impl ServeOptions {
         let users = Users::load(password_file, users_file, read_password_variable()?)?;
         network.check_exposure(&users)?;
 
-        let overrides = MemoryOverrides {
-            limit_bytes: self.memory_limit,
-            row_cache_bytes: self.memory_cache,
-            metadata_cache_bytes: self.metadata_cache,
-            write_queue_bytes: self.write_queue_limit,
-            client_buffer_bytes: self.client_buffer_limit,
-        };
-        let budget = MemoryBudget::divide(read_machine_memory_bytes()?, overrides)?;
+        let budget =
+            MemoryBudget::divide(read_machine_memory_bytes()?, self.get_memory_overrides())?;
         let mut node = NodeConfig::new(self.create_cluster_config(peer_listen)?, &budget);
         node.cluster.validate()?;
         self.apply_storage_settings(&mut node)?;
         node.set_read_timeout(self.read_timeout);
         node.start_timeout = self.start_timeout;
-        node.server.write_timeout = self.write_timeout;
-        node.server.shutdown_delay = self.shutdown_delay;
-        node.server.topology_reload_timeout = self.topology_reload_timeout;
+        node.server.write_timeout = self.write_timeout.into();
+        node.server.shutdown_delay = self.shutdown_delay.into();
+        node.server.topology_reload_timeout = self.topology_reload_timeout.into();
         node.server.allow_flush = self.allow_flush;
         node.server.split_transactions = self.split_transactions;
-        node.server.max_connections = self.max_connections;
-        node.server.slowlog_threshold = self.slowlog_threshold;
+        node.server.max_connections = self.max_connections.into();
+        node.server.slowlog_threshold = self.slowlog_threshold.into();
         node.server.users = users;
         node.server.settings = settings;
         let read_method = match self.disk_io {

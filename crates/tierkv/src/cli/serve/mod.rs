@@ -2,6 +2,7 @@
 
 mod config;
 mod prefault;
+mod reload;
 mod resident_memory;
 
 use std::sync::Arc;
@@ -13,10 +14,12 @@ use tierkv_node::node::Node;
 use tierkv_runtime::{Env, EventLoops, TaskClass};
 use tierkv_s3::S3Backend;
 use tierkv_server::Listeners;
+use tokio::signal::unix::{SignalKind, signal};
 
 pub use self::config::PROXY_PORT_OFFSET;
 use self::config::ServeConfig;
-use super::logging::install_logger;
+use self::reload::{ReloadTargets, Reloader, SettingsReader};
+use super::logging::{LogLevelHandle, install_logger};
 use super::options::ServeOptions;
 use super::print_line;
 use super::settings::list_unknown_variables;
@@ -31,7 +34,11 @@ pub struct ServeArgs {
     print_config: bool,
 }
 
-pub fn run_serve(args: ServeArgs, settings: Vec<(String, String)>) -> Result<()> {
+pub fn run_serve(
+    args: ServeArgs,
+    settings: Vec<(String, String)>,
+    read_settings: SettingsReader,
+) -> Result<()> {
     let options = args.options;
     let config = options.create_config(settings.clone())?;
     if args.print_config {
@@ -39,7 +46,7 @@ pub fn run_serve(args: ServeArgs, settings: Vec<(String, String)>) -> Result<()>
             settings.into_iter().map(|(flag, value)| (flag.replace('-', "_"), value.into()));
         return print_line(entries.collect::<toml::Table>().to_string().trim_end());
     }
-    let _log_guard = install_logger(options.log_level, options.log_format)?;
+    let (_log_guard, log_level) = install_logger(options.log_level, options.log_format)?;
     for variable in list_unknown_variables() {
         tracing::warn!(variable, "ignoring a variable that names no setting");
     }
@@ -51,7 +58,8 @@ pub fn run_serve(args: ServeArgs, settings: Vec<(String, String)>) -> Result<()>
     }
     // The main thread waits for signals, accepts connections and answers HTTP requests.
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let result = runtime.block_on(run_node(loops.clone(), &options, config));
+    let result =
+        runtime.block_on(run_node(loops.clone(), &options, config, read_settings, log_level));
     // Tasks still use the timers of other threads, and a hung disk must not delay the exit.
     std::mem::forget((runtime, loops));
     result
@@ -61,10 +69,13 @@ async fn run_node(
     loops: Arc<EventLoops>,
     options: &ServeOptions,
     config: ServeConfig,
+    read_settings: SettingsReader,
+    log_level: LogLevelHandle,
 ) -> Result<()> {
     let ServeConfig { node: node_config, network, peer_listen, budget, read_method } = config;
     let env = Env::with_executor(loops.clone());
     let mut signals = StopSignals::install()?;
+    let (hangups, live_config) = (signal(SignalKind::hangup())?, node_config.clone());
     let listeners = Listeners::bind(network, &node_config.server.users)?;
     let peers = UdpNetwork::bind(peer_listen)
         .and_then(UdpNetwork::listen_for_streams)
@@ -84,7 +95,15 @@ async fn run_node(
         node = start_node => node?,
         () = signals.wait() => return Ok(()),
     };
-    resident_memory::start_enforcement(budget, &node.engine)?;
+    let targets = ReloadTargets {
+        config: live_config,
+        engine: node.engine.clone(),
+        server: node.server.clone(),
+        budget: resident_memory::start_enforcement(budget, &node.engine)?,
+        tls_acceptor: listeners.get_tls_acceptor(),
+        log_level,
+    };
+    tokio::spawn(Reloader::new(targets, read_settings).run(hangups));
     let http = listeners.get_http_address();
     let _network = listeners.start(node.server.clone(), loops).await?;
     tracing::info!(

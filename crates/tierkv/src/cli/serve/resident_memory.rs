@@ -11,6 +11,7 @@ use procfs::process::Process;
 use tierkv_engine::Engine;
 use tierkv_node::memory::MemoryBudget;
 use tierkv_store::Method;
+use tokio::sync::watch;
 
 use super::prefault::Prefaulter;
 
@@ -41,9 +42,14 @@ pub fn configure_allocator(budget: &MemoryBudget) {
 
 /// Starts a thread that first makes the allocator return freed memory, then shrinks the row cache.
 /// It also gives the row cache's memory to a metadata cache that has outgrown its share.
-pub fn start_enforcement(budget: MemoryBudget, engine: &Arc<Engine>) -> Result<()> {
+/// The result changes the budget.
+pub fn start_enforcement(
+    budget: MemoryBudget,
+    engine: &Arc<Engine>,
+) -> Result<watch::Sender<MemoryBudget>> {
+    let (sender, receiver) = watch::channel(budget);
     let mut controller = MemoryController {
-        budget,
+        budget: receiver,
         engine: engine.clone(),
         process: Process::myself().context("cannot read /proc/self")?,
         prefaulter: Prefaulter::start(&engine.get_tree_context().env),
@@ -59,11 +65,11 @@ pub fn start_enforcement(budget: MemoryBudget, engine: &Arc<Engine>) -> Result<(
             controller.check_memory();
         }
     })?;
-    Ok(())
+    Ok(sender)
 }
 
 struct MemoryController {
-    budget: MemoryBudget,
+    budget: watch::Receiver<MemoryBudget>,
     engine: Arc<Engine>,
     process: Process,
     prefaulter: Prefaulter,
@@ -87,7 +93,8 @@ impl MemoryController {
         self.pause_huge_pages(is_outage || has_readers && self.prefaulter.are_huge_faults_slow());
 
         let metadata_cache = &self.engine.get_tree_context().metadata_cache;
-        let budget = self.budget.lend_to_metadata_cache(metadata_cache.get_statistics().used_bytes);
+        let budget =
+            self.budget.borrow().lend_to_metadata_cache(metadata_cache.get_statistics().used_bytes);
         let resident_bytes = self.read_resident_bytes();
         let room_bytes = budget.get_purge_threshold_bytes().saturating_sub(resident_bytes);
         let is_near_limit = room_bytes == 0;

@@ -9,7 +9,7 @@ mod store;
 use std::process::Command;
 use std::time::Duration;
 
-pub use client::{Client, Reply};
+pub use client::{Client, Reply, connect};
 pub use cluster::Cluster;
 pub use store::{ObjectStore, StoreKind};
 use tierkv_testkit::launcher::{create_isolated_command, run_command};
