@@ -82,6 +82,8 @@ pub struct Counts {
     pub wrong_answers: u64,
     /// Answers of a mixed workload that depend on a failed write, whose effect is unknown.
     pub unchecked_answers: u64,
+    /// Rows that a backfill did not send, because of its limit of requests in flight.
+    pub deferred_writes: u64,
 }
 
 #[derive(Clone, Default)]
@@ -124,6 +126,7 @@ impl Counts {
         self.fetches_within_50ms += other.fetches_within_50ms;
         self.fetches_within_5ms += other.fetches_within_5ms;
         self.unchecked_answers += other.unchecked_answers;
+        self.deferred_writes += other.deferred_writes;
         self.reads += other.reads;
         self.absent_reads += other.absent_reads;
         self.cold_reads += other.cold_reads;

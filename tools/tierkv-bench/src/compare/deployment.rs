@@ -26,6 +26,9 @@ use tierkv_testkit::wait_until;
 const BUCKET: &str = "bench";
 const TIMEOUT: Duration = Duration::from_secs(120);
 
+/// Returns the command of a server from its name, its address and its directory.
+type CommandFactory = Box<dyn Fn(&str, SocketAddr, &Path) -> Command>;
+
 /// Includes every thread.
 fn read_cpu_seconds(process: &Process) -> Option<f64> {
     let stat = procfs::process::Process::new(process.child.id() as i32).ok()?.stat().ok()?;
@@ -49,6 +52,7 @@ pub struct Deployment {
     pub cpus: CpuLayout,
     addresses: Vec<SocketAddr>,
     servers: Vec<Process>,
+    create_server_command: Option<CommandFactory>,
     /// The stand-in, and its URL.
     store: Option<(Process, String)>,
     idle_polling: IdlePolling,
@@ -84,6 +88,7 @@ impl Deployment {
             cpus,
             addresses: Vec::new(),
             servers: Vec::new(),
+            create_server_command: None,
             store: None,
             ports: PortAllocator::new(machine.port),
             log_prefix: log_directory.join(&system.label).display().to_string(),
@@ -96,18 +101,18 @@ impl Deployment {
                     Topology::fetch(address, &machine.credentials, TIMEOUT)?.nodes;
             }
             Program::Peer(peer) => {
-                deployment.start_servers(system, &data_directory, |_, address, directory| {
-                    peer.create_command(address.port(), directory, sizes, machine)
+                let (peer, machine) = (*peer, machine.clone());
+                deployment.start_servers(system, move |_, address, directory| {
+                    peer.create_command(address.port(), directory, sizes, &machine)
                 })?
             }
             Program::Tierkv(binary) => {
                 let launcher = Launcher::new(binary, BUCKET, deployment.start_store(machine)?);
                 initialize_cluster(&launcher, system, machine)?;
                 let settings = Vec::from_iter(list_node_settings(sizes, machine));
-                deployment.start_servers(system, &data_directory, |name, address, directory| {
+                deployment.start_servers(system, move |name, address, directory| {
                     launcher.create_node_command(name, address, directory, &settings)
                 })?;
-                deployment.wait_for("the convergence of the cluster", Self::is_converged)?;
             }
         }
         Ok(deployment)
@@ -152,21 +157,44 @@ impl Deployment {
     fn start_servers(
         &mut self,
         system: &System,
-        parent_directory: &Path,
-        create_command: impl Fn(&str, SocketAddr, &Path) -> Command,
+        create_command: impl Fn(&str, SocketAddr, &Path) -> Command + 'static,
     ) -> anyhow::Result<()> {
-        for index in 0..self.cpus.nodes.len() {
-            let (name, address) = (format!("node-{index}"), self.ports.allocate_address()?);
-            let directory = parent_directory.join(&name);
-            std::fs::create_dir(&directory)?;
-            let mut command = create_command(&name, address, &directory);
+        let addresses = self.cpus.nodes.iter().map(|_| self.ports.allocate_address());
+        self.addresses = addresses.collect::<Result<_, _>>()?;
+        let system = system.clone();
+        self.create_server_command = Some(Box::new(move |name, address, directory| {
+            let mut command = create_command(name, address, directory);
             command.envs(system.variables.iter().cloned()).args(&system.flags);
-            self.servers.push(self.spawn_process(command, &name, &self.cpus.nodes[index])?);
-            self.addresses.push(address);
+            command
+        }));
+        self.restart_servers(true)
+    }
+
+    /// Kills all running servers, and starts new ones at the same addresses.
+    pub fn restart_servers(&mut self, keeps_files: bool) -> anyhow::Result<()> {
+        let create_command = (self.create_server_command.as_ref())
+            .context("a restart needs a system that this command starts")?;
+        self.servers.iter_mut().for_each(|server| server.send_signal(Signal::KILL));
+        self.servers.clear();
+        for (index, (&address, cpus)) in self.addresses.iter().zip(&self.cpus.nodes).enumerate() {
+            let name = format!("node-{index}");
+            let directory = self.directories[0].path().join(&name);
+            if !keeps_files {
+                std::fs::remove_dir_all(&directory)?;
+            }
+            std::fs::create_dir_all(&directory)?;
+            let command = create_command(&name, address, &directory);
+            self.servers.push(self.spawn_process(command, &name, cpus)?);
         }
         self.wait_for("the start of the servers", |deployment| {
             deployment.addresses.iter().all(|address| TcpStream::connect(address).is_ok())
-        })
+        })?;
+        match self.program {
+            Program::Tierkv(_) => {
+                self.wait_for("the convergence of the cluster", Self::is_converged)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Runs `command_line` on the stand-in's CPUs, with the servers' process IDs in place of `{pids}`.

@@ -1,6 +1,7 @@
 //! `tierkv bench tiers`: how many fetches wait for the store with the reference caches.
 
 use std::fmt;
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::ensure;
@@ -8,6 +9,7 @@ use bytesize::ByteSize;
 use clap::value_parser;
 use humantime::parse_duration;
 use serde::Serialize;
+use serde_json::Value;
 
 use super::options::{CacheMode, MachineOptions, REFERENCE_DISK_SHARE};
 use super::print_report;
@@ -18,6 +20,8 @@ use crate::options::{RowType, SizeRange};
 
 const FIELD_COUNT: usize = 8;
 const BACKFILL_PIPELINE_LENGTH: usize = 100;
+/// The requests that a backfill keeps in flight for each node.
+const BACKFILL_PENDING_COUNT: usize = 8192;
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 enum BackfillRows {
@@ -76,6 +80,12 @@ pub struct TierArgs {
     /// Number of phases before the backfill
     #[arg(long, default_value_t = 2, value_parser = value_parser!(u32).range(1..=10_000))]
     steady_phases: u32,
+    /// Then kill all nodes, restart them with their disks, and run as many phases as before the backfill
+    #[arg(long)]
+    restart: bool,
+    /// Then do the same with empty disks
+    #[arg(long)]
+    cold_start: bool,
     /// Length of each phase
     #[arg(long, default_value = "30s", value_parser = parse_duration)]
     duration: Duration,
@@ -95,25 +105,30 @@ struct PhaseResult {
     slow_fetch_share: f64,
     store_reads_per_fetch: f64,
     store_reads_per_present_row: f64,
+    /// `store_reads_per_present_row` as a multiple of the ideal cache's, unless that misses nothing.
+    ideal_miss_ratio: Option<f64>,
     ssd_written_bytes_per_node_and_day: f64,
+    /// After a restart: all downloads since then, as a multiple of the stored tables.
+    download_ratio: Option<f64>,
     trial: Trial,
 }
 
 #[derive(Serialize)]
 struct TierReport {
     workload: Workload,
-    /// The share of reads of present rows that miss a cache of the most popular rows. It is 0 if the
-    /// hot set fits, and does not include the first read of a row that has become popular.
+    /// The share of reads of present rows that miss a cache of the most popular rows. It includes the
+    /// first read of a row after each move of the hot set.
     ideal_miss_share: f64,
     phases: Vec<PhaseResult>,
 }
 
 impl PhaseResult {
-    fn new(system: &System, phase: String, trial: Trial) -> Self {
+    fn new(system: &System, phase: String, trial: Trial, ideal_miss_share: f64) -> Self {
         let (usage, counts) = (&trial.usage, &trial.run.total.counts);
         let store_read_count = usage.get_counter("tree.block_fetches_total")
             + usage.get_counter("tree.metadata_fetches_total")
             - usage.get_counter("tree.non_read_fetches_total");
+        let miss_share = store_read_count / (counts.reads - counts.absent_reads) as f64;
         let node_days = usage.server_cores.len() as f64 * trial.run.total.duration_s / 86_400.0;
         Self {
             system: system.label.clone(),
@@ -121,8 +136,9 @@ impl PhaseResult {
             slow_fetch_share: (counts.fetches - counts.fetches_within_5ms) as f64
                 / counts.fetches as f64,
             store_reads_per_fetch: store_read_count / counts.fetches as f64,
-            store_reads_per_present_row: store_read_count
-                / (counts.reads - counts.absent_reads) as f64,
+            store_reads_per_present_row: miss_share,
+            ideal_miss_ratio: (ideal_miss_share > 0.0).then(|| miss_share / ideal_miss_share),
+            download_ratio: None,
             ssd_written_bytes_per_node_and_day: usage.get_counter("disk_cache.written_bytes_total")
                 / node_days,
             trial,
@@ -140,8 +156,31 @@ impl TierArgs {
         self.ssd_size.0 as f64 * f64::from(self.machine.nodes) / table.get_row_bytes()
     }
 
+    /// Returns the name of each restart, and whether it keeps the disks.
+    fn list_restarts(&self) -> impl Iterator<Item = (&'static str, bool)> {
+        let cold_start = self.cold_start.then_some(("cold", false));
+        self.restart.then_some(("restart", true)).into_iter().chain(cold_start)
+    }
+
+    fn compute_ideal_miss_share(&self, table: &TableSpec) -> f64 {
+        let cached_count = self.get_cached_row_count(table) as u32;
+        let weights = (1..=table.hot_row_count).map(|rank| f64::from(rank).powf(-table.skew));
+        let total_weight: f64 = weights.clone().sum();
+        let reads_per_period = self.get_total_rate(self.read_rate)
+            * (1.0 - self.absent_share)
+            * table.turnover_period_s;
+        let get_miss_share = |(weight, rank): (f64, u32)| match weight / total_weight {
+            share if rank > cached_count => share,
+            share if reads_per_period > 0.0 => {
+                (1.0 - (-share * reads_per_period).exp()) / reads_per_period
+            }
+            _ => 0.0,
+        };
+        weights.zip(1..).map(get_miss_share).sum()
+    }
+
     /// Returns the workload of the steady phases, and the rows of the backfill.
-    fn create_workload(&self) -> (Workload, std::ops::Range<u32>) {
+    fn create_workload(&self) -> (Workload, Range<u32>) {
         let field_count = if self.row_type == RowType::Hash { FIELD_COUNT } else { 0 };
         let value_size = Some((self.value_size as usize / field_count.max(1)).into());
         let cached_count = self.get_cached_row_count(&TableSpec::new(1, field_count, value_size));
@@ -161,7 +200,7 @@ impl TierArgs {
         let table = &mut workload.tables[0];
         let write_count = self.get_total_rate(self.write_rate)
             * self.duration.as_secs_f64()
-            * f64::from(self.steady_phases + 2);
+            * f64::from(self.steady_phases * (1 + self.list_restarts().count() as u32) + 2);
         // A thread skips the spare rows that other threads write, and the number of replacements varies.
         let spare_rows_per_replacement = 1.5 * f64::from(self.machine.generator_cores);
         table.spare_row_count = TableSpec::round_row_count(
@@ -184,45 +223,79 @@ impl TierArgs {
         (workload, backfill_rows)
     }
 
-    fn measure_system(
+    /// Runs the steady traffic, beside a backfill of `backfill_count` of `backfill_rows`.
+    fn run_phase(
         &self,
-        system: &System,
-        results: &mut Vec<PhaseResult>,
-    ) -> anyhow::Result<()> {
+        experiment: &mut Experiment,
+        backfill_rows: Range<u32>,
+        backfill_count: f64,
+    ) -> anyhow::Result<Trial> {
+        let (read_rate, backfill_rate) =
+            (self.get_total_rate(self.read_rate), backfill_count / self.duration.as_secs_f64());
+        let write_rate = self.get_total_rate(self.write_rate) + backfill_rate;
+        let pending_count = BACKFILL_PENDING_COUNT * usize::from(self.machine.nodes);
+        let backfill = (backfill_rate > 0.0).then(|| Backfill {
+            table_index: 0,
+            rows: backfill_rows,
+            share: backfill_rate / write_rate,
+            pipeline_length: BACKFILL_PIPELINE_LENGTH,
+            max_pending_count: Some(pending_count / usize::from(self.machine.generator_cores)),
+        });
+        experiment.session.set_writes(write_rate / read_rate, backfill)?;
+        let load = OfferedLoad {
+            rate: read_rate + write_rate,
+            duration: self.duration,
+            stops_on_failure: false,
+        };
+        experiment.run_trial(load, None)
+    }
+
+    fn measure_system(&self, system: &System, report: &mut TierReport) -> anyhow::Result<()> {
         let (workload, backfill_rows) = self.create_workload();
-        let (read_rate, update_rate) =
-            (self.get_total_rate(self.read_rate), self.get_total_rate(self.write_rate));
-        let mut phases: Vec<_> =
-            (1..=self.steady_phases).map(|number| (format!("steady-{number}"), 0.0)).collect();
-        if self.backfill_size > 0.0 {
-            let row_count = self.get_cached_row_count(&workload.tables[0]) * self.backfill_size;
-            phases.extend([
-                ("backfill".into(), row_count / self.duration.as_secs_f64()),
-                ("after".into(), 0.0),
-            ]);
-        }
+        let mut backfill_count =
+            self.get_cached_row_count(&workload.tables[0]) * self.backfill_size;
         let sizes = CacheMode::Reference.get_sizes(&workload);
-        let mut experiment = Experiment::start(system, workload, sizes, &self.machine)?;
+        let experiment = &mut Experiment::start(system, workload, sizes, &self.machine)?;
         // Reading all rows would not warm a cache that they do not fit; the first phases do that.
         experiment.load_rows(!self.all_rows)?;
-        for (phase, backfill_rate) in phases {
-            let write_rate = update_rate + backfill_rate;
-            let backfill = (backfill_rate > 0.0).then(|| Backfill {
-                table_index: 0,
-                rows: backfill_rows.clone(),
-                share: backfill_rate / write_rate,
-                pipeline_length: BACKFILL_PIPELINE_LENGTH,
-            });
-            experiment.session.set_writes(write_rate / read_rate, backfill)?;
-            let load = OfferedLoad {
-                rate: read_rate + write_rate,
-                duration: self.duration,
-                stops_on_failure: false,
-            };
-            results.push(PhaseResult::new(system, phase, experiment.run_trial(load, None)?));
+        let measure_phase = |experiment: &mut Experiment, name, backfill_count| {
+            let trial = self.run_phase(experiment, backfill_rows.clone(), backfill_count)?;
+            anyhow::Ok(PhaseResult::new(system, name, trial, report.ideal_miss_share))
+        };
+        for number in 1..=self.steady_phases {
+            report.phases.push(measure_phase(experiment, format!("steady-{number}"), 0.0)?);
+        }
+        while backfill_count > 0.0 {
+            let result = measure_phase(experiment, "backfill".into(), backfill_count)?;
+            let deferred_count = result.trial.run.total.counts.deferred_writes as f64;
+            report.phases.push(result);
+            ensure!(deferred_count < backfill_count, "the backfill made no progress in one phase");
+            backfill_count = deferred_count;
+        }
+        if self.backfill_size > 0.0 {
+            report.phases.push(measure_phase(experiment, "after".into(), 0.0)?);
+        }
+        for (name, keeps_files) in self.list_restarts() {
+            experiment.deployment.restart_servers(keeps_files)?;
+            for number in 1..=self.steady_phases {
+                let result = measure_phase(experiment, format!("{name}-{number}"), 0.0)?;
+                let download_ratio =
+                    compute_download_ratio(&experiment.deployment.fetch_statuses());
+                report.phases.push(PhaseResult { download_ratio, ..result });
+            }
         }
         experiment.verify_rows()
     }
+}
+
+/// Returns the bytes that the nodes have downloaded since their start, divided by those of their tables.
+fn compute_download_ratio(statuses: &[Value]) -> Option<f64> {
+    let namespaces = statuses.iter().filter_map(|status| status["namespaces"].as_array()).flatten();
+    let table_bytes: f64 =
+        namespaces.filter_map(|namespace| namespace["table_bytes"].as_f64()).sum();
+    let downloads =
+        statuses.iter().filter_map(|status| status["store"]["requested_bytes_total"].as_f64());
+    (table_bytes > 0.0).then(|| downloads.sum::<f64>() / table_bytes)
 }
 
 pub fn run_tier_scenario(args: &TierArgs) -> anyhow::Result<()> {
@@ -232,37 +305,34 @@ pub fn run_tier_scenario(args: &TierArgs) -> anyhow::Result<()> {
     workload.validate()?;
     args.systems.iter().try_for_each(System::check_program)?;
     eprintln!("{workload}");
-    let table = &workload.tables[0];
-    let sum_weights = |first_rank| {
-        (first_rank..=table.hot_row_count)
-            .fold(0.0, |sum, rank| sum + f64::from(rank).powf(-table.skew))
-    };
-    let ideal_miss_share =
-        sum_weights(args.get_cached_row_count(table) as u32 + 1) / sum_weights(1);
-    let mut phases = Vec::new();
+    let ideal_miss_share = args.compute_ideal_miss_share(&workload.tables[0]);
+    let mut report = TierReport { workload, ideal_miss_share, phases: Vec::new() };
     let result =
-        args.systems.iter().try_for_each(|system| args.measure_system(system, &mut phases));
-    print_report(&TierReport { workload, ideal_miss_share, phases }, args.json).and(result)
+        args.systems.iter().try_for_each(|system| args.measure_system(system, &mut report));
+    print_report(&report, args.json).and(result)
 }
 
 impl fmt::Display for TierReport {
     fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(
             output,
-            "system       phase      fetches  over 5 ms  store reads per fetch    per row  fetch p99 ms  \
-             errors  SSD GB/day"
+            "system       phase      fetches  over 5 ms  wait for store  reads that miss  to ideal  \
+             fetch p99 ms  errors  SSD GB/day  downloads"
         )?;
+        let format_ratio =
+            |ratio: Option<f64>| ratio.map_or("-".into(), |ratio| format!("{ratio:.2}x"));
         for result in &self.phases {
             let total = &result.trial.run.total;
             writeln!(
                 output,
-                "{:12} {:9} {:8} {:9.3}% {:21.3}% {:9.4}% {:13.2} {:7} {:11.0}",
+                "{:12} {:9} {:8} {:9.3}% {:14.3}% {:15.4}% {:>9} {:13.2} {:7} {:11.0} {:>10}",
                 result.system,
                 result.phase,
                 total.counts.fetches,
                 result.slow_fetch_share * 100.0,
-                result.store_reads_per_fetch * 100.0,
+                result.store_reads_per_fetch.min(1.0) * 100.0,
                 result.store_reads_per_present_row * 100.0,
+                format_ratio(result.ideal_miss_ratio),
                 total.fetch_latency.p99_ms,
                 total
                     .counts
@@ -271,6 +341,7 @@ impl fmt::Display for TierReport {
                     .chain(total.counts.write_errors.values())
                     .sum::<u64>(),
                 result.ssd_written_bytes_per_node_and_day / 1e9,
+                format_ratio(result.download_ratio),
             )?;
         }
         write!(

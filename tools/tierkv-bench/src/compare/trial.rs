@@ -242,7 +242,7 @@ impl Sample {
 /// One workload on one freshly started system.
 pub struct Experiment {
     label: String,
-    deployment: Deployment,
+    pub deployment: Deployment,
     pub session: Session,
     wrong_answer_count: u64,
 }

@@ -315,6 +315,14 @@ impl<'a> Traffic<'a> {
                 record_unsent_pipeline(checker, stream.kind, length);
                 continue;
             }
+            if let (StreamKind::Backfill, Some(backfill)) = (stream.kind, &self.workload.backfill)
+                && backfill
+                    .max_pending_count
+                    .is_some_and(|max| sender.count_pending_requests() > max)
+            {
+                checker.statistics.counts.deferred_writes += length as u64;
+                continue;
+            }
             let starts_pipeline = operation_count == 0 || !self.workload.shares_connections;
             operation_count += length;
             checker.statistics.send_delay.record_latency(now_ns - start_ns);

@@ -68,6 +68,8 @@ pub struct Backfill {
     /// Of all writes.
     pub share: f64,
     pub pipeline_length: usize,
+    /// A thread with more requests in flight sends no rows of the backfill. `None` is an open loop.
+    pub max_pending_count: Option<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
@@ -332,6 +334,7 @@ impl Workload {
                 rows: 0..tables[table_index].row_count,
                 share: draw_share(random, 1.0, 0.2..0.7),
                 pipeline_length: draw_magnitude(random, 50, 500),
+                max_pending_count: None,
             }
         });
         Self {

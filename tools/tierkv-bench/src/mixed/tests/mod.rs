@@ -65,7 +65,13 @@ fn create_workload(kinds: &[RowKind]) -> Workload {
         delete_share: 0.1,
         delete_burst_share: 0.05,
         delete_burst_length: 5,
-        backfill: Some(Backfill { table_index: 0, rows: 0..256, share: 0.1, pipeline_length: 5 }),
+        backfill: Some(Backfill {
+            table_index: 0,
+            rows: 0..256,
+            share: 0.1,
+            pipeline_length: 5,
+            max_pending_count: None,
+        }),
         connections_per_node: 16,
         ..Workload::new(create_table(kinds[0]))
     }
