@@ -88,7 +88,9 @@ impl LocalDisk {
         unlink: impl FnOnce(&Path) -> io::Result<()> + Send + 'static,
     ) -> io::Result<()> {
         let (path, reclaimer) = (self.path.join(name), self.reclaimer.clone());
+        let write_clock = self.write_clock.clone();
         run_blocking(move || {
+            let _busy = write_clock.start_write();
             let old_file = open_direct(&path, false);
             unlink(&path)?;
             if let Ok(file) = old_file {
@@ -204,8 +206,9 @@ impl Disk for LocalDisk {
     }
 
     async fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        let path = self.path.join(name);
+        let (path, write_clock) = (self.path.join(name), self.write_clock.clone());
         let file = run_blocking(move || {
+            let _busy = write_clock.start_write();
             ignore_not_found(fs::remove_file(&path))?;
             open_direct(&path, true)
         });

@@ -168,6 +168,7 @@ impl Disk for MemoryDisk {
     }
 
     async fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        let _busy = self.0.write_clock.start_write();
         self.0.begin_operation().await?;
         let content = Content::default();
         self.0.files.lock().insert(name.into(), content.clone());
@@ -175,6 +176,7 @@ impl Disk for MemoryDisk {
     }
 
     async fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
+        let _busy = self.0.write_clock.start_write();
         self.0.begin_operation().await?;
         let mut files = self.0.files.lock();
         let content = files.remove(old_name).ok_or(ErrorKind::NotFound)?;

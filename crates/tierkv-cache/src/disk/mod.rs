@@ -55,7 +55,7 @@ pub trait Disk: Send + Sync {
     async fn remove_file(&self, name: &str) -> io::Result<()>;
     /// Makes earlier renames and removals durable.
     async fn sync_directory(&self) -> io::Result<()>;
-    /// Returns the total time during which a write was in the device.
+    /// Returns the total time during which a write or a change of the directory was in progress.
     fn get_write_duration(&self) -> Duration;
 }
 

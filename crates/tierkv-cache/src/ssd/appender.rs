@@ -35,7 +35,9 @@ const APPEND_DELAY: Duration = Duration::from_millis(100);
 const CONCURRENT_APPEND_COUNT: usize = 8;
 /// A log entry takes 16 bytes of RAM, so this allows 1 GB for 2 TB.
 const CAPACITY_BYTES_PER_LOG_ENTRY: usize = 32 << 10;
-const MIN_LOG_ENTRY_LIMIT: usize = 1024;
+const MIN_LOG_ENTRY_LIMIT: usize = 128 << 10;
+/// While inserts are waiting, the logs may exceed their limit by this fraction.
+const LOG_ENTRY_SLACK_DIVISOR: usize = 4;
 /// A log is read whole after a restart, so it is merged at this size or a quarter of its extract's.
 const MIN_LOG_BYTE_LIMIT: usize = 1 << 20;
 
@@ -198,9 +200,14 @@ impl Appender {
         let count_entries =
             |segment: &Segment| segment.get_file().map_or(0, |file| file.get_log_entry_count());
         while let usage = storage.get_usage()
-            && usage.log_entry_count
-                > (usage.capacity_bytes / CAPACITY_BYTES_PER_LOG_ENTRY).max(MIN_LOG_ENTRY_LIMIT)
+            && let limit =
+                (usage.capacity_bytes / CAPACITY_BYTES_PER_LOG_ENTRY).max(MIN_LOG_ENTRY_LIMIT)
+            && usage.log_entry_count > limit
         {
+            let has_backlog = self.memory.get_used_bytes() > self.memory.get_limit_bytes() / 8;
+            if has_backlog && usage.log_entry_count < limit + limit / LOG_ENTRY_SLACK_DIVISOR {
+                break;
+            }
             let average_count = usage.log_entry_count as f64 / usage.get_live_bytes().max(1) as f64;
             let victims =
                 finder.find_victims(&storage.catalog, None, average_count, count_entries).await;

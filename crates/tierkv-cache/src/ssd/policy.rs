@@ -91,11 +91,19 @@ impl DiskUsage {
         limit_bytes.saturating_sub(self.get_live_bytes())
     }
 
+    /// Returns the size of a generation of unread rows in a cache without spare space.
+    fn get_generation_bytes(&self) -> usize {
+        (self.first_read_bytes * GENERATION_BYTES_PER_FIRST_READ).clamp(
+            self.get_share(MIN_GENERATION_PERMILLE),
+            self.get_share(MAX_READ_GENERATION_PERMILLE),
+        )
+    }
+
+    /// It must exclude all rows that outlive the owner's cold ones. Otherwise standby rows evict
+    /// cold rows, which raises this limit again.
     fn get_standby_limit(&self) -> usize {
-        let unread_bytes = self
-            .owned
-            .count_bytes(LevelSet::UNREAD)
-            .min(self.get_share(2 * MIN_GENERATION_PERMILLE));
+        let unread_bytes =
+            self.owned.count_bytes(LevelSet::UNREAD).min(2 * self.get_generation_bytes());
         (self.get_share(MAX_RETAINED_PERMILLE))
             .saturating_sub(self.owned.get_retained_bytes() + unread_bytes)
     }
@@ -140,16 +148,14 @@ impl DiskUsage {
     /// Returns the aging that is due.
     pub(super) fn choose_aging(&self) -> Option<Aging> {
         let get_bytes = |level: u8| self.owned.level_bytes[usize::from(level)];
-        let generation_bytes = (self.first_read_bytes * GENERATION_BYTES_PER_FIRST_READ).clamp(
-            self.get_share(MIN_GENERATION_PERMILLE),
-            self.get_share(MAX_READ_GENERATION_PERMILLE),
-        );
         let unread_limit = (self.get_spare_bytes())
             .saturating_sub(self.get_share(SPARE_GARBAGE_PERMILLE) + self.reserved_bytes)
-            .max(2 * generation_bytes);
+            .max(2 * self.get_generation_bytes());
+        // Without writes, only the last condition returns the space of unread rows to fetched ones.
         if get_bytes(UNREAD_HEAT) > unread_limit / 2
             || self.owned.count_bytes(LevelSet::UNREAD)
                 > unread_limit + self.get_share(MIN_GENERATION_PERMILLE)
+            || self.generation_fetched_bytes > unread_limit
         {
             return Some(Aging::UnreadRows);
         }

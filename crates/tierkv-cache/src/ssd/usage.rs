@@ -34,6 +34,8 @@ pub struct DiskUsage {
     pub fetched_bytes: usize,
     /// Cached rows that were first read since the current generation of unread rows began.
     pub first_read_bytes: usize,
+    /// Rows that were fetched in that time.
+    pub generation_fetched_bytes: usize,
     pub file_count: usize,
     /// The RAM of the indexes and levels that are loaded.
     pub index_bytes: usize,
@@ -135,7 +137,7 @@ impl Totals {
         if aging == Aging::ReadRows {
             (state.usage.newly_read_bytes, state.usage.fetched_bytes) = (0, 0);
         } else {
-            state.usage.first_read_bytes = 0;
+            (state.usage.first_read_bytes, state.usage.generation_fetched_bytes) = (0, 0);
         }
     }
 
@@ -159,6 +161,7 @@ impl Totals {
         let usage = &mut self.state.lock().usage;
         usage.newly_read_bytes += byte_count;
         usage.fetched_bytes += byte_count;
+        usage.generation_fetched_bytes += byte_count;
     }
 
     pub fn replace_charge(&self, namespace: NamespaceId, old: Charge, new: Charge) {

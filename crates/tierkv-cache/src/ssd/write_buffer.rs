@@ -28,9 +28,13 @@ const FAST_FILE_DURATION: Duration = Duration::from_millis(2);
 const MAX_CREDIT: Duration = Duration::from_millis(400);
 /// Bounds any wait. A compaction waits this long for a working disk, so that it loses no row that was read.
 const MAX_WAIT: Duration = Duration::from_secs(10);
-/// A disk that completes fewer operations in `PROGRESS_INTERVAL` is slow. In chunks, that is 33 MB/s.
+/// With fewer operations in `PROGRESS_INTERVAL`, writes are slow. In chunks, that is 33 MB/s.
 const MIN_OPERATION_COUNT: u64 = 32;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
+/// If the disk was busy for less of that interval, the cause is a lack of CPU time.
+const MIN_BUSY_DURATION: Duration = Duration::from_millis(200);
+/// How long unread rows then do not wait.
+const CPU_SHORTAGE_DURATION: Duration = Duration::from_secs(1);
 const CONCURRENT_WRITE_COUNT: usize = 8;
 /// Concurrent writes reserve at most this fraction of the capacity, beyond their first file.
 const BATCH_DIVISOR: usize = 64;
@@ -79,6 +83,7 @@ pub(super) struct WriteBuffer {
     /// By [`FillSource`]. An empty pool accepts a file of any size.
     memory: [MemoryPool; 2],
     credits: [Mutex<WaitCredit>; 2],
+    cpu_shortage_end: Mutex<Option<Instant>>,
     queues: Mutex<[VecDeque<BufferedFile>; 2]>,
     file_added: Notify,
     file_written: Notify,
@@ -88,10 +93,20 @@ pub(super) struct WriteBuffer {
 impl WriteBuffer {
     pub fn new(storage: Arc<Storage>, evictor: Arc<Evictor>, limit_bytes: usize) -> Self {
         let memory = [(); 2].map(|()| MemoryPool::new(limit_bytes / 2));
-        let (queues, file_added, file_written, write_lock) = Default::default();
+        let (cpu_shortage_end, queues, file_added, file_written, write_lock) = Default::default();
         let credits = [(); 2]
             .map(|()| WaitCredit { remaining: MAX_CREDIT, charged_until: Duration::ZERO }.into());
-        Self { storage, evictor, memory, credits, queues, file_added, file_written, write_lock }
+        Self {
+            storage,
+            evictor,
+            memory,
+            credits,
+            cpu_shortage_end,
+            queues,
+            file_added,
+            file_written,
+            write_lock,
+        }
     }
 
     pub fn get_buffered_bytes(&self) -> usize {
@@ -112,6 +127,9 @@ impl WriteBuffer {
         let (disk, credit) = (storage.device.get_disk(), &self.credits[source as usize]);
         let initial_duration = disk.get_write_duration();
         let charge_wait = |start: Instant| {
+            if Some(Instant::now()) < *self.cpu_shortage_end.lock() {
+                return Duration::ZERO;
+            }
             let remaining = credit.lock().charge_wait(initial_duration, disk.get_write_duration());
             remaining.min(MAX_WAIT.saturating_sub(start.elapsed()))
         };
@@ -207,12 +225,17 @@ impl WriteBuffer {
         let device = &self.storage.device;
         let operations = &device.counts.maintenance_operations_total;
         loop {
-            let operation_count = operations.get();
+            let (operation_count, busy_duration) =
+                (operations.get(), device.get_disk().get_write_duration());
             sleep(PROGRESS_INTERVAL).await;
             if operations.get() - operation_count < MIN_OPERATION_COUNT
                 && self.memory.iter().any(|pool| pool.get_used_bytes() > pool.get_limit_bytes() / 4)
             {
-                device.record_slow_writes();
+                if device.get_disk().get_write_duration() >= busy_duration + MIN_BUSY_DURATION {
+                    device.record_slow_writes();
+                } else {
+                    *self.cpu_shortage_end.lock() = Some(Instant::now() + CPU_SHORTAGE_DURATION);
+                }
             }
         }
     }

@@ -31,6 +31,8 @@ const RECENT_SHARE: f64 = 0.25;
 /// A standby's sweeps download its namespaces at most once in this time, and at most at this rate.
 const MIN_SWEEP_CYCLE_SECONDS: f64 = 120.0;
 const MAX_SWEEP_BYTES_PER_SECOND: f64 = 32e6;
+/// The same time for a standby without room for all hot rows. Its sweeps only exchange some for others.
+const MIN_PARTIAL_SWEEP_CYCLE_SECONDS: f64 = 3600.0;
 /// A load takes one permit for each multiple of this size.
 const PERMIT_BYTES: u64 = 6 << 20;
 pub(super) const URGENT_PERMIT_COUNT: usize = 64;
@@ -111,6 +113,10 @@ impl Plan {
         };
         let max_heat = if demand.is_standby { MAX_HEAT } else { READ_HEAT };
         let cycle_seconds = standby.total_bytes / MAX_SWEEP_BYTES_PER_SECOND;
+        let min_cycle_seconds = match demand.get_hot_bytes() > budget_bytes {
+            true => MIN_PARTIAL_SWEEP_CYCLE_SECONDS,
+            false => MIN_SWEEP_CYCLE_SECONDS,
+        };
         let min_heat = (COLD_HEAT..=max_heat).rev().find(exhausts_budget).unwrap_or(COLD_HEAT);
         let loaded_bytes: f64 =
             demand.level_bytes[usize::from(min_heat - COLD_HEAT)..].iter().sum();
@@ -121,7 +127,7 @@ impl Plan {
             loaded_share: (loaded_bytes / demand.total_bytes).min(1.0),
             budget_bytes: budget_bytes as u64,
             recent_bytes: ((budget_bytes - demand.get_hot_bytes()) * RECENT_SHARE) as u64,
-            sweep_cycle: Duration::from_secs_f64(cycle_seconds.max(MIN_SWEEP_CYCLE_SECONDS)),
+            sweep_cycle: Duration::from_secs_f64(cycle_seconds.max(min_cycle_seconds)),
         }
     }
 }

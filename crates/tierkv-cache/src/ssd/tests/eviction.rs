@@ -128,6 +128,33 @@ async fn standby_rows_survive_a_backfill_and_yield_to_rows_that_are_read() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn standby_rows_displace_no_read_row_beside_a_large_generation_of_unread_rows() {
+    const STANDBY: NamespaceId = 9;
+    let cache = open_cache(&MemoryDisk::new(1), 12 << 20).await;
+    cache.set_owned_epoch(STANDBY, None);
+    let create_segment = |number| (create_id(number), create_rows(create_id(number), 0..200, 500));
+    // A segment takes 1% of the cache. The first reads of two make a generation hold 8%.
+    for (numbers, heat) in [(0..65, COLD_HEAT), (65..67, UNUSED_HEAT), (67..83, UNREAD_HEAT - 1)] {
+        for (id, rows) in numbers.map(create_segment) {
+            write_segment(&cache, id, &rows, heat).await;
+            if heat == UNUSED_HEAT {
+                count_hits(&cache, id, &rows).await;
+            }
+        }
+    }
+    for (id, rows) in (100..200).map(create_segment) {
+        if cache.get_warmup_bytes(STANDBY) > 0 {
+            cache.write_extract(STANDBY, id, rows.iter().map(|row| (row.view(), MAX_HEAT))).await;
+        }
+    }
+    let statistics = cache.get_statistics();
+    assert!(
+        statistics.standby_bytes > 0 && statistics.evicted_read_bytes_total == 0,
+        "{statistics:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn eviction_examines_a_bounded_number_of_files() {
     const FILE_COUNT: u64 = 3000;
     let cache = open_cache(&MemoryDisk::new(1), FILE_COUNT * (16 << 10)).await;
