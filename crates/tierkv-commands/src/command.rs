@@ -104,6 +104,18 @@ impl Command {
         }
     }
 
+    /// Returns whether a successful call writes a new version of each of its keys that exists.
+    pub fn always_replaces_record(&self, arguments: Arguments<'_>) -> bool {
+        use CommandId::*;
+        match self.id {
+            HSet | HMSet | HIncrBy | HIncrByFloat | Del | Unlink | GetDel | GetSet | Append
+            | Incr | Decr | IncrBy | DecrBy | IncrByFloat => true,
+            // A further argument is a condition.
+            Expire | PExpire | ExpireAt | PExpireAt => arguments.len() == 3,
+            _ => false,
+        }
+    }
+
     /// Returns whether `ONCE` may store the reply: it cannot contain a stored string or hash field.
     /// Counters are allowed. So are reads such as `EXISTS`, which a transaction may include.
     pub fn is_reply_storable(&self, arguments: Arguments<'_>) -> bool {

@@ -17,7 +17,9 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::config::ServerConfig;
-use crate::connection::{PollMonitor, RecentWrites, WriteScheduler, create_commit_window};
+use crate::connection::{
+    LoadLimit, PollMonitor, RecentWrites, WriteScheduler, create_commit_window,
+};
 use crate::handlers::{ClientInfo, DetachedClients};
 use crate::link::{LinkState, accept_links};
 use crate::monitoring::{ReadHistory, SlowLog, WorkerMetrics, sample_read_counts};
@@ -54,6 +56,7 @@ pub struct Server {
     pub(crate) links: LinkState,
     /// Orders the fetches that wait for room in the queue of the SSD.
     pub(crate) load_queue: tokio::sync::Mutex<()>,
+    pub(crate) load_limit: Arc<LoadLimit>,
     /// Limits the memory of the logs that scans of other nodes' namespaces replay.
     pub(crate) stored_scan_permits: Semaphore,
     pub(crate) draining: CancellationToken,
@@ -94,6 +97,7 @@ impl Server {
             start_time: Instant::now(),
             client_memory: MemoryPool::new(config.client_buffer_bytes),
             load_queue: Default::default(),
+            load_limit: Arc::default(),
             stored_scan_permits: Semaphore::new(1),
             draining: CancellationToken::new(),
             is_draining: AtomicBool::new(false),
@@ -120,6 +124,7 @@ impl Server {
     pub async fn create_worker(self: &Arc<Self>) -> io::Result<Arc<Worker>> {
         let mut routes = self.cluster.create_worker().map_err(io::Error::other)?;
         routes.start_responder();
+        self.load_limit.add_worker();
         let metrics = Arc::new(Mutex::new(WorkerMetrics::default()));
         self.worker_metrics.lock().push(metrics.clone());
         let network = self.cluster.get_link_support().get_network();

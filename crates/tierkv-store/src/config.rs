@@ -11,6 +11,8 @@ pub enum Priority {
     Commit,
     /// A client waits for the reply. Hedged; shed under overload.
     Read,
+    /// The row for a write or a prefetch. Hedged only if it seems to hang.
+    Load,
     /// Warm-up and flush, which must not wait behind the large uploads of a compaction.
     Warmup,
     /// Compaction, scrubbing and garbage collection.
@@ -18,7 +20,7 @@ pub enum Priority {
 }
 
 impl Priority {
-    /// Returns whether a client waits for the call.
+    /// Returns whether the latency of the call matters more than its cost.
     pub(crate) fn is_foreground(self) -> bool {
         self <= Self::Read
     }
@@ -48,7 +50,7 @@ pub struct HedgePolicy {
 pub struct StoreConfig {
     /// The default duration of a whole [`Priority::Commit`] call, retries included.
     pub commit_timeout: Duration,
-    /// The same for [`Priority::Read`].
+    /// The same for [`Priority::Read`] and [`Priority::Load`].
     pub read_timeout: LiveSetting<Duration>,
     /// The same for [`Priority::Warmup`] and [`Priority::Compaction`].
     pub background_timeout: Duration,
@@ -56,9 +58,9 @@ pub struct StoreConfig {
     pub request_timeout: Duration,
     /// The most requests that one call sends, hedges aside.
     pub max_attempt_count: u32,
-    /// Commits aside. Reads get 6/8 of it, warm-up and compaction 1/8 each.
+    /// Reads get 6/8 of it, warm-up and compaction 1/8 each. Loads get another 6/8, and commits are apart.
     pub max_in_flight_request_count: usize,
-    /// Commits aside. Reads get 2/8 of it, warm-up and compaction 3/8 each.
+    /// Commits aside. Reads get 3/16 of it, loads 1/16, warm-up and compaction 3/8 each.
     pub max_in_flight_bytes: u64,
     /// How long an object must fail every read before a node publishes it as damaged.
     pub damage_confirmation_time: Duration,
@@ -93,7 +95,7 @@ impl StoreConfig {
     pub(crate) fn get_call_timeout(&self, priority: Priority) -> Duration {
         match priority {
             Priority::Commit => self.commit_timeout,
-            Priority::Read => self.read_timeout.get(),
+            Priority::Read | Priority::Load => self.read_timeout.get(),
             Priority::Warmup | Priority::Compaction => self.background_timeout,
         }
     }

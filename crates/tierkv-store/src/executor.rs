@@ -18,6 +18,8 @@ use crate::traffic::{Outcome, Permit, Refusal, RequestInfo, Ticket, Traffic};
 
 /// The times of adaptive hedges, as multiples of the hedge delay. The late ones cover hung requests.
 const HEDGE_MULTIPLES: [u32; 4] = [1, 3, 6, 20];
+/// A load omits this many of them.
+const EARLY_HEDGE_COUNT: usize = 2;
 /// A read that has waited this long for a permit has too little time left to be useful.
 const MAX_READ_QUEUE_TIME: Duration = Duration::from_secs(1);
 const MIN_BULK_COMMIT_BYTES: u64 = 256 << 10;
@@ -214,7 +216,10 @@ impl Executor {
                 () = wait_for_hedge => {
                     hedge_times.next();
                     let is_budgeted = call.hedge_policy.is_none();
-                    if let Some(permit) = self.traffic.try_admit_hedge(&call.describe_request(), is_budgeted) {
+                    // Loads can use all permits of their class for hours.
+                    let priority = call.priority.min(Priority::Read);
+                    let request = RequestInfo { priority, ..call.describe_request() };
+                    if let Some(permit) = self.traffic.try_admit_hedge(&request, is_budgeted) {
                         record_probe("store.hedge");
                         start_request(permit);
                         pending_count += 1;
@@ -226,7 +231,7 @@ impl Executor {
 
     fn plan_hedges(&self, call: &Call) -> Vec<Instant> {
         let now = Instant::now();
-        if !call.is_repeatable || !call.priority.is_foreground() {
+        if !call.is_repeatable || call.priority > Priority::Load {
             return Vec::new();
         }
         if let Some(HedgePolicy { delay, max_count }) = call.hedge_policy {
@@ -238,6 +243,7 @@ impl Executor {
         HEDGE_MULTIPLES
             .iter()
             .take(config.max_count)
+            .skip(if call.priority == Priority::Load { EARLY_HEDGE_COUNT } else { 0 })
             .map(|multiple| now + delay * *multiple)
             .collect()
     }

@@ -9,6 +9,7 @@ use tierkv_cache::{AccessKind, RowLookup};
 use tierkv_format::segment::{BlockRecords, Family, decode_block, is_frame_intact};
 use tierkv_format::{Key, Position, Record, RecordKind, SegmentInfo};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
+use tierkv_store::Priority;
 use tokio::time::{Instant, sleep};
 
 use crate::error::ReadError;
@@ -30,13 +31,15 @@ impl Tree {
         self.look_up(key, Access::for_read(deadline))
     }
 
-    /// Like [`Self::get`], for a write or a prefetch. The SSD cache does not count it as a read.
+    /// Like [`Self::get`], for any `kind`. Only a client's read counts as one for the SSD cache and the store.
     pub fn load(
         &self,
         key: Key<'_>,
         deadline: Instant,
+        kind: AccessKind,
     ) -> impl Future<Output = Result<Option<Record>, ReadError>> {
-        self.look_up(key, Access { kind: AccessKind::Load, ..Access::for_read(deadline) })
+        let priority = if kind == AccessKind::Read { Priority::Read } else { Priority::Load };
+        self.look_up(key, Access { kind, priority, ..Access::for_read(deadline) })
     }
 
     async fn look_up(&self, key: Key<'_>, access: Access) -> Result<Option<Record>, ReadError> {

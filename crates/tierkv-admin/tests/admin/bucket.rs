@@ -199,6 +199,7 @@ impl NamedProcess {
             size_bytes: 100,
             request_id: None,
             watches: Vec::new(),
+            replaces_records: false,
             imported_fields: Vec::new(),
             evaluate: Box::new(move |transaction| {
                 match value {

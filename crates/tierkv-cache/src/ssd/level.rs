@@ -25,14 +25,17 @@ pub enum AccessKind {
     Read,
     /// For a write or a prefetch. Such rows never displace rows that were read.
     Load,
+    /// For a write that replaces the row, so that a fetched version is not cached.
+    Overwrite,
 }
 
 impl AccessKind {
-    /// Returns the level of a row that was fetched from the store.
-    pub(super) fn get_initial_level(self) -> u8 {
+    /// Returns the level of a row that was fetched from the store, unless it is not cached.
+    pub(super) fn get_initial_level(self) -> Option<u8> {
         match self {
-            Self::Read => COLD_HEAT,
-            Self::Load => UNREAD_HEAT,
+            Self::Read => Some(COLD_HEAT),
+            Self::Load => Some(UNREAD_HEAT),
+            Self::Overwrite => None,
         }
     }
 
@@ -41,7 +44,7 @@ impl AccessKind {
     pub(super) fn raise_level(self, level: u8) -> u8 {
         match self {
             Self::Read => MAX_HEAT.min(level.max(COLD_HEAT) + 1),
-            Self::Load => level.max(UNREAD_HEAT),
+            Self::Load | Self::Overwrite => level.max(UNREAD_HEAT),
         }
     }
 }

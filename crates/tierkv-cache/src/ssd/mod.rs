@@ -326,11 +326,9 @@ impl DiskCache {
         record: RecordRef<'_>,
         access: AccessKind,
     ) {
-        self.insert_item(
-            SegmentKey { namespace, id },
-            Item::Row(record),
-            access.get_initial_level(),
-        );
+        if let Some(level) = access.get_initial_level() {
+            self.insert_item(SegmentKey { namespace, id }, Item::Row(record), level);
+        }
     }
 
     /// Records that the segment has no record at all at `position`, for any key.

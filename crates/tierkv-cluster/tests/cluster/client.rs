@@ -56,6 +56,7 @@ pub async fn run_request(guard: &NamespaceGuard, key: OwnedKey, request: Request
         size_bytes: 0,
         request_id: None,
         watches: Vec::new(),
+        replaces_records: false,
         imported_fields: Vec::new(),
         evaluate: Box::new(move |transaction| {
             let value =

@@ -30,10 +30,7 @@ pub(crate) async fn read_from_tree(
     deadline: Instant,
     kind: AccessKind,
 ) -> Result<Record, ReadError> {
-    let record = match kind {
-        AccessKind::Read => tree.get(key, deadline).await?,
-        AccessKind::Load => tree.load(key, deadline).await?,
-    };
+    let record = tree.load(key, deadline, kind).await?;
     Ok(record.unwrap_or_else(|| Record::new_tombstone(key)))
 }
 

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use tierkv_cache::AccessKind;
 use tierkv_format::key::is_request;
 use tierkv_format::{Key, OwnedKey, Record};
 use tierkv_runtime::instrument::record_probe;
@@ -187,9 +188,11 @@ impl Writer {
         state.next_load_id += 1;
         let (writer, key, load_id) = (self.clone(), key.to_owned_key(), state.next_load_id);
         let deadline = Instant::now() + self.context.engine.config.read_timeout.get();
+        let is_replaced = request.replaces_records && !is_request(key.view().position);
+        let kind = if is_replaced { AccessKind::Overwrite } else { AccessKind::Load };
         let task = self.context.engine.env.spawn(TaskClass::Current, async move {
             let load = async {
-                let record = tree?.load(key.view(), deadline).await?;
+                let record = tree?.load(key.view(), deadline, kind).await?;
                 Ok(record.unwrap_or_else(|| Record::new_tombstone(key.view())))
             };
             let result = load.await;

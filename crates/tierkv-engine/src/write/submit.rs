@@ -18,6 +18,8 @@ pub struct WriteRequest {
     pub slot: u16,
     /// The keys whose records `evaluate` reads. A blind write has none.
     pub read_keys: Vec<OwnedKey>,
+    /// `evaluate` overwrites the rows of `read_keys`, so a loaded version is not worth caching.
+    pub replaces_records: bool,
     /// The memory that `evaluate` holds.
     pub size_bytes: usize,
     pub request_id: Option<RequestId>,

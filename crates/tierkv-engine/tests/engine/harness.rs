@@ -204,6 +204,7 @@ impl Node {
             size_bytes: 0,
             request_id: None,
             watches: Vec::new(),
+            replaces_records: false,
             imported_fields: Vec::new(),
             evaluate: Box::new(move |transaction| evaluate(transaction, key.view()).into_bytes()),
         }

@@ -14,6 +14,7 @@ mod forwarding;
 mod input;
 mod limits;
 mod load_gate;
+mod load_window;
 mod pending_writes;
 mod poll_monitor;
 mod recent_writes;
@@ -57,6 +58,8 @@ pub(crate) use self::input::Request;
 use self::input::{Input, Next, STREAMING_CAPACITY};
 use self::limits::{DEFAULT_LIMITS, Limits, RESTRICTED_LIMITS, select_limits};
 pub(crate) use self::load_gate::{LoadDecision, LoadGate};
+pub(crate) use self::load_window::LoadLimit;
+use self::load_window::LoadWindow;
 pub(crate) use self::pending_writes::KeyUse;
 pub(crate) use self::poll_monitor::PollMonitor;
 pub(crate) use self::recent_writes::RecentWrites;
@@ -120,6 +123,7 @@ pub(crate) struct Connection<T> {
     arrivals: ArrivalTracker,
     backlog: Backlog,
     flow_control: FlowControl,
+    load_window: LoadWindow,
     reply_turn: ReplyTurn,
     /// Covers all input that has been read. `None` after a command was blocked: what it waited for may
     /// have taken effect on another node, so its confirmation must start afterwards.
@@ -151,6 +155,7 @@ impl<T: Transport> Connection<T> {
         Self {
             transport,
             flow_control: FlowControl::new(worker.clone()),
+            load_window: LoadWindow::default(),
             reply_turn: ReplyTurn::new(&worker.write_scheduler),
             ticket: None,
             arrivals: ArrivalTracker::new(connect_time),
@@ -251,6 +256,7 @@ impl<T: Transport> Connection<T> {
         self.flow_control.report_unacknowledged_bytes(replies.get_running_cost().request_bytes);
         let has_progress =
             replies.poll_waits(context, &self.worker, router, Some(&mut self.reply_turn));
+        self.load_window.record_load_count(replies.get_loading_write_count());
         self.flow_control.report_unacknowledged_bytes(replies.get_running_cost().request_bytes);
         has_progress
     }
@@ -474,13 +480,15 @@ impl<T: Transport> Connection<T> {
                     }
                     (batch, has_write) = (create_batch(arrivals.get_arrival()), true);
                 }
+                let load_count = session.replies.get_loading_write_count();
                 let may_start = is_continuation
-                    || self.flow_control.try_start_write(
-                        context,
-                        &batch,
-                        write.request_bytes,
-                        cost.request_bytes,
-                    );
+                    || self.load_window.has_room(&server.load_limit, &batch, load_count)
+                        && self.flow_control.try_start_write(
+                            context,
+                            &batch,
+                            write.request_bytes,
+                            cost.request_bytes,
+                        );
                 if !may_start {
                     break;
                 }

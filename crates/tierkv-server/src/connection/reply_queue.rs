@@ -102,6 +102,7 @@ pub(crate) struct ReplyQueue {
     /// The reads of the current batch that load a row.
     batch_load_count: usize,
     running_cost: Cost,
+    loading_write_count: usize,
     pub writes: PendingWrites,
     pub redirect_filter: RedirectFilter,
     /// When a load from the SSD or the store last failed.
@@ -141,6 +142,12 @@ impl ReplyQueue {
     #[inline]
     pub fn get_running_cost(&self) -> Cost {
         self.running_cost
+    }
+
+    /// Returns the number of keys of the requests in the write queue that wait for a row.
+    #[inline]
+    pub(super) fn get_loading_write_count(&self) -> usize {
+        self.loading_write_count
     }
 
     #[inline]
@@ -264,6 +271,7 @@ impl ReplyQueue {
     ) {
         let sequence = self.push_running(label, condition, cost);
         let read_count = std::mem::take(&mut cost.read_count);
+        self.loading_write_count += read_count;
         self.operations.push(Box::pin(load.map(move |RemainingOperation(operation)| {
             let remainder =
                 operation.map(move |result| Completion::Reply { sequence, cost, result });
@@ -455,6 +463,7 @@ impl ReplyQueue {
         match completion {
             Completion::Loads { read_count, remainder } => {
                 self.running_cost.read_count -= read_count;
+                self.loading_write_count -= read_count;
                 self.operations.push(remainder);
             }
             Completion::Commit { waits, failure } => {

@@ -47,6 +47,8 @@ pub(super) struct Script {
     pub read_keys: Vec<OwnedKey>,
     /// The position of each key, and whether it may be written.
     positions: SmallVec<[(Position, bool); 1]>,
+    /// Some command may leave the record that it reads unchanged.
+    may_keep_record: bool,
     /// `None` if no command writes.
     write_kind: Option<WriteKind>,
     pub size_bytes: usize,
@@ -83,6 +85,7 @@ impl Script {
             )));
         }
         let needs_old_value = !is_write || command.needs_old_value(arguments);
+        self.may_keep_record |= needs_old_value && !command.always_replaces_record(arguments);
         for key in request.hash_keys(hasher) {
             self.positions.push((key.position, is_write));
             if needs_old_value {
@@ -531,6 +534,7 @@ impl Submitter<'_> {
         let mut write_request = WriteRequest {
             slot,
             read_keys: script.read_keys,
+            replaces_records: !script.may_keep_record && script.watches.is_empty(),
             size_bytes: script.size_bytes,
             request_id,
             watches: script.watches,
@@ -562,7 +566,7 @@ impl Submitter<'_> {
             submission;
         let is_write = positions.iter().any(|(_, is_written)| *is_written);
         let deadline = self.get_deadline(is_write);
-        let read_count = usize::from(ticket.is_loading());
+        let read_count = if ticket.is_loading() { positions.len() } else { 0 };
         let sequence = self.replies.get_next_sequence();
         if !is_recorded
             && reply_memory.is_none()

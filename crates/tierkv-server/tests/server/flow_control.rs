@@ -97,19 +97,29 @@ async fn ssd_at_five_times_its_capacity_completes_whole_fetches() {
 
 #[tokio::test(start_paused = true)]
 async fn deletes_of_rows_outside_ram_wait_for_a_full_ssd_queue() {
+    assert_eq!(count_overloads_of_deletes(1).await, 0, "short commands wait in the socket");
+    assert!(count_overloads_of_deletes(100).await > 0);
+}
+
+/// Deletes rows at four times the rate of the SSD, with `key_count` keys in each command.
+async fn count_overloads_of_deletes(key_count: usize) -> u64 {
     const ROW_COUNT: usize = 4000;
     let deployment = Deployment { disk_cache_bytes: 256 << 20, ..create_cold_deployment() };
     let [node] = deployment.start_nodes().await;
-    write_rows(&node, 0, ROW_COUNT).await;
+    let keys = Vec::from_iter((0..ROW_COUNT).map(|row| format!("{{{}}}{row}", row / key_count)));
+    let writes = keys.iter().map(|key| format!("SET {key} {}", "v".repeat(4000)));
+    node.connect().run_pipeline(&Vec::from_iter(writes)).await;
     sleep(Duration::from_secs(10)).await;
     let service_time = Duration::from_micros(200);
     node.disk.set_faults(DiskFaults { service_time, ..DiskFaults::default() });
     let replies = join_all((0..ROW_COUNT / 100).map(async |index| {
         sleep(Duration::from_millis(5 * index as u64)).await;
-        let deletes = (100 * index..).take(100).map(|row| format!("DEL 0:{row}"));
+        let deletes = keys[100 * index..][..100]
+            .chunks(key_count)
+            .map(|keys| format!("DEL {}", keys.join(" ")));
         node.connect().run_pipeline(&Vec::from_iter(deletes)).await
     }))
     .await;
-    assert_eq!(replies.iter().flatten().find(|reply| *reply != ":1"), None);
-    assert!(node.engine.get_tree_context().disk_cache.get_statistics().overloads_total > 0);
+    assert_eq!(replies.iter().flatten().find(|reply| **reply != format!(":{key_count}")), None);
+    node.engine.get_tree_context().disk_cache.get_statistics().overloads_total
 }

@@ -3,6 +3,7 @@
 mod abandoned_writes;
 mod admission;
 mod cold_rows;
+mod cold_writes;
 mod collisions;
 mod commands;
 mod compatibility;

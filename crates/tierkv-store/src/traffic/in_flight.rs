@@ -17,7 +17,7 @@ const MAX_UPLOAD_WINDOW_BYTES: u64 = 64 << 20;
 const MIN_UPLOAD_WINDOW_BYTES: u64 = 8 << 20;
 const MIN_DOWNLOAD_WINDOW_BYTES: u64 = 128 << 10;
 /// The index of bulk commits in `usages` and `limits`, after the priorities.
-const BULK_COMMIT_INDEX: usize = 4;
+const BULK_COMMIT_INDEX: usize = 5;
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Usage {
@@ -36,9 +36,9 @@ impl Usage {
 
 pub(super) struct InFlight {
     /// Indexed by [`get_class_index`].
-    usages: [Usage; 5],
+    usages: [Usage; 6],
     /// Each class has its own share, so none can starve another.
-    limits: [Usage; 5],
+    limits: [Usage; 6],
     /// Limits the download bytes of each priority.
     download_window: CongestionWindow,
     /// Limits the bytes of bulk commits.
@@ -53,13 +53,19 @@ fn get_class_index(request: &RequestInfo) -> usize {
 
 impl InFlight {
     pub fn new(config: &StoreConfig) -> Self {
-        let get_share = |count_eighths: usize, byte_eighths: u64| Usage {
+        let get_share = |count_eighths: usize, byte_sixteenths: u64| Usage {
             request_count: config.max_in_flight_request_count * count_eighths / 8,
-            byte_count: config.max_in_flight_bytes / 8 * byte_eighths,
+            byte_count: config.max_in_flight_bytes / 16 * byte_sixteenths,
         };
         let commit_limit = Usage { request_count: MAX_COMMIT_COUNT, byte_count: u64::MAX };
-        let limits =
-            [commit_limit, get_share(6, 2), get_share(1, 3), get_share(1, 3), commit_limit];
+        let limits = [
+            commit_limit,
+            get_share(6, 3),
+            get_share(6, 1),
+            get_share(1, 6),
+            get_share(1, 6),
+            commit_limit,
+        ];
         Self {
             usages: Default::default(),
             limits,

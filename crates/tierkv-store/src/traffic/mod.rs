@@ -48,7 +48,7 @@ impl RequestInfo {
     }
 
     fn is_background_download(&self) -> bool {
-        !self.priority.is_foreground() && self.method.is_read() && self.byte_count > 0
+        self.priority >= Priority::Warmup && self.method.is_read() && self.byte_count > 0
     }
 }
 

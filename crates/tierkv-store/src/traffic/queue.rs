@@ -5,12 +5,12 @@ use std::collections::{BTreeMap, VecDeque};
 use tokio::sync::oneshot;
 
 use super::{Permit, RequestInfo};
-use crate::config::Priority::{self, Commit, Compaction, Read, Warmup};
+use crate::config::Priority::{self, Commit, Compaction, Load, Read, Warmup};
 
 /// The priority that goes first in each turn. Strict priorities would starve flushes during a cold
 /// start, and with them commits. A turn that its priority cannot use goes to the most urgent other.
 const TURNS: [Priority; 10] =
-    [Read, Read, Warmup, Read, Read, Compaction, Read, Read, Warmup, Read];
+    [Read, Read, Warmup, Read, Read, Compaction, Read, Read, Warmup, Load];
 
 pub(super) struct Waiter {
     pub request: RequestInfo,
@@ -31,8 +31,8 @@ pub(super) struct LaneKey {
 #[derive(Default)]
 pub(super) struct WaitQueue {
     /// Indexed by priority. No lane is empty.
-    lanes: [BTreeMap<LaneKey, VecDeque<Waiter>>; 4],
-    lengths: [usize; 4],
+    lanes: [BTreeMap<LaneKey, VecDeque<Waiter>>; 5],
+    lengths: [usize; 5],
     next_sequence: u64,
     turn_index: usize,
 }
@@ -69,7 +69,7 @@ impl WaitQueue {
         &mut self,
         mut is_eligible: impl FnMut(&RequestInfo) -> bool,
     ) -> Option<Waiter> {
-        let order = [Commit, TURNS[self.turn_index], Read, Warmup, Compaction];
+        let order = [Commit, TURNS[self.turn_index], Read, Load, Warmup, Compaction];
         let waiter =
             order.into_iter().find_map(|priority| self.pop_oldest(priority, &mut is_eligible))?;
         if waiter.request.priority != Commit {

@@ -21,7 +21,7 @@ use crate::backend::Method;
 use crate::config::{HedgeConfig, Priority, StoreConfig};
 use crate::statistics::StoreStatistics;
 
-/// For each priority.
+/// For each priority except `Load`, whose callers hold a reservation of memory.
 const MAX_QUEUE_LENGTH: usize = 4096;
 /// If a rate-limited read would wait longer, later fetches are shed. At twice this time, any read is.
 const MAX_READ_QUEUE_DELAY: Duration = Duration::from_millis(400);
@@ -144,13 +144,17 @@ impl TrafficState {
             limited_prefix: prefix_rate.map(|_| request.prefix.clone()),
         };
         let queue_length = self.queue.get_length(request.priority);
-        let mut is_overloaded = queue_length >= MAX_QUEUE_LENGTH;
+        let mut is_overloaded =
+            queue_length >= MAX_QUEUE_LENGTH && request.priority != Priority::Load;
+        if matches!(request.priority, Priority::Read | Priority::Load)
+            && is_read
+            && self.breaker.get_ready_time(now) > now
+        {
+            record_probe("store.breaker_refusal");
+            self.statistics.breaker_refusals_total += 1;
+            return Err(Refusal::BreakerOpen);
+        }
         if request.priority == Priority::Read {
-            if is_read && self.breaker.get_ready_time(now) > now {
-                record_probe("store.breaker_refusal");
-                self.statistics.breaker_refusals_total += 1;
-                return Err(Refusal::BreakerOpen);
-            }
             let get_delay_s =
                 |length: usize, rate: Option<f64>| rate.map_or(0.0, |rate| length as f64 / rate);
             let lane_length = self.queue.get_lane_length(request.priority, &lane);
@@ -214,7 +218,7 @@ impl TrafficState {
     /// Adds a call's share to the budgets.
     pub fn record_call(&mut self, request: &RequestInfo) {
         self.retry_budget.deposit_tokens(RETRY_RATIO);
-        if request.priority.is_foreground() {
+        if request.priority <= Priority::Load {
             let direction = self.get_direction(request.method);
             direction.hedge_budget.deposit_tokens(direction.hedge_ratio);
         }
@@ -257,7 +261,7 @@ impl TrafficState {
         match outcome {
             Outcome::Answered => {
                 direction.throttle_filter.record_answer();
-                if request.priority.is_foreground() {
+                if request.priority <= Priority::Load {
                     direction.latency.record_latency(now - sent_at, request.byte_count);
                 }
                 self.breaker.record_success(now);

@@ -8,7 +8,7 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::{Distribution, Zipf};
-use tierkv_cache::{DiskStatistics, OwnedRow, RowIndex};
+use tierkv_cache::{AccessKind, DiskStatistics, OwnedRow, RowIndex};
 use tierkv_format::{Expiry, Position, Record, RecordKind, SlotMap};
 use tierkv_tree::TreeConfig;
 
@@ -170,7 +170,11 @@ impl Replay {
     /// Returns the number of GETs that the load took.
     async fn load_and_write_row(&mut self, index: usize) -> u64 {
         let (initial_count, row) = (self.get_fetch_count(), create_row(index, 0, 0));
-        self.fixture.tree.load(row.get_key(), create_deadline()).await.unwrap();
+        self.fixture
+            .tree
+            .load(row.get_key(), create_deadline(), AccessKind::Overwrite)
+            .await
+            .unwrap();
         self.write_row(index).await;
         self.get_fetch_count() - initial_count
     }

@@ -97,7 +97,12 @@ async fn rows_that_were_read_once_survive_updates_and_a_backfill_of_loaded_rows(
     let new_rows = create_rows("new");
     for (round, cold_rows) in new_rows[hot_count..][..8000].chunks(400).enumerate() {
         for row in cold_rows {
-            harness.tree.load(row.get_key(), create_deadline()).await.unwrap().unwrap();
+            harness
+                .tree
+                .load(row.get_key(), create_deadline(), tierkv_cache::AccessKind::Load)
+                .await
+                .unwrap()
+                .unwrap();
         }
         let updated = round * 50..(round + 1) * 50;
         rows[updated.clone()].clone_from_slice(&new_rows[updated.clone()]);

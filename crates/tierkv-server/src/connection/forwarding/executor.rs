@@ -25,6 +25,7 @@ use crate::connection::arrivals::Arrival;
 use crate::connection::backlog::Backlog;
 use crate::connection::byte_queue::ByteQueue;
 use crate::connection::limits::DEFAULT_LIMITS;
+use crate::connection::load_window::LoadWindow;
 use crate::connection::{
     COMMANDS_PER_STEP, CONNECTION_OVERHEAD_BYTES, LoadGate, Request, RequestBatch, WriteGate,
     resize_reservation,
@@ -81,6 +82,7 @@ impl Executor {
             session: &mut session,
             starts: Vec::with_capacity(command_count),
             refused_slots: BTreeMap::new(),
+            load_window: LoadWindow::default(),
             parser: RequestParser::new(RequestLimits::DEFAULT),
             input: Vec::new(),
             input_offset: 0,
@@ -130,6 +132,7 @@ struct MessageRun<'a> {
     session: &'a mut Session,
     starts: Vec<Start>,
     refused_slots: BTreeMap<u32, CommandResult>,
+    load_window: LoadWindow,
     parser: RequestParser,
     /// A copy of the current command's requests, of which `reply_count` precede `input_offset`.
     input: Vec<u8>,
@@ -148,6 +151,7 @@ impl MessageRun<'_> {
             has_progress |= self.session.load_gate.poll_wait(context);
             let Session { replies, router, worker, peer_address, .. } = &mut *self.session;
             has_progress |= replies.poll_waits(context, worker, router, None);
+            self.load_window.record_load_count(replies.get_loading_write_count());
             replies.stop_withholding();
             let record_redirect = |slot, redirect: &_| router.record_redirect(slot, redirect);
             has_progress |=
@@ -244,7 +248,10 @@ impl MessageRun<'_> {
         cache_guard: &Guard,
     ) -> Poll<Option<Outcome>> {
         let (session, hasher) = (&mut *self.session, self.executor.worker.server.key_hasher);
-        if session.replies.get_running_cost().read_count >= DEFAULT_LIMITS.read_count {
+        let load_count = session.replies.get_loading_write_count();
+        if session.replies.get_running_cost().read_count >= DEFAULT_LIMITS.read_count
+            || !self.load_window.has_room(&session.worker.server.load_limit, batch, load_count)
+        {
             return Poll::Pending;
         } else if self.input_offset == 0 {
             self.input.clear();
