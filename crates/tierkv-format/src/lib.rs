@@ -27,7 +27,10 @@ pub use cluster_record::{ClusterRecord, StoredSettings};
 pub use error::FormatError;
 pub use features::{Feature, FeatureSet};
 pub use id::{SegmentId, SegmentKind, StreamId};
-pub use key::{Key, KeyHasher, NamespaceId, OwnedKey, Position, SLOT_COUNT, SlotMap, get_slot};
+pub use key::{
+    Key, KeyHasher, NamespaceId, OwnedKey, Position, SLOT_COUNT, SlotMap, get_position_slot,
+    get_slot,
+};
 pub use manifest::{LogEntry, Manifest, NamedProcess};
 pub use record::{Expiry, Record, RecordKind, RecordRef, Retention};
 pub use request::RequestId;

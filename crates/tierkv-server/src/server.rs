@@ -18,7 +18,7 @@ use tokio_util::task::TaskTracker;
 
 use crate::config::ServerConfig;
 use crate::connection::{
-    LoadLimit, PollMonitor, RecentWrites, WriteScheduler, create_commit_window,
+    LoadLimit, PollMonitor, RecentWrites, SlotReservations, WriteScheduler, create_commit_window,
 };
 use crate::handlers::{ClientInfo, DetachedClients};
 use crate::link::{LinkState, accept_links};
@@ -67,6 +67,7 @@ pub struct Server {
     /// Each connection that its client closed with an unanswered write holds a clone.
     pub(crate) abandonment_token: Arc<()>,
     connection_count: Arc<AtomicUsize>,
+    pub(crate) slot_reservations: SlotReservations,
     pub(crate) refused_connection_count: AtomicU64,
     pub(crate) last_client_id: AtomicU64,
     pub(crate) clients: Mutex<BTreeMap<u64, ClientInfo>>,
@@ -105,6 +106,7 @@ impl Server {
             connections: TaskTracker::new(),
             abandonment_token: Arc::default(),
             connection_count: Arc::default(),
+            slot_reservations: SlotReservations::default(),
             refused_connection_count: AtomicU64::new(0),
             last_client_id: AtomicU64::new(0),
             clients: Mutex::default(),

@@ -1,7 +1,7 @@
-//! A client sends SET to node 0, gives up, and deletes the key through its current owner (A1-A4).
+//! A client sends SET to node 0, gives up, and deletes the key through its current owner (A1-A5).
 //!
-//! The rules cannot exclude a SET that a proxy delays on a healthy cluster, or one whose close is
-//! hidden before `write_timeout` has passed. [`State::is_covered`] states what they do exclude.
+//! The rules cannot exclude a SET whose close is hidden without a trace before `write_timeout` has
+//! passed, unless a failover is recent. [`State::is_covered`] states what they do exclude.
 
 use crate::checker::{ENVIRONMENT, Protocol, Steps, find_first_violation};
 
@@ -19,6 +19,9 @@ pub enum Defect {
     CheckOutsideSlotLock,
     DropEveryWriteAfterClose,
     NoResetOfSilentPeer,
+    SendTimeFromArrival,
+    KeepaliveProvesClient,
+    CheckIgnoresMissingInput,
 }
 
 #[derive(Clone, Copy)]
@@ -48,6 +51,8 @@ pub struct State {
 
     // What node 0 knows.
     sees_close: bool,
+    /// The input ends within a request, or has a missing segment.
+    has_missing_input: bool,
     is_expired: bool,
     predates_failover: bool,
     predates_incarnation: bool,
@@ -55,7 +60,6 @@ pub struct State {
     has_later_activation: bool,
 
     // What happened, whatever node 0 knows.
-    was_closed_after_arrival: bool,
     has_outlasted_timeouts: bool,
     is_after_failover: bool,
     is_after_failure: bool,
@@ -69,7 +73,8 @@ impl State {
     }
 
     fn is_covered(&self) -> bool {
-        self.was_closed_after_arrival
+        self.sees_close
+            || self.has_missing_input
             || self.has_outlasted_timeouts
             || self.is_after_failover
             || self.is_after_failure
@@ -79,6 +84,12 @@ impl State {
 impl AbandonedWrites {
     fn has_defect(&self, defect: Defect) -> bool {
         self.0 == Some(defect)
+    }
+
+    /// Returns whether node 0 will consider that the SET may have been sent by now.
+    fn may_have_been_sent(&self, state: &State) -> bool {
+        state.has_arrived()
+            || (state.stage == Stage::InTransit && !self.has_defect(Defect::SendTimeFromArrival))
     }
 
     fn add_client_steps(&self, steps: &mut Steps<'_, State>) {
@@ -92,6 +103,33 @@ impl AbandonedWrites {
             steps.add(ENVIRONMENT, "the SET reaches the socket", |state| {
                 state.stage = Stage::InSocket
             });
+            if state.is_closed {
+                steps.add(ENVIRONMENT, "a retransmission delivers the SET and the FIN", |state| {
+                    (state.stage, state.sees_close) = (Stage::InSocket, true);
+                });
+                steps.add(
+                    ENVIRONMENT,
+                    "a retransmission delivers the SET and part of its pipeline",
+                    |state| {
+                        (state.stage, state.has_missing_input) = (Stage::InSocket, true);
+                    },
+                );
+            }
+        }
+        if !state.is_closed {
+            steps.add(ENVIRONMENT, "the client acknowledges a reply", |state| {
+                (state.predates_failover, state.has_later_activation) = (false, false);
+                state.is_after_failover = false;
+            });
+        } else if self.has_defect(Defect::KeepaliveProvesClient) {
+            steps.add(ENVIRONMENT, "the closed socket answers a keepalive probe", |state| {
+                (state.predates_failover, state.has_later_write) = (false, false);
+            });
+        }
+        if !state.has_arrived() {
+            steps.add(ENVIRONMENT, "6 s pass after a failover without a reset", |state| {
+                (state.predates_failover, state.is_after_failover) = (false, false);
+            });
         }
         if state.is_closed {
             let is_slot_locked =
@@ -99,7 +137,7 @@ impl AbandonedWrites {
             if !state.is_deleted && !is_slot_locked {
                 steps.add(state.owner, "acknowledges DEL", |state| {
                     state.is_deleted = true;
-                    state.has_later_write = state.owner == 0 && state.has_arrived();
+                    state.has_later_write = state.owner == 0 && self.may_have_been_sent(state);
                 });
             }
             return;
@@ -109,8 +147,7 @@ impl AbandonedWrites {
         });
         if state.has_arrived() {
             steps.add(ENVIRONMENT, "the client closes, and its FIN arrives", |state| {
-                (state.is_closed, state.sees_close, state.was_closed_after_arrival) =
-                    (true, true, true);
+                (state.is_closed, state.sees_close) = (true, true);
             });
             steps.add(ENVIRONMENT, "write_timeout passes", |state| {
                 let is_untimed = self.has_defect(Defect::NoDeadline)
@@ -151,7 +188,7 @@ impl AbandonedWrites {
                 if state.owner == 0 {
                     state.is_after_failover = is_failover && is_connected;
                     state.predates_failover = is_failover && knows_connection;
-                    state.has_later_activation = state.has_arrived();
+                    state.has_later_activation = self.may_have_been_sent(state);
                 } else {
                     state.is_declared_failed = is_failover;
                     if state.stage == Stage::Admitted {
@@ -166,6 +203,13 @@ impl AbandonedWrites {
         let is_overtaken = (state.has_later_write && !self.has_defect(Defect::NoOvertakingCheck))
             || (state.has_later_activation && !self.has_defect(Defect::IgnorePreviousOwner))
             || self.has_defect(Defect::DropEveryWriteAfterClose);
+        if is_overtaken
+            && state.has_missing_input
+            && !self.has_defect(Defect::CheckIgnoresMissingInput)
+        {
+            // The check waits for the FIN or for `write_timeout`, and either drops the SET.
+            state.sees_close = true;
+        }
         let is_refused = state.owner != 0
             || (state.predates_failover && !self.has_defect(Defect::ConnectionOutlivesFailover))
             || (state.predates_incarnation && !self.has_defect(Defect::ConnectionOutlivesFailure))

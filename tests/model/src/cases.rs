@@ -22,6 +22,9 @@ pub fn list_cases() -> Vec<Case> {
             CheckOutsideSlotLock,
             DropEveryWriteAfterClose,
             NoResetOfSilentPeer,
+            SendTimeFromArrival,
+            KeepaliveProvesClient,
+            CheckIgnoresMissingInput,
         ]
     }));
     cases.extend(list_small_cases("forwarding", crate::forwarding::Forwarding, {

@@ -1,11 +1,14 @@
 //! Waits for the writes that an earlier run left unacknowledged.
 //!
 //! A write that timed out or got `INDETERMINATE` may commit after its generator has exited. The oracle
-//! knows only this run's writes, and would report its effect as a wrong answer.
+//! knows only this run's writes, and would report its effect as a wrong answer. That includes the writes
+//! that the generator's closed sockets still send: a server rightly applies a late increment, and a late
+//! write to a row that this run has only read.
 
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
+use procfs::net::TcpState;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
@@ -60,9 +63,28 @@ impl WriteBarrier {
     }
 }
 
-/// Returns once `nodes` have resolved the writes that they hold now, or after [`WAIT_TIMEOUT`].
+/// Returns one of `nodes` to which a closed socket of this machine still has requests to deliver.
+fn find_undelivered_requests(nodes: &[SocketAddr]) -> Option<SocketAddr> {
+    let sockets = [procfs::net::tcp(), procfs::net::tcp6()].into_iter().flatten().flatten();
+    // The FIN counts as one byte of the queue.
+    (sockets.filter(|socket| socket.state == TcpState::FinWait1 && socket.tx_queue > 1))
+        .map(|socket| socket.remote_address)
+        .find(|address| nodes.contains(address))
+}
+
+/// Returns once `nodes` have received and resolved earlier writes, or after [`WAIT_TIMEOUT`].
 pub fn wait_for_earlier_writes(nodes: &[SocketAddr], credentials: &Credentials) {
     let deadline = Instant::now() + WAIT_TIMEOUT;
+    while let Some(address) = find_undelivered_requests(nodes) {
+        if Instant::now() >= deadline {
+            eprintln!(
+                "warning: a closed socket still sends to {address} after {WAIT_TIMEOUT:?}; its writes \
+                 can be reported as wrong answers"
+            );
+            break;
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
     let mut pending: Vec<_> = nodes.iter().map(|node| (*node, WriteBarrier::default())).collect();
     loop {
         pending.retain_mut(|(address, barrier)| {
@@ -82,7 +104,25 @@ pub fn wait_for_earlier_writes(nodes: &[SocketAddr], credentials: &Credentials) 
 
 #[cfg(test)]
 mod tests {
+    use std::io::Write;
+    use std::net::{TcpListener, TcpStream};
+
     use super::*;
+
+    #[test]
+    fn only_a_closed_socket_with_unsent_bytes_has_undelivered_requests() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        let mut stream = TcpStream::connect(address).unwrap();
+        stream.set_nonblocking(true).unwrap();
+        while stream.write(&[0; 4096]).is_ok() {}
+        assert_eq!(find_undelivered_requests(&[address]), None);
+        drop(stream);
+        // A listing can skip an entry while other sockets close.
+        assert_eq!((0..10).find_map(|_| find_undelivered_requests(&[address])), Some(address));
+        std::io::copy(&mut listener.accept().unwrap().0, &mut std::io::sink()).unwrap();
+        assert_eq!(find_undelivered_requests(&[address]), None);
+    }
 
     #[test]
     fn barrier_waits_for_closed_connections_and_then_for_older_queued_writes() {

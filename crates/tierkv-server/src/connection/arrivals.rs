@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use super::network_delay::{CheckDeadlines, InputEnd, NetworkDelay};
 use super::poll_monitor::MAX_UNNOTICED_DELAY;
-use super::transport::{PeerState, SocketState};
+use super::transport::{PathState, PeerState, SocketState};
 
 /// A burst of this size may have filled the TCP window, which delays the client's FIN.
 const MIN_WINDOW_BYTES: u64 = 32 * 1024;
@@ -30,12 +31,15 @@ pub(crate) struct Arrival {
     /// The request had certainly arrived by this time.
     pub latest_time: Instant,
     pub is_connection_closed: bool,
+    /// The client connected at this time, or acknowledged a reply that was sent no earlier.
+    pub proven_open_time: Instant,
     /// A write that arrived after this time may have followed a close of this connection.
     pub earliest_close_time: Instant,
     /// A write that arrived after this time is not concurrent with the request, and may have followed
     /// a close of this connection.
     pub concurrency_end_time: Instant,
-    /// A write that arrived after this time certainly followed all input of this connection.
+    /// A write that arrived after this time certainly followed all input of this connection, or may
+    /// have done so while packet loss delayed that input.
     pub input_end_time: Instant,
 }
 
@@ -46,6 +50,7 @@ impl Arrival {
             time,
             latest_time: time,
             is_connection_closed: false,
+            proven_open_time: time,
             earliest_close_time: time,
             concurrency_end_time: time,
             input_end_time: time,
@@ -76,8 +81,9 @@ pub(super) struct ArrivalTracker {
     peer_state: PeerState,
     /// The client has closed the connection, and the input in front of that close has been read.
     is_close_confirmed: bool,
-    /// The client had not closed the connection by this time.
-    open_time: Instant,
+    network_delay: NetworkDelay,
+    /// When a postponed check for a close continues.
+    close_check_time: Option<Instant>,
     /// The send time of the latest reply that caused no reset within a round trip.
     accepted_reply_time: Instant,
     unverified_reply_time: Option<Instant>,
@@ -86,7 +92,8 @@ pub(super) struct ArrivalTracker {
 }
 
 impl ArrivalTracker {
-    pub fn new(connect_time: Instant) -> Self {
+    pub fn new(connect_time: Instant, socket_state: Option<SocketState>) -> Self {
+        let path = socket_state.map(|state| state.path).unwrap_or_default();
         Self {
             chunks: VecDeque::new(),
             read_offset: 0,
@@ -96,7 +103,8 @@ impl ArrivalTracker {
             window_open_time: None,
             peer_state: PeerState::Open,
             is_close_confirmed: false,
-            open_time: connect_time,
+            network_delay: NetworkDelay::new(connect_time, path),
+            close_check_time: None,
             accepted_reply_time: connect_time,
             unverified_reply_time: None,
             last_data: None,
@@ -113,10 +121,15 @@ impl ArrivalTracker {
         self.peer_state
     }
 
+    pub fn is_socket_empty(&self) -> bool {
+        self.is_socket_empty
+    }
+
     /// Records a read at `now`. Input for an empty socket arrived at `earliest_time` or later.
     #[inline]
     pub fn record_read(&mut self, byte_count: usize, earliest_time: Instant, now: Instant) {
         self.start_burst(earliest_time);
+        self.network_delay.record_read(now);
         let Self { burst_offset, burst_time, .. } = *self;
         let first_offset =
             self.chunks.front().map_or(burst_offset, |first| first.end_offset.min(burst_offset));
@@ -135,9 +148,11 @@ impl ArrivalTracker {
     /// connection stops waiting for input.
     #[inline]
     pub fn start_burst(&mut self, time: Instant) {
-        if std::mem::take(&mut self.is_socket_empty)
-            && self.window_open_time.is_none_or(|open_time| time >= open_time + ROUND_TRIP_TIME)
-        {
+        if !std::mem::take(&mut self.is_socket_empty) {
+            return;
+        }
+        self.network_delay.record_idle_end(self.burst_time, time);
+        if self.window_open_time.is_none_or(|open_time| time >= open_time + ROUND_TRIP_TIME) {
             (self.burst_offset, self.window_open_time) = (self.read_offset, None);
             self.burst_time = self.burst_time.max(time);
         }
@@ -151,11 +166,18 @@ impl ArrivalTracker {
         }
     }
 
+    /// Records that the socket is empty, and that all complete requests have started.
+    #[inline]
+    pub fn record_drained_input(&mut self, has_partial_request: bool) {
+        self.network_delay.record_drained_input(has_partial_request, self.burst_time);
+    }
+
     /// Records that the socket took replies. A closed client answers them with a reset.
     #[inline]
-    pub fn record_reply(&mut self, get_time: impl FnOnce() -> Instant) {
+    pub fn record_reply(&mut self, now: Instant) {
+        self.network_delay.record_reply(now);
         if self.chunks.front().is_some_and(|chunk| self.may_hide_close(chunk)) {
-            self.unverified_reply_time.get_or_insert_with(get_time);
+            self.unverified_reply_time.get_or_insert(now);
         }
     }
 
@@ -165,31 +187,57 @@ impl ArrivalTracker {
 
     /// Records a probe that started at `now`. A stream that is no socket has no `socket_state`.
     pub fn record_probe(&mut self, socket_state: Option<SocketState>, now: Instant) {
-        if let Some(SocketState { peer_state, last_data_time }) = socket_state {
-            self.record_peer_state(peer_state);
-            self.last_data = Some((self.read_offset, last_data_time));
-        }
+        let (path, last_data_time) = match socket_state {
+            Some(SocketState { peer_state, last_data_time, path }) => {
+                self.record_peer_state(peer_state);
+                self.last_data = Some((self.read_offset, last_data_time));
+                (path, last_data_time)
+            }
+            None => {
+                let has_unacknowledged_output = self
+                    .network_delay
+                    .get_reply_time()
+                    .is_some_and(|time| now < time + ROUND_TRIP_TIME);
+                let path = PathState { has_unacknowledged_output, ..PathState::default() };
+                (path, self.network_delay.get_read_time())
+            }
+        };
+        let max_open_time = match self.peer_state {
+            PeerState::Open => Some(now),
+            // A proxy that has passed on its client's FIN still acknowledges replies.
+            PeerState::Closed => Some(last_data_time),
+            PeerState::Reset => None,
+        };
+        self.network_delay.record_probe(path, max_open_time, now);
         if let Some(reply_time) =
             self.unverified_reply_time.take_if(|time| now >= *time + ROUND_TRIP_TIME)
             && self.peer_state != PeerState::Reset
         {
             self.accepted_reply_time = reply_time;
-            self.open_time = self.open_time.max(reply_time);
         }
     }
 
-    /// Returns when the input that a full window held back, and a FIN behind it, will have arrived.
     pub fn get_close_check_time(&self) -> Option<Instant> {
-        let window_open_time = self.window_open_time.filter(|_| self.peer_state == PeerState::Open);
-        window_open_time.map(|time| time + ROUND_TRIP_TIME)
+        self.close_check_time
     }
 
-    /// Records that a close before `time` would have been seen, because no input is in front of it.
-    pub fn record_close_check(&mut self, time: Instant) {
-        match self.peer_state {
-            PeerState::Open => self.open_time = time,
-            PeerState::Closed | PeerState::Reset => self.is_close_confirmed = true,
-        }
+    /// Continues a check for a close, after a probe at `now`. Returns false if it is too early to
+    /// tell; call it again after further input, and at [`Self::get_close_check_time`].
+    pub fn try_finish_close_check(
+        &mut self,
+        input_end: InputEnd,
+        deadlines: CheckDeadlines,
+        now: Instant,
+    ) -> bool {
+        self.is_close_confirmed = self.peer_state != PeerState::Open;
+        // By this time the input that a full window held back will have arrived.
+        let held_input_time = self.window_open_time.map(|time| time + ROUND_TRIP_TIME);
+        self.close_check_time = match held_input_time {
+            _ if self.is_close_confirmed => None,
+            Some(time) if now < time => Some(time),
+            _ => self.network_delay.advance_close_check(input_end, deadlines, now),
+        };
+        self.close_check_time.is_none()
     }
 
     /// Selects the request after which `following_bytes` have been read, and forgets earlier input.
@@ -203,13 +251,14 @@ impl ArrivalTracker {
     }
 
     /// Returns whether a probe would narrow the [`Arrival`] of the selected request. It does only for
-    /// a request that waited, or whose connection has closed.
+    /// a request that waited here or may have in the network, or whose connection has closed.
     #[inline]
     pub fn needs_probe(&self, now: Instant) -> bool {
         let chunk = &self.chunks[0];
         let is_uncertain = chunk.read_time > chunk.burst_time + ARRIVAL_TOLERANCE
             || self.peer_state != PeerState::Open;
         (is_uncertain && self.get_last_data_time(chunk).is_none())
+            || self.network_delay.needs_probe(now)
             || self.unverified_reply_time.is_some_and(|time| now >= time + ROUND_TRIP_TIME)
     }
 
@@ -226,7 +275,14 @@ impl ArrivalTracker {
             }
             _ => (chunk.burst_time, MAX_UNNOTICED_DELAY),
         };
-        let earliest_send_time = send_time.checked_sub(send_time_error).unwrap_or(self.open_time);
+        let open_time = self.network_delay.get_open_time();
+        let delayed_send_time = self.network_delay.get_send_time(send_time);
+        let input_end_time = match self.network_delay.has_loss() && delayed_send_time < send_time {
+            true => delayed_send_time,
+            false => last_data_time.unwrap_or(chunk.read_time),
+        };
+        let earliest_send_time =
+            delayed_send_time.checked_sub(send_time_error).unwrap_or(open_time);
         Arrival {
             // A client that still takes replies has not given up, so a pipeline of any length can run.
             time: match chunk.is_behind_window {
@@ -236,19 +292,16 @@ impl ArrivalTracker {
             latest_time: last_data_time
                 .map_or(chunk.read_time, |time| chunk.read_time.min(time + KERNEL_TICK)),
             is_connection_closed: self.is_close_confirmed,
-            earliest_close_time: self.open_time.max(earliest_send_time),
-            concurrency_end_time: self.open_time.max(send_time + ARRIVAL_TOLERANCE),
-            input_end_time: last_data_time.unwrap_or(chunk.read_time).max(self.open_time)
-                + MAX_UNNOTICED_DELAY
-                + KERNEL_TICK,
+            proven_open_time: self.network_delay.get_proven_open_time(),
+            earliest_close_time: open_time.max(earliest_send_time),
+            concurrency_end_time: open_time.max(delayed_send_time + ARRIVAL_TOLERANCE),
+            input_end_time: input_end_time.max(open_time) + MAX_UNNOTICED_DELAY + KERNEL_TICK,
         }
     }
 
-    /// Updates the `arrival` of an earlier request with the close checks since. A close within
-    /// `tolerance` after a check is disregarded.
-    pub fn refresh_arrival(&self, arrival: Arrival, tolerance: Duration) -> Arrival {
-        let open_time =
-            self.open_time + if self.is_close_confirmed { Duration::ZERO } else { tolerance };
+    /// Updates the `arrival` of an earlier request with the close checks since.
+    pub fn refresh_arrival(&self, arrival: Arrival) -> Arrival {
+        let open_time = self.network_delay.get_open_time();
         Arrival {
             is_connection_closed: self.is_close_confirmed,
             earliest_close_time: arrival.earliest_close_time.max(open_time),

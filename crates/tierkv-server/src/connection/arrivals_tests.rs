@@ -5,7 +5,7 @@ const WINDOW_BYTES: usize = MIN_WINDOW_BYTES as usize;
 /// Returns the tracker of an idle connection, and a function from milliseconds to instants.
 fn create_tracker() -> (ArrivalTracker, impl Fn(u64) -> Instant) {
     let start_time = Instant::now();
-    let mut tracker = ArrivalTracker::new(start_time);
+    let mut tracker = ArrivalTracker::new(start_time, None);
     tracker.record_empty_socket(|| start_time);
     (tracker, move |time_ms| start_time + Duration::from_millis(time_ms))
 }
@@ -17,12 +17,18 @@ fn read_request(tracker: &mut ArrivalTracker, byte_count: usize, now: Instant) -
 }
 
 #[test]
-fn request_that_did_not_wait_needs_no_probe() {
+fn requests_that_did_not_wait_need_one_probe_in_each_interval() {
     let (mut tracker, get_time) = create_tracker();
-    for time in [100, 200, 5000].map(get_time) {
+    for (time_ms, needs_probe) in
+        [(10, false), (90, false), (100, true), (190, false), (5000, true)]
+    {
+        let time = get_time(time_ms);
         assert_eq!(read_request(&mut tracker, 100, time).time, time);
-        assert!(!tracker.needs_probe(time));
-        tracker.record_reply(|| time);
+        assert_eq!(tracker.needs_probe(time), needs_probe);
+        if needs_probe {
+            tracker.record_probe(None, time);
+        }
+        tracker.record_reply(time);
         tracker.record_empty_socket(|| time);
     }
 }
@@ -48,8 +54,9 @@ fn reply_renews_the_timeout_only_behind_a_window_and_without_a_reset() {
     ] {
         let (mut tracker, get_time) = create_tracker();
         read_request(&mut tracker, first_bytes, get_time(100));
-        tracker.record_reply(|| get_time(1000));
-        let socket_state = SocketState { peer_state, last_data_time: get_time(100) };
+        tracker.record_reply(get_time(1000));
+        let socket_state =
+            SocketState { peer_state, last_data_time: get_time(100), path: PathState::default() };
         tracker.record_probe(Some(socket_state), get_time(2000));
         assert_eq!(read_request(&mut tracker, 100, get_time(2000)).time, get_time(expected_ms));
     }
@@ -61,11 +68,15 @@ fn time_of_the_last_data_bounds_a_close_only_if_the_window_was_not_full() {
         let (mut tracker, get_time) = create_tracker();
         tracker.record_read(byte_count, get_time(100), get_time(1000));
         assert!(tracker.needs_probe(get_time(1000)));
-        let socket_state =
-            SocketState { peer_state: PeerState::Closed, last_data_time: get_time(900) };
+        let socket_state = SocketState {
+            peer_state: PeerState::Closed,
+            last_data_time: get_time(900),
+            path: PathState::default(),
+        };
         tracker.record_probe(Some(socket_state), get_time(1000));
         assert_eq!(tracker.get_arrival().earliest_close_time, get_time(68), "input may be unread");
-        tracker.record_close_check(get_time(1000));
+        let deadlines = CheckDeadlines { partial_request: get_time(1100), write: get_time(3100) };
+        assert!(tracker.try_finish_close_check(InputEnd::Complete, deadlines, get_time(1000)));
         assert_eq!(tracker.get_arrival().earliest_close_time, get_time(expected_ms));
         assert_eq!(tracker.get_arrival().latest_time, get_time(904));
     }

@@ -86,6 +86,8 @@ pub(super) struct Input {
     next_index: usize,
     /// The error that follows the requests in `window`.
     protocol_error: Option<ProtocolError>,
+    /// This many bytes before the end of the input, a request is known to start.
+    unscanned_bytes: usize,
     /// The latest read filled the buffer, so the socket probably holds more.
     pub is_streaming: bool,
 }
@@ -99,6 +101,7 @@ impl Input {
             window: Vec::new(),
             next_index: 0,
             protocol_error: None,
+            unscanned_bytes: 0,
             is_streaming: false,
         }
     }
@@ -146,7 +149,35 @@ impl Input {
     ) -> Poll<io::Result<usize>> {
         let result = tokio_util::io::poll_read_buf(Pin::new(stream), context, &mut self.buffer);
         self.is_streaming = self.buffer.len() == self.buffer.capacity();
+        if let Poll::Ready(Ok(byte_count)) = result {
+            self.unscanned_bytes += byte_count;
+        }
         result
+    }
+
+    /// Returns whether the input ends within a request. It parses the requests behind the window.
+    #[cold]
+    pub fn has_partial_request(&mut self) -> bool {
+        let mut parser = RequestParser::new(RequestLimits::DEFAULT);
+        let window = &self.window[self.next_index..];
+        let window_bytes: usize = window.iter().map(|request| request.frame.get_length()).sum();
+        self.unscanned_bytes = self.unscanned_bytes.min(self.get_length() - window_bytes);
+        while self.unscanned_bytes > 0 {
+            let offset = self.buffer.len() - self.unscanned_bytes;
+            let bytes = &mut self.buffer[offset..];
+            parser.release_frames();
+            let length = match bytes[0] {
+                b'*' => match parser.parse(bytes) {
+                    Ok(frame) => frame.map(|frame| frame.get_length()),
+                    Err(_) => return false,
+                },
+                // The parser would rewrite an inline request, which it must do only once.
+                _ => bytes.iter().position(|byte| *byte == b'\n').map(|index| index + 1),
+            };
+            let Some(length) = length else { return true };
+            self.unscanned_bytes -= length;
+        }
+        false
     }
 
     /// Frees the memory above `capacity` if the buffer is empty.

@@ -15,6 +15,7 @@ mod input;
 mod limits;
 mod load_gate;
 mod load_window;
+mod network_delay;
 mod pending_writes;
 mod poll_monitor;
 mod recent_writes;
@@ -52,7 +53,7 @@ use self::cpu_prefetch::CpuPrefetcher;
 use self::flow_control::FlowControl;
 pub(crate) use self::flow_control::{WriteDelay, create_commit_window};
 pub(crate) use self::forwarding::{
-    Dispatcher, Executor, Forward, Merge, RemoteWatch, WitnessCache,
+    Dispatcher, Executor, Forward, Merge, RemoteWatch, SlotReservations, WitnessCache,
 };
 pub(crate) use self::input::Request;
 use self::input::{Input, Next, STREAMING_CAPACITY};
@@ -60,6 +61,7 @@ use self::limits::{DEFAULT_LIMITS, Limits, RESTRICTED_LIMITS, select_limits};
 pub(crate) use self::load_gate::{LoadDecision, LoadGate};
 pub(crate) use self::load_window::LoadLimit;
 use self::load_window::LoadWindow;
+use self::network_delay::{CheckDeadlines, InputEnd};
 pub(crate) use self::pending_writes::KeyUse;
 pub(crate) use self::poll_monitor::PollMonitor;
 pub(crate) use self::recent_writes::RecentWrites;
@@ -69,7 +71,7 @@ pub(crate) use self::request_batch::RequestBatch;
 pub(crate) use self::router::{HeldNamespace, Router, Routing};
 pub(crate) use self::throughput_window::ThroughputWindow;
 use self::timers::Timers;
-pub(crate) use self::transport::{PeerState, PlainTransport, SocketState, Transport};
+pub(crate) use self::transport::{PathState, PeerState, PlainTransport, SocketState, Transport};
 pub(crate) use self::write_gate::{Rejection, Write, WriteGate, WritePermit};
 pub(crate) use self::write_kind::WriteKind;
 use self::write_scheduler::ReplyTurn;
@@ -153,12 +155,12 @@ impl<T: Transport> Connection<T> {
             session.enable_proxy();
         }
         Self {
+            arrivals: ArrivalTracker::new(connect_time, transport.probe_socket()),
             transport,
             flow_control: FlowControl::new(worker.clone()),
             load_window: LoadWindow::default(),
             reply_turn: ReplyTurn::new(&worker.write_scheduler),
             ticket: None,
-            arrivals: ArrivalTracker::new(connect_time),
             backlog: Backlog::default(),
             abandonment_token: None,
             input: Input::new(),
@@ -312,6 +314,9 @@ impl<T: Transport> Connection<T> {
             self.arrivals.record_empty_socket(Instant::now);
             if self.stall == Stall::Input {
                 (self.backlog, self.session.load_gate) = Default::default();
+                self.arrivals.record_drained_input(
+                    self.input.get_length() > 0 || self.transport.has_partial_record(),
+                );
             }
             return false;
         };
@@ -364,15 +369,34 @@ impl<T: Transport> Connection<T> {
     /// Returns false if it is too early to tell.
     #[cold]
     fn try_check_for_close(&mut self) -> bool {
+        let Some(arrival) = self.session.write_gate.get_checked_arrival() else { return true };
+        let write_timeout = self.worker.server.config.write_timeout.get();
+        let deadlines = CheckDeadlines {
+            partial_request: arrival.time.min(arrival.latest_time) + write_timeout / 3,
+            write: arrival.time + write_timeout,
+        };
+        let input_end = self.find_input_end();
+        self.transport.acknowledge_input();
         let now = Instant::now();
-        if self.arrivals.get_close_check_time().is_some_and(|check_time| now < check_time) {
-            return false;
-        }
-        record_probe("server.close_checked");
         self.arrivals.record_probe(self.transport.probe_socket(), now);
-        self.arrivals.record_close_check(now);
-        self.session.write_gate.finish_close_check();
-        true
+        let is_finished = self.arrivals.try_finish_close_check(input_end, deadlines, now);
+        if is_finished {
+            record_probe("server.close_checked");
+            self.session.write_gate.finish_close_check();
+        }
+        is_finished
+    }
+
+    fn find_input_end(&mut self) -> InputEnd {
+        if self.input.get_length() >= CLOSE_CHECK_READ_AHEAD_BYTES {
+            InputEnd::BeyondSendBuffer
+        } else if !self.arrivals.is_socket_empty() {
+            InputEnd::Unread
+        } else if self.transport.has_partial_record() || self.input.has_partial_request() {
+            InputEnd::Partial
+        } else {
+            InputEnd::Complete
+        }
     }
 
     #[inline]
@@ -402,6 +426,7 @@ impl<T: Transport> Connection<T> {
         backlog.is_store_overloaded = backlog.start_time.is_some()
             && replies.get_running_cost().read_count > 0
             && self.worker.server.engine.get_store().is_overloaded();
+        self.session.write_gate.begin_batch();
         self.flow_control.begin_batch(start_time, backlog.start_time.is_none());
         let ticket = *self.ticket.get_or_insert_with(|| self.worker.routes.get_ticket());
         self.transport.prepare_batch(start_time);
@@ -553,7 +578,7 @@ impl<T: Transport> Connection<T> {
             }
             self.output.consume(byte_count);
             self.timers.record_output();
-            self.arrivals.record_reply(Instant::now);
+            self.arrivals.record_reply(Instant::now());
             (has_progress, self.needs_flush) = (true, true);
         }
         if self.needs_flush && self.output.is_empty() {

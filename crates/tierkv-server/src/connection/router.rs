@@ -61,8 +61,6 @@ pub(crate) struct Router {
     /// It yields no route after `read_timeout`.
     wait: Option<BoxFuture<'static, (NamespaceId, Option<Route>)>>,
     is_blocked: bool,
-    /// The latest activation after a failover among the namespaces that the connection has used.
-    pub failover_time: Option<Instant>,
     /// The client gets no `TRYAGAIN`, so its commands are held twice as long.
     pub has_extended_hold: bool,
     /// Set by `CLIENT READTIMEOUT`, or for the user.
@@ -84,7 +82,6 @@ impl Router {
             has_wait_timed_out: false,
             wait: None,
             is_blocked: false,
-            failover_time: None,
             has_extended_hold: false,
             read_timeout: None,
             late_namespaces: BTreeSet::new(),
@@ -150,9 +147,6 @@ impl Router {
                 Route::Local(_) => return Err(Route::Pending),
                 route => return Err(route),
             };
-            if guard.is_after_failover() {
-                self.failover_time = self.failover_time.max(Some(guard.get_activation_time()));
-            }
             *index = self.held.len() as u16;
             let (moving_since, is_closed) = (None, false);
             self.held.push(HeldNamespace { id: namespace, guard, moving_since, is_closed });

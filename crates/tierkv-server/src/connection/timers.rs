@@ -117,7 +117,9 @@ impl<T: Transport> Connection<T> {
         match self.session.write_gate.needs_close_check() {
             _ if self.session.is_closing => None,
             true => self.arrivals.get_close_check_time(),
-            false => self.flow_control.get_resume_time(),
+            false => {
+                self.session.write_gate.get_resume_time().or(self.flow_control.get_resume_time())
+            }
         }
     }
 

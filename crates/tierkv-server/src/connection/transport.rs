@@ -1,5 +1,7 @@
 //! What a connection needs from the source of its requests. Only the byte stream is required.
 
+use std::time::Duration;
+
 use tierkv_cluster::RoundTicket;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::Instant;
@@ -19,6 +21,27 @@ pub(crate) struct SocketState {
     pub peer_state: PeerState,
     /// When the kernel last received data.
     pub last_data_time: Instant,
+    pub path: PathState,
+}
+
+/// What TCP knows of the network path to a client. The default has neither delay nor loss.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct PathState {
+    pub min_round_trip_time: Duration,
+    /// It is smoothed, and includes the client's delay of acknowledgements.
+    pub round_trip_time: Duration,
+    pub retransmission_timeout: Duration,
+    /// The segments that this end has sent again.
+    pub retransmission_count: u32,
+    /// The segments that have arrived before an earlier one.
+    pub out_of_order_count: u32,
+    /// The kernel holds such a segment now.
+    pub has_missing_segment: bool,
+    /// An upper bound on the output that has been transmitted at least once.
+    pub sent_bytes: u64,
+    pub acknowledged_bytes: u64,
+    /// It includes output that the stream has taken and not transmitted.
+    pub has_unacknowledged_output: bool,
 }
 
 pub(crate) trait Transport {
@@ -26,9 +49,17 @@ pub(crate) trait Transport {
 
     fn get_stream(&mut self) -> &mut Self::Stream;
 
-    /// Asks the kernel for the state of the socket, with one system call.
+    /// Asks the kernel for the state of the socket.
     fn probe_socket(&self) -> Option<SocketState> {
         None
+    }
+
+    /// Acknowledges the input now, so that a client that waits for this sends its next segment.
+    fn acknowledge_input(&self) {}
+
+    /// Returns whether the stream holds input that it cannot return until more arrives.
+    fn has_partial_record(&self) -> bool {
+        false
     }
 
     /// Returns a ticket that was issued after all input that has been read had arrived.

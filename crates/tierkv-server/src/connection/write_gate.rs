@@ -1,4 +1,4 @@
-//! Decides whether a connection's next write may enter the write queue (A1-A3).
+//! Decides whether a connection's next write may enter the write queue (A1-A5).
 //!
 //! Invariants:
 //! - A write from a closed connection is not queued behind a write to its key that arrived later,
@@ -7,13 +7,15 @@
 //! - A full queue never refuses the expiry time of a row that it took from the same connection.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tierkv_cluster::{Incarnation, NamespaceGuard};
 use tierkv_engine::Admission;
-use tierkv_format::Position;
+use tierkv_format::{Position, get_position_slot};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::time::Instant;
 
+use super::arrivals::Arrival;
 use super::pending_writes::KeyUse;
 use super::recent_writes::{KeyHistory, LockedKeys, Timestamp};
 use super::reply_queue::ReplyQueue;
@@ -26,6 +28,11 @@ use crate::server::Server;
 const MAX_CONTINUATION_COUNT: u32 = 3;
 /// The last part of `write_timeout`, one over this, is left for the continuations of a write.
 const CONTINUATION_TIME_DIVISOR: u32 = 16;
+/// A partition of 3 s resets a connection. After a shorter one, TCP's backoff delays a retransmission
+/// by at most as long again.
+const FAILOVER_FENCE_DURATION: Duration = Duration::from_secs(6);
+/// A write to a reserved slot is offered again at this interval.
+const RESERVATION_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// The times of a [`RequestBatch`] in the form in which each of its writes needs them.
 pub(super) struct WriteTiming {
@@ -70,6 +77,8 @@ pub(crate) enum Rejection {
     Refused(Failure),
     /// Another connection has overtaken the write. Offer it again after checking for a close.
     NeedsCloseCheck,
+    /// An earlier write has reserved the slot. Offer it again at [`WriteGate::get_resume_time`].
+    SlotReserved,
 }
 
 /// The right to submit one write. It excludes other connections' writes to its keys.
@@ -107,15 +116,16 @@ struct PreviousWrite {
 
 pub(crate) struct WriteGate {
     client_id: u64,
-    connect_time: Instant,
     incarnation: Arc<Incarnation>,
     /// The connection waited in the accept queue while the previous incarnation ended.
     predates_incarnation: bool,
     state: State,
-    /// The connection closes once it is idle, unless a write comes first.
-    is_closing_early: bool,
+    /// The latest activation after a failover for which the socket has been checked.
+    checked_failover_time: Option<Instant>,
     previous: Option<PreviousWrite>,
-    needs_close_check: bool,
+    /// That of the write which waits for a check for a close.
+    checked_arrival: Option<Arrival>,
+    resume_time: Option<Instant>,
     last_write_sequence: Option<u64>,
 }
 
@@ -123,13 +133,13 @@ impl WriteGate {
     pub fn new(client_id: u64, connect_time: Instant, incarnation: Arc<Incarnation>) -> Self {
         Self {
             client_id,
-            connect_time,
             predates_incarnation: Some(connect_time) < incarnation.get_start_time(),
             incarnation,
             state: State::Open,
-            is_closing_early: false,
+            checked_failover_time: None,
             previous: None,
-            needs_close_check: false,
+            checked_arrival: None,
+            resume_time: None,
             last_write_sequence: None,
         }
     }
@@ -147,17 +157,7 @@ impl WriteGate {
     /// Returns whether the connection takes no more writes, and so closes once it is idle.
     #[inline]
     pub(super) fn is_closed(&self) -> bool {
-        self.state != State::Open || self.is_closing_early || self.has_incarnation_ended()
-    }
-
-    /// Closes the connection after its reads, if it predates `failover_time` and so may not write (A1).
-    pub fn close_before_refusal(&mut self, failover_time: Instant, replies: &ReplyQueue) {
-        self.is_closing_early = self.connect_time < failover_time
-            && self.last_write_sequence < Some(replies.get_first_sequence());
-    }
-
-    pub fn is_closing_early(&self) -> bool {
-        self.is_closing_early
+        self.state != State::Open || self.has_incarnation_ended()
     }
 
     /// Returns whether every command gets [`Failure::StaleConnection`].
@@ -168,11 +168,26 @@ impl WriteGate {
 
     #[inline]
     pub(super) fn needs_close_check(&self) -> bool {
-        self.needs_close_check
+        self.checked_arrival.is_some()
     }
 
-    pub(super) fn request_close_check(&mut self) {
-        self.needs_close_check = true;
+    pub(super) fn get_checked_arrival(&self) -> Option<Arrival> {
+        self.checked_arrival
+    }
+
+    pub(super) fn request_close_check(&mut self, arrival: Arrival) {
+        self.checked_arrival.get_or_insert(arrival);
+    }
+
+    #[inline]
+    pub(super) fn begin_batch(&mut self) {
+        self.resume_time = None;
+    }
+
+    /// Returns when to offer the write again that this batch delayed for a reserved slot.
+    #[inline]
+    pub(super) fn get_resume_time(&self) -> Option<Instant> {
+        self.resume_time
     }
 
     pub(super) fn is_expired(&self) -> bool {
@@ -190,7 +205,7 @@ impl WriteGate {
     }
 
     pub(super) fn finish_close_check(&mut self) {
-        self.needs_close_check = false;
+        self.checked_arrival = None;
     }
 
     /// Returns whether `replies` holds the reply to a write, whether that was admitted or refused.
@@ -245,11 +260,15 @@ impl WriteGate {
         let Write { batch, kind, .. } = write;
         let position = write.list_written_positions().next().expect("a write has a written key");
         self.last_write_sequence = Some(replies.get_next_sequence());
-        self.is_closing_early = false;
-        if guard.is_after_failover()
-            && self.connect_time < guard.get_activation_time()
-            && !is_bug_planted("connections_outlive_failover")
-        {
+        if self.state == State::Open && may_predate_failover(guard, &batch.arrival) {
+            // A check can find that the client has acknowledged a later reply.
+            if self.checked_failover_time < Some(guard.get_activation_time()) {
+                self.checked_failover_time = Some(guard.get_activation_time());
+                self.request_close_check(batch.arrival);
+                return Err(Rejection::NeedsCloseCheck);
+            } else if self.needs_close_check() {
+                return Err(Rejection::NeedsCloseCheck);
+            }
             record_probe("server.write_from_before_failover");
             self.state = State::Fenced;
         }
@@ -264,6 +283,17 @@ impl WriteGate {
         let deadline = previous.map_or(timing.first_write_deadline, |_| batch.deadline);
         self.check_age(batch.start_time, deadline).map_err(Rejection::Refused)?;
 
+        if server.slot_reservations.is_reserved(
+            get_position_slot(position),
+            self.client_id,
+            batch.arrival.latest_time,
+            batch.start_time,
+        ) {
+            record_probe("server.write_behind_reservation");
+            self.resume_time = Some(batch.start_time + RESERVATION_POLL_INTERVAL);
+            return Err(Rejection::SlotReserved);
+        }
+
         let recent_writes = &server.recent_writes;
         let mut keys = recent_writes.lock_keys(write.list_written_positions());
         let mut history = keys.get_history(self.client_id, write.list_written_positions());
@@ -276,7 +306,7 @@ impl WriteGate {
         }
         let is_overtaken = is_overtaken(&history, kind, timing, batch.arrival.is_connection_closed);
         if is_overtaken && !batch.arrival.is_connection_closed {
-            self.needs_close_check = true;
+            self.request_close_check(batch.arrival);
             return Err(Rejection::NeedsCloseCheck);
         }
 
@@ -321,6 +351,16 @@ impl WriteGate {
         }
         self.previous.as_mut().expect("admit_write recorded the write").outcome = Outcome::Queued;
     }
+}
+
+/// Returns whether a write may have been abandoned before the failover that activated `guard`, and
+/// delayed by the fault that caused it (A1).
+#[inline]
+fn may_predate_failover(guard: &NamespaceGuard, arrival: &Arrival) -> bool {
+    guard.is_after_failover()
+        && arrival.proven_open_time < guard.get_activation_time()
+        && arrival.time < guard.get_activation_time() + FAILOVER_FENCE_DURATION
+        && !is_bug_planted("connections_outlive_failover")
 }
 
 /// Returns whether `history` has a write that a request of `kind` must not follow, if its connection

@@ -66,13 +66,6 @@ impl Library {
         self == Self::IoRedis
     }
 
-    /// Returns whether it resends refused commands one at a time, so that each waits for a commit.
-    /// Such a library silently replaces an idle connection that was closed.
-    #[inline]
-    pub fn resends_pipelines_serially(self) -> bool {
-        self == Self::RedisPy
-    }
-
     pub fn reloads_periodically(self) -> bool {
         self == Self::Glide
     }

@@ -176,13 +176,7 @@ impl Session {
             Ok(()) if self.transaction.is_some() => self.start_in_transaction(request),
             Ok(()) if self.proxy.is_some() => self.start_proxied_command(request),
             Ok(()) if request.command.kind == CommandKind::Read => {
-                let result = self.start_read(request, cache_guard);
-                if self.library.resends_pipelines_serially()
-                    && let Some(failover_time) = self.router.failover_time
-                {
-                    self.write_gate.close_before_refusal(failover_time, &self.replies);
-                }
-                result
+                self.start_read(request, cache_guard)
             }
             Ok(())
                 if self.library.splits_pipelines()

@@ -61,6 +61,9 @@ pub(crate) struct ForwardedCommand {
     pub watch_count: u32,
     #[prost(uint64, optional, tag = 8)]
     pub read_timeout_us: Option<u64>,
+    /// An earlier attempt got [`Outcome::Overtaken`]. If this one does too, it reserves its slot.
+    #[prost(bool, tag = 9)]
+    pub was_overtaken: bool,
 }
 
 /// Omits the request, which holds keys and values.

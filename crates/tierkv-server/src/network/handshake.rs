@@ -8,8 +8,10 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::runtime::{Builder, Runtime};
 use tokio_rustls::rustls::ServerConnection;
 use tokio_rustls::server::TlsStream;
+use tokio_util::io::InspectReader;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::tls_records::RecordTracker;
 use crate::security::SharedAcceptor;
 
 pub(super) struct Handshaker {
@@ -28,16 +30,18 @@ impl Handshaker {
         Ok(Self { acceptor, runtime: Some(runtime) })
     }
 
-    /// Returns `stream` and its TLS session. The caller bounds the wait.
+    /// Returns `stream`, its TLS session and the state of its input. The caller bounds the wait.
     pub async fn run_handshake(
         &self,
         stream: TcpStream,
-    ) -> io::Result<(TcpStream, ServerConnection)> {
+    ) -> io::Result<(TcpStream, ServerConnection, RecordTracker)> {
         let acceptor = self.acceptor.get_acceptor();
         let task = self.runtime.as_ref().expect("the runtime is present").spawn(async move {
             let stream = tokio::net::TcpStream::from_std(stream)?;
+            let mut records = RecordTracker::default();
+            let stream = InspectReader::new(stream, |bytes| records.record_input(bytes));
             let (stream, session) = acceptor.accept(stream).await?.into_inner();
-            Ok((stream.into_std()?, session))
+            Ok((stream.into_inner().into_std()?, session, records))
         });
         AbortOnDropHandle::new(task).await?
     }

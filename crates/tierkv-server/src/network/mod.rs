@@ -7,6 +7,7 @@ mod ring;
 mod socket;
 mod socket_stream;
 mod tcp_state;
+mod tls_records;
 mod worker_thread;
 
 use std::io::{self, Write};

@@ -3,11 +3,11 @@
 use std::cell::RefCell;
 use std::io;
 use std::net::{Shutdown, TcpStream};
-use std::os::fd::AsRawFd;
 use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, ready};
 
+use socket2::SockRef;
 use tierkv_cluster::RoundTicket;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::Instant;
@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use super::driver::SocketDriver;
 use super::socket::{ReceiveState, Socket};
 use super::tcp_state::read_socket_state;
+use super::tls_records::RecordTracker;
 use crate::connection::{SocketState, Transport};
 
 const MAX_SEND_BYTES: usize = 256 * 1024;
@@ -22,12 +23,14 @@ const MAX_SEND_BYTES: usize = 256 * 1024;
 pub(super) struct SocketStream {
     driver: Rc<RefCell<SocketDriver>>,
     index: usize,
+    /// Present if the stream carries TLS.
+    pub records: Option<RecordTracker>,
 }
 
 impl SocketStream {
     pub fn new(driver: Rc<RefCell<SocketDriver>>, stream: TcpStream) -> io::Result<Self> {
         let index = driver.borrow_mut().add_socket(stream)?;
-        Ok(Self { driver, index })
+        Ok(Self { driver, index, records: None })
     }
 }
 
@@ -64,12 +67,25 @@ impl<S: SocketLayer> Transport for SocketTransport<S> {
     }
 
     fn probe_socket(&self) -> Option<SocketState> {
-        let SocketStream { driver, index } = self.0.get_socket();
-        read_socket_state(driver.borrow().sockets[*index].stream.as_raw_fd())
+        let SocketStream { driver, index, .. } = self.0.get_socket();
+        let socket = &driver.borrow().sockets[*index];
+        let mut state = read_socket_state(&socket.stream)?;
+        state.path.has_unacknowledged_output |= socket.is_sending();
+        Some(state)
+    }
+
+    fn acknowledge_input(&self) {
+        let SocketStream { driver, index, .. } = self.0.get_socket();
+        // After a failure, the kernel's own timer sends the acknowledgement.
+        let _ = SockRef::from(&driver.borrow().sockets[*index].stream).set_tcp_quickack(true);
+    }
+
+    fn has_partial_record(&self) -> bool {
+        self.0.get_socket().records.as_ref().is_some_and(RecordTracker::has_partial_record)
     }
 
     fn get_input_ticket(&self) -> Option<RoundTicket> {
-        let SocketStream { driver, index } = self.0.get_socket();
+        let SocketStream { driver, index, .. } = self.0.get_socket();
         Some(driver.borrow().sockets[*index].input_ticket)
     }
 
@@ -78,7 +94,7 @@ impl<S: SocketLayer> Transport for SocketTransport<S> {
     }
 
     fn record_batch(&self, needs_confirmation: bool) {
-        let SocketStream { driver, index } = self.0.get_socket();
+        let SocketStream { driver, index, .. } = self.0.get_socket();
         driver.borrow_mut().sockets[*index].expects_reads = needs_confirmation;
     }
 }
@@ -99,13 +115,17 @@ impl AsyncRead for SocketStream {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let mut driver = self.driver.borrow_mut();
+        let Self { driver, index, records } = self.get_mut();
+        let mut driver = driver.borrow_mut();
         loop {
-            let socket = &mut driver.sockets[self.index];
+            let socket = &mut driver.sockets[*index];
             let unread = socket.get_unread_bytes();
             if !unread.is_empty() {
                 let byte_count = unread.len().min(buffer.remaining());
                 buffer.put_slice(&unread[..byte_count]);
+                if let Some(records) = records {
+                    records.record_input(&unread[..byte_count]);
+                }
                 socket.consume_input(byte_count);
                 return Poll::Ready(Ok(()));
             }
@@ -121,7 +141,7 @@ impl AsyncRead for SocketStream {
                 }
                 return Poll::Pending;
             }
-            driver.resume_receive(self.index);
+            driver.resume_receive(*index);
         }
     }
 }

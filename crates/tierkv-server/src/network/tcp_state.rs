@@ -5,8 +5,8 @@
 //! closed long before. Only a connection that no longer exists here is sure to discard them.
 
 use std::cell::RefCell;
-use std::net::Shutdown;
-use std::os::fd::{BorrowedFd, RawFd};
+use std::net::{Shutdown, TcpStream};
+use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use slab::Slab;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::time::{Instant, sleep};
 
-use crate::connection::{PeerState, SocketState};
+use crate::connection::{PathState, PeerState, SocketState};
 
 /// The kernel resets an idle connection 3 s after its last segment, once two probes are unanswered.
 pub(super) const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
@@ -34,16 +34,31 @@ const SOCKETS_PER_TURN: usize = 64;
 const TCP_ESTABLISHED: u8 = 1;
 const TCP_CLOSE_WAIT: u8 = 8;
 
-fn read_tcp_info(descriptor: RawFd) -> Option<libc::tcp_info> {
-    let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
-    // SAFETY: `tcp_info` consists of integers, and the kernel writes at most `length` bytes of it.
+/// # Safety
+///
+/// `T` must consist of integers.
+unsafe fn read_socket_option<T>(descriptor: RawFd, level: i32, name: i32) -> Option<T> {
+    let mut length = size_of::<T>() as libc::socklen_t;
+    // SAFETY: any bytes are a valid `T`, and the kernel writes at most `length` of them.
     unsafe {
-        let mut info: libc::tcp_info = std::mem::zeroed();
-        let value = (&raw mut info).cast();
+        let mut value: T = std::mem::zeroed();
         let status =
-            libc::getsockopt(descriptor, libc::IPPROTO_TCP, libc::TCP_INFO, value, &mut length);
-        (status == 0).then_some(info)
+            libc::getsockopt(descriptor, level, name, (&raw mut value).cast(), &mut length);
+        (status == 0).then_some(value)
     }
+}
+
+fn read_tcp_info(descriptor: RawFd) -> Option<libc::tcp_info> {
+    // SAFETY: `tcp_info` consists of integers.
+    unsafe { read_socket_option(descriptor, libc::IPPROTO_TCP, libc::TCP_INFO) }
+}
+
+/// Returns whether `stream` uses receive memory although nothing can be read from it.
+fn has_out_of_order_input(stream: &TcpStream) -> bool {
+    // SAFETY: the value is an integer. It is the first of the option's array, `SK_MEMINFO_RMEM_ALLOC`.
+    let allocated_bytes: Option<u32> =
+        unsafe { read_socket_option(stream.as_raw_fd(), libc::SOL_SOCKET, libc::SO_MEMINFO) };
+    allocated_bytes > Some(0) && rustix::io::ioctl_fionread(stream) == Ok(0)
 }
 
 fn subtract_from_now(age_ms: u32) -> Instant {
@@ -56,14 +71,34 @@ pub(super) fn read_connect_time(descriptor: RawFd) -> Instant {
     subtract_from_now(read_tcp_info(descriptor).map_or(0, |info| info.tcpi_last_data_sent))
 }
 
-pub(super) fn read_socket_state(descriptor: RawFd) -> Option<SocketState> {
-    let info = read_tcp_info(descriptor)?;
+pub(super) fn read_socket_state(stream: &TcpStream) -> Option<SocketState> {
+    let info = read_tcp_info(stream.as_raw_fd())?;
     let peer_state = match info.tcpi_state {
         TCP_ESTABLISHED => PeerState::Open,
         TCP_CLOSE_WAIT => PeerState::Closed,
         _ => PeerState::Reset,
     };
-    Some(SocketState { peer_state, last_data_time: subtract_from_now(info.tcpi_last_data_recv) })
+    let path = PathState {
+        min_round_trip_time: Duration::from_micros(info.tcpi_min_rtt.min(info.tcpi_rtt).into()),
+        round_trip_time: Duration::from_micros(info.tcpi_rtt.into()),
+        retransmission_timeout: Duration::from_micros(info.tcpi_rto.into()),
+        retransmission_count: info.tcpi_total_retrans,
+        out_of_order_count: info.tcpi_rcv_ooopack,
+        has_missing_segment: info.tcpi_rcv_ooopack > 0
+            && peer_state == PeerState::Open
+            && has_out_of_order_input(stream),
+        sent_bytes: match info.tcpi_unacked {
+            0 => info.tcpi_bytes_acked,
+            _ => info.tcpi_bytes_sent.saturating_sub(info.tcpi_bytes_retrans),
+        },
+        acknowledged_bytes: info.tcpi_bytes_acked,
+        has_unacknowledged_output: info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0,
+    };
+    Some(SocketState {
+        peer_state,
+        last_data_time: subtract_from_now(info.tcpi_last_data_recv),
+        path,
+    })
 }
 
 fn is_peer_unresponsive(info: &libc::tcp_info) -> bool {

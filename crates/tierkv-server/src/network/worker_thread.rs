@@ -132,11 +132,11 @@ impl ThreadState {
         Box::pin(async {
             let timeout = worker.server.config.authentication_timeout;
             let handshake = tokio::time::timeout(timeout, handshaker.run_handshake(stream)).await;
-            let (stream, session) = (handshake.unwrap_or_else(|elapsed| Err(elapsed.into())))
-                .inspect_err(|_| {
-                    worker.metrics.lock().counters.tls_handshake_failures_total += 1
-                })?;
-            let (stream, _registration) = register_socket(stream)?;
+            let (stream, session, records) = (handshake
+                .unwrap_or_else(|elapsed| Err(elapsed.into())))
+            .inspect_err(|_| worker.metrics.lock().counters.tls_handshake_failures_total += 1)?;
+            let (mut stream, _registration) = register_socket(stream)?;
+            stream.records = Some(records);
             let stream = handshaker.attach_session(stream, session).await?;
             worker.run_connection(port, SocketTransport(stream), peer_address, connect_time).await;
             Ok(())

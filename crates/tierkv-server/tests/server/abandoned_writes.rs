@@ -166,3 +166,33 @@ async fn large_write_beside_a_delete_is_answered_without_further_input() {
     let replies = tokio::time::timeout(Duration::from_secs(1), replies).await;
     assert_eq!(replies, Ok((":0".into(), "+OK".into())));
 }
+
+/// The task stands for the client's kernel, which sends the FIN with the last segment.
+#[tokio::test(start_paused = true)]
+async fn close_behind_a_slowly_delivered_send_buffer_is_found() {
+    let node = start_single_node(ServerConfig::default()).await;
+    node.backend.set_latency(SLOW_STORE);
+    let (mut client, padding) = (node.connect(), format!("SET other {}", "x".repeat(2000)));
+    tokio::spawn(async move {
+        for segment in encode_commands(&[&padding, "SET key 1", &padding]).chunks(100) {
+            sleep(Duration::from_millis(10)).await;
+            client.send_bytes(segment).await;
+        }
+    });
+    sleep(CLIENT_TIMEOUT).await;
+    node.connect().call("DEL key").await;
+    assert_eq!(read_final_value(&node, "key").await, "$null");
+}
+
+/// Jedis sends a pipeline in full buffers, so a slow application pauses within a request.
+#[tokio::test(start_paused = true)]
+async fn overtaken_writes_apply_although_their_pipeline_pauses_within_a_request() {
+    let node = start_single_node(ServerConfig::default()).await;
+    let mut client = node.connect();
+    for buffer in encode_commands(&["SET key 1"; 4]).chunks(40) {
+        node.connect().call("DEL key").await;
+        sleep(Duration::from_secs(5)).await;
+        client.send_bytes(buffer).await;
+    }
+    assert_eq!(client.receive_replies(4).await, ["+OK"; 4]);
+}

@@ -153,19 +153,24 @@ async fn connection_from_before_a_failover_gets_an_error_that_its_library_handle
 }
 
 #[tokio::test(start_paused = true)]
-async fn redis_py_reconnects_between_its_reads_and_its_writes_after_a_failover() {
-    let deployment = Deployment::default();
-    let [crashed, nodes @ ..] = deployment.start_nodes::<3>().await;
-    let key = crashed.find_owned_key();
-    let mut clients =
-        [connect_as(&nodes[0], "redis-py").await, connect_as(&nodes[1], "redis-py").await];
-    disconnect_node(&deployment, &crashed, &nodes);
-    wait_until(|| nodes.iter().any(|node| is_owner(node, &key))).await;
-    let (index, read) = (usize::from(is_owner(&nodes[1], &key)), format!("GET {key}"));
-    clients[index].send(&[&read, &read]).await;
-    assert_eq!(clients[index].receive_replies(3).await, ["$null", "$null", CLOSED]);
-    let steps = [(&*read, "$null"), (&format!("SET {key} 1"), "+OK")];
-    connect_as(&nodes[index], "redis-py").await.check_steps(false, &steps).await;
+async fn connection_from_before_a_failover_writes_after_a_read_or_after_six_seconds() {
+    for (has_read, delay_ms, expected) in
+        [(true, 20, "+OK"), (false, 5900, "-TRYAGAIN"), (false, 6000, "+OK")]
+    {
+        let deployment = Deployment::default();
+        let [crashed, nodes @ ..] = deployment.start_nodes::<3>().await;
+        let key = crashed.find_owned_key();
+        let mut clients =
+            [connect_as(&nodes[0], "redis-py").await, connect_as(&nodes[1], "redis-py").await];
+        disconnect_node(&deployment, &crashed, &nodes);
+        wait_until(|| nodes.iter().any(|node| is_owner(node, &key))).await;
+        let client = &mut clients[usize::from(is_owner(&nodes[1], &key))];
+        if has_read {
+            assert_eq!(client.call(&format!("GET {key}")).await, "$null");
+        }
+        sleep(Duration::from_millis(delay_ms)).await;
+        client.check_pipeline(&[(&format!("SET {key} 1"), expected)]).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -7,6 +7,7 @@ mod cold_writes;
 mod collisions;
 mod commands;
 mod compatibility;
+mod delayed_writes;
 mod erasure;
 mod expiry;
 mod failures;

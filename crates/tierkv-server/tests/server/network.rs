@@ -22,7 +22,7 @@ pub const IO_BACKENDS: [IoBackend; 2] = [IoBackend::Epoll, IoBackend::IoUring];
 pub struct ListeningNode {
     pub node: Node,
     pub client_address: SocketAddr,
-    proxy_address: SocketAddr,
+    pub proxy_address: SocketAddr,
     http_address: SocketAddr,
     _network: RunningNetwork,
 }
@@ -114,9 +114,9 @@ fn exposure_beyond_loopback_needs_authentication() {
     );
 }
 
-type Authority = CertifiedIssuer<'static, KeyPair>;
+pub type Authority = CertifiedIssuer<'static, KeyPair>;
 
-fn create_authority() -> Authority {
+pub fn create_authority() -> Authority {
     let mut parameters = CertificateParams::default();
     parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
     CertifiedIssuer::self_signed(parameters, KeyPair::generate().unwrap()).unwrap()
@@ -128,7 +128,7 @@ fn issue_certificate(authority: &Authority) -> (rcgen::Certificate, KeyPair) {
     (parameters.unwrap().signed_by(&key, authority).unwrap(), key)
 }
 
-fn write_tls_files(directory: &Path, authority: &Authority) -> TlsConfig {
+pub fn write_tls_files(directory: &Path, authority: &Authority) -> TlsConfig {
     let (certificate, key) = issue_certificate(authority);
     let write_file = |name: &str, text: String| {
         std::fs::write(directory.join(name), text).unwrap();
@@ -146,6 +146,14 @@ async fn connect_tls(
     trusted: &Authority,
     issuer: Option<&Authority>,
 ) -> Client {
+    start_tls(TcpStream::connect(address).await.unwrap(), trusted, issuer).await
+}
+
+pub async fn start_tls(
+    stream: TcpStream,
+    trusted: &Authority,
+    issuer: Option<&Authority>,
+) -> Client {
     let mut roots = RootCertStore::empty();
     roots.add(trusted.der().clone()).unwrap();
     let provider = Arc::new(tokio_rustls::rustls::crypto::aws_lc_rs::default_provider());
@@ -159,7 +167,6 @@ async fn connect_tls(
             builder.with_client_auth_cert(vec![certificate.der().clone()], key).unwrap()
         }
     };
-    let stream = TcpStream::connect(address).await.unwrap();
     let connector = TlsConnector::from(Arc::new(config));
     Client::new(connector.connect("localhost".try_into().unwrap(), stream).await.unwrap())
 }

@@ -1,8 +1,9 @@
-//! Writes that reach an owner after their client has given up and deleted the key (A1-A3).
+//! Writes that reach an owner after their client has given up and deleted the key (A1-A5).
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use tierkv_server::Port;
 use tierkv_simulation::abandonment::{Rows, run_abandonment_scenario};
 use tierkv_simulation::failure::Check;
 use tierkv_simulation::nemesis::FaultKind::*;
@@ -116,6 +117,27 @@ fn late_write_reaches_an_owner_that_returned_from_a_partition() {
         deliver_late(&mut stage, &rows, &mut connections).await;
     }
     check_rule("connections_outlive_failure", create_parameters(3), run);
+}
+
+/// No node fails: only the client's packets are lost, and its FIN follows the retransmission.
+#[test]
+fn retransmitted_write_reaches_a_healthy_cluster() {
+    async fn run(world: Arc<World>) {
+        let mut stage = Stage::start(world.clone()).await;
+        for (index, port) in [(stage.owner, Port::Cluster), (stage.others[0], Port::Proxy)] {
+            let rows = Rows::new(&world, 0, 3);
+            let mut connection =
+                Connection::new(world.get_process(index).connect_to_port(port, 0).unwrap());
+            sleep(SECOND).await;
+            rows.retry_and_delete(&mut stage.client).await;
+            sleep(stage.client.random.draw_duration(200, 20_000)).await;
+            rows.send_writes(&mut connection).await;
+            drop(connection);
+            sleep(2 * SECOND).await;
+            rows.check_deleted(&mut stage.client).await;
+        }
+    }
+    check_rule("no_network_delay", create_parameters(3), run);
 }
 
 /// The connection stays open, as if a full window hid its close.

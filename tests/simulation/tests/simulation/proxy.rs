@@ -7,7 +7,7 @@ use tierkv_server::Port;
 use tierkv_simulation::abandonment::Rows;
 use tierkv_simulation::client::Client;
 use tierkv_simulation::failure::Check;
-use tierkv_simulation::parameters::get_peer_address;
+use tierkv_simulation::parameters::{Parameters, get_peer_address};
 use tierkv_simulation::request::Request;
 use tierkv_simulation::resp::{Connection, Reply};
 use tierkv_simulation::world::World;
@@ -130,6 +130,60 @@ fn abandoned_write_in_a_stalled_link_does_not_undo_a_delete() {
         rows.check_deleted(&mut stage.client).await;
     }
     check_rule("forwarded_write_loses_arrival", create_parameters(3), run);
+}
+
+fn create_parameters_with_latency() -> Parameters {
+    Parameters { network_latency: SECOND * 3 / 1000, ..create_parameters(3) }
+}
+
+/// Deletes `key` on the owner every millisecond until `end_time`, so that every transit is overtaken.
+async fn delete_continuously(stage: &Stage, end_time: Instant) {
+    let stream = stage.world.get_process(stage.owner).connect(0).unwrap();
+    let (mut connection, commands) = (Connection::new(stream), ["DEL key".to_string()]);
+    let mut command_count = 0;
+    while Instant::now() < end_time {
+        sleep(SECOND / 1000).await;
+        connection.send_commands(commands.iter()).await;
+        command_count += 1;
+    }
+    for _ in 0..command_count {
+        assert!(matches!(connection.receive_reply().await, Some(Reply::Integer(_))));
+    }
+}
+
+#[test]
+fn write_to_a_contended_key_never_follows_a_delete_after_its_close() {
+    async fn run(world: Arc<World>) {
+        let mut stage = Stage::start(world.clone()).await;
+        for close_delay_ms in (1..30).step_by(2) {
+            let mut connection = connect_to_entry_node(&stage).await;
+            let close_delay = SECOND * close_delay_ms / 1000;
+            let end_time = Instant::now() + close_delay + SECOND / 1000;
+            let abandon_write = async move {
+                connection.send_commands(["SET key old".to_string()].iter()).await;
+                sleep(close_delay).await;
+            };
+            tokio::join!(biased; abandon_write, delete_continuously(&stage, end_time));
+            sleep(SECOND / 4).await;
+            expect_reply(&mut stage, "EXISTS key", Reply::Integer(0)).await;
+        }
+    }
+    check_rule("close_within_transit_ignored", create_parameters_with_latency(), run);
+}
+
+#[test]
+fn write_to_a_contended_key_succeeds() {
+    async fn run(world: Arc<World>) {
+        let stage = Stage::start(world.clone()).await;
+        let mut connection = connect_to_entry_node(&stage).await;
+        let deletes = delete_continuously(&stage, Instant::now() + 3 * SECOND);
+        let (replies, ()) =
+            tokio::join!(biased; run_pipeline(&mut connection, &["INCR key"]), deletes);
+        if replies != [Some(Reply::Integer(1))] {
+            world.failures.report(Check::History, format!("INCR returned {replies:?}"));
+        }
+    }
+    check_rule("no_slot_reservation", create_parameters_with_latency(), run);
 }
 
 #[test]

@@ -35,10 +35,6 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 const BACKLOG_WINDOW_BYTES: usize = 128 * 1024;
 /// While the client buffers are exhausted, a larger reply to a read is dropped.
 const LARGE_REPLY_BYTES: usize = 64 * 1024;
-/// A write to a hot key is overtaken during every transit. After this many attempts, writes that
-/// arrive within one round trip of a close check count as concurrent with it.
-const STRICT_ATTEMPT_COUNT: u8 = 2;
-const MAX_TRANSIT_TOLERANCE: Duration = Duration::from_millis(50);
 const NO_OWNER_ERROR: &str = "this node reached no owner of the slot in time; see `tierkv status`";
 
 /// A client's command, as one request for each slot.
@@ -52,8 +48,7 @@ pub(crate) struct Forward {
 
 struct WriteState {
     arrival: Arrival,
-    overtaken_count: u8,
-    transit_tolerance: Duration,
+    was_overtaken: bool,
 }
 
 /// The request for one slot.
@@ -179,11 +174,7 @@ impl Dispatcher {
         let allows_entry_round = request.command.kind == CommandKind::Read;
         let read_deadline = read_timeout.map(|timeout| batch.start_time + timeout);
         for (index, (slot, request)) in parts.into_iter().enumerate() {
-            let create_write_state = || WriteState {
-                arrival: batch.arrival,
-                overtaken_count: 0,
-                transit_tolerance: Duration::ZERO,
-            };
+            let create_write_state = || WriteState { arrival: batch.arrival, was_overtaken: false };
             let part = Part {
                 sequence,
                 cost,
@@ -305,7 +296,13 @@ impl Dispatcher {
         now: Instant,
     ) -> ForwardedCommand {
         let arrival = part.write.as_ref().map(|write| {
-            let arrival = arrivals.refresh_arrival(write.arrival, write.transit_tolerance);
+            let mut arrival = arrivals.refresh_arrival(write.arrival);
+            if write.was_overtaken
+                && !arrival.is_connection_closed
+                && is_bug_planted("close_within_transit_ignored")
+            {
+                arrival.earliest_close_time += HOLD_TIMEOUT;
+            }
             encode_arrival(self.worker.server.start_time, arrival)
         });
         let watch = part.watch.as_ref().inspect(|(watch, _)| watch.record_link(link));
@@ -315,6 +312,7 @@ impl Dispatcher {
             request: part.request.clone(),
             is_resp3: part.protocol == Protocol::Resp3,
             arrival,
+            was_overtaken: part.write.as_ref().is_some_and(|write| write.was_overtaken),
             watch_id: watch.map(|(watch, _)| watch.id),
             watch_count: watch.map_or(0, |(_, count)| *count),
             read_timeout_us: part.read_deadline.map(|time| (time - now).as_micros() as u64),
@@ -343,11 +341,8 @@ impl Dispatcher {
             }
             (Outcome::Overtaken, Some(write)) => {
                 record_probe("server.forwarded_write_overtaken");
-                gate.request_close_check();
-                write.overtaken_count = write.overtaken_count.saturating_add(1);
-                if write.overtaken_count >= STRICT_ATTEMPT_COUNT {
-                    write.transit_tolerance = send_time.elapsed().min(MAX_TRANSIT_TOLERANCE);
-                }
+                gate.request_close_check(write.arrival);
+                write.was_overtaken = true;
                 Decision::RetryNow
             }
             (Outcome::Expired, Some(_)) => {

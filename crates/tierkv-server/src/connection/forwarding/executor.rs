@@ -210,11 +210,31 @@ impl MessageRun<'_> {
             self.input_offset = 0;
             self.starts.push(Start { reply_count: std::mem::take(&mut self.reply_count), refusal });
         }
+        if self.starts.len() == message.commands.len() && !is_bug_planted("no_slot_reservation") {
+            self.update_slot_reservations();
+        }
         self.session.router.finish_batch();
         if self.session.replies.get_next_sequence() > first_sequence {
             self.session.replies.finish_batch(now, ticket);
         }
         self.starts.len() > first_index
+    }
+
+    /// Reserves the slots whose writes were overtaken again, and releases those whose writes were not.
+    fn update_slot_reservations(&self) {
+        let reservations = &self.executor.worker.server.slot_reservations;
+        let client_id = self.message.client_id;
+        for group in self.message.commands.chunk_by(|left, right| left.slot == right.slot) {
+            if group.iter().any(|command| command.was_overtaken) {
+                let slot = group[0].slot;
+                match self.refused_slots.get(&slot).map(CommandResult::outcome) {
+                    Some(Outcome::Overtaken) => {
+                        reservations.reserve_slot(slot as u16, client_id, Instant::now())
+                    }
+                    _ => reservations.release_slot(slot as u16, client_id),
+                }
+            }
+        }
     }
 
     fn find_refusal(
@@ -275,11 +295,15 @@ impl MessageRun<'_> {
                 break;
             };
             let watches = &self.executor.watches;
+            session.write_gate.begin_batch();
             match session.start_forwarded_request(request, command, watches, cache_guard) {
                 Flow::Started => {}
                 Flow::Blocked if session.write_gate.needs_close_check() => {
                     session.write_gate.finish_close_check();
                     return Poll::Ready(Some(Outcome::Overtaken));
+                }
+                Flow::Blocked if session.write_gate.get_resume_time().is_some() => {
+                    return Poll::Ready(Some(Outcome::Refused));
                 }
                 Flow::Blocked if session.load_gate.is_waiting() => return Poll::Pending,
                 Flow::Blocked if session.router.is_blocked() || session.replies.is_empty() => {

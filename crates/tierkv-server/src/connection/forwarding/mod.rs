@@ -7,6 +7,7 @@ mod lost_writes;
 mod merge;
 mod remote_watch;
 mod slot_queues;
+mod slot_reservations;
 
 use tokio::time::Instant;
 
@@ -15,6 +16,7 @@ pub(crate) use self::entry_round::WitnessCache;
 pub(crate) use self::executor::Executor;
 pub(crate) use self::merge::Merge;
 pub(crate) use self::remote_watch::RemoteWatch;
+pub(crate) use self::slot_reservations::SlotReservations;
 use super::arrivals::Arrival;
 use crate::link::{ArrivalTimes, ClockOffset, decode_time, encode_time};
 
@@ -42,6 +44,8 @@ fn decode_arrival(
         time: decode_lower(times.time_ns).min(now),
         latest_time: decode_upper(times.latest_time_ns).min(now),
         is_connection_closed: times.is_connection_closed,
+        // The epoch that the command names takes the role of this time.
+        proven_open_time: now,
         earliest_close_time: decode_lower(times.earliest_close_time_ns),
         concurrency_end_time: decode_lower(times.concurrency_end_time_ns),
         input_end_time: decode_upper(times.input_end_time_ns),

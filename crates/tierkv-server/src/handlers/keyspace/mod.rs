@@ -108,9 +108,7 @@ impl Session {
         let has_just_started = self
             .introspection_sequence
             .is_some_and(|sequence| sequence + 1 == self.replies.get_next_sequence());
-        if self.library.detaches_after_start()
-            && (has_just_started || self.write_gate.is_closing_early())
-        {
+        if self.library.detaches_after_start() && has_just_started {
             let topology = server.cluster.get_topology();
             server.detached_clients.lock().record_client(
                 &self.peer_address,

@@ -1,0 +1,268 @@
+//! Bounds how long the network may have delayed a connection's input, and the FIN behind it (A5).
+//!
+//! The kernel keeps sending the requests of a socket that its application has closed, and answers
+//! keepalive probes meanwhile. So input proves nothing about its client. Two things do: a closed socket
+//! acknowledges no reply, and it sends until its FIN is acknowledged. See `journal/delayed-writes.md`.
+
+use std::time::Duration;
+
+use tierkv_runtime::instrument::is_bug_planted;
+use tokio::time::Instant;
+
+use super::transport::PathState;
+
+/// Linux's minimum retransmission timeout. Input after this much idle time may be a retransmission.
+const MIN_GAP: Duration = Duration::from_millis(200);
+/// A smoothed round-trip time that neither distance nor delayed acknowledgements explain.
+const CONGESTED_ROUND_TRIP_TIME: Duration = Duration::from_millis(500);
+/// A connection that writes without a gap is probed at this interval.
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// The time in which a client's kernel answers an acknowledgement with its next segment.
+const KERNEL_RESPONSE_TIME: Duration = Duration::from_millis(1);
+/// Slow start delivers a full send buffer in fewer round trips.
+const SLOW_START_ROUND_COUNT: u32 = 16;
+/// No event announces an acknowledgement, so a waiting close check probes at this interval.
+const CHECK_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// The first timeout of a SYN-ACK. It doubles with each retransmission.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_HANDSHAKE_RETRANSMISSION_COUNT: u32 = 6;
+
+/// How the input that has been read ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum InputEnd {
+    /// The socket is empty, after a whole request.
+    Complete,
+    /// The socket is empty, within a request or a TLS record.
+    Partial,
+    /// The connection has no memory to read further.
+    Unread,
+    /// More input is buffered than can precede the FIN of a closed socket.
+    BeyondSendBuffer,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct CheckDeadlines {
+    /// Until then a partial request may hide a FIN. Without a sign of loss, it then counts as the
+    /// output of a client library that flushes only full buffers.
+    pub partial_request: Instant,
+    /// The write expires, so the check ends without a result.
+    pub write: Instant,
+}
+
+/// Input that arrived at `end_time` or later may have been sent as early as `start_time`.
+#[derive(Clone, Copy)]
+struct Gap {
+    start_time: Instant,
+    end_time: Instant,
+}
+
+#[derive(Clone, Copy)]
+struct CloseCheck {
+    start_time: Instant,
+    /// Since when all input has been acknowledged. Further input clears it.
+    idle_since: Option<Instant>,
+}
+
+pub(super) struct NetworkDelay {
+    /// The client had not closed the connection by this time.
+    open_time: Instant,
+    /// The part of `open_time` that is proven by the handshake or an acknowledged reply.
+    proven_open_time: Instant,
+    /// It applies until `open_time` reaches its end.
+    gap: Option<Gap>,
+    /// Since when the socket has been empty only within requests, as it is while the sender has a backlog.
+    backlog_start_time: Option<Instant>,
+    /// When a probe last showed loss or congestion. It applies until `open_time` reaches it.
+    loss_time: Option<Instant>,
+    read_time: Instant,
+    reply_time: Option<Instant>,
+    probe_time: Instant,
+    path: PathState,
+    /// A count of output bytes, and a time at which no further one had been sent.
+    output_mark: Option<(u64, Instant)>,
+    check: Option<CloseCheck>,
+}
+
+impl NetworkDelay {
+    /// `path` is the state after the handshake.
+    pub fn new(connect_time: Instant, path: PathState) -> Self {
+        // A client is connected, and can send and close, as soon as it has the first SYN-ACK.
+        let handshake_duration = match path.retransmission_count {
+            0 => path.round_trip_time,
+            count => HANDSHAKE_TIMEOUT * (2 << count.min(MAX_HANDSHAKE_RETRANSMISSION_COUNT)),
+        };
+        let gap = (handshake_duration >= MIN_GAP).then(|| Gap {
+            start_time: subtract_duration(connect_time, handshake_duration),
+            end_time: connect_time,
+        });
+        let open_time = gap.map_or(connect_time, |gap| gap.start_time);
+        Self {
+            open_time,
+            proven_open_time: open_time,
+            gap,
+            backlog_start_time: None,
+            loss_time: (path.retransmission_count > 0).then_some(connect_time),
+            read_time: connect_time,
+            reply_time: None,
+            probe_time: open_time,
+            path: PathState::default(),
+            output_mark: None,
+            check: None,
+        }
+    }
+
+    #[inline]
+    pub fn get_open_time(&self) -> Instant {
+        self.open_time
+    }
+
+    #[inline]
+    pub fn get_proven_open_time(&self) -> Instant {
+        self.proven_open_time
+    }
+
+    pub fn get_read_time(&self) -> Instant {
+        self.read_time
+    }
+
+    pub fn get_reply_time(&self) -> Option<Instant> {
+        self.reply_time
+    }
+
+    /// Returns the earliest send time of the input that arrived at `arrival_time`.
+    #[inline]
+    pub fn get_send_time(&self, arrival_time: Instant) -> Instant {
+        let time = self.get_gap().map_or(arrival_time, |gap| gap.start_time.min(arrival_time));
+        self.backlog_start_time.map_or(time, |start_time| start_time.min(time))
+    }
+
+    /// Returns whether the kernel has shown loss or congestion since `open_time`.
+    #[inline]
+    pub fn has_loss(&self) -> bool {
+        self.loss_time > Some(self.open_time)
+    }
+
+    #[inline]
+    fn get_gap(&self) -> Option<Gap> {
+        self.gap.filter(|gap| gap.end_time > self.open_time)
+    }
+
+    fn record_gap(&mut self, start_time: Instant, end_time: Instant) {
+        self.gap = Some(Gap { start_time: self.get_send_time(start_time), end_time });
+    }
+
+    /// Records that the socket was empty until `time`, after input that began at `previous_time`.
+    #[inline]
+    pub fn record_idle_end(&mut self, previous_time: Instant, time: Instant) {
+        if time >= self.read_time + MIN_GAP && !is_bug_planted("no_network_delay") {
+            self.record_gap(previous_time, time);
+        }
+    }
+
+    #[inline]
+    pub fn record_read(&mut self, now: Instant) {
+        self.read_time = now;
+        if let Some(check) = &mut self.check {
+            check.idle_since = None;
+        }
+    }
+
+    /// Records that all complete requests of the burst from `burst_time` have started.
+    #[inline]
+    pub fn record_drained_input(&mut self, has_partial_request: bool, burst_time: Instant) {
+        self.backlog_start_time =
+            has_partial_request.then(|| self.backlog_start_time.unwrap_or(burst_time));
+    }
+
+    #[inline]
+    pub fn record_reply(&mut self, now: Instant) {
+        self.reply_time = Some(now);
+    }
+
+    #[inline]
+    pub fn needs_probe(&self, now: Instant) -> bool {
+        now >= self.probe_time + PROBE_INTERVAL
+            || self.gap.is_some_and(|gap| gap.end_time > self.probe_time)
+    }
+
+    /// Records a probe that started at `now`. It proves no open time after `max_open_time`, and none
+    /// at all if that is `None`.
+    pub fn record_probe(&mut self, path: PathState, max_open_time: Option<Instant>, now: Instant) {
+        let mark =
+            self.output_mark.take_if(|(byte_count, _)| path.acknowledged_bytes > *byte_count);
+        let reply_time = self.reply_time.filter(|_| !path.has_unacknowledged_output);
+        if let Some(time) = mark.map(|(_, time)| time).max(reply_time).min(max_open_time) {
+            self.proven_open_time = self.proven_open_time.max(time);
+            self.open_time = self.open_time.max(time);
+        }
+        if self.output_mark.is_none_or(|(byte_count, _)| path.sent_bytes <= byte_count) {
+            self.output_mark = Some((path.sent_bytes, now));
+        }
+        let is_congested = path.round_trip_time >= CONGESTED_ROUND_TRIP_TIME;
+        if is_congested {
+            self.record_gap(subtract_duration(self.read_time, path.round_trip_time), now);
+        }
+        if is_congested
+            || path.has_missing_segment
+            || path.out_of_order_count != self.path.out_of_order_count
+        {
+            self.loss_time = Some(now);
+        }
+        (self.path, self.probe_time) = (path, now);
+    }
+
+    /// Continues a check for a close, after a probe at `now` found none and all input was acknowledged.
+    /// Returns when to call it again, or `None` once the check has ended.
+    pub fn advance_close_check(
+        &mut self,
+        input_end: InputEnd,
+        deadlines: CheckDeadlines,
+        now: Instant,
+    ) -> Option<Instant> {
+        let check = self.check.get_or_insert(CloseCheck { start_time: now, idle_since: None });
+        let (start_time, idle_since) = (check.start_time, *check.idle_since.get_or_insert(now));
+        // The time by which a FIN would have arrived, and the open time that its absence shows.
+        let conclusion = match input_end {
+            _ if self.open_time >= start_time => Some((now, self.open_time)),
+            InputEnd::BeyondSendBuffer => Some((now, now)),
+            _ if self.path.has_missing_segment => None,
+            InputEnd::Partial | InputEnd::Unread if self.has_loss() => None,
+            InputEnd::Partial => Some((deadlines.partial_request, now)),
+            InputEnd::Complete if self.get_gap().is_some() => {
+                Some((self.estimate_fin_time(start_time, idle_since), start_time))
+            }
+            InputEnd::Complete | InputEnd::Unread => Some((now, now)),
+        };
+        match conclusion {
+            Some((fin_time, open_time)) if now >= fin_time => self.open_time = open_time,
+            _ if now >= deadlines.write => {}
+            _ => {
+                let end_time = conclusion.map_or(deadlines.write, |(fin_time, _)| fin_time);
+                return Some(end_time.min(now + CHECK_POLL_INTERVAL));
+            }
+        }
+        self.check = None;
+        None
+    }
+
+    /// Returns by when a socket that was closed before `start_time` will have delivered its FIN.
+    fn estimate_fin_time(&self, start_time: Instant, idle_since: Instant) -> Instant {
+        let round_duration = 2 * self.path.min_round_trip_time + KERNEL_RESPONSE_TIME;
+        // A multiplexed connection is never idle.
+        let fin_time =
+            (idle_since + round_duration).min(start_time + SLOW_START_ROUND_COUNT * round_duration);
+        match self.has_loss() {
+            // The sender's next segment may be lost too, and so may its first retransmission.
+            true => fin_time.max(start_time + 4 * self.path.retransmission_timeout),
+            false => fin_time,
+        }
+    }
+}
+
+fn subtract_duration(time: Instant, duration: Duration) -> Instant {
+    time.checked_sub(duration).unwrap_or(time)
+}
+
+#[cfg(test)]
+#[path = "network_delay_tests.rs"]
+mod tests;
