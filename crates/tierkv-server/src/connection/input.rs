@@ -13,6 +13,7 @@ use tokio::io::AsyncRead;
 
 use super::cpu_prefetch::CpuPrefetcher;
 use super::request_batch::RequestBatch;
+use super::write_kind::WriteKind;
 
 const INITIAL_CAPACITY: usize = 4 * 1024;
 /// The buffer of a busy connection grows to this size, so that one read takes many requests.
@@ -275,6 +276,12 @@ impl Input {
         for index in 0..self.window.len().min(ROW_PREFETCH_DISTANCE + 1) {
             self.prefetch_row(index, prefetcher);
         }
+    }
+
+    /// Returns whether the next request has been parsed, and deletes.
+    pub fn is_delete_next(&self) -> bool {
+        let command = self.window.get(self.next_index).and_then(|request| request.command);
+        command.is_some_and(|command| WriteKind::from_command(command.id) == WriteKind::Delete)
     }
 
     /// Describes the first request of a filled window, if it may write.

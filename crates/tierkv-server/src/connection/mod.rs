@@ -92,8 +92,8 @@ const REPLY_BYTES_PER_STEP: usize = 128 * 1024;
 /// A connection whose commands wait keeps reading up to this much input, which dates short requests
 /// exactly and reveals a close.
 const STALLED_READ_AHEAD_BYTES: usize = STREAMING_CAPACITY / 4;
-/// A check for a close reads up to this much input. It is the largest default send buffer of Linux,
-/// and so the most that can precede the FIN of a closed socket.
+/// A check for a close, or a waiting delete, reads up to this much input. It is the largest default
+/// send buffer of Linux, and so the most that can precede the FIN of a closed socket.
 const CLOSE_CHECK_READ_AHEAD_BYTES: usize = 4 << 20;
 
 /// The task, the session and the transport's own buffers.
@@ -355,7 +355,10 @@ impl<T: Transport> Connection<T> {
     }
 
     fn get_read_ahead_bytes(&self) -> usize {
-        match self.session.write_gate.needs_close_check() && !self.is_memory_scarce() {
+        // A client may send deletes and close. The first reply then discards those that it still holds.
+        let needs_all_input =
+            self.session.write_gate.needs_close_check() || self.input.is_delete_next();
+        match needs_all_input && !self.is_memory_scarce() {
             true => CLOSE_CHECK_READ_AHEAD_BYTES,
             false => STALLED_READ_AHEAD_BYTES,
         }

@@ -68,6 +68,17 @@ async fn writes_of_a_client_that_closes_without_reading_apply() {
     assert_eq!(read_final_value(&node, "stored").await, "$2");
 }
 
+/// The client's kernel would answer the first reply with a reset, and discard the rest of the pipeline.
+#[tokio::test(start_paused = true)]
+async fn waiting_deletes_are_read_before_their_first_reply() {
+    let node = start_single_node(ServerConfig::default()).await;
+    node.connect().call("SET key 1").await;
+    node.backend.set_latency(SLOW_STORE);
+    let commands = [vec!["DEL other"; 50_000], vec!["DEL key"]].concat();
+    let _ = tokio::time::timeout(CLIENT_TIMEOUT, node.connect().send(&commands)).await;
+    assert_eq!(read_final_value(&node, "key").await, "$null");
+}
+
 #[tokio::test(start_paused = true)]
 async fn increment_does_not_supersede_an_abandoned_increment() {
     let node = start_single_node(ServerConfig::default()).await;
