@@ -91,7 +91,14 @@ impl Device {
         self.faults.lock().lowered_capacity = None;
     }
 
+    /// Returns the space for files, without that for the copies which rewrites make.
     pub fn get_capacity_bytes(&self) -> usize {
+        let limit_bytes = self.get_limit_bytes();
+        limit_bytes - self.totals.rewrite_space.get_byte_count(limit_bytes)
+    }
+
+    /// Returns the space for all files, temporary ones included.
+    pub fn get_limit_bytes(&self) -> usize {
         match self.faults.lock().lowered_capacity {
             Some((time, capacity_bytes)) if time.elapsed() < FULL_DISK_DURATION => capacity_bytes,
             _ => self.capacity_bytes.load(Ordering::Relaxed),

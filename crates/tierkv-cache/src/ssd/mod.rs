@@ -24,6 +24,7 @@ mod read_dispatcher;
 mod read_queue;
 mod remover;
 mod rewrite;
+mod rewrite_space;
 mod segment;
 mod selection;
 mod statistics;

@@ -88,7 +88,7 @@ impl DiskStatistics {
         let (device, usage) = (&storage.device, storage.get_usage());
         let get_level_bytes = |level: u8| usage.owned.level_bytes[usize::from(level)];
         Self {
-            capacity_bytes: usage.capacity_bytes,
+            capacity_bytes: device.get_limit_bytes(),
             used_bytes: usage.get_used_bytes() - usage.reserved_bytes,
             standby_bytes: usage.standby.file_bytes,
             dead_row_bytes: get_level_bytes(DEAD_HEAT),

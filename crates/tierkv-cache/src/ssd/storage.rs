@@ -164,6 +164,9 @@ impl Storage {
         changes: Changes<'_>,
     ) -> io::Result<()> {
         let old_file = segment.load_file(&self.device, ReadClass::Maintenance).await?;
+        let old_bytes = old_file.as_ref().map_or(0, |file| file.get_file_bytes());
+        let _space =
+            self.totals.rewrite_space.reserve_copy(old_bytes, self.device.get_limit_bytes()).await;
         let _levels_guard = segment.lock_levels().await;
         let write = |pages| async {
             write_file(self, pages, segment.get_identity(), old_file.as_deref(), changes)

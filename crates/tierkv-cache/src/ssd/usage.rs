@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use tierkv_format::NamespaceId;
 
 use super::level::{Age, Aging, LEVEL_COUNT, LevelBytes};
+use super::rewrite_space::RewriteSpace;
 use super::segment::SegmentKey;
 
 /// The files of some namespaces.
@@ -114,6 +115,7 @@ pub(super) struct Totals {
     /// Changes only under the lock of `state`.
     age: [AtomicU64; 2],
     state: Mutex<State>,
+    pub rewrite_space: RewriteSpace,
 }
 
 /// Space for a write in progress.
@@ -183,6 +185,7 @@ impl Totals {
                 );
             }
         }
+        self.rewrite_space.record_file(new.file_bytes, state.usage.get_used_bytes());
     }
 
     pub fn reserve_space(&self, byte_count: usize) -> SpaceReservation<'_> {

@@ -60,6 +60,7 @@ impl Tree {
             source.warm_up.lock().filled_tree = Arc::downgrade(&self);
             return Ok(false);
         }
-        Ok(Instant::now() >= deadline)
+        // Loads in progress overstate the used space, so some can remain after the last one.
+        Ok(Instant::now() >= deadline || self.may_fill_spare_space())
     }
 }

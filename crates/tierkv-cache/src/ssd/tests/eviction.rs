@@ -3,14 +3,13 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use super::*;
-use crate::ssd::segment::TEMPORARY_SUFFIX;
+use crate::disk::DiskFaults;
 
 const CAPACITY_BYTES: u64 = 2 << 20;
 
-/// Omits the temporary files of the at most four rewrites that are in progress.
+/// Omits temporary files.
 fn count_file_bytes(disk: &MemoryDisk) -> u64 {
     let files = disk.list_files().now_or_never().unwrap().unwrap();
-    assert!(files.iter().filter(|(name, _)| name.ends_with(TEMPORARY_SUFFIX)).count() <= 4);
     files.iter().filter(|(name, _)| name.ends_with(".rows")).map(|(_, length)| length).sum()
 }
 
@@ -28,6 +27,8 @@ async fn run_backfill(cache: &DiskCache, disk: &MemoryDisk) {
 #[tokio::test(start_paused = true)]
 async fn cache_stays_bounded_and_follows_a_moving_hot_set() {
     let disk = MemoryDisk::new(1);
+    // A write beyond the capacity fails, so the bound holds between the samples too.
+    disk.set_faults(DiskFaults { capacity_bytes: Some(CAPACITY_BYTES), ..DiskFaults::default() });
     let cache = open_cache(&disk, CAPACITY_BYTES).await;
     let mut random = StdRng::seed_from_u64(1);
     for first_hot_key in [0, 5000, 10_000] {
@@ -44,7 +45,8 @@ async fn cache_stays_bounded_and_follows_a_moving_hot_set() {
             }
             if step % 100 == 0 {
                 cache.flush().await;
-                assert!(count_file_bytes(&disk) <= CAPACITY_BYTES);
+                assert!(disk.get_used_bytes() <= CAPACITY_BYTES);
+                assert_eq!(cache.get_statistics().errors_total, 0);
                 assert_eq!(cache.get_statistics().used_bytes as u64, count_file_bytes(&disk));
             }
         }
