@@ -66,3 +66,23 @@ async fn replies_of_a_large_commit_are_released_in_slices() {
     assert_eq!(MIN_WRITE_COST * longest_run / REPLIES_PER_WRITE, MIN_SLICE);
     assert_eq!(start_time.elapsed(), Duration::ZERO);
 }
+
+/// Reads that never end fill every iteration of the event loop.
+#[tokio::test(start_paused = true)]
+async fn writes_beside_reads_get_their_minimum_share() {
+    const WRITE_COUNT: u32 = 2_000_000;
+    for (iteration_ms, writer_count) in [(3, 1), (3, 100), (30, 1), (30, 100)] {
+        let (scheduler, start_time) = (WriteScheduler::start(&Env::for_test(1)), Instant::now());
+        let start_writer = |_| tokio::spawn(run_writes(&scheduler, WRITE_COUNT / writer_count));
+        let writers = Vec::from_iter((0..writer_count).map(start_writer));
+        let get_share = || (MIN_WRITE_COST * WRITE_COUNT).div_duration_f64(start_time.elapsed());
+        while !writers.iter().all(|writer| writer.is_finished()) && get_share() >= 0.2 {
+            tokio::time::advance(Duration::from_millis(iteration_ms)).await;
+        }
+        let share = get_share();
+        assert!(
+            (0.2..0.3).contains(&share),
+            "{share} at {iteration_ms} ms, {writer_count} writers"
+        );
+    }
+}
