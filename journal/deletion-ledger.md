@@ -46,6 +46,12 @@ would have made them new again. Compaction now sets it.
 It drops every row of an older source, so the obvious recovery from a mistaken FLUSHALL imports nothing. The first remedy, a later source
 time, also restored erased keys. `--undo-flushall` ignores only the FLUSHALL.
 
+## Another cluster
+
+A new cluster's floor is zero, so it accepted any export, with the keys that its source had erased since. The export cannot carry those deletes,
+because they follow it. Reading the source's ledger at import would need that bucket and its key, and whoever has both can make a new export.
+So the manifest names its cluster, and any other refuses it until the operator passes `--accept-lost-deletes`.
+
 ## The key
 
 The cluster record's fingerprint only stops a misconfigured start. Safety rests on the fingerprint in each manifest: an owner with

@@ -13,7 +13,7 @@ use parquet::file::metadata::KeyValue;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use tierkv_cache::{DiskCache, MetadataCache};
 use tierkv_engine::{LogReader, StoredSnapshot, read_cluster_record};
-use tierkv_format::NamespaceId;
+use tierkv_format::{ClusterRecord, NamespaceId};
 use tierkv_runtime::{Env, MemoryPool, TaskClass};
 use tierkv_store::{Priority, Store};
 use tierkv_tree::{TreeConfig, TreeContext};
@@ -30,7 +30,7 @@ const MAX_ATTEMPT_COUNT: usize = 3;
 
 /// Exports all namespaces to `output_directory`, and returns the number of keys.
 pub async fn export_cluster(env: Env, store: Store, output_directory: &Path) -> Result<u64> {
-    let namespace_count = read_cluster_record(&store).await?.namespace_count;
+    let ClusterRecord { cluster_id, namespace_count, .. } = read_cluster_record(&store).await?;
     let source_time_ms = store.read_validated_time_ms().await?;
     let marker = output_directory.join(INCOMPLETE_MARKER);
     let prepare_directory = || {
@@ -69,7 +69,8 @@ pub async fn export_cluster(env: Env, store: Store, output_directory: &Path) -> 
     .try_collect()
     .await?;
     progress.finish_and_clear();
-    let manifest = ExportManifest { source_time_ms, files };
+    let manifest =
+        ExportManifest { cluster_id: format!("{cluster_id:016x}"), source_time_ms, files };
     manifest.write_to_directory(output_directory)?;
     std::fs::remove_file(marker)?;
     std::fs::File::open(output_directory)?.sync_all()?;

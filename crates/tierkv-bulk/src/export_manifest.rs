@@ -24,6 +24,8 @@ pub struct ExportedFile {
 
 #[derive(Serialize, Deserialize)]
 pub struct ExportManifest {
+    /// As in `INFO server`. Only this cluster's ledger has the deletes since the export.
+    pub cluster_id: String,
     /// A Unix time before the export's first read.
     pub source_time_ms: u64,
     pub files: BTreeMap<String, ExportedFile>,

@@ -97,6 +97,7 @@ impl InputFile {
         &mut self,
         manifest: Option<&ExportManifest>,
         options: &ImportOptions,
+        cluster_id: &str,
     ) -> Result<()> {
         match manifest {
             Some(manifest) => self.apply_manifest(manifest, options)?,
@@ -114,6 +115,16 @@ impl InputFile {
                 && mapping.value_column.is_none()
                 && mapping.ttl.is_none(),
             "an export is restored as it is, without --key-column, --key-prefix, --value-column or --ttl"
+        );
+        ensure!(
+            manifest.is_some_and(|manifest| manifest.cluster_id == cluster_id)
+                || options.accept_lost_deletes,
+            "the export is from {}, so keys that were deleted or erased there since would return in \
+             cluster {cluster_id}; repeat those deletes here, then pass --accept-lost-deletes",
+            manifest.map_or("an unknown cluster".into(), |manifest| format!(
+                "cluster {}",
+                manifest.cluster_id
+            ))
         );
         Ok(())
     }
@@ -176,8 +187,8 @@ fn read_complete_manifest(directory: &Path) -> Result<Option<ExportManifest>> {
     Ok(manifest)
 }
 
-/// Returns the files that `options` name, in the order in which their rows apply.
-pub fn open_inputs(options: &ImportOptions) -> Result<Vec<InputFile>> {
+/// Returns the files that `options` name, in the order in which their rows apply to `cluster_id`.
+pub fn open_inputs(options: &ImportOptions, cluster_id: &str) -> Result<Vec<InputFile>> {
     let mut manifests = BTreeMap::new();
     let mut open_file = |path: &Path, root: &Path| -> Result<InputFile> {
         let mut file = InputFile::open(path, root, options)?;
@@ -185,7 +196,7 @@ pub fn open_inputs(options: &ImportOptions) -> Result<Vec<InputFile>> {
         if !manifests.contains_key(directory) {
             manifests.insert(directory.to_owned(), read_complete_manifest(directory)?);
         }
-        file.verify_export(manifests[directory].as_ref(), options)?;
+        file.verify_export(manifests[directory].as_ref(), options, cluster_id)?;
         Ok(file)
     };
     let describe_failure = |path: &Path| format!("cannot import {}", path.display());

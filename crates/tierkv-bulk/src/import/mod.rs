@@ -51,7 +51,8 @@ pub fn import_files(
     connect: &Connect<'_>,
 ) -> Result<ImportSummary> {
     let mut sender = Sender::new(address, connect)?;
-    let files = open_inputs(options)?;
+    let files = open_inputs(options, &sender.fetch_target()?.cluster_id)?;
+    // Verifying the files can take hours, so the cluster's time is read afterwards.
     let mut state = ImportState::open(options, &files, sender.fetch_target()?)?;
     let progress = ProgressBar::new(files.iter().map(|file| file.length).sum())
         .with_style(ProgressStyle::with_template("{wide_bar} {percent}% {msg} ETA {eta}")?);

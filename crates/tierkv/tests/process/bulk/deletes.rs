@@ -64,3 +64,21 @@ fn source_that_is_newer_than_a_delete_writes_the_key() {
     });
     fixture.assert_hash("a", "v=1");
 }
+
+#[test]
+fn export_of_another_cluster_needs_its_deletes_repeated() {
+    let (source, target) = (Fixture::start(), Fixture::start());
+    for key in ["erased", "kept"] {
+        source.run_command(&format!("HSET {key} a 1"));
+    }
+    source.run_export();
+    source.run_command("ERASE erased");
+    let export = source.directory.path().join("export").display().to_string();
+    target.assert_import_fails(&export, "repeat those deletes here");
+    assert_eq!(target.run_command("DBSIZE"), redis::Value::Int(0));
+
+    target.run_command("ERASE erased");
+    let summary = target.run_import(&format!("{export} --accept-lost-deletes"));
+    assert_eq!(summary, format_summary(1, 1, 0));
+    target.assert_hash("erased", "");
+}

@@ -14,7 +14,8 @@ fn incomplete_or_damaged_export_writes_nothing() {
     source.run_import("rows.csv");
     source.run_export();
     let directory = source.directory.path().join("export");
-    let argument = directory.to_str().unwrap();
+    let path = directory.to_str().unwrap();
+    let argument = &format!("--accept-lost-deletes {path}");
 
     for name in [LAST_FILE, MANIFEST] {
         let path = directory.join(name);
@@ -39,7 +40,9 @@ fn incomplete_or_damaged_export_writes_nothing() {
 
     // Without its manifest, an export has the layout of tierkv 0.1.0.
     std::fs::remove_file(directory.join(MANIFEST)).unwrap();
-    let summary = target.run_import(&format!("{argument} --accept-unverified-export"));
+    let arguments = format!("{path} --accept-unverified-export");
+    target.assert_import_fails(&arguments, "from an unknown cluster");
+    let summary = target.run_import(&format!("{arguments} --accept-lost-deletes"));
     assert_eq!(summary, format_summary(90, 0, 0));
     target.assert_hash("89", "v=SECRET");
 }

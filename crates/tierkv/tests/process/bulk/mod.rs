@@ -262,7 +262,7 @@ fn export_is_read_back_exactly() {
 
     let target = Cluster::start(1, 2, "");
     let () = connect(&target).hset(&keys[1], "stale", 1).unwrap();
-    run_to_success(&mut create_import(&target, directory.path(), "export"));
+    run_to_success(&mut create_import(&target, directory.path(), "export --accept-lost-deletes"));
     let mut reads = redis::pipe();
     for (index, key) in keys.iter().enumerate() {
         match index % 2 {
