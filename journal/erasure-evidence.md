@@ -57,3 +57,9 @@ Shorter deadlines wait less, and a process knows which of its PUTs got no reply.
 A namespace deletes its own logs by name, but a stream's were found by a listing. While every LIST failed, 64 and 123 of 1,200 deleted values outlasted
 a 40 s deadline. Remembering the names would miss unpublished logs, and would not survive a move. Logs are numbered, so after a thirty-second of the
 deadline without a listing, the collector deletes every number. Receipts stay `pending` meanwhile, because only a listing excludes orphans.
+
+That was not the whole cause: on a loaded machine, one of two runs still had 94 late values. The task that merges also scanned for orphans, and waited a
+minute for a failing listing, so cycles started late. The first test missed it with a deadline of 320 s. That scan now has a timeout.
+
+Confirming a cycle took at least 20 serial rounds of listings, and each misspelled name added five. It now lists all 17 prefixes at once, and repeats
+only those with a new orphan, which makes four rounds.

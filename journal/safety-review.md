@@ -59,7 +59,7 @@ restored, because `repair` also records logs that were never published, and join
 
 | Finding | Why it stays |
 |---|---|
-| A PUT that applies over an hour late, or comes from a paused process that was replaced, can outlive `complete` until the next orphan scan | Only an object that stays forever under each name could refuse it, and a crashed owner's names are unknown. A longer wait would restart with every takeover |
+| A PUT that applies over 30 minutes late can outlive `complete` until the next orphan scan | Only an object that stays forever under each name could refuse it, and a crashed owner's names are unknown. A longer wait would restart with every takeover |
 | A replaced disk at the same mount point counts as erased | It looks like a wiped one. docs/guide/erasure.md says to destroy it |
 | A deleted cache directory is not recreated until a restart | A missing directory often means an unmounted disk. Recreating it would fill the root disk, without the lock that T2 relies on |
 

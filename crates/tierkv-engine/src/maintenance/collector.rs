@@ -250,16 +250,25 @@ impl Namespace {
         }
     }
 
-    /// Lists the namespace's objects, and queues the orphans for deletion. Returns their count.
-    /// Fails while there is damage.
-    pub(super) async fn retire_orphans(&self) -> Result<usize, EngineError> {
+    /// Lists the namespace's objects, and queues the orphans for deletion. Fails while there is damage.
+    pub(super) async fn retire_orphans(&self) -> Result<(), EngineError> {
+        let prefixes = Vec::from_iter(list_segment_prefixes(self.id));
+        self.retire_orphans_under(&prefixes, LISTING_CONCURRENCY).await.map(drop)
+    }
+
+    /// Is [`Self::retire_orphans`] for `prefixes`, and returns those that had an orphan.
+    pub(super) async fn retire_orphans_under(
+        &self,
+        prefixes: &[String],
+        concurrency: usize,
+    ) -> Result<Vec<String>, EngineError> {
         self.ensure_no_damage(&*self.get_tree()?)?;
         let mut candidates = Vec::new();
         let store = &self.engine.store.hide_fences();
         let list =
             |prefix: String| async move { store.list_all(&prefix, Priority::Compaction).await };
-        let listings = Vec::from_iter(list_segment_prefixes(self.id).map(list));
-        let mut listings = stream::iter(listings).buffer_unordered(LISTING_CONCURRENCY);
+        let listings = Vec::from_iter(prefixes.iter().cloned().map(list));
+        let mut listings = stream::iter(listings).buffer_unordered(concurrency);
         while let Some(entries) = listings.next().await {
             for entry in entries? {
                 let id = SegmentId::parse_object_key(&entry.key);
@@ -282,6 +291,8 @@ impl Namespace {
         let (cached_ids, object_keys): (Vec<_>, Vec<_>) =
             candidates.into_iter().filter(|(id, _)| !known.contains(id)).unzip();
         let orphan_count = object_keys.len();
+        let has_orphan = |prefix: &&String| object_keys.iter().any(|key| key.starts_with(*prefix));
+        let orphan_prefixes = prefixes.iter().filter(has_orphan).cloned().collect();
         if orphan_count > 0 {
             record_probe("engine.orphan_found");
             self.engine.counters.orphans_total.inc_by(orphan_count as u64);
@@ -301,6 +312,6 @@ impl Namespace {
             self.collector.planner.lock().add_retirement(retirement);
             self.collector.retirement_added.notify_one();
         }
-        Ok(orphan_count)
+        Ok(orphan_prefixes)
     }
 }

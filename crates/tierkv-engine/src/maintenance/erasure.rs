@@ -19,6 +19,7 @@ use tierkv_runtime::TaskClass;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_store::MAX_REQUEST_LIFETIME;
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::timeout;
 
 use super::compaction::FullCompactionRequest;
 use crate::commit::Change;
@@ -133,7 +134,13 @@ impl Namespace {
     /// Removes what it can of a cycle's copies, although that cycle cannot be confirmed yet.
     async fn remove_unconfirmed_copies(&self) {
         record_probe("engine.erasure_cycle_unconfirmed");
-        for result in [self.purge_local_caches().await, self.retire_orphans().await.map(drop)] {
+        // Retries of a failing listing must not delay the next merge.
+        let scan = async {
+            let scan_timeout = self.engine.get_settings().erasure_deadline / 8;
+            let result = timeout(scan_timeout, self.retire_orphans()).await;
+            result.unwrap_or(Err(EngineError::Timeout("an orphan scan")))
+        };
+        for result in [self.purge_local_caches().await, scan.await] {
             if let Err(error) = result {
                 self.report_error("erasure", &error, 1);
             }
@@ -195,10 +202,16 @@ impl Namespace {
     }
 
     async fn delete_orphans(&self) {
-        let scan = || self.retry_until_done("erasure", || self.retire_orphans());
-        scan().await;
+        let scan = |prefixes: Vec<String>| async move {
+            let attempt = || self.retire_orphans_under(&prefixes, prefixes.len());
+            self.retry_until_done("erasure", attempt).await
+        };
+        let mut prefixes = Vec::from_iter(list_segment_prefixes(self.id));
+        scan(prefixes.clone()).await;
         // One listing can omit or misspell an orphan, so a further one must show no other.
-        while scan().await > 0 {}
+        while !prefixes.is_empty() {
+            prefixes = scan(prefixes).await;
+        }
         self.wait_for_deletions().await;
     }
 

@@ -76,3 +76,36 @@ async fn failing_listings_repeat_no_flush_or_merge() {
     }
     assert!(flush_counts[0] > 0 && flush_counts[1] == flush_counts[0], "{flush_counts:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn unanswered_listings_delay_no_merge() {
+    let mut cluster = Cluster::create(1).await;
+    cluster.config.default_settings.erasure_deadline = Duration::from_secs(40);
+    let node = cluster.take_over().await;
+    cluster.backend.set_faults([FaultRule::new(Fault::Timeout).with_method(Method::List)]);
+    for round in 0..8 {
+        node.set("key", "MARKER").await;
+        node.namespace.flush_memtable().await.unwrap();
+        node.delete("key").await;
+        sleep_seconds(40).await;
+        assert!(!cluster.contains_bytes("MARKER"), "round {round}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn receipts_meet_the_deadline_with_slow_listings() {
+    let mut cluster = Cluster::create(1).await;
+    cluster.config.default_settings.erasure_deadline = Duration::from_secs(40);
+    let node = cluster.take_over().await;
+    let latency = Fault::Latency(Duration::from_millis(1500));
+    cluster.backend.set_faults([FaultRule::new(latency).with_method(Method::List)]);
+    let mut receipts_ms = Vec::new();
+    for second in 0..120usize {
+        node.set("key", "value").await;
+        receipts_ms.push(node.namespace.get_time_ms());
+        sleep_seconds(1).await;
+        if let Some(index) = second.checked_sub(39) {
+            assert!(node.namespace.is_erased(receipts_ms[index]), "receipt {index}");
+        }
+    }
+}
