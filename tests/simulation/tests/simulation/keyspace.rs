@@ -66,7 +66,11 @@ async fn scan_around_a_failback(world: Arc<World>, scanned_count: usize, delay: 
 
 #[test]
 fn scan_with_a_stale_slot_map_is_complete() {
-    let run = |world| scan_around_a_failback(world, 0, Duration::ZERO);
+    check_scenario(create_keyspace_parameters(6), |world| {
+        scan_around_a_failback(world, 0, Duration::ZERO)
+    });
+    // The second node's connection must be new, or that node lists its former namespaces itself.
+    let run = |world| scan_around_a_failback(world, 0, 6 * SECOND);
     check_rule("trust_client_slot_map", create_keyspace_parameters(6), run);
 }
 
@@ -182,4 +186,21 @@ fn scan_with_a_map_from_just_before_a_join_is_complete() {
         scan.record_absent_keys(&client);
     }
     check_rule("ignore_sent_slot_maps", create_keyspace_parameters(6), run);
+}
+
+#[test]
+fn scan_with_a_long_pause_across_a_drain_is_complete() {
+    check_scenario(create_keyspace_parameters(6), |world| async move {
+        start_without_a_node(&world).await;
+        let (mut client, [first, second]) =
+            (Client::new(&world), [0, 1].map(|index| world.get_process(index)));
+        sleep(6 * SECOND).await;
+        assert_eq!(load_slot_map(&mut client, &second).await.unwrap().len(), 2);
+        let mut scan = ClusterScan::new(&client);
+        scan.scan_node(&mut client, &first).await.unwrap();
+        second.get_node().unwrap().cluster.drain().await.unwrap();
+        sleep(80 * SECOND).await;
+        scan.scan_node(&mut client, &second).await.unwrap();
+        scan.record_absent_keys(&client);
+    });
 }

@@ -71,10 +71,10 @@ async fn find_scope(
         Some(_) => client_map.version,
     };
     let (start_version, is_client_stale) = match cursor {
-        None if support.may_lack_an_owner(connection_version) => {
-            (running_version.min(connection_version), true)
+        // The client may have scanned other nodes at any time since the connection opened.
+        None => {
+            (running_version.min(connection_version), support.may_lack_an_owner(connection_version))
         }
-        None => (running_version, false),
         Some(cursor) => {
             let version = support.find_slot_map_version(cursor.version_tag, cursor.is_client_stale);
             (
