@@ -79,6 +79,6 @@ limit, since each can queue a second copy of its row. A write that waits for a l
 ## Costs
 
 - After a failover, each pooled connection to the successor gets one `TRYAGAIN` and closes, however much later it writes.
-  Closing them all at the activation would also interrupt readers.
+  Closing them all at the activation would also interrupt readers. [Later](delayed-writes.md#errors-after-a-failover) this was limited to 6 s.
 - Where reads starve a thread's writers, writes that took 28 s now fail after 3 s. In the saturated case above most of
   the background writes failed. The write scheduler, which serves one connection per turn, is the cause.

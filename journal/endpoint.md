@@ -20,7 +20,8 @@ for each pair, and passes `write_timeout` after about 30 pairs. So reads between
 read cannot be repeated after a lost link; the model finds the violation if it is (`RepeatReadBeforeLostWrite`).
 
 The owner cannot see the client's socket. It returns an overtaken write, and the entry node repeats it after a close check. On a hot key
-another write arrives during every transit, so from the third attempt a close within one round trip of the check is disregarded.
+another write arrives during every transit, so from the third attempt a close within one round trip of the check was disregarded.
+A [reservation of the slot](delayed-writes.md#a-contended-key-on-the-endpoint) has replaced that.
 
 ## The entry node's round
 

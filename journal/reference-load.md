@@ -33,8 +33,8 @@ on 4.3 cores, at 81,000 disk reads/s, and the new build 284,000 on 5.1 cores, at
 The 11.6 ms that 0.1.0 reported came from another machine, with warm RAM caches and default memtables.
 
 That earlier method, with rows of 1 KiB, timed out in both versions, with many TCP retransmissions between the machines. In both, the next run
-then read values of an earlier run over its own acknowledged writes: 4,255 wrong answers with 0.1.0, and 2,664 now. We suspect that closed client sockets
-delivered their [abandoned writes](abandoned-writes.md) late, but did not confirm it.
+then read values of an earlier run over its own acknowledged writes: 4,255 wrong answers with 0.1.0, and 2,664 now. Closed client sockets
+had [delivered their writes late](delayed-writes.md).
 
 ## The cost of 480 namespaces in RAM
 
