@@ -69,7 +69,7 @@ pub use settings::ClusterSettings;
 pub use snapshot::{LoadedRead, Snapshot};
 pub use statistics::{EngineStatistics, NamespaceStatistics};
 pub use stream::StreamTail;
-pub use takeover::{Activation, Claim};
+pub use takeover::{Activation, Claim, PublishedActivation};
 pub use tierkv_tree::{WarmUpOutcome, WarmUpRole, WarmUpStatistics};
 pub use write::{
     Admission, Evaluated, ImportedFields, Outcome, Progress, RowFilter, Ticket, Transaction, Watch,

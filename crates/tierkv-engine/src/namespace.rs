@@ -59,9 +59,11 @@ impl Namespace {
         head: Head,
         rows: Arc<RowState>,
         tree: Arc<Tree>,
+        clock_ms: u64,
     ) -> Self {
         let manifest = head.manifest.clone();
-        let clock = NamespaceClock::new(engine.time_source.clone(), manifest.clock_ms);
+        let clock =
+            NamespaceClock::new(engine.time_source.clone(), clock_ms.max(manifest.clock_ms));
         let ledger = Ledger::new(engine.clone(), &manifest, clock.get_deletion_time_ms());
         let context = WriteContext {
             engine: engine.clone(),

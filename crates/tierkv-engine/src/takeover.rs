@@ -1,11 +1,10 @@
 //! Claiming and activating a namespace (T1, T3). The caller revokes the former owner in between (T2).
 
-use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join;
-use tierkv_format::{Manifest, NamedProcess, NamespaceId};
+use tierkv_format::{Manifest, NamedOwner, NamedProcess, NamespaceId, SegmentId};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_runtime::{Task, TaskClass};
 use tierkv_tree::{LogContent, Tree};
@@ -103,17 +102,18 @@ impl Claim {
         &self.head.manifest
     }
 
-    /// Waits for the reads that [`Self::activate`] would wait for.
-    pub async fn wait_for_logs(self) -> Result<Self, EngineError> {
-        let (env, (manifest, replay)) = (&self.engine.env, self.recovery.await?);
-        let replay = env.spawn(TaskClass::Control, ready(replay.await));
-        let recovery = env.spawn(TaskClass::Control, ready(Ok((manifest, replay))));
-        let adoption = env.spawn(TaskClass::Control, ready(self.adoption.await));
-        Ok(Self { recovery, adoption, ..self })
-    }
-
     /// Publishes this process as the owner (T3), and starts the namespace's tasks.
     pub async fn activate(self, activation: Activation) -> Result<Arc<Namespace>, EngineError> {
+        Ok(self.publish_activation(activation, None).await?.start_namespace(0))
+    }
+
+    /// Publishes this process as the owner, and replays the logs. `predecessor` is the one earlier
+    /// owner that is not revoked yet.
+    pub async fn publish_activation(
+        self,
+        activation: Activation,
+        predecessor: Option<NamedOwner>,
+    ) -> Result<PublishedActivation, EngineError> {
         let Self { engine, head: claim, recovery, adoption } = self;
         // Downloads have no time limit while they make progress, so a slow link only delays a takeover.
         let (recovered, replay) = recovery.await?;
@@ -125,6 +125,7 @@ impl Claim {
         let mut proposal = Manifest {
             owner: Some(activation.owner),
             read_lease_ms: activation.read_lease_ms,
+            predecessor,
             is_released: false,
             owner_epoch: None,
             ledger: engine.get_activation_ledger(&claim.manifest, clock_ms),
@@ -161,15 +162,36 @@ impl Claim {
 
         let tree = Tree::open(engine.tree_context.clone(), id, head.manifest.tree.clone());
         let rows = RowState::replay(&engine, &head.manifest, tree.clone(), logs).await?;
-        let namespace = Arc::new(Namespace::new(engine.clone(), head.clone(), rows, tree.clone()));
+        let purger = activation.purger;
+        Ok(PublishedActivation { engine, head, tree, rows, replaced_logs, purger })
+    }
+}
+
+/// An epoch that neither serves nor commits yet.
+pub struct PublishedActivation {
+    engine: Arc<Engine>,
+    head: Head,
+    tree: Arc<Tree>,
+    rows: Arc<RowState>,
+    replaced_logs: Vec<SegmentId>,
+    purger: Arc<dyn PeerPurger>,
+}
+
+impl PublishedActivation {
+    /// Every earlier owner must be revoked. `clock_ms` is the highest namespace clock that they revealed.
+    pub fn start_namespace(self, clock_ms: u64) -> Arc<Namespace> {
+        let Self { engine, head, tree, rows, replaced_logs, purger } = self;
+        let id = head.manifest.namespace as NamespaceId;
+        let namespace =
+            Arc::new(Namespace::new(engine.clone(), head.clone(), rows, tree.clone(), clock_ms));
         namespace.record_publication(&head.manifest, tree, Vec::new(), Vec::new(), &replaced_logs);
         let mut namespaces = engine.namespaces.lock();
         engine.tree_context.disk_cache.set_owned_epoch(id, Some(head.manifest.epoch));
         namespaces.insert(id, Arc::downgrade(&namespace));
         drop(namespaces);
         namespace.start_commits(head);
-        namespace.start_maintenance(activation.purger);
-        Ok(namespace)
+        namespace.start_maintenance(purger);
+        namespace
     }
 }
 

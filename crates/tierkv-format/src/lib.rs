@@ -31,7 +31,7 @@ pub use key::{
     Key, KeyHasher, NamespaceId, OwnedKey, Position, SLOT_COUNT, SlotMap, get_position_slot,
     get_slot,
 };
-pub use manifest::{LogEntry, Manifest, NamedProcess};
+pub use manifest::{LogEntry, Manifest, NamedOwner, NamedProcess};
 pub use record::{Expiry, Record, RecordKind, RecordRef, Retention};
 pub use request::RequestId;
 pub use run_index::{ObjectInfo, RunIndex};

@@ -26,6 +26,17 @@ pub struct NamedProcess {
     pub disk_id: u64,
 }
 
+/// What a successor must know of an owner to revoke it.
+#[derive(Clone, PartialEq, Eq, Serialize, prost::Message)]
+pub struct NamedOwner {
+    #[prost(message, required, tag = "1")]
+    pub process: NamedProcess,
+    #[prost(message, repeated, tag = "2")]
+    pub witnesses: Vec<NamedProcess>,
+    #[prost(uint64, tag = "3")]
+    pub read_lease_ms: u64,
+}
+
 /// One group commit that is not yet in a sorted run.
 #[derive(Clone, PartialEq, Eq, Serialize, prost::Message)]
 pub struct LogEntry {
@@ -89,6 +100,9 @@ pub struct Manifest {
     /// How long the owner may reuse a confirmation. Release 0.1.0 omits it.
     #[prost(uint64, tag = "36")]
     pub read_lease_ms: u64,
+    /// The previous owner, if it may still serve reads. Every successor must revoke it too.
+    #[prost(message, optional, tag = "37")]
+    pub predecessor: Option<NamedOwner>,
     /// The owner stopped serving before it published this, so a successor need not revoke it.
     #[prost(bool, tag = "8")]
     pub is_released: bool,

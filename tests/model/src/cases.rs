@@ -49,6 +49,17 @@ pub fn list_cases() -> Vec<Case> {
             OneWitnessSuffices,
         ]
     }));
+    cases.extend(list_small_cases("planned moves", crate::planned_moves::PlannedMoves, {
+        use crate::planned_moves::Defect::*;
+        &[
+            ServeBeforeRevocation,
+            ClaimantIgnoresPredecessor,
+            ClaimDropsPredecessor,
+            ReplaceUnrevokedPredecessor,
+            DropPredecessorBeforeRevocation,
+            KeepActivationClock,
+        ]
+    }));
     cases.extend(crate::coverage::list_cases());
     cases.extend(list_identity_cases());
     cases.extend(list_small_cases("admission", admission::Admission, {

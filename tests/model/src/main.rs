@@ -17,6 +17,7 @@ mod identity;
 mod init;
 mod ledger;
 mod ownership;
+mod planned_moves;
 mod receipts;
 mod repair;
 mod requests;

@@ -310,6 +310,11 @@ impl Worker {
         }
     }
 
+    /// Returns whether this node serves the reads of `namespace` while a planned move holds its writes.
+    pub fn is_read_only(&self, namespace: NamespaceId) -> bool {
+        matches!(self.get_read_route(namespace), Route::Local(guard) if guard.is_read_only())
+    }
+
     fn get_read_route(&self, namespace: NamespaceId) -> Route {
         let version = self.state.ownership.routes.get_version(namespace);
         let (mut routes, index) = (self.state.routes.lock(), usize::from(namespace));

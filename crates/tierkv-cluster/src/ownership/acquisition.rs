@@ -5,10 +5,11 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tierkv_engine::{Activation, EngineError, ForeignCache, Head, WarmUpRole};
-use tierkv_format::NamespaceId;
+use tierkv_format::{FeatureSet, NamespaceId};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::time::{Instant, timeout};
 
+use super::evidence::get_named_owner;
 use super::owned::OwnedNamespace;
 use super::purge::Purger;
 use super::revocation::RevocationBlocked;
@@ -188,7 +189,7 @@ impl NamespaceManager {
         self.is_owner_idle = early_report.is_some_and(|report| !report.is_serving);
         let mut head = head?;
         let (mut is_failover, mut is_owner_read_only, mut warm_cache) = (false, false, None);
-        let _hold_timer;
+        let _owner_watch;
         match head.manifest.owner.clone().filter(|_| !head.manifest.is_released) {
             _ if !ownership.placement.is_target(namespace) => return Err(AcquireError::Deferred),
             None if head.manifest.owner.is_none() => {
@@ -207,7 +208,11 @@ impl NamespaceManager {
                     self.inspect(Some(key)).await
                 };
                 match (report, ownership.membership.get_member(key)) {
-                    (Some(report), _) if report.is_read_only => is_owner_read_only = true,
+                    (Some(report), Some(member)) if report.is_read_only => {
+                        is_owner_read_only = true;
+                        _owner_watch =
+                            handover::watch_read_only_owner(&self.ownership, namespace, member);
+                    }
                     (Some(report), Some(member)) if report.is_serving => {
                         let cache = ForeignCache::new(
                             ownership.node.engine.clone(),
@@ -225,7 +230,8 @@ impl NamespaceManager {
                             return Err(AcquireError::Deferred);
                         }
                         self.is_owner_idle = true;
-                        _hold_timer = handover::start_hold_timer(self.ownership.clone(), namespace);
+                        _owner_watch =
+                            handover::watch_read_only_owner(&self.ownership, namespace, member);
                         let (new_head, report) =
                             tokio::join!(biased; self.read_head(), self.inspect(Some(key)));
                         head = new_head?;
@@ -340,11 +346,23 @@ impl NamespaceManager {
             false => ownership.node.engine.claim(head).await?,
         };
         let claim_ms = start_time.elapsed().as_millis();
-        let manifest = claim.get_manifest();
+        let manifest = claim.get_manifest().clone();
         let epoch = manifest.epoch;
-        ownership.observe_epoch(namespace, epoch);
-        if !is_revocation_skipped {
-            revocation::revoke_owner(ownership, manifest, epoch).await?;
+        let revoke = async || {
+            handover::hold_requests(ownership, namespace);
+            ownership.observe_epoch(namespace, epoch);
+            match is_revocation_skipped {
+                true => Ok(()),
+                false => revocation::revoke_owner(ownership, &manifest, epoch).await,
+            }
+        };
+        // A read-only owner serves during the activation, which names it for later claimants to revoke.
+        // Release 0.1.0 would ignore that.
+        let is_revocation_deferred = is_owner_read_only
+            && manifest.predecessor.is_none()
+            && manifest.get_features() != FeatureSet::EMPTY;
+        if !is_revocation_deferred {
+            revoke().await?;
         }
 
         let witnesses = ownership.placement.get_layout().witnesses.clone();
@@ -355,7 +373,13 @@ impl NamespaceManager {
             clock_ms: ownership.witness_table.get_clock_ms(namespace),
             purger: Arc::new(Purger(Arc::downgrade(ownership))),
         };
-        let activated = claim.activate(activation).await?;
+        let predecessor = get_named_owner(&manifest).filter(|_| is_revocation_deferred);
+        let published = claim.publish_activation(activation, predecessor).await?;
+        if is_revocation_deferred {
+            record_probe("cluster.revoked_after_activation");
+            revoke().await?;
+        }
+        let activated = published.start_namespace(ownership.witness_table.get_clock_ms(namespace));
         let owned = Arc::new(OwnedNamespace::new(activated, &witnesses, is_after_failover));
         let is_installed = ownership.routes.update(namespace, |entry| {
             // A revocation may have overtaken the activation's reply.

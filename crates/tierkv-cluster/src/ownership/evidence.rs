@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tierkv_format::{Manifest, NamedProcess};
+use tierkv_format::{Manifest, NamedOwner, NamedProcess};
 use tierkv_runtime::instrument::is_bug_planted;
 
 use crate::membership::{NodeState, READ_VALIDITY, Registration};
@@ -14,8 +14,8 @@ const CLOCK_RATE_MARGIN: Duration = Duration::from_millis(500);
 /// The process ID of a witness that release 0.1.0 has named. Any process of that node counts for it.
 const ANY_PROCESS: u64 = 0;
 
-/// Returns the owner of `manifest`, followed by its witnesses.
-pub(super) fn list_named_processes(manifest: &Manifest) -> Vec<NamedProcess> {
+/// Returns the owner of `manifest`, unless it has released the namespace.
+pub(super) fn get_named_owner(manifest: &Manifest) -> Option<NamedOwner> {
     let find_witness = |node_id: &String| {
         let mut processes =
             manifest.witness_processes.iter().filter(|_| !is_bug_planted("revoke_by_node_id"));
@@ -23,7 +23,11 @@ pub(super) fn list_named_processes(manifest: &Manifest) -> Vec<NamedProcess> {
             || NamedProcess { node_id: node_id.clone(), process_id: ANY_PROCESS, disk_id: 0 };
         processes.find(|process| process.node_id == *node_id).cloned().unwrap_or_else(any_process)
     };
-    manifest.owner.iter().cloned().chain(manifest.witnesses.iter().map(find_witness)).collect()
+    Some(NamedOwner {
+        process: manifest.owner.clone().filter(|_| !manifest.is_released)?,
+        witnesses: manifest.witnesses.iter().map(find_witness).collect(),
+        read_lease_ms: manifest.read_lease_ms,
+    })
 }
 
 /// What is known about a named process. Without evidence it is silent.
@@ -73,7 +77,7 @@ impl Evidence {
 }
 
 pub(crate) struct RevocationTracker {
-    /// In the order of [`list_named_processes`].
+    /// Of the owner, and then of each witness.
     evidence: Vec<Option<Evidence>>,
     max_clock_skew: Duration,
     lease: Duration,

@@ -1,6 +1,6 @@
 //! Planned moves. The target loads the hot rows and asks the owner, which finishes the pipelines that
-//! have started and commits its queue. The owner serves reads until the target, having claimed the
-//! namespace and read its logs, revokes it as in a failover.
+//! have started and commits its queue. The owner serves reads until the target, having published its
+//! activation and replayed the logs, revokes it.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -38,7 +38,8 @@ const MAX_CATCH_UP_COUNT: usize = 4;
 const LAST_CATCH_UP_TIMEOUT: Duration = Duration::from_millis(200);
 const WARM_UP_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A read-only owner releases the namespace if no successor has revoked it by then.
-const READ_ONLY_TIMEOUT: Duration = Duration::from_secs(1);
+const READ_ONLY_TIMEOUT: Duration = Duration::from_secs(5);
+const READ_ONLY_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const HANDOVER_ATTEMPTS: Attempts = Attempts::new(120, 250);
 const OWNER_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// After this long a namespace is released with batches in its stream, which the node then replaces.
@@ -111,7 +112,9 @@ pub(super) async fn request_handover(
             biased;
             _ = ownership.placement.wait_for_layout(|_| has_lost_store()) => None,
             permit = prepare_move => Some(permit),
-            () = wait_until_owner_is_idle(ownership, namespace, owner) => return Some(true),
+            // A move can be delayed for hours. An owner that stops serving in that time, and is no longer
+            // the target, does not claim the namespace again.
+            () = wait_until_owner_is_idle(ownership, namespace, owner, OWNER_POLL_INTERVAL) => return Some(true),
         };
         // Otherwise clients must keep sending their reads to the owner.
         if has_lost_store() {
@@ -174,7 +177,7 @@ async fn wait_for_coverage(
     }
 }
 
-/// Does all of a takeover that can precede the revocation, from which on reads wait.
+/// Claims `head`, and meanwhile loads the hot rows of the owner's last flush.
 pub(super) async fn claim_from_read_only_owner(
     ownership: &Ownership,
     head: Head,
@@ -185,14 +188,12 @@ pub(super) async fn claim_from_read_only_owner(
         cache.adopt_head(&head).await.ok()?;
         cache.run_step().await.ok()
     };
-    let claim = async { ownership.node.engine.claim(head.clone()).await?.wait_for_logs().await };
-    let claim = tokio::join!(biased; claim, timeout(LAST_CATCH_UP_TIMEOUT, catch_up)).0;
-    hold_requests(ownership, head.manifest.namespace as NamespaceId);
-    claim
+    let claim = ownership.node.engine.claim(head.clone());
+    tokio::join!(biased; claim, timeout(LAST_CATCH_UP_TIMEOUT, catch_up)).0
 }
 
 /// Makes this node list itself as the owner. Before the revocation, that would stall reads.
-fn hold_requests(ownership: &Ownership, namespace: NamespaceId) {
+pub(super) fn hold_requests(ownership: &Ownership, namespace: NamespaceId) {
     ownership.routes.update(namespace, |entry| {
         if matches!(entry.local, LocalState::Idle) {
             entry.local = LocalState::Acquiring;
@@ -200,19 +201,27 @@ fn hold_requests(ownership: &Ownership, namespace: NamespaceId) {
     });
 }
 
-/// Holds requests before a read-only owner gives up and redirects them, unless the task is dropped.
-pub(super) fn start_hold_timer(ownership: Arc<Ownership>, namespace: NamespaceId) -> Task<()> {
+/// Holds requests if `owner` stops serving reads before the task is dropped, because it then redirects them.
+pub(super) fn watch_read_only_owner(
+    ownership: &Arc<Ownership>,
+    namespace: NamespaceId,
+    owner: Arc<Member>,
+) -> Task<()> {
+    let ownership = ownership.clone();
     ownership.node.env.clone().spawn(TaskClass::Control, async move {
-        sleep(READ_ONLY_TIMEOUT / 2).await;
+        wait_until_owner_is_idle(&ownership, namespace, &owner, READ_ONLY_POLL_INTERVAL).await;
         hold_requests(&ownership, namespace);
     })
 }
 
-/// A move can be delayed for hours. An owner that stops serving in that time, and is no longer the
-/// target, does not claim the namespace again.
-async fn wait_until_owner_is_idle(ownership: &Ownership, namespace: NamespaceId, owner: &Member) {
+async fn wait_until_owner_is_idle(
+    ownership: &Ownership,
+    namespace: NamespaceId,
+    owner: &Member,
+    poll_interval: Duration,
+) {
     loop {
-        sleep(ownership.node.env.apply_jitter(OWNER_POLL_INTERVAL)).await;
+        sleep(ownership.node.env.apply_jitter(poll_interval)).await;
         let request = Body::Inspect(namespace.into());
         let report = ownership
             .transport
@@ -232,9 +241,10 @@ pub(crate) async fn hand_over_namespace(
 ) -> bool {
     let has_lost_store =
         || ownership.membership.get_local_member().state == NodeState::StoreUnreachable;
-    let permit = match has_lost_store() {
-        true => None,
-        false => Some(ownership.outgoing_moves.acquire(get_move_limit(&ownership)).await),
+    let permit = match ownership.membership.get_local_member().state {
+        // Every request suffers until the last namespace has left, so only the targets limit these moves.
+        NodeState::StoreUnreachable | NodeState::Slow => None,
+        _ => Some(ownership.outgoing_moves.acquire(get_move_limit(&ownership)).await),
     };
     let Some(owned) = ownership.routes.get_owned(namespace) else {
         return !ownership.routes.is_held(namespace);

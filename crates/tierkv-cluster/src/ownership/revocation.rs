@@ -4,14 +4,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use tierkv_format::{Manifest, NamedProcess, NamespaceId};
+use tierkv_format::{Manifest, NamedOwner, NamedProcess, NamespaceId};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::evidence::{Evidence, RevocationTracker, list_named_processes};
+use super::evidence::{Evidence, RevocationTracker, get_named_owner};
 use super::state::Ownership;
 use crate::hash::{NodeKey, hash_node_id};
 use crate::transport::{Attempts, Body, NamespaceReport, Revoke};
@@ -60,6 +61,7 @@ pub(super) async fn check_revocation(
 }
 
 /// Tells `epoch` to the owner or the witnesses of `manifest`, and returns once the owner is revoked.
+/// The same goes for its predecessor, if `manifest` names one.
 pub(super) async fn revoke_owner(
     ownership: &Ownership,
     manifest: &Manifest,
@@ -78,22 +80,33 @@ async fn collect_evidence(
     manifest: &Manifest,
     epoch: Option<u64>,
 ) -> Result<Duration, RevocationBlocked> {
-    let is_skipped = is_bug_planted("no_revocation")
-        || (is_bug_planted("no_consent_without_witnesses") && manifest.witnesses.is_empty());
-    let Some(owner) = manifest.owner.as_ref().filter(|_| !manifest.is_released && !is_skipped)
-    else {
-        return Ok(Duration::ZERO);
-    };
+    let predecessor =
+        manifest.predecessor.clone().filter(|_| !is_bug_planted("ignore_predecessor"));
+    let owners = get_named_owner(manifest).into_iter().chain(predecessor);
     let namespace = manifest.namespace as NamespaceId;
+    let delays = owners.map(|owner| collect_owner_evidence(ownership, namespace, owner, epoch));
+    Ok(try_join_all(delays).await?.into_iter().max().unwrap_or_default())
+}
+
+async fn collect_owner_evidence(
+    ownership: &Ownership,
+    namespace: NamespaceId,
+    owner: NamedOwner,
+    epoch: Option<u64>,
+) -> Result<Duration, RevocationBlocked> {
+    if is_bug_planted("no_revocation")
+        || (is_bug_planted("no_consent_without_witnesses") && owner.witnesses.is_empty())
+    {
+        return Ok(Duration::ZERO);
+    }
     // Release 0.1.0 stores no lease, so this node's and the witnesses' settings count as well.
-    let stored_lease_ms =
-        if is_bug_planted("no_stored_lease") { 0 } else { manifest.read_lease_ms };
+    let stored_lease_ms = if is_bug_planted("no_stored_lease") { 0 } else { owner.read_lease_ms };
     let mut tracker = RevocationTracker::new(
-        manifest.witnesses.len(),
+        owner.witnesses.len(),
         ownership.node.engine.get_settings().max_clock_skew + MAX_CLOCK_LEAD,
         Duration::from_millis(stored_lease_ms.max(ownership.node.config.get_lease_ms())),
     );
-    let processes = list_named_processes(manifest);
+    let processes = [vec![owner.process], owner.witnesses].concat();
     let mut replies = FuturesUnordered::new();
     for (index, named) in processes.iter().enumerate() {
         replies.push(
@@ -117,7 +130,7 @@ async fn collect_evidence(
             (0..processes.len()).filter(|index| tracker.lacks_evidence(*index));
         let unreachable_node_ids =
             unreachable_indexes.map(|index| processes[index].node_id.clone()).collect();
-        RevocationBlocked { owner: owner.node_id.clone(), unreachable_node_ids }
+        RevocationBlocked { owner: processes[0].node_id.clone(), unreachable_node_ids }
     })
 }
 

@@ -3,6 +3,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tierkv_cluster::{ClusterError, Route};
+use tierkv_engine::read_head;
 use tierkv_store::{Fault, FaultRule, Priority};
 use tokio::time::{Instant, sleep};
 
@@ -123,6 +124,33 @@ async fn planned_move_waits_for_a_started_pipeline_and_holds_new_requests() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn planned_move_interrupts_reads_for_no_store_request() {
+    let cluster = TestCluster::start(1, 4).await;
+    cluster.execute_everywhere(0, Request::Increment, Some(1)).await;
+    cluster.backend.set_latency(tierkv_store::Latency::Fixed(Duration::from_millis(200)));
+    let (nodes, namespace) = (cluster.list_running_nodes(), cluster.list_owned_namespaces(0)[0]);
+    let mut unserved_ms = 0;
+    let measure_interruption = async {
+        loop {
+            let mut routes =
+                nodes.iter().map(|node| node.worker.get_route_in_batch(&mut None, namespace));
+            unserved_ms += u32::from(!routes.any(|route| matches!(route, Route::Local(_))));
+            sleep(Duration::from_millis(1)).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        result = nodes[0].cluster.drain() => result.unwrap(),
+        () = measure_interruption => {}
+    }
+    assert!(unserved_ms <= 5, "{unserved_ms} ms");
+
+    sleep(5 * SECOND).await;
+    let head = read_head(nodes[1].engine.get_store(), namespace).await.unwrap();
+    assert_eq!(head.manifest.predecessor, None);
+}
+
+#[tokio::test(start_paused = true)]
 async fn last_node_refuses_to_drain() {
     let cluster = TestCluster::start(1, 1).await;
     assert!(matches!(cluster.get_node(0).cluster.drain().await, Err(ClusterError::NoSuccessor)));
@@ -158,7 +186,7 @@ async fn namespace_stays_available_when_the_target_of_its_move_dies() {
 
 #[tokio::test(start_paused = true)]
 async fn both_nodes_of_a_move_list_the_node_that_a_redirect_names() {
-    // On the slower store the redirect comes before the target serves.
+    // On the slower store the owner stops early, so the redirect comes before the target serves.
     for latency_ms in [80, 400] {
         let cluster = TestCluster::start(1, 3).await;
         cluster
@@ -169,6 +197,11 @@ async fn both_nodes_of_a_move_list_the_node_that_a_redirect_names() {
         let check_redirect = async {
             wait_until("the move", || matches!(node.worker.get_route(namespace), Route::Pending))
                 .await;
+            if latency_ms == 400 {
+                sleep(SECOND).await;
+                let mut owned = node.cluster.list_owned_namespaces().into_iter();
+                owned.find(|owned| owned.get_id() == namespace).unwrap().fence();
+            }
             let reply = cluster.send_request(0, namespace, Request::Get).await;
             let Reply::Moved(target) = reply else { panic!("{reply:?}") };
             for index in [0, target] {

@@ -1,16 +1,16 @@
 //! Each scenario breaks a promise with its rule disabled, and only then.
 #![cfg(debug_assertions)]
 
-use tierkv_cluster::ClusterConfig;
+use tierkv_cluster::{ClusterConfig, Route};
 use tierkv_engine::read_head;
 use tierkv_format::Manifest;
 use tierkv_format::id::get_manifest_key;
 use tierkv_runtime::instrument::plant_bug;
-use tierkv_store::{Fault, FaultRule, Method};
+use tierkv_store::{Fault, FaultRule, Latency, Method};
 use tokio::time::sleep;
 
-use crate::client::{Reply, Request};
-use crate::harness::{SECOND, TestCluster, list_peer_addresses, wait_until};
+use crate::client::{Reply, Request, run_request};
+use crate::harness::{SECOND, TestCluster, list_peer_addresses, parse_node_index, wait_until};
 
 async fn check_rule(bug: &'static str, is_violated: impl AsyncFn() -> bool) {
     plant_bug(None);
@@ -122,6 +122,52 @@ async fn successor_must_revoke_enough_witnesses() {
         })
         .await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn claimant_revokes_the_predecessor_of_an_unfinished_move() {
+    // The target of a move crashes after its activation, and before it has revoked its predecessor.
+    check_rule("ignore_predecessor", async || {
+        let cluster = TestCluster::start(1, 4).await;
+        cluster.execute_everywhere(0, Request::Increment, Some(1)).await;
+        cluster.backend.set_latency(Latency::Fixed(SECOND / 10));
+        let (target, others) = (4, || 0..4);
+        cluster.start_node(target).await;
+        let find_activation = || {
+            let keys = (0..12).flat_map(|namespace| [0, 1].map(|n| get_manifest_key(namespace, n)));
+            keys.map(|key| cluster.backend.read_object(&key).unwrap()).find_map(|object| {
+                let manifest = Manifest::from_bytes(&object.bytes).unwrap();
+                Some((
+                    manifest.namespace as u16,
+                    parse_node_index(&manifest.predecessor?.process.node_id),
+                ))
+            })
+        };
+        wait_until("the activation", || find_activation().is_some()).await;
+        let (namespace, predecessor) = find_activation().unwrap();
+        // The other nodes lose the store, so they can neither take over nor learn of the activation.
+        for index in others() {
+            cluster
+                .get_node(index)
+                .store_client
+                .set_client_faults([FaultRule::new(Fault::Timeout)]);
+        }
+        cluster.network.partition(&list_peer_addresses([target]), &list_peer_addresses(others()));
+        cluster.kill_node(target);
+        cluster.start_node(target).await;
+        for _ in 0..2 {
+            if cluster.send_request(target, namespace, Request::Delete).await == Reply::Value(None)
+            {
+                let route =
+                    cluster.get_node(predecessor).worker.get_route_in_batch(&mut None, namespace);
+                let Route::Local(guard) = route else { panic!("the predecessor serves no reads") };
+                let read = run_request(&guard, cluster.get_key(namespace), Request::Get);
+                return read.await == Some(Reply::Value(Some(1)));
+            }
+        }
+        false
+    })
+    .await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -131,6 +131,8 @@ impl Committer {
         // The clock is read after the batches are taken, so it covers every evaluation in them.
         let mut proposal = Manifest {
             clock_ms: namespace.get_time_ms(),
+            // It was revoked before this epoch began to serve, and `clock_ms` covers its time.
+            predecessor: None,
             ..Manifest::clone(&namespace.get_published())
         };
         let request_floor_ms =

@@ -212,9 +212,13 @@ impl Router {
             record_probe("server.request_held");
             let worker = self.worker.clone();
             let now = Instant::now();
+            // A planned move takes several store requests in turn, and must not fail a write.
+            let is_planned_move = worker.routes.is_read_only(namespace);
             let hold_timeout = match self.has_wait_timed_out {
                 true => Duration::ZERO,
-                false if self.has_extended_hold => 2 * worker.server.config.hold_timeout.get(),
+                false if self.has_extended_hold || is_planned_move => {
+                    2 * worker.server.config.hold_timeout.get()
+                }
                 false => worker.server.config.hold_timeout.get(),
             };
             // With an overloaded store, takeovers and loads take seconds. A request must then not wait
@@ -222,7 +226,8 @@ impl Router {
             let short_deadline = batch.backlog.start_time.unwrap_or(now)
                 + hold_timeout.min(worker.server.config.hold_timeout.get()) / 2;
             let wait = async move {
-                let is_overloaded = || worker.server.engine.get_store().is_overloaded();
+                let is_overloaded =
+                    || !is_planned_move && worker.server.engine.get_store().is_overloaded();
                 let mut wait = Box::pin(worker.wait_for_route(namespace, now + hold_timeout));
                 match timeout_at(short_deadline, &mut wait).await {
                     Ok(route) => route,
