@@ -105,7 +105,8 @@ pub struct Args {
         help_heading = "Existing cluster"
     )]
     pub address: Vec<String>,
-    /// URL of that cluster's S3 stand-in, into which faults are injected
+    /// URL of that cluster's S3 stand-in, into which faults are injected. Behind a router, list each stand-in,
+    /// separated by commas
     #[arg(long, value_name = "URL", requires = "address", help_heading = "Existing cluster")]
     pub store_endpoint: Option<String>,
     #[command(flatten, next_help_heading = "Existing cluster")]

@@ -3,6 +3,7 @@
 use anyhow::Context;
 use serde_json::{Value, json};
 use tierkv_bench::resources::{StoreTotals, create_http_agent};
+use tierkv_bench::statistics::add_count;
 
 use crate::misreads::Misreads;
 
@@ -11,22 +12,34 @@ pub const BUCKET: &str = "check";
 #[derive(Clone)]
 pub struct StoreControl {
     pub endpoint: String,
+    /// The stand-ins that a router joins to one store, or only `endpoint`.
+    shard_endpoints: Vec<String>,
     pub misreads: Misreads,
 }
 
 impl StoreControl {
-    pub fn new(endpoint: String) -> Self {
-        Self { endpoint, misreads: Misreads::default() }
+    /// `endpoints` has the URLs of the store's stand-ins, separated by commas.
+    pub fn new(endpoints: String) -> Self {
+        let shard_endpoints: Vec<_> =
+            endpoints.split(',').map(|url| url.trim_end_matches('/').to_owned()).collect();
+        Self {
+            endpoint: shard_endpoints[0].clone(),
+            shard_endpoints,
+            misreads: Misreads::default(),
+        }
     }
 
-    /// Replaces all fault rules with the JSON list `rules`.
+    pub fn is_sharded(&self) -> bool {
+        self.shard_endpoints.len() > 1
+    }
+
+    /// Replaces all fault rules of each stand-in with the JSON list `rules`.
     pub fn set_faults(&self, rules: &Value) -> anyhow::Result<()> {
-        let response = create_http_agent()
-            .put(format!("{}/_sim/faults", self.endpoint))
-            .send(rules.to_string());
-        response
-            .map(drop)
-            .with_context(|| format!("cannot set the faults {rules} at {}", self.endpoint))
+        self.shard_endpoints.iter().try_for_each(|endpoint| {
+            let request = create_http_agent().put(format!("{endpoint}/_sim/faults"));
+            (request.send(rules.to_string()).map(drop))
+                .with_context(|| format!("cannot set the faults {rules} at {endpoint}"))
+        })
     }
 
     pub fn clear_faults(&self) -> anyhow::Result<()> {
@@ -34,7 +47,22 @@ impl StoreControl {
     }
 
     pub fn get_totals(&self) -> anyhow::Result<StoreTotals> {
-        StoreTotals::fetch(&self.endpoint)
+        let mut sum = StoreTotals::default();
+        for endpoint in &self.shard_endpoints {
+            let totals = StoreTotals::fetch(endpoint)?;
+            for (sums, counts) in [
+                (&mut sum.requests, totals.requests),
+                (&mut sum.faults, totals.faults),
+                (&mut sum.responses, totals.responses),
+                (&mut sum.deleted_objects, totals.deleted_objects),
+            ] {
+                counts.into_iter().for_each(|(name, count)| add_count(sums, &name, count));
+            }
+            sum.overlapping_gets += totals.overlapping_gets;
+            sum.bytes_read += totals.bytes_read;
+            sum.bytes_written += totals.bytes_written;
+        }
+        Ok(sum)
     }
 
     pub fn corrupt_object(&self, key: &str, offset: u64) -> anyhow::Result<()> {

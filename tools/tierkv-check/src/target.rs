@@ -48,10 +48,7 @@ impl Target {
                     .map(|address| resolve_address(address))
                     .collect::<Result<_, _>>()?,
                 credentials: args.credentials.clone(),
-                store: args
-                    .store_endpoint
-                    .as_ref()
-                    .map(|url| StoreControl::new(url.trim_end_matches('/').into())),
+                store: args.store_endpoint.as_ref().map(|url| StoreControl::new(url.clone())),
                 deployment: None,
             }
         };

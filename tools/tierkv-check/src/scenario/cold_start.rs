@@ -66,6 +66,10 @@ pub fn run(args: &Args, report: &mut Report) -> anyhow::Result<()> {
     };
     let target = Target::open(args, report, options)?;
     let store = target.get_store()?;
+    ensure!(
+        !store.is_sharded(),
+        "--store-endpoint must be one stand-in, which enforces --get-limit"
+    );
     let data = create_data_options(args, key_count);
     let generator = Generator::connect(
         &target.addresses,
