@@ -22,6 +22,9 @@ const STEP_TIMEOUT: Duration = Duration::from_secs(120);
 const DEFERRED_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// The files of a namespace outlive this node's role by this long, which covers a peer's restart.
 const UNUSED_FILE_LIFETIME: Duration = Duration::from_secs(15 * 60);
+/// A role that only another node's absence creates must last this long before its copy is loaded.
+/// Otherwise each restart would start downloads that displace the permanent copies.
+const SUBSTITUTE_DELAY: Duration = Duration::from_secs(180);
 
 struct Standby {
     namespace: NamespaceId,
@@ -101,7 +104,7 @@ fn list_standby_namespaces(ownership: &Ownership, layout: &Layout) -> Vec<Namesp
 /// Checks each standby namespace for changes every `interval`, and loads them in turns.
 pub(crate) async fn warm_standbys(ownership: Arc<Ownership>, interval: LiveSetting<Duration>) {
     let (mut standbys, mut unused_since) = (BTreeMap::<_, Standby>::new(), BTreeMap::new());
-    let mut check_time = Instant::now();
+    let (mut check_time, mut substitute_since) = (Instant::now(), BTreeMap::new());
     loop {
         ownership.placement.wait_for_stable_layout(SETTLE_TIME).await;
         let layout = ownership.placement.get_layout();
@@ -109,6 +112,13 @@ pub(crate) async fn warm_standbys(ownership: Arc<Ownership>, interval: LiveSetti
         ownership.standby_namespaces.lock().clone_from(&namespaces);
         discard_unused_files(&ownership, &namespaces, &mut unused_since).await;
         namespaces.retain(|&namespace| !ownership.routes.is_held(namespace));
+        substitute_since.retain(|namespace, _| namespaces.contains(namespace));
+        namespaces.retain(|&namespace| {
+            standbys.contains_key(&namespace)
+                || !layout.nodes.is_substitute_standby(namespace.into(), ownership.node.key)
+                || substitute_since.entry(namespace).or_insert_with(Instant::now).elapsed()
+                    >= SUBSTITUTE_DELAY
+        });
         standbys.retain(|namespace, _| namespaces.contains(namespace));
         let is_check_due = Instant::now() >= check_time;
         if is_check_due {

@@ -3,7 +3,7 @@
 //! Each namespace has a *primary*, which depends on the order of joins alone. It is the target while it
 //! is eligible. Other namespaces go to their *standby*, or else to the eligible node with the highest
 //! rendezvous score that has capacity, preferably outside the primary's zone.
-//! Loads differ by at most one. See `journal/placement.md`.
+//! Loads differ by at most one, except that a standby may exceed its share a little. See `journal/placement.md`.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,6 +11,10 @@ use std::sync::{Arc, OnceLock};
 
 use crate::hash::{NodeKey, mix_hashes};
 use crate::membership::{Member, NodeState};
+
+/// A standby may exceed its even share by this fraction. Without that, each failure would change the
+/// successors of many other nodes, which would replace their warm copies.
+const STANDBY_EXCESS_DIVISOR: usize = 8;
 
 fn compute_score(node: NodeKey, namespace: usize) -> u64 {
     mix_hashes(node, namespace as u64)
@@ -34,6 +38,15 @@ impl Loads {
 
     fn has_capacity(&self, node: usize) -> bool {
         self.by_node[node] < self.base_load + usize::from(self.spare_count > 0)
+    }
+
+    fn try_add_to_standby(&mut self, node: usize) -> bool {
+        let excess = self.base_load / STANDBY_EXCESS_DIVISOR;
+        self.try_add(node) || {
+            let has_capacity = excess > 0 && self.by_node[node] <= self.base_load + excess;
+            self.by_node[node] += usize::from(has_capacity);
+            has_capacity
+        }
     }
 
     fn try_add(&mut self, node: usize) -> bool {
@@ -148,6 +161,16 @@ impl PlacementNodes {
         namespaces
     }
 
+    /// Returns whether `node` may be the successor for `namespace` only because other nodes are down.
+    pub fn is_substitute_standby(&self, namespace: usize, node: NodeKey) -> bool {
+        self.eligible_nodes.len() < self.existing_nodes.len()
+            && self.get_standby(namespace).map(|standby| self.keys[standby]) != Some(node)
+    }
+
+    fn get_standby(&self, namespace: usize) -> Option<usize> {
+        self.standbys.get_or_init(|| self.compute_standbys())[namespace]
+    }
+
     /// Returns each namespace's standby: a node in another zone that can take it both when its primary
     /// fails alone and when the primary's whole zone does, so that one warm copy serves both cases.
     fn compute_standbys(&self) -> Vec<Option<usize>> {
@@ -204,8 +227,9 @@ impl PlacementNodes {
             .collect();
         let mut result = assignment.to_vec();
         displaced.retain(|&namespace| {
-            let standby = self.standbys.get_or_init(|| self.compute_standbys())[namespace];
-            let standby = standby.filter(|&node| is_eligible[node] && loads.try_add(node));
+            let standby = self.get_standby(namespace);
+            let standby =
+                standby.filter(|&node| is_eligible[node] && loads.try_add_to_standby(node));
             result[namespace] = standby.unwrap_or(result[namespace]);
             standby.is_none()
         });

@@ -26,7 +26,7 @@ fn list_moves(before: &[usize], after: &[usize]) -> Vec<(usize, usize)> {
 }
 
 #[test]
-fn loads_differ_by_at_most_one() {
+fn loads_differ_by_at_most_one_except_on_standbys_of_many_namespaces() {
     for (node_count, namespace_count) in [(1, 5), (3, 9), (7, 3), (40, 120), (41, 120), (40, 999)] {
         for failed_nodes in [&[][..], &[1], &[1, 4, 5]] {
             let targets = compute_placement(node_count, failed_nodes, namespace_count);
@@ -35,7 +35,11 @@ fn loads_differ_by_at_most_one() {
                 .filter(|node| !failed_nodes.contains(node))
                 .map(|node| targets.iter().filter(|&&target| target == node).count())
                 .collect();
-            assert!(loads.iter().max().unwrap() - loads.iter().min().unwrap() <= 1, "{loads:?}");
+            let (max_load, share) = (*loads.iter().max().unwrap(), namespace_count / loads.len());
+            if failed_nodes.is_empty() || share < 8 {
+                assert!(max_load - loads.iter().min().unwrap() <= 1, "{loads:?}");
+            }
+            assert!(max_load <= share + share / 8 + 1, "{loads:?}");
         }
     }
 }
@@ -85,6 +89,30 @@ fn zone_loss_moves_nearly_all_namespaces_to_their_standbys() {
                 .count()
         };
         assert!(failed_nodes.iter().map(count_cold_moves).sum::<usize>() <= 1);
+    }
+}
+
+#[test]
+fn failure_adds_one_namespace_to_a_node_and_keeps_the_other_standbys() {
+    let list_standbys = |failed_nodes: &[usize]| {
+        let mut nodes = create_nodes(40, failed_nodes);
+        let targets = nodes.compute_targets(&compute_placement(40, &[], 480)).unwrap();
+        let mut standbys = vec![usize::MAX; 480];
+        for node in 0..40 {
+            assert!(targets.iter().filter(|&&target| target == node).count() <= 13);
+            for namespace in nodes.list_standby_namespaces(&targets, node) {
+                standbys[namespace] = node;
+            }
+        }
+        (targets, standbys)
+    };
+    let (targets, standbys) = list_standbys(&[]);
+    for failed in [0, 7, 38] {
+        let (_, new_standbys) = list_standbys(&[failed]);
+        for index in (0..480).filter(|&index| ![targets[index], standbys[index]].contains(&failed))
+        {
+            assert_eq!(new_standbys[index], standbys[index], "namespace {index}");
+        }
     }
 }
 
