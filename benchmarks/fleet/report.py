@@ -39,7 +39,7 @@ def read_seconds(reports: list[Json], metrics_file: Path) -> dict[int, Second]:
     for report in reports:
         # The last interval is incomplete.
         for index, interval in enumerate(report["run"]["intervals"][:-1]):
-            seconds[round(report["run"]["start_unix_s"]) + index].intervals.append(interval)
+            seconds[math.ceil(report["run"]["start_unix_s"]) + index].intervals.append(interval)
     previous_samples: dict[str, Json] = {}
     for sample in map(json.loads, metrics_file.read_text().splitlines()):
         earlier, later = previous_samples.get(sample["node"], sample)["metrics"], sample["metrics"]
@@ -119,7 +119,7 @@ def summarize_seconds(seconds: list[Second]) -> Json:
 
 
 def summarize_periods(seconds: dict[int, Second], events: list[Json], factor: float) -> list[Json]:
-    starts = [round(event["unix_s"]) for event in events]
+    starts = [math.floor(event["unix_s"]) for event in events]
     rows: list[Json] = []
     baseline: list[Second] = []
     for event, start, end in zip(events, starts, [*starts[1:], math.inf], strict=True):
