@@ -21,6 +21,7 @@
 //! A node uses three kinds of threads. The peer thread answers heartbeats. Each worker thread confirms
 //! its own reads through its own socket, and answers other nodes' rounds. Everything else is a control task.
 
+mod client_activity;
 mod clients;
 mod cluster;
 mod config;

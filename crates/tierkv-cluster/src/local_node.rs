@@ -9,6 +9,7 @@ use tierkv_runtime::Env;
 use tierkv_store::Store;
 use tokio::time::Instant;
 
+use crate::client_activity::ClientActivity;
 use crate::config::ClusterConfig;
 use crate::hash::{NodeKey, hash_node_id};
 use crate::statistics::Counters;
@@ -25,6 +26,7 @@ pub(crate) struct LocalNode {
     /// When the registration was complete, and so when any earlier process was superseded.
     pub start_time: Instant,
     pub counters: Arc<Counters>,
+    pub client_activity: ClientActivity,
 }
 
 impl LocalNode {
@@ -33,6 +35,7 @@ impl LocalNode {
             env: engine.get_env().clone(),
             store: engine.get_store().clone(),
             slot_map: engine.get_cluster_record().get_slot_map(),
+            client_activity: ClientActivity::new(engine.get_cluster_record().namespace_count),
             engine,
             key: hash_node_id(&config.node_id),
             config,

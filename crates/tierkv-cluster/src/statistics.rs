@@ -22,6 +22,8 @@ define_statistics! {
         stall_ratio: f32 => Gauge,
         /// The latency of cache reads while the disk counts as slow, and otherwise 0.
         slow_disk_read_seconds: f32 => Gauge,
+        /// Whether this node is slow because it got no client traffic while its neighbors did.
+        is_unreachable_for_clients: bool => Gauge,
     }
 
     pub(crate) struct Counters {
@@ -35,6 +37,8 @@ define_statistics! {
         messages_foreign_total,
         /// Datagrams that had been received before.
         messages_replayed_total,
+        /// Pings that were answered only after a retransmission.
+        ping_retransmissions_total,
         /// Rounds in which witnesses were asked to confirm ownership.
         confirmation_rounds_total,
         /// Rounds that also asked the remaining witnesses.

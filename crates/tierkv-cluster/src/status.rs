@@ -149,7 +149,9 @@ pub(crate) fn get_statistics(parts: &Parts) -> ClusterStatistics {
         packet_loss_ratio: statistics.packet_loss_ratio,
         stall_ratio: statistics.stall_ratio,
         slow_disk_read_seconds: statistics.slow_disk_read_seconds,
+        ..
     } = parts.membership.get_slowness_metrics();
+    statistics.is_unreachable_for_clients = parts.membership.is_unreachable_for_clients();
     statistics.is_slow = parts.membership.get_local_member().state == NodeState::Slow;
     for member in parts.membership.lock_view().list_members() {
         statistics.live_nodes += u64::from(member.is_live());

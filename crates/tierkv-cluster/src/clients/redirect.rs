@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use tierkv_format::NamespaceId;
 use tierkv_runtime::instrument::record_probe;
 use tokio::time::{Instant, sleep};
+use tokio_util::task::TaskTracker;
 
 use super::{ClientState, ClientSupport};
 use crate::confirmation::{Route, Worker};
@@ -77,6 +78,11 @@ impl<'a> ClientSupport<'a> {
     /// Returns the `host:port` by which redirects name this node.
     pub fn get_local_address(self) -> &'a str {
         &self.0.node.config.address
+    }
+
+    /// Returns the tracker of which each open client connection must hold a token.
+    pub fn get_connection_tracker(self) -> TaskTracker {
+        self.0.node.client_activity.connections.clone()
     }
 
     /// Like [`Worker::wait_for_route`], but holds a request instead of redirecting it to a node that

@@ -291,6 +291,7 @@ impl Worker {
         snapshot: &mut Option<RouteSnapshot>,
         namespace: NamespaceId,
     ) -> Route {
+        self.state.ownership.node.client_activity.record_request(namespace);
         let routes = snapshot.get_or_insert_with(|| self.get_route_snapshot());
         if let CachedRoute { version, route: Route::Local(guard) } =
             &routes.0[usize::from(namespace)]

@@ -12,6 +12,7 @@ pub(crate) struct LocalHealth {
     pub is_draining: bool,
     pub is_clock_skewed: bool,
     pub is_slow: bool,
+    pub is_unreachable_for_clients: bool,
     /// The means of the last seconds.
     pub slowness_metrics: SlownessMetrics,
     /// How many of reads and writes fail for this node alone.

@@ -145,6 +145,10 @@ impl Membership {
         self.incarnation.get_incarnation()
     }
 
+    pub fn is_unreachable_for_clients(&self) -> bool {
+        self.health.lock().is_unreachable_for_clients
+    }
+
     pub fn get_slowness_metrics(&self) -> SlownessMetrics {
         self.health.lock().slowness_metrics
     }

@@ -194,12 +194,16 @@ pub struct SlownessMetrics {
     /// The unanswered pings, without those to the neighbor that has the most.
     #[prost(float, tag = "2")]
     pub packet_loss_ratio: f32,
-    /// The time in timer periods that ended late, as when the process is stopped or throttled.
+    /// The time by which timers were late, as when the process is stopped or throttled.
     #[prost(float, tag = "3")]
     pub stall_ratio: f32,
     /// The latency of cache reads, while the cache considers its disk slow.
     #[prost(float, tag = "4")]
     pub slow_disk_read_seconds: f32,
+    /// The share of the owned namespaces that got no request, or 1 if there are none.
+    #[prost(float, tag = "5")]
+    #[serde(skip)]
+    pub idle_namespace_ratio: f32,
 }
 
 /// Tells the recipient a claimed epoch, after which it neither serves nor confirms a lower one.

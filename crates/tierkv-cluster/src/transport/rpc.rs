@@ -197,9 +197,12 @@ impl Transport {
         let _pending = PendingRequest(self, number);
         let mut message =
             Message { stream: self.stream, number, body: Some(body), ..Message::default() };
-        for _ in 0..attempts.count {
+        for attempt in 0..attempts.count {
             self.send(&recipient, &mut message);
             if let Ok(reply) = timeout(attempts.interval, &mut receiver).await {
+                if attempt > 0 && matches!(reply, Ok(Body::Pong(_))) {
+                    self.counters.ping_retransmissions_total.inc();
+                }
                 return reply.ok();
             }
         }

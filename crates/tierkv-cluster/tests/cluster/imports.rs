@@ -9,6 +9,7 @@ const MODULE_ORDER: &[&str] = &[
     "hash",
     "config",
     "statistics",
+    "client_activity",
     "local_node",
     "transport",
     "membership",

@@ -95,6 +95,55 @@ async fn general_slowness_and_single_pauses_eject_nobody() {
     }
 }
 
+/// Sends a request for each namespace that `is_requested(owner index, position among its namespaces)`.
+async fn send_requests(
+    cluster: &TestCluster,
+    duration: Duration,
+    is_requested: fn(usize, usize) -> bool,
+) {
+    for _ in 0..duration.as_millis() / 100 {
+        for (index, node) in cluster.list_running_nodes().iter().enumerate() {
+            for (position, namespace) in
+                cluster.list_owned_namespaces(index).into_iter().enumerate()
+            {
+                if is_requested(index, position) {
+                    node.worker.get_route_in_batch(&mut None, namespace);
+                }
+            }
+        }
+        sleep(SECOND / 10).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_that_only_clients_cannot_reach_is_ejected_until_one_connects() {
+    let cluster = TestCluster::start(1, 5).await;
+    let node = cluster.get_node(1);
+    send_requests(&cluster, 6 * SECOND, |index, _| index != 1).await;
+    assert_eq!(cluster.list_owned_namespaces(1).len(), 0);
+    assert!(node.cluster.get_statistics().is_unreachable_for_clients);
+    let takeover_count = cluster.count_takeovers();
+    send_requests(&cluster, 40 * SECOND, |index, _| index != 1).await;
+    assert_eq!((count_slow_nodes(&cluster), cluster.count_takeovers()), (1, takeover_count));
+
+    let _connection = node.cluster.get_client_support().get_connection_tracker().token();
+    send_requests(&cluster, 30 * SECOND, |index, _| index != 1).await;
+    assert_eq!((count_slow_nodes(&cluster), cluster.list_owned_namespaces(1).len()), (0, 3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn hot_keys_and_the_end_of_a_workload_eject_nobody() {
+    let cluster = TestCluster::start(1, 5).await;
+    let takeover_count = cluster.count_takeovers();
+    let workloads: [fn(usize, usize) -> bool; 3] =
+        [|index, position| index != 1 && position == 0, |index, _| index == 0, |_, _| false];
+    for is_requested in workloads {
+        send_requests(&cluster, 5 * SECOND, |_, _| true).await;
+        send_requests(&cluster, 10 * SECOND, is_requested).await;
+        assert_eq!((count_slow_nodes(&cluster), cluster.count_takeovers()), (0, takeover_count));
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn ejections_are_bounded_and_end_when_the_node_is_needed() {
     let cluster = TestCluster::start(1, 8).await;

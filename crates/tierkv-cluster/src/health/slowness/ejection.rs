@@ -13,8 +13,10 @@ use crate::transport::SlownessMetrics;
 const THRESHOLDS: SlownessMetrics = SlownessMetrics {
     round_trip_seconds: 0.010,
     packet_loss_ratio: 0.018,
-    stall_ratio: 0.2,
+    stall_ratio: 0.33,
     slow_disk_read_seconds: 0.010,
+    // `Reachability` evaluates it.
+    idle_namespace_ratio: f32::INFINITY,
 };
 /// How much worse than its neighbors an outlier is.
 const OUTLIER_FACTOR: f32 = 3.0;

@@ -5,30 +5,23 @@
 //! namespaces to their next owner, does not look like slowness.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use tierkv_format::FeatureSet;
 use tierkv_runtime::instrument::record_probe;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 
 use self::ejection::{Classification, Ejection, may_eject};
-use self::window::{Interval, Window};
+use self::reachability::{Reachability, TrafficSample};
+use self::sampler::Sampler;
+use self::window::Window;
 use super::context::HealthContext;
-use crate::hash::NodeKey;
 use crate::membership::Member;
-use crate::transport::{Attempts, Pong};
 
 mod ejection;
+mod reachability;
+mod sampler;
 mod window;
 
-const INTERVAL_DURATION: Duration = Duration::from_secs(1);
-const IDLE_PING_INTERVAL: Duration = Duration::from_millis(100);
-/// Rare losses and short stalls show only in many samples, so each starts a period of frequent pings.
-const BURST_PING_INTERVAL: Duration = Duration::from_millis(10);
-const BURST_DURATION: Duration = Duration::from_secs(2);
-const PING_ATTEMPTS: Attempts = Attempts::new(1, 300);
 /// On each side of this node, so that two nodes are each other's neighbors.
 const NEIGHBOR_DISTANCE: usize = 2;
 
@@ -46,70 +39,59 @@ fn list_neighbors(local: &Member, mut peers: Vec<Arc<Member>>) -> Vec<Arc<Member
     neighbors
 }
 
-async fn time_ping(
-    context: &HealthContext,
-    peer: Arc<Member>,
-) -> (NodeKey, Option<(Pong, Duration)>) {
-    let start_time = Instant::now();
-    (
-        peer.key,
-        context.transport.ping(&peer, PING_ATTEMPTS).await.map(|pong| (pong, start_time.elapsed())),
-    )
+fn sample_traffic(context: &HealthContext) -> TrafficSample {
+    let (activity, owned) = (&context.node.client_activity, context.ownership.list_owned());
+    let idle = owned.iter().filter(|owned| !activity.take_request_flag(owned.namespace.get_id()));
+    TrafficSample {
+        has_connections: !activity.connections.is_empty(),
+        owned_count: owned.len() as u16,
+        idle_count: idle.count() as u16,
+    }
 }
 
 pub(crate) async fn watch_slowness(context: Arc<HealthContext>) {
     let (mut window, mut ejection) = (Window::default(), Ejection::default());
-    let (mut pings, mut burst_end) = (FuturesUnordered::new(), Instant::now());
-    while !context.membership.is_stopped() {
+    let (mut sampler, mut reachability) = (Sampler::new(&context), Reachability::default());
+    let membership = &context.membership;
+    while !membership.is_stopped() {
         let (local, peers) =
-            (context.membership.get_local_member(), context.membership.list_peers(Member::is_live));
+            (membership.get_local_member(), membership.list_peers(Member::is_live));
         // Release 0.1.0 reports no slowness metrics, and does not know the state `Slow`.
         let is_supported =
             context.node.engine.get_features() != FeatureSet::EMPTY && peers.len() >= 2;
         let neighbors = if is_supported { list_neighbors(&local, peers) } else { Vec::new() };
-        let mut recipients = neighbors.iter().cycle();
-        let (mut interval, mut tick_time) = (Interval::default(), Instant::now());
-        while interval.get_duration() < INTERVAL_DURATION {
-            let delay =
-                if tick_time < burst_end { BURST_PING_INTERVAL } else { IDLE_PING_INTERVAL };
-            tokio::select! {
-                biased;
-                Some(result) = pings.next() => match result {
-                    (key, Some((Pong { slowness_metrics, .. }, round_trip))) => {
-                        interval.record_reply(key, round_trip, slowness_metrics);
-                    }
-                    (key, None) => {
-                        interval.record_loss(key);
-                        // A silent neighbor is a matter for failure detection.
-                        if interval.has_reply(key) || window.has_reply(key) {
-                            burst_end = Instant::now() + BURST_DURATION;
-                        }
-                    }
-                },
-                () = sleep_until(tick_time + delay) => {
-                    let previous_time = std::mem::replace(&mut tick_time, Instant::now());
-                    if interval.record_tick(delay, tick_time - previous_time) { burst_end = tick_time + BURST_DURATION; }
-                    pings.extend(recipients.next().map(|peer| time_ping(&context, peer.clone())));
-                }
-            }
-        }
+        let interval = sampler.sample_interval(&neighbors).await;
 
+        let (traffic, now) = (sample_traffic(&context), Instant::now());
         let disk_cache = &context.node.engine.get_tree_context().disk_cache;
         let disk_latency = disk_cache.is_slow().then(|| disk_cache.get_read_latency());
-        window.add_interval(interval, disk_latency.unwrap_or_default());
-        let classification = Classification::from_window(&window);
-        let is_allowed = may_eject(
-            &context.membership.get_local_member(),
-            &context.membership.list_peers(Member::is_live),
-        );
-        let is_slow = ejection.update(classification, is_allowed, Instant::now());
-        context.membership.update_health(|health| {
+        window.add_interval(interval, disk_latency.unwrap_or_default(), traffic.get_idle_ratio());
+        let neighbors = window.get_neighbor_median();
+        let neighbor_idle_ratio = neighbors.map_or(1.0, |median| median.idle_namespace_ratio);
+        let is_unreachable = reachability.update(traffic, neighbor_idle_ratio, now);
+        let classification = match is_unreachable {
+            true => Classification::Outlier,
+            false => Classification::from_window(&window),
+        };
+        let is_allowed =
+            may_eject(&membership.get_local_member(), &membership.list_peers(Member::is_live));
+        let is_slow = ejection.update(classification, is_allowed, now);
+        membership.update_health(|health| {
             if is_slow && !health.is_slow {
                 record_probe("cluster.slow_node_ejected");
-                let (local, neighbors) = (window.get_lasting(), window.get_neighbor_median());
-                tracing::warn!(?local, ?neighbors, "this node is much slower than its neighbors");
+                if is_unreachable {
+                    tracing::warn!("clients use this node's neighbors, but do not reach this node");
+                } else {
+                    let local = window.get_lasting();
+                    tracing::warn!(
+                        ?local,
+                        ?neighbors,
+                        "this node is much slower than its neighbors"
+                    );
+                }
             }
             (health.is_slow, health.slowness_metrics) = (is_slow, window.get_mean());
+            health.is_unreachable_for_clients = is_slow && is_unreachable;
         });
     }
 }

@@ -6,18 +6,19 @@ use std::time::Duration;
 use crate::hash::NodeKey;
 use crate::transport::SlownessMetrics;
 
-const WINDOW_INTERVAL_COUNT: usize = 5;
+pub(super) const WINDOW_INTERVAL_COUNT: usize = 6;
 /// A metric lasts if it shows in this many intervals of the window.
-const LASTING_INTERVAL_COUNT: usize = 4;
+const LASTING_INTERVAL_COUNT: usize = 5;
 const MAX_TIMER_DELAY: Duration = Duration::from_millis(8);
 
 impl SlownessMetrics {
-    pub(super) fn to_array(self) -> [f32; 4] {
+    pub(super) fn to_array(self) -> [f32; 5] {
         [
             self.round_trip_seconds,
             self.packet_loss_ratio,
             self.stall_ratio,
             self.slow_disk_read_seconds,
+            self.idle_namespace_ratio,
         ]
     }
 
@@ -26,14 +27,25 @@ impl SlownessMetrics {
         samples: impl Iterator<Item = Self> + Clone,
         select: impl Fn(&[f32]) -> f32,
     ) -> Self {
-        let [round_trip_seconds, packet_loss_ratio, stall_ratio, slow_disk_read_seconds] =
-            std::array::from_fn(|index| {
-                let mut values: Vec<_> =
-                    samples.clone().map(|sample| sample.to_array()[index]).collect();
-                values.sort_by(|left, right| right.total_cmp(left));
-                select(&values)
-            });
-        Self { round_trip_seconds, packet_loss_ratio, stall_ratio, slow_disk_read_seconds }
+        let [
+            round_trip_seconds,
+            packet_loss_ratio,
+            stall_ratio,
+            slow_disk_read_seconds,
+            idle_namespace_ratio,
+        ] = std::array::from_fn(|index| {
+            let mut values: Vec<_> =
+                samples.clone().map(|sample| sample.to_array()[index]).collect();
+            values.sort_by(|left, right| right.total_cmp(left));
+            select(&values)
+        });
+        Self {
+            round_trip_seconds,
+            packet_loss_ratio,
+            stall_ratio,
+            slow_disk_read_seconds,
+            idle_namespace_ratio,
+        }
     }
 }
 
@@ -44,7 +56,7 @@ struct NeighborSamples {
     slowness_metrics: Option<SlownessMetrics>,
 }
 
-/// The samples of about one second.
+/// The samples of about half a second.
 #[derive(Default)]
 pub(super) struct Interval {
     duration: Duration,
@@ -65,7 +77,7 @@ impl Interval {
     pub fn record_tick(&mut self, expected: Duration, elapsed: Duration) -> bool {
         let is_late = elapsed > expected + MAX_TIMER_DELAY;
         self.duration += elapsed;
-        self.stalled_duration += elapsed * u32::from(is_late);
+        self.stalled_duration += elapsed.saturating_sub(expected) * u32::from(is_late);
         is_late
     }
 
@@ -86,7 +98,7 @@ impl Interval {
     }
 
     /// One slow or lossy neighbor has no effect on the result.
-    fn summarize(&self, disk_latency: Duration) -> SlownessMetrics {
+    fn summarize(&self, disk_latency: Duration, idle_namespace_ratio: f32) -> SlownessMetrics {
         let mut answering: Vec<_> =
             self.neighbors.values().filter(|samples| !samples.round_trips.is_empty()).collect();
         let medians =
@@ -101,6 +113,7 @@ impl Interval {
             packet_loss_ratio: loss_count as f32 / (loss_count + reply_count).max(1) as f32,
             stall_ratio: self.stalled_duration.div_duration_f32(self.duration),
             slow_disk_read_seconds: disk_latency.as_secs_f32(),
+            idle_namespace_ratio,
         }
     }
 }
@@ -113,15 +126,15 @@ pub(super) struct Window {
 }
 
 impl Window {
-    pub fn add_interval(&mut self, interval: Interval, disk_latency: Duration) {
+    pub fn add_interval(
+        &mut self,
+        interval: Interval,
+        disk_latency: Duration,
+        idle_namespace_ratio: f32,
+    ) {
         self.summaries.truncate(WINDOW_INTERVAL_COUNT - 1);
-        self.summaries.push_front(interval.summarize(disk_latency));
+        self.summaries.push_front(interval.summarize(disk_latency, idle_namespace_ratio));
         self.latest = interval;
-    }
-
-    /// Returns whether `neighbor` answered in the latest interval.
-    pub fn has_reply(&self, neighbor: NodeKey) -> bool {
-        self.latest.has_reply(neighbor)
     }
 
     pub fn get_mean(&self) -> SlownessMetrics {
@@ -129,11 +142,16 @@ impl Window {
         SlownessMetrics::combine(self.summaries.iter().copied(), compute_mean)
     }
 
-    /// Returns the levels that all but one of the window's intervals reach.
+    /// Returns the levels that all but one of the window's intervals reach. An interval has too
+    /// few losses for that, so their ratio is the mean if those intervals have any.
     pub fn get_lasting(&self) -> SlownessMetrics {
         let select =
             |values: &[f32]| values.get(LASTING_INTERVAL_COUNT - 1).copied().unwrap_or(0.0);
-        SlownessMetrics::combine(self.summaries.iter().copied(), select)
+        let mut lasting = SlownessMetrics::combine(self.summaries.iter().copied(), select);
+        if lasting.packet_loss_ratio > 0.0 {
+            lasting.packet_loss_ratio = self.get_mean().packet_loss_ratio;
+        }
+        lasting
     }
 
     /// Returns the upper median of the neighbors' means, unless fewer than two have reported theirs.
