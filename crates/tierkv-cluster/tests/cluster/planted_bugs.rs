@@ -145,8 +145,9 @@ async fn claimant_revokes_the_predecessor_of_an_unfinished_move() {
         };
         wait_until("the activation", || find_activation().is_some()).await;
         let (namespace, predecessor) = find_activation().unwrap();
-        // The other nodes lose the store, so they can neither take over nor learn of the activation.
+        // The other nodes pause and lose the store, so they can neither take over nor learn of the activation.
         for index in others() {
+            cluster.pause_node(index);
             cluster
                 .get_node(index)
                 .store_client
@@ -161,6 +162,7 @@ async fn claimant_revokes_the_predecessor_of_an_unfinished_move() {
                 let route =
                     cluster.get_node(predecessor).worker.get_route_in_batch(&mut None, namespace);
                 let Route::Local(guard) = route else { panic!("the predecessor serves no reads") };
+                others().for_each(|index| cluster.resume_node(index));
                 let read = run_request(&guard, cluster.get_key(namespace), Request::Get);
                 return read.await == Some(Reply::Value(Some(1)));
             }

@@ -119,6 +119,7 @@ async fn send_requests(
 async fn node_that_only_clients_cannot_reach_is_ejected_until_one_connects() {
     let cluster = TestCluster::start(1, 5).await;
     let node = cluster.get_node(1);
+    send_requests(&cluster, 5 * SECOND, |_, _| true).await;
     send_requests(&cluster, 6 * SECOND, |index, _| index != 1).await;
     assert_eq!(cluster.list_owned_namespaces(1).len(), 0);
     assert!(node.cluster.get_statistics().is_unreachable_for_clients);
