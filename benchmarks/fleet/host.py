@@ -22,7 +22,6 @@ from http.client import HTTPException
 from pathlib import Path
 
 from inventory import (
-    FIRST_NODE_PORT,
     HTTP,
     HTTP_PORT_OFFSET,
     ROUTER_PORT,
@@ -126,7 +125,7 @@ class Host:
     def run_generator(self, run_id: int) -> None:
         inventory = self.inventory
         index = inventory.generator_hosts.index(self.name)
-        seeds = ",".join(f"{hosts[0]}:{FIRST_NODE_PORT}" for hosts in inventory.zones.values())
+        seeds = ",".join(f"{hosts[0]}:{inventory.first_port}" for hosts in inventory.zones.values())
         command = [
             *(inventory.binary, "bench", "--json", f"--address={seeds}", f"--run-id={run_id}"),
             *(f"--generator-index={index}", f"--generator-count={len(inventory.generator_hosts)}"),
@@ -153,7 +152,7 @@ class Host:
                     with lock:
                         print(line, file=output, flush=True)
 
-        nodes = [node for node in self.inventory.list_nodes() if node.port == FIRST_NODE_PORT]
+        nodes = self.inventory.list_nodes()[:: self.inventory.nodes_per_host]
         with (
             (self.directory / f"metrics-{run_id}.jsonl").open("w") as output,
             ThreadPoolExecutor(len(nodes)) as pool,

@@ -2,14 +2,15 @@
 
 import json
 import re
-import tomllib
 import urllib.request
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+import tomllib
+
 HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-FIRST_NODE_PORT, HTTP_PORT_OFFSET = 7000, 2000
+HTTP_PORT_OFFSET = 2000
 STORE_PORT, ROUTER_PORT = 9900, 9901
 
 
@@ -37,6 +38,7 @@ class Inventory:
     serve_options: list[str]
     bench_options: list[str]
     nodes_per_host: int = 1
+    first_port: int = 7000
 
     @staticmethod
     def read_file(path: str) -> "Inventory":
@@ -44,7 +46,7 @@ class Inventory:
 
     def list_nodes(self) -> list[Node]:
         return [
-            Node(host, FIRST_NODE_PORT + index, zone)
+            Node(host, self.first_port + index, zone)
             for zone, hosts in self.zones.items()
             for host in hosts
             for index in range(self.nodes_per_host)

@@ -19,7 +19,9 @@ const IDLE_TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// Rare losses and short stalls show only in many samples. So a late tick starts a period of frequent
 /// ticks, and a loss one of frequent pings.
 const BURST_TICK_INTERVAL: Duration = Duration::from_millis(5);
-const BURST_DURATION: Duration = Duration::from_secs(2);
+const TICK_BURST_DURATION: Duration = Duration::from_secs(2);
+/// Long enough for a loss of 5% to show again, which extends it.
+const PING_BURST_DURATION: Duration = Duration::from_millis(750);
 const PING_ATTEMPTS: Attempts = Attempts::new(1, 300);
 
 type PingResult = (NodeKey, Option<(Pong, Duration)>);
@@ -59,7 +61,7 @@ impl<'a> Sampler<'a> {
                 () = sleep_until(tick_time + delay) => {
                     let previous_time = std::mem::replace(&mut tick_time, Instant::now());
                     if interval.record_tick(delay, tick_time - previous_time) {
-                        self.tick_burst_end = tick_time + BURST_DURATION;
+                        self.tick_burst_end = tick_time + TICK_BURST_DURATION;
                     }
                     self.send_due_ping(neighbors, tick_time);
                 }
@@ -75,7 +77,7 @@ impl<'a> Sampler<'a> {
         interval.record_loss(key);
         // A silent neighbor is a matter for failure detection.
         if interval.has_reply(key) {
-            self.ping_burst_end = Instant::now() + BURST_DURATION;
+            self.ping_burst_end = Instant::now() + PING_BURST_DURATION;
         }
     }
 
@@ -83,7 +85,7 @@ impl<'a> Sampler<'a> {
         // Heartbeats are more frequent than these pings, so they reveal a loss sooner.
         let count = self.context.node.counters.ping_retransmissions_total.get();
         if std::mem::replace(&mut self.retransmission_count, count) != count {
-            self.ping_burst_end = now + BURST_DURATION;
+            self.ping_burst_end = now + PING_BURST_DURATION;
         }
         let is_due = now < self.ping_burst_end || now >= self.ping_time + IDLE_TICK_INTERVAL;
         if !is_due || neighbors.is_empty() {
