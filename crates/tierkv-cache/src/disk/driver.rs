@@ -6,7 +6,7 @@
 
 use std::cell::RefCell;
 use std::io;
-use std::io::ErrorKind::{Interrupted, Unsupported, WouldBlock};
+use std::io::ErrorKind::{Interrupted, OutOfMemory, ResourceBusy, Unsupported, WouldBlock};
 use std::mem::{ManuallyDrop, MaybeUninit};
 use std::os::fd::{AsRawFd, RawFd};
 use std::sync::{Arc, Weak};
@@ -154,7 +154,7 @@ impl<Q: KernelQueue> Driver<Q> {
             std::future::poll_fn(|context| driver.lock().poll_event(context)).await?;
             let result = driver.lock().submit_and_finish_reads();
             if let Err(error) = result {
-                if !matches!(error.kind(), Interrupted | WouldBlock) {
+                if !matches!(error.kind(), Interrupted | WouldBlock | ResourceBusy | OutOfMemory) {
                     return Err(error);
                 }
                 tokio::task::yield_now().await;

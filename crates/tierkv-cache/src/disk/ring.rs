@@ -43,12 +43,14 @@ impl KernelQueue for RingQueue {
     }
 
     fn submit_and_reap(&mut self, completions: &mut Vec<Completion>) -> io::Result<()> {
-        while !self.0.submission().is_empty() {
-            self.0.submit()?;
+        let mut result = Ok(());
+        while result.is_ok() && !self.0.submission().is_empty() {
+            result = self.0.submit().map(drop);
         }
+        // `EBUSY` lasts until completions are reaped.
         let entries = self.0.completion();
         completions
             .extend(entries.map(|entry| (entry.user_data() as usize, entry.result().into())));
-        Ok(())
+        result
     }
 }

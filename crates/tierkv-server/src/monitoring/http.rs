@@ -1,5 +1,6 @@
 //! The HTTP endpoints: `/metrics`, `/healthz` and `/readyz`.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +13,7 @@ use hyper::service::service_fn;
 use hyper::{Method, Response, StatusCode};
 use hyper_util::rt::TokioIo;
 use tokio::net::TcpListener;
-use tokio::task::JoinSet;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::Server;
 use crate::network::accept_connection;
@@ -26,12 +27,13 @@ const PLAIN_TEXT: &str = "text/plain; charset=utf-8";
 const PROMETHEUS_TEXT: &str = "text/plain; version=0.0.4; charset=utf-8";
 
 pub(crate) async fn serve_http(listener: TcpListener, server: Arc<Server>) {
-    let mut connections = JoinSet::new();
+    let mut connections = VecDeque::<AbortOnDropHandle<_>>::new();
     loop {
         let (stream, _) = accept_connection(&listener).await;
-        while connections.try_join_next().is_some() {}
+        connections.retain(|connection| !connection.is_finished());
         if connections.len() >= MAX_CONNECTION_COUNT {
-            continue;
+            // The oldest one closes, so that idle connections cannot fail a health check.
+            connections.pop_front();
         }
         let server = server.clone();
         let service = service_fn(move |request| {
@@ -42,7 +44,8 @@ pub(crate) async fn serve_http(listener: TcpListener, server: Arc<Server>) {
             .keep_alive(false)
             .max_buf_size(MAX_REQUEST_BYTES)
             .serve_connection(TokioIo::new(stream), service);
-        connections.spawn(tokio::time::timeout(CONNECTION_TIMEOUT, connection));
+        let task = tokio::spawn(tokio::time::timeout(CONNECTION_TIMEOUT, connection));
+        connections.push_back(AbortOnDropHandle::new(task));
     }
 }
 

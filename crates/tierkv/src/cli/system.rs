@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use procfs::{Current, FromBufRead, Meminfo, ProcessCGroups};
+use procfs::{Current, FromBufRead, Meminfo, MountInfos, ProcessCGroups};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
@@ -11,24 +11,31 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 pub fn read_machine_memory_bytes() -> Result<usize> {
     let total_bytes =
         Meminfo::current().context("cannot read the machine's memory size")?.mem_total;
-    let cgroups = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
-    let limit = read_cgroup_memory_limit(Path::new("/sys/fs/cgroup"), &cgroups);
-    Ok(total_bytes.min(limit.unwrap_or(u64::MAX)) as usize)
+    let [cgroups, mounts] = ["/proc/self/cgroup", "/proc/self/mountinfo"]
+        .map(|file| std::fs::read_to_string(file).unwrap_or_default());
+    Ok(total_bytes.min(read_cgroup_memory_limit(&cgroups, &mounts).unwrap_or(u64::MAX)) as usize)
 }
 
-/// Returns the lowest memory limit of the cgroups in `cgroups`, the text of /proc/self/cgroup, and of
-/// their ancestors. A container may see its own cgroup at `mount_directory` instead of at its path.
-fn read_cgroup_memory_limit(mount_directory: &Path, cgroups: &str) -> Option<u64> {
+/// Returns the lowest memory limit of the process's cgroups and of their visible ancestors. The
+/// arguments are the texts of /proc/self/cgroup and /proc/self/mountinfo.
+fn read_cgroup_memory_limit(cgroups: &str, mounts: &str) -> Option<u64> {
+    let cgroups = ProcessCGroups::from_buf_read(cgroups.as_bytes()).ok()?;
     let mut limit_files = Vec::new();
-    for cgroup in ProcessCGroups::from_buf_read(cgroups.as_bytes()).ok()? {
-        for path in Path::new(cgroup.pathname.trim_start_matches('/')).ancestors() {
-            if cgroup.hierarchy == 0 {
+    for mount in MountInfos::from_buf_read(mounts.as_bytes()).ok()? {
+        for cgroup in &cgroups {
+            let is_memory_hierarchy = mount.super_options.contains_key("memory")
+                && cgroup.controllers.iter().any(|name| name == "memory");
+            let file_names: &[&str] = match mount.fs_type.as_str() {
+                "cgroup2" if cgroup.hierarchy == 0 => &["memory.max", "memory.high"],
+                "cgroup" if is_memory_hierarchy => &["memory.limit_in_bytes"],
+                _ => continue,
+            };
+            // A container's mount starts at its own cgroup.
+            let path = Path::new(&cgroup.pathname).strip_prefix(&mount.root);
+            for directory in path.unwrap_or(Path::new("")).ancestors() {
                 limit_files.extend(
-                    ["memory.max", "memory.high"].map(|name| mount_directory.join(path).join(name)),
+                    file_names.iter().map(|name| mount.mount_point.join(directory).join(name)),
                 );
-            } else if cgroup.controllers.iter().any(|name| name == "memory") {
-                limit_files
-                    .push(mount_directory.join("memory").join(path).join("memory.limit_in_bytes"));
             }
         }
     }
@@ -98,17 +105,18 @@ mod tests {
             std::fs::create_dir_all(file.parent().unwrap()).unwrap();
             std::fs::write(file, content).unwrap();
         }
+        let path = mount_directory.path().display();
+        let mounts = format!(
+            "30 20 0:25 / {path} rw - cgroup2 cgroup2 rw\n\
+             31 20 0:26 /container {path}/memory rw - cgroup cgroup rw,memory\n"
+        );
         for (cgroups, expected) in [
             ("0::/parent/high\n", Some(2000)),
             ("0::/parent/without-controller\n", Some(3000)),
             ("4:memory:/container\n0::/\n", Some(1000)),
             ("0::/unlimited\n", None),
         ] {
-            assert_eq!(
-                read_cgroup_memory_limit(mount_directory.path(), cgroups),
-                expected,
-                "{cgroups}"
-            );
+            assert_eq!(read_cgroup_memory_limit(cgroups, &mounts), expected, "{cgroups}");
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::{SocketAddr, TcpListener, UdpSocket};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -28,6 +29,15 @@ fn bind_socket(address: SocketAddr) -> io::Result<UdpSocket> {
     let socket = UdpSocket::bind(address)?;
     socket.set_nonblocking(true)?;
     rustix::net::sockopt::set_socket_recv_buffer_size(&socket, RECEIVE_BUFFER_BYTES)?;
+    // The kernel reports twice the size that it granted.
+    let granted_bytes = rustix::net::sockopt::socket_recv_buffer_size(&socket)? / 2;
+    if granted_bytes < RECEIVE_BUFFER_BYTES && address.port() != 0 {
+        tracing::warn!(
+            granted_bytes,
+            "a large cluster can overflow the peer socket; set the sysctl net.core.rmem_max to \
+             {RECEIVE_BUFFER_BYTES}"
+        );
+    }
     Ok(socket)
 }
 
@@ -38,7 +48,11 @@ fn prepare_stream(stream: tokio::net::TcpStream) -> io::Result<PeerStream> {
 
 fn send_datagram(socket: &UdpSocket, destination: SocketAddr, datagram: &[u8]) {
     if let Err(error) = socket.send_to(datagram, destination) {
-        tracing::debug!(%destination, %error, "cannot send a peer message");
+        static FAILURE_COUNT: AtomicU64 = AtomicU64::new(0);
+        let failure_count = FAILURE_COUNT.fetch_add(1, Ordering::Relaxed) + 1;
+        if failure_count.is_power_of_two() {
+            tracing::warn!(%destination, %error, failure_count, "cannot send a peer message");
+        }
     }
 }
 
