@@ -18,6 +18,21 @@ groups:
         annotations:
           summary: >-
             {{ $labels.instance }} cannot take over {{ $value }} namespaces. `tierkv status` shows the cause.
+      - alert: TierkvNamespacesUnserved
+        expr: >-
+          tierkv_cluster_unserved_namespaces > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            {{ $labels.instance }} knows no owner of {{ $value }} namespaces. Restart no further node.
+      - alert: TierkvNodeIsolated
+        expr: tierkv_cluster_is_isolated == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            No other node answers {{ $labels.instance }}. They are down, or its network is partitioned.
       - alert: TierkvRollbackRefused
         expr: >-
           increase(tierkv_cluster_rollbacks_refused_total[10m]) > 0
@@ -131,11 +146,13 @@ groups:
         expr: >-
           histogram_quantile(0.99, sum by (job, instance, le)
           (rate(tierkv_command_duration_seconds_bucket{tier="ram"}[5m]))) > 0.005
+          unless on (job, instance) ALERTS{alertname=~"TierkvReadsWaitFor.*|TierkvNodeDegraded"}
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: >-
-            The p99 latency of cached reads on {{ $labels.instance }} is above 5 ms.
+            The p99 latency of cached reads on {{ $labels.instance }} is above 5 ms, and no other alert gives
+            the cause.
       - alert: TierkvReadsConfirmedByStore
         expr: >-
           rate(tierkv_cluster_store_confirmations_total[5m]) > 5 and tierkv_cluster_confirmation_hedges_total
@@ -148,12 +165,13 @@ groups:
             the UDP peer port.
       - alert: TierkvStoreThrottling
         expr: >-
-          rate(tierkv_store_throttled_requests_total[5m]) > 1
-        for: 15m
+          rate(tierkv_store_throttled_requests_total[2m]) > 1 or
+          avg_over_time(tierkv_engine_is_commit_throttled[2m]) > 0.5
+        for: 2m
         labels: {severity: warning}
         annotations:
           summary: >-
-            The object store throttles {{ $labels.instance }}.
+            The object store throttles {{ $labels.instance }}. It slows down by itself, so do not restart it.
       - alert: TierkvCompactionBehind
         expr: >-
           tierkv_namespace_compaction_debt > 0.5
@@ -192,7 +210,51 @@ groups:
         annotations:
           summary: >-
             {{ $labels.instance }} is much slower than its neighbors, and has handed over its
-            namespaces. Its log names the symptom.
+            namespaces. `tierkv status` or its log names the cause.
+      - alert: TierkvNodeDegraded
+        expr: >-
+          avg_over_time(tierkv_cluster_stall_ratio[2m]) > 0.1 or
+          avg_over_time(tierkv_cluster_packet_loss_ratio[2m]) > 0.01 or
+          avg_over_time(tierkv_cluster_round_trip_seconds[2m]) > 0.01
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            {{ $labels.instance }} stalls, loses packets or has a slow network. `tierkv status` says which.
+      - alert: TierkvNodeNotReady
+        expr: >-
+          tierkv_server_is_ready == 0 unless tierkv_cluster_is_slow == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            {{ $labels.instance }} runs but may own no namespace. `tierkv status` shows its state.
+      - alert: TierkvHotSlot
+        expr: >-
+          tierkv_recent_hot_slot_ratio > 0.3 and on (job, instance)
+          sum by (job, instance) (rate(tierkv_server_commands_total[2m])) > 5000
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            Slot {{ $labels.slot }} gets {{ $value | humanizePercentage }} of the commands on {{ $labels.instance }}.
+      - alert: TierkvReadsWaitForCommits
+        expr: >-
+          rate(tierkv_read_behind_commit_seconds_count[5m]) > on (job, instance) 0.01 *
+          sum by (job, instance) (rate(tierkv_server_commands_total{tier=~"ram|miss"}[5m])) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            Over 1% of the reads on {{ $labels.instance }} wait for a write on their connection. Use a second
+            client for writes.
+      - alert: TierkvReloadFailed
+        expr: >-
+          tierkv_reload_has_failed == 1
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            {{ $labels.instance }} keeps its old settings, users and certificates. Its log names the invalid file.
       - alert: TierkvConnectionsNearLimit
         expr: >-
           tierkv_server_connections > 0.9 * tierkv_server_connection_limit

@@ -92,3 +92,77 @@ tests:
           - {labels: '{alertname="TierkvObjectUnreadable", instance="unhealthy"}', value: 1}
           - {labels: '{alertname="TierkvRequestsFailing", instance="unhealthy"}', value: 1}
           - {labels: '{alertname="TierkvWriteQueueFilling", instance="unhealthy"}', value: 1}
+  - name: a move, one stall, a restart and brief throttling raise no alert
+    interval: 1m
+    input_series:
+      - series: tierkv_cluster_unserved_namespaces{job="tierkv", instance="unhealthy"}
+        values: 2x30
+      - series: tierkv_cluster_unserved_namespaces{job="tierkv", instance="healthy"}
+        values: 0x19 2 0x10
+      - series: tierkv_cluster_stall_ratio{job="tierkv", instance="unhealthy"}
+        values: 0.6x30
+      - series: tierkv_cluster_stall_ratio{job="tierkv", instance="healthy"}
+        values: 0x19 1 0x10
+      - series: tierkv_server_is_ready{job="tierkv", instance="unhealthy"}
+        values: 0x30
+      - series: tierkv_server_is_ready{job="tierkv", instance="healthy"}
+        values: 1x17 0 0 0 1x10
+      - series: tierkv_engine_is_commit_throttled{job="tierkv", instance="unhealthy"}
+        values: 1x30
+      - series: tierkv_engine_is_commit_throttled{job="tierkv", instance="healthy"}
+        values: 0x19 1 0x10
+      - series: tierkv_reload_has_failed{job="tierkv", instance="unhealthy"}
+        values: 1x30
+      - series: tierkv_reload_has_failed{job="tierkv", instance="healthy"}
+        values: 1x10 0x20
+    promql_expr_test:
+      - expr: count by (alertname, instance, slot) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="TierkvNamespacesUnserved", instance="unhealthy"}', value: 1}
+          - {labels: '{alertname="TierkvNodeDegraded", instance="unhealthy"}', value: 1}
+          - {labels: '{alertname="TierkvNodeNotReady", instance="unhealthy"}', value: 1}
+          - {labels: '{alertname="TierkvStoreThrottling", instance="unhealthy"}', value: 1}
+          - {labels: '{alertname="TierkvReloadFailed", instance="unhealthy"}', value: 1}
+  - name: a hot slot and reads behind commits alert only on a node with traffic
+    interval: 1m
+    input_series:
+      - series: tierkv_recent_hot_slot_ratio{job="tierkv", instance="unhealthy", slot="7"}
+        values: 0.9x30
+      - series: tierkv_recent_hot_slot_ratio{job="tierkv", instance="healthy", slot="7"}
+        values: 0.9x30
+      - series: tierkv_server_commands_total{job="tierkv", instance="unhealthy", tier="ram"}
+        values: 0+600000x30
+      - series: tierkv_server_commands_total{job="tierkv", instance="healthy", tier="ram"}
+        values: 0+60x30
+      - series: tierkv_read_behind_commit_seconds_count{job="tierkv", instance="unhealthy"}
+        values: 0+12000x30
+      - series: tierkv_read_behind_commit_seconds_count{job="tierkv", instance="healthy"}
+        values: 0+30x30
+    promql_expr_test:
+      - expr: count by (alertname, instance, slot) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="TierkvHotSlot", instance="unhealthy", slot="7"}', value: 1}
+          - {labels: '{alertname="TierkvReadsWaitForCommits", instance="unhealthy"}', value: 1}
+  - name: slow cached reads alert only without a known cause
+    interval: 1m
+    input_series:
+      - series: tierkv_command_duration_seconds_bucket{job="tierkv", instance="unhealthy", tier="ram", le="0.05"}
+        values: 0x30
+      - series: tierkv_command_duration_seconds_bucket{job="tierkv", instance="stalled", tier="ram", le="0.05"}
+        values: 0x30
+      - series: tierkv_command_duration_seconds_bucket{job="tierkv", instance="unhealthy", tier="ram", le="+Inf"}
+        values: 0+60x30
+      - series: tierkv_command_duration_seconds_bucket{job="tierkv", instance="stalled", tier="ram", le="+Inf"}
+        values: 0+60x30
+      - series: tierkv_cluster_stall_ratio{job="tierkv", instance="unhealthy"}
+        values: 0x30
+      - series: tierkv_cluster_stall_ratio{job="tierkv", instance="stalled"}
+        values: 0.6x30
+    promql_expr_test:
+      - expr: count by (alertname, instance, slot) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="TierkvCachedReadsSlow", instance="unhealthy"}', value: 1}
+          - {labels: '{alertname="TierkvNodeDegraded", instance="stalled"}', value: 1}

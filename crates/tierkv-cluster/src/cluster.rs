@@ -191,6 +191,14 @@ impl Cluster {
         status::get_status(&self.0.parts)
     }
 
+    /// Is [`Self::get_status`], but reports convergence only if every owner confirms that it serves.
+    pub async fn fetch_status(&self) -> ClusterStatus {
+        let mut status = self.get_status();
+        status.is_converged =
+            status.is_converged && status::confirm_remote_owners(&self.0.parts).await;
+        status
+    }
+
     pub fn get_statistics(&self) -> ClusterStatistics {
         status::get_statistics(&self.0.parts)
     }

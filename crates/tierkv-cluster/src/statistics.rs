@@ -12,6 +12,10 @@ define_statistics! {
         owned_namespaces: u64 => Gauge,
         /// Namespaces that this node should serve, and cannot take over.
         blocked_namespaces: u64 => Gauge,
+        /// Namespaces that neither this node nor, as far as it knows, another live one serves.
+        unserved_namespaces: u64 => Gauge,
+        /// Whether this node knows live peers, and none of them answers.
+        is_isolated: bool => Gauge,
         /// Whether this node has given up its namespaces because it is slow.
         is_slow: bool => Gauge,
         /// The median round trip to the nearest neighbor.

@@ -3,9 +3,12 @@
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::{StreamExt, stream};
 use serde::Serialize;
 use tierkv_format::NamespaceId;
+use tokio::time::timeout;
 
 use crate::config::split_address;
 use crate::hash::hash_node_id;
@@ -13,7 +16,7 @@ use crate::membership::{Member, NodeState};
 use crate::ownership::LocalState;
 use crate::parts::Parts;
 use crate::statistics::ClusterStatistics;
-use crate::transport::SlownessMetrics;
+use crate::transport::{Attempts, Body, MessageVersion, SlownessMetrics};
 
 #[derive(Clone, Debug, Serialize)]
 pub struct NodeInfo {
@@ -72,6 +75,7 @@ pub struct ClusterStatus {
     /// Every namespace has a live owner, as far as this node knows.
     pub is_every_slot_served: bool,
     /// Every namespace is at its target, and this node's namespaces have their final witnesses.
+    /// From [`Cluster::fetch_status`](crate::Cluster::fetch_status), each owner has also said that it serves.
     pub is_converged: bool,
     pub nodes: Vec<NodeInfo>,
     pub namespaces: Vec<NamespaceStatus>,
@@ -153,6 +157,8 @@ pub(crate) fn get_statistics(parts: &Parts) -> ClusterStatistics {
     } = parts.membership.get_slowness_metrics();
     statistics.is_unreachable_for_clients = parts.membership.is_unreachable_for_clients();
     statistics.is_slow = parts.membership.get_local_member().state == NodeState::Slow;
+    statistics.is_isolated = parts.membership.is_isolated();
+    statistics.unserved_namespaces = parts.ownership.count_unserved_namespaces() as u64;
     for member in parts.membership.lock_view().list_members() {
         statistics.live_nodes += u64::from(member.is_live());
         statistics.failed_nodes += u64::from(member.is_failed);
@@ -217,4 +223,28 @@ pub(crate) fn get_status(parts: &Parts) -> ClusterStatus {
         standby_namespaces: parts.ownership.list_standby_namespaces(),
         statistics: get_statistics(parts),
     }
+}
+
+/// Returns whether each other node serves the namespaces that the view assigns to it. The view still
+/// names an owner that has released a namespace, or has restarted and cannot activate it.
+pub(crate) async fn confirm_remote_owners(parts: &Parts) -> bool {
+    const ATTEMPTS: Attempts = Attempts::new(5, 100);
+    const CONCURRENCY: usize = 64;
+    const TIMEOUT: Duration = Duration::from_secs(1);
+    let is_served = |namespace: NamespaceId| async move {
+        let owner = parts.membership.get_member(parts.membership.get_owner(namespace)?)?;
+        if owner.key == parts.node.key {
+            return Some(true);
+        }
+        let report =
+            parts.transport.get_report(&owner, Body::Inspect(namespace.into()), ATTEMPTS).await?;
+        // A claim also sets `is_serving`. Only an active owner sends a digest, except in release 0.1.0.
+        let is_active =
+            report.tree_digest.is_some() || owner.message_version == MessageVersion::Legacy;
+        Some(report.is_serving && is_active && !report.is_read_only)
+    };
+    let results =
+        stream::iter(parts.node.list_namespaces()).map(is_served).buffer_unordered(CONCURRENCY);
+    timeout(TIMEOUT, results.all(|result| std::future::ready(result == Some(true)))).await
+        == Ok(true)
 }

@@ -15,6 +15,10 @@ define_statistics! {
         queue_limit_bytes: u64 => Gauge,
         /// The memory of the committed rows that are not flushed yet.
         memtable_bytes: u64 => Gauge,
+        /// The time between commits, which exceeds `commit_interval` while the store throttles uploads.
+        commit_interval_ms: u64 => Gauge.with_name_in_seconds("commit_interval_seconds"),
+        /// Whether throttling by the store has lengthened the time between commits.
+        is_commit_throttled: bool => Gauge,
         /// The length of the interval on which the clocks disagree, or 0.
         clock_dispute_ms: u64 => Gauge.with_name_in_seconds("clock_dispute_seconds"),
     }
@@ -55,10 +59,14 @@ define_statistics! {
 
 impl EngineStatistics {
     pub(crate) fn new(engine: &Engine) -> Self {
+        let commit_interval =
+            engine.config.commit_interval.get().max(engine.store.get_min_commit_interval());
         Self {
             queue_bytes: engine.queue_memory.get_used_bytes() as u64,
             queue_limit_bytes: engine.queue_memory.get_limit_bytes() as u64,
             memtable_bytes: engine.memtable_memory.get_used_bytes() as u64,
+            commit_interval_ms: commit_interval.as_millis() as u64,
+            is_commit_throttled: commit_interval > engine.config.commit_interval.get(),
             clock_dispute_ms: engine.time_source.get_disputed_ms(),
             ..engine.counters.get_statistics()
         }

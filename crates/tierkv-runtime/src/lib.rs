@@ -20,6 +20,7 @@ pub use event_loop::{
     BacklogReport, ByClass, EventLoopStatistics, EventLoops, get_loop_task_time,
     set_loop_checkpoint, spawn_beside_caller,
 };
+pub use event_loop::{get_input_arrival_time, record_socket_receive};
 pub use live_setting::LiveSetting;
 pub use memory::{MemoryPool, Reservation};
 pub use scheduling::{ThreadClass, set_thread_class};

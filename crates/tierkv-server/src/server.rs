@@ -22,7 +22,9 @@ use crate::connection::{
 };
 use crate::handlers::{ClientInfo, DetachedClients};
 use crate::link::{LinkState, accept_links};
-use crate::monitoring::{ReadHistory, SlowLog, WorkerMetrics, sample_read_counts};
+use crate::monitoring::{
+    KeySampler, ReadHistory, RecentInterval, SlowLog, WorkerMetrics, sample_statistics,
+};
 use crate::security::Users;
 use crate::settings::SettingsState;
 use crate::worker::Worker;
@@ -73,6 +75,8 @@ pub struct Server {
     pub(crate) clients: Mutex<BTreeMap<u64, ClientInfo>>,
     pub(crate) detached_clients: Mutex<DetachedClients>,
     pub(crate) read_history: Mutex<ReadHistory>,
+    pub(crate) recent_interval: Mutex<RecentInterval>,
+    pub(crate) key_sampler: KeySampler,
     pub(crate) slow_log: Mutex<SlowLog>,
     pub(crate) worker_metrics: Mutex<Vec<Arc<Mutex<WorkerMetrics>>>>,
 }
@@ -112,13 +116,15 @@ impl Server {
             clients: Mutex::default(),
             detached_clients: Mutex::default(),
             read_history: Mutex::default(),
+            recent_interval: Mutex::default(),
+            key_sampler: KeySampler::default(),
             slow_log: Mutex::default(),
             worker_metrics: Mutex::default(),
             users: Mutex::new(std::mem::take(&mut config.users)),
             settings: SettingsState::new(std::mem::take(&mut config.settings)),
             config,
         });
-        server.env.spawn_detached(TaskClass::Control, sample_read_counts(Arc::downgrade(&server)));
+        server.env.spawn_detached(TaskClass::Control, sample_statistics(Arc::downgrade(&server)));
         server
     }
 

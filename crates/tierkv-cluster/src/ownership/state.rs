@@ -71,14 +71,19 @@ impl Ownership {
     }
 
     pub fn is_every_slot_served(&self) -> bool {
-        self.node.list_namespaces().all(|namespace| {
+        self.count_unserved_namespaces() == 0
+    }
+
+    pub fn count_unserved_namespaces(&self) -> usize {
+        let is_served = |namespace| {
             self.routes.read(namespace, |entry| {
                 matches!(
                     (&entry.local, &entry.remote),
                     (LocalState::Serving(_), _) | (LocalState::Idle, Destination::Owner(_))
                 )
             })
-        })
+        };
+        self.node.list_namespaces().filter(|namespace| !is_served(*namespace)).count()
     }
 
     /// Stops serving and confirming permanently.

@@ -4,10 +4,12 @@
 mod backlog;
 mod run_queue;
 mod scheduler;
+mod socket_wait;
 mod statistics;
 
 use std::io;
 use std::sync::Arc;
+use std::time::Instant;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, LocalBoxFuture};
@@ -18,6 +20,7 @@ use tokio::task::spawn_local;
 pub use self::backlog::BacklogReport;
 use self::scheduler::Scheduler;
 pub use self::scheduler::{get_loop_task_time, set_loop_checkpoint, spawn_beside_caller};
+pub use self::socket_wait::{get_input_arrival_time, record_socket_receive};
 pub use self::statistics::{ByClass, EventLoopStatistics};
 use crate::env::{Executor, TaskClass};
 use crate::scheduling::{ThreadClass, set_thread_class};
@@ -63,6 +66,8 @@ fn start_thread(
     std::thread::Builder::new().name(format!("tierkv-loop-{loop_index}")).spawn(move || {
         set_thread_class(ThreadClass::EventLoop);
         let mut builder = Builder::new_current_thread();
+        builder.on_thread_park(|| socket_wait::record_poll_start(Instant::now()));
+        builder.on_thread_unpark(|| socket_wait::record_poll_end(Instant::now()));
         match builder.thread_name("tierkv-io").enable_all().build_local(LocalOptions::default()) {
             Err(error) => drop(result_sender.send(Err(error))),
             Ok(runtime) => runtime.block_on(async {

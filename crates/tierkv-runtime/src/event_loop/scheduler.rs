@@ -173,6 +173,7 @@ impl Scheduler {
             };
             self.wake_loop(helper_index);
             wait_start = now;
+            super::socket_wait::record_poll_start(now);
             // The runtime polls its sockets and timers before this returns.
             tokio::task::yield_now().await;
             if !is_saturated {

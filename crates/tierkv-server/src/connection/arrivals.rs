@@ -262,6 +262,12 @@ impl ArrivalTracker {
             || self.unverified_reply_time.is_some_and(|time| now >= time + ROUND_TRIP_TIME)
     }
 
+    /// Returns when the selected request was read.
+    #[inline]
+    pub fn get_read_time(&self) -> Instant {
+        self.chunks[0].read_time
+    }
+
     /// Returns the arrival of the selected request.
     #[inline]
     pub fn get_arrival(&self) -> Arrival {

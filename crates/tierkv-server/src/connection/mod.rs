@@ -78,7 +78,7 @@ use self::write_scheduler::ReplyTurn;
 pub(crate) use self::write_scheduler::WriteScheduler;
 use crate::failure::Failure;
 use crate::handlers::{Flow, Session};
-use crate::monitoring::CommandLabel;
+use crate::monitoring::{ClientLabel, CommandLabel};
 use crate::worker::{Port, Worker};
 
 /// A pause in the input of this length ends a pipeline. The protocol has no other marker.
@@ -123,6 +123,8 @@ pub(crate) struct Connection<T> {
     transport: T,
     input: Input,
     arrivals: ArrivalTracker,
+    /// How long the latest input waited until it was read.
+    socket_wait: Duration,
     backlog: Backlog,
     flow_control: FlowControl,
     load_window: LoadWindow,
@@ -161,6 +163,7 @@ impl<T: Transport> Connection<T> {
             load_window: LoadWindow::default(),
             reply_turn: ReplyTurn::new(&worker.write_scheduler),
             ticket: None,
+            socket_wait: Duration::ZERO,
             backlog: Backlog::default(),
             abandonment_token: None,
             input: Input::new(),
@@ -341,6 +344,7 @@ impl<T: Transport> Connection<T> {
             Ok(byte_count) => {
                 let now = Instant::now();
                 let earliest_time = self.worker.poll_monitor.estimate_arrival_time(now);
+                self.socket_wait = poll_monitor::estimate_socket_wait(earliest_time, now);
                 self.arrivals.record_read(byte_count, earliest_time, now);
             }
             Err(error) => self.record_reset(&error),
@@ -435,6 +439,7 @@ impl<T: Transport> Connection<T> {
         self.transport.prepare_batch(start_time);
         let is_behind_write = self.session.write_gate.has_unanswered_write(&self.session.replies);
         self.stall = self.run_requests(context, start_time, ticket);
+        let arrival_time = self.arrivals.get_read_time() - self.socket_wait;
         self.session.router.finish_batch();
         if self.stall == Stall::Commands {
             let is_held = self.session.router.is_blocked() || self.session.load_gate.is_waiting();
@@ -442,7 +447,7 @@ impl<T: Transport> Connection<T> {
         }
         let has_entries = self.session.replies.get_next_sequence() > old_sequence;
         if has_entries {
-            let has_reads = self.session.replies.finish_batch(start_time, ticket);
+            let has_reads = self.session.replies.finish_batch(arrival_time, ticket);
             // A round of this node would start too early for the reads that it forwards to itself.
             self.transport.record_batch(has_reads && self.session.proxy.is_none());
             // A batch that continues a backlog belongs to the same pipeline as the write.
@@ -543,10 +548,11 @@ impl<T: Transport> Connection<T> {
 
     #[inline]
     fn release_replies(&mut self) -> bool {
-        let Session { replies, router, worker, peer_address, .. } = &mut self.session;
+        let Session { replies, router, worker, peer_address, user, .. } = &mut self.session;
+        let client = ClientLabel { peer_address, user: user.as_ref() };
         let record_redirect = |slot, redirect: &_| router.record_redirect(slot, redirect);
         let mut has_progress =
-            replies.release_replies(&mut self.output, worker, peer_address, record_redirect);
+            replies.release_replies(&mut self.output, worker, client, record_redirect);
         if replies.is_empty() && (self.stall != Stall::Commands || router.is_blocked()) {
             // A command that waited for its guard to be released can now be routed.
             has_progress |= router.release_guards() && router.is_blocked();

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tierkv_runtime::instrument::is_bug_planted;
-use tierkv_runtime::{Env, Task, TaskClass};
+use tierkv_runtime::{Env, Task, TaskClass, get_input_arrival_time};
 use tokio::time::{Instant, sleep};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(25);
@@ -36,6 +36,14 @@ impl PollMonitor {
         let is_late = now > poll_time + MAX_UNNOTICED_DELAY;
         if is_late && !is_bug_planted("arrival_at_read") { poll_time } else { now }
     }
+}
+
+/// Returns, for the latency metrics, how long input that is read at `now` has waited. `earliest_time` is
+/// from [`PollMonitor::estimate_arrival_time`]. A pause counts only from the tick that it delayed.
+#[inline]
+pub(super) fn estimate_socket_wait(earliest_time: Instant, now: Instant) -> Duration {
+    let loop_wait = get_input_arrival_time().map(|time| now.into_std().duration_since(time));
+    loop_wait.unwrap_or_default().max((now - earliest_time).saturating_sub(TICK_INTERVAL))
 }
 
 async fn advance_poll_time(poll_time: Arc<Mutex<Instant>>) {

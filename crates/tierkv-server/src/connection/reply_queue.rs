@@ -32,7 +32,7 @@ use super::release_condition::ReleaseCondition;
 use super::router::Router;
 use super::write_scheduler::ReplyTurn;
 use crate::failure::{Failure, Redirect};
-use crate::monitoring::{CommandLabel, LatencyRecorder};
+use crate::monitoring::{ClientLabel, CommandLabel, LatencyRecorder};
 use crate::worker::Worker;
 
 /// An estimate of the memory of an operation's future and of its node in the set.
@@ -514,7 +514,7 @@ impl ReplyQueue {
         &mut self,
         output: &mut ByteQueue,
         worker: &Worker,
-        peer_address: &Arc<str>,
+        client: ClientLabel<'_>,
         mut record_redirect: impl FnMut(u16, &Redirect),
     ) -> bool {
         let is_blocked = self.is_withholding
@@ -527,7 +527,7 @@ impl ReplyQueue {
             return false;
         }
         let start_sequence = self.first_sequence;
-        let mut recorder = LatencyRecorder::new(worker, peer_address);
+        let mut recorder = LatencyRecorder::new(worker, client);
         while let Some(batch) = self.batches.front().filter(|batch| batch.unfinished_count == 0) {
             let end_sequence = batch.end_sequence;
             recorder.select_batch(batch.start_time);

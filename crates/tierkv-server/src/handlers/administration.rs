@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use tierkv_commands::{Arguments, GlobPattern, parse_integer};
+use tierkv_commands::{Arguments, GlobPattern, ReplyWriter, parse_integer};
 use tierkv_runtime::TaskClass;
 use tokio::sync::oneshot;
 
 use super::{HandlerResult, Refusal, Session, get_keyword, refuse_subcommand};
 use crate::connection::Request;
 use crate::failure::Failure;
+use crate::monitoring::HotKeys;
 use crate::security::UserRole;
 
 /// Settings that Redis tools ask for.
@@ -120,12 +121,35 @@ impl Session {
         Ok(())
     }
 
+    /// The reply is the number of sampled commands, and then each key followed by its count.
+    fn start_hot_key_search(&mut self, request: Request<'_>) -> HandlerResult {
+        self.require_role(UserRole::Admin, "tierkv|hotkeys")?;
+        Ok(self.start_behind_barrier(request, |worker, protocol| async move {
+            let result = worker.server.key_sampler.find_hot_keys().await;
+            let HotKeys { sample_count, keys } = result
+                .ok_or_else(|| Failure::Invalid("too many TIERKV HOTKEYS are running".into()))?;
+            let mut reply = Vec::new();
+            let mut writer = ReplyWriter::new(&mut reply, protocol);
+            writer.write_array_header(2);
+            writer.write_integer(sample_count as i64);
+            writer.write_array_header(2 * keys.len());
+            for (key, count) in keys {
+                writer.write_bulk(&key);
+                writer.write_integer(count as i64);
+            }
+            Ok(reply)
+        }))
+    }
+
     pub(super) fn start_tierkv_command(&mut self, request: Request<'_>) -> HandlerResult {
         match (&*get_keyword(request.arguments, 1), request.arguments.len()) {
             ("status", 2) => {
-                let status = self.worker.server.get_status().to_string();
-                self.get_writer().write_bulk(status.as_bytes());
-                Ok(self.finish_immediate(request))
+                Ok(self.start_behind_barrier(request, |worker, protocol| async move {
+                    let (status, mut reply) = (worker.server.fetch_status().await, Vec::new());
+                    ReplyWriter::new(&mut reply, protocol)
+                        .write_bulk(status.to_string().as_bytes());
+                    Ok(reply)
+                }))
             }
             ("drain", 2) => {
                 self.require_role(UserRole::Admin, "tierkv|drain")?;
@@ -145,10 +169,13 @@ impl Session {
                     Ok(b"+OK\r\n".to_vec())
                 }))
             }
+            ("hotkeys", 2) => self.start_hot_key_search(request),
             ("warm", 4) => self.start_prefix_warming(request),
-            (subcommand, _) => {
-                Err(refuse_subcommand("tierkv", subcommand, &["status", "drain", "warm"]))
-            }
+            (subcommand, _) => Err(refuse_subcommand(
+                "tierkv",
+                subcommand,
+                &["status", "drain", "hotkeys", "warm"],
+            )),
         }
     }
 }

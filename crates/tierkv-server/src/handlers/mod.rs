@@ -81,7 +81,7 @@ pub(crate) struct Session {
     /// Present until the client authenticates.
     pub authentication_deadline: Option<Instant>,
     client_id: u64,
-    user: Option<User>,
+    pub user: Option<User>,
     authentication_failure_count: u32,
     protocol: Protocol,
     library: Library,
@@ -188,6 +188,11 @@ impl Session {
             Ok(()) if request.command.is_write() => self.start_write(request),
             Ok(()) => self.start_other_command(request),
         };
+        if self.worker.server.key_sampler.is_active()
+            && let (Ok(Flow::Started), Some(key), None) = (&result, request.first_key, &self.proxy)
+        {
+            self.worker.server.key_sampler.record_key(key.bytes);
+        }
         result.unwrap_or_else(|refusal| {
             self.refuse_command(CommandLabel::new(request, None), refusal);
             Flow::Started

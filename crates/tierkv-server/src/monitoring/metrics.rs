@@ -5,13 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::MutexGuard;
-use tierkv_commands::COMMANDS;
+use tierkv_commands::{COMMANDS, CommandKind};
 use tierkv_runtime::define_statistics;
 use tokio::time::Instant;
 
+use super::load_samples::LoadSampler;
 use super::slow_log::SlowCommand;
 use crate::connection::{ReleaseCondition, Request, WriteDelay};
 use crate::failure::{FAILURE_CODES, Failure};
+use crate::security::User;
 use crate::worker::Worker;
 
 /// The upper bounds of the latency buckets; the last bucket has none.
@@ -22,16 +24,19 @@ pub(super) const BUCKET_BOUNDS_US: [u64; 17] = [
 
 /// What a command waited for.
 pub(super) const TIER_NAMES: [&str; 5] = ["none", "ram", "miss", "commit", "forwarded"];
+const NONE_TIER_INDEX: usize = 0;
+const COMMIT_TIER_INDEX: usize = 3;
+const FORWARDED_TIER_INDEX: usize = 4;
 
 /// Returns an index into [`TIER_NAMES`].
 #[inline]
 fn get_tier_index(label: CommandLabel, condition: ReleaseCondition) -> usize {
     match (condition, label.slot) {
-        (ReleaseCondition::Immediate, _) | (ReleaseCondition::Completed, None) => 0,
+        (ReleaseCondition::Immediate, _) | (ReleaseCondition::Completed, None) => NONE_TIER_INDEX,
         (ReleaseCondition::Confirmed(_), _) => 1,
         (ReleaseCondition::Completed, Some(_)) => 2,
-        (ReleaseCondition::Committed, _) => 3,
-        (ReleaseCondition::Forwarded, _) => 4,
+        (ReleaseCondition::Committed, _) => COMMIT_TIER_INDEX,
+        (ReleaseCondition::Forwarded, _) => FORWARDED_TIER_INDEX,
     }
 }
 
@@ -51,6 +56,14 @@ impl CommandLabel {
     }
 }
 
+/// The sender of a command.
+#[derive(Clone, Copy)]
+pub(crate) struct ClientLabel<'a> {
+    pub peer_address: &'a Arc<str>,
+    /// `None` before authentication, and on a peer link.
+    pub user: Option<&'a User>,
+}
+
 fn get_command_name(command_index: usize) -> &'static str {
     COMMANDS.get(command_index).map_or("invalid", |command| command.name)
 }
@@ -64,6 +77,30 @@ pub(super) struct Histogram {
 impl Histogram {
     pub fn get_count(&self) -> u64 {
         self.bucket_counts.iter().sum()
+    }
+
+    pub fn add_histogram(&mut self, other: &Self) {
+        self.sum_us += other.sum_us;
+        add_counts(&mut self.bucket_counts, &other.bucket_counts);
+    }
+
+    /// Returns the samples that were added since the copy `earlier`.
+    pub fn subtract_histogram(&self, earlier: &Self) -> Self {
+        let subtract = |index: usize| self.bucket_counts[index] - earlier.bucket_counts[index];
+        Self { sum_us: self.sum_us - earlier.sum_us, bucket_counts: std::array::from_fn(subtract) }
+    }
+
+    /// Interpolates within a bucket, as Prometheus does. Returns `None` without samples.
+    pub fn estimate_quantile_seconds(&self, quantile: f64) -> Option<f64> {
+        let (mut rank, mut lower_us) = (self.get_count() as f64 * quantile, 0.0);
+        for (upper_us, count) in BUCKET_BOUNDS_US.into_iter().zip(self.bucket_counts) {
+            let (upper_us, count) = (upper_us as f64, count as f64);
+            if count > 0.0 && rank <= count {
+                return Some((lower_us + (upper_us - lower_us) * rank / count) / 1e6);
+            }
+            (rank, lower_us) = (rank - count, upper_us);
+        }
+        (rank > 0.0).then_some(lower_us / 1e6)
     }
 }
 
@@ -98,6 +135,8 @@ pub(crate) struct WorkerMetrics {
     pub counters: ConnectionCounters,
     pub abandoned_write_warning_time: Option<Instant>,
     pub(super) failure_counts: [u64; FAILURE_CODES.len()],
+    pub(super) reads_behind_commits: Histogram,
+    pub(super) load_sampler: LoadSampler,
     histograms: Box<[[Histogram; TIER_NAMES.len()]]>,
 }
 
@@ -107,6 +146,8 @@ impl Default for WorkerMetrics {
             counters: ConnectionCounters::default(),
             abandoned_write_warning_time: None,
             failure_counts: Default::default(),
+            reads_behind_commits: Histogram::default(),
+            load_sampler: LoadSampler::default(),
             histograms: vec![Default::default(); COMMANDS.len() + 1].into(),
         }
     }
@@ -131,9 +172,9 @@ impl WorkerMetrics {
         add_counts(&mut self.failure_counts, &other.failure_counts);
         let totals = self.histograms.as_flattened_mut().iter_mut();
         for (total, histogram) in totals.zip(other.histograms.as_flattened()) {
-            total.sum_us += histogram.sum_us;
-            add_counts(&mut total.bucket_counts, &histogram.bucket_counts);
+            total.add_histogram(histogram);
         }
+        self.reads_behind_commits.add_histogram(&other.reads_behind_commits);
     }
 
     /// Returns each used histogram with the names of its command and tier.
@@ -158,24 +199,36 @@ fn add_counts(totals: &mut [u64], counts: &[u64]) {
 /// Records replies that leave together, with one lock and one clock read for all of them.
 pub(crate) struct LatencyRecorder<'a> {
     worker: &'a Worker,
-    peer_address: &'a Arc<str>,
+    client: ClientLabel<'a>,
     metrics: MutexGuard<'a, WorkerMetrics>,
     now: Instant,
     duration_us: u64,
     bucket_index: usize,
     is_slow: bool,
     has_logged: bool,
+    /// An earlier reply was that of a write, so the following ones have waited for its commit.
+    is_behind_commit: bool,
 }
 
 impl<'a> LatencyRecorder<'a> {
     #[inline]
-    pub fn new(worker: &'a Worker, peer_address: &'a Arc<str>) -> Self {
+    pub fn new(worker: &'a Worker, client: ClientLabel<'a>) -> Self {
         let (metrics, now) = (worker.metrics.lock(), Instant::now());
         let (duration_us, bucket_index, is_slow, has_logged) = Default::default();
-        Self { worker, peer_address, metrics, now, duration_us, bucket_index, is_slow, has_logged }
+        Self {
+            worker,
+            client,
+            metrics,
+            now,
+            duration_us,
+            bucket_index,
+            is_slow,
+            has_logged,
+            is_behind_commit: false,
+        }
     }
 
-    /// Sets the start time of the following commands.
+    /// Sets the arrival time of the following commands.
     #[inline]
     pub fn select_batch(&mut self, start_time: Instant) {
         let duration = self.now.duration_since(start_time);
@@ -194,6 +247,27 @@ impl<'a> LatencyRecorder<'a> {
         if self.is_slow {
             self.log_slow_command(label);
         }
+        let is_write = || {
+            COMMANDS
+                .get(usize::from(label.command_index))
+                .is_some_and(|command| command.kind != CommandKind::Read)
+        };
+        match tier_index {
+            NONE_TIER_INDEX => return,
+            COMMIT_TIER_INDEX => self.is_behind_commit = true,
+            FORWARDED_TIER_INDEX if is_write() => self.is_behind_commit = true,
+            _ if self.is_behind_commit => {
+                let histogram = &mut self.metrics.reads_behind_commits;
+                histogram.sum_us += self.duration_us;
+                histogram.bucket_counts[self.bucket_index] += 1;
+            }
+            _ => {}
+        }
+        if self.metrics.load_sampler.count_command() {
+            // The owner counts the slot of a forwarded command.
+            let slot = label.slot.filter(|_| tier_index != FORWARDED_TIER_INDEX);
+            self.metrics.load_sampler.record_sample(slot, self.client.user, self.duration_us);
+        }
     }
 
     /// Logs only the first slow command, because the rest of the pipeline waited for it.
@@ -205,7 +279,7 @@ impl<'a> LatencyRecorder<'a> {
             duration: Duration::from_micros(self.duration_us),
             command_name: get_command_name(label.command_index.into()),
             slot: label.slot,
-            peer_address: self.peer_address.clone(),
+            peer_address: self.client.peer_address.clone(),
         });
     }
 

@@ -66,8 +66,13 @@ impl Server {
         });
         registry.register(
             "command_duration_seconds",
-            "The time from the start of a command until its reply is ready to send",
+            "The time from the arrival of a command until its reply is ready to send",
             HistogramFamily(latencies.collect()),
+        );
+        registry.register(
+            "read_behind_commit_seconds",
+            "The latency of the reads that waited for an earlier write of their connection",
+            HistogramFamily(vec![(Vec::new(), worker_metrics.reads_behind_commits.clone())]),
         );
         let mut text = String::new();
         prometheus_text::encode(&mut text, &registry).expect("writing to a String cannot fail");

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use serde_json::{Value, json};
+use tierkv_cluster::ClusterStatus;
 use tierkv_engine::NamespaceStatistics;
 use tierkv_runtime::define_statistics;
 use tierkv_runtime::metrics::Metric;
@@ -133,6 +134,7 @@ impl Server {
         let tree_context = self.engine.get_tree_context();
         create_sections! {
             "server" => self.get_statistics(),
+            "recent" => self.recent_interval.lock().statistics.clone(),
             "reload" => self.settings.get_reload_statistics(),
             "process" => ProcessStatistics::read(),
             "event_loop" => self.env.get_event_loop_statistics(),
@@ -148,7 +150,16 @@ impl Server {
     }
 
     /// Returns the reply to `TIERKV STATUS`; `docs/reference/monitoring.md` describes it.
+    pub(crate) async fn fetch_status(&self) -> Value {
+        self.create_status(self.cluster.fetch_status().await)
+    }
+
+    /// Returns the same from what this node knows, without asking the owners.
     pub fn get_status(&self) -> Value {
+        self.create_status(self.cluster.get_status())
+    }
+
+    fn create_status(&self, cluster_status: ClusterStatus) -> Value {
         let mut status: Value = self
             .list_sections()
             .into_iter()
@@ -156,7 +167,7 @@ impl Server {
             .collect();
         status["node_id"] = json!(self.cluster.get_node_id());
         status["version"] = json!(env!("CARGO_PKG_VERSION"));
-        status["cluster"] = json!(self.cluster.get_status());
+        status["cluster"] = json!(cluster_status);
         status["namespaces"] = json!(self.get_namespace_statistics());
         status
     }

@@ -43,10 +43,11 @@ define_statistics! {
     }
 }
 
-pub(crate) async fn sample_read_counts(server: Weak<Server>) {
+pub(crate) async fn sample_statistics(server: Weak<Server>) {
     loop {
         tokio::time::sleep(SAMPLE_INTERVAL).await;
         let Some(server) = server.upgrade() else { return };
+        server.finish_recent_interval();
         let (counts, samples) = (server.get_read_counts(), &mut server.read_history.lock().0);
         if samples.len() == SAMPLE_COUNT {
             samples.pop_front();

@@ -105,7 +105,9 @@ impl SocketDriver {
                 Some(ring) => ring.run_task_work(&mut self.sockets, &mut self.readable_indexes),
                 None => self.poller.handle_events(&mut self.sockets, &mut self.readable_indexes),
             }
-            self.checkpoint_time = Instant::now() + CHECKPOINT_INTERVAL;
+            let now = Instant::now();
+            tierkv_runtime::record_socket_receive(now.into_std());
+            self.checkpoint_time = now + CHECKPOINT_INTERVAL;
         }
         self.send_output();
         if self.dispatch_input() {

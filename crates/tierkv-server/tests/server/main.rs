@@ -8,6 +8,7 @@ mod collisions;
 mod commands;
 mod compatibility;
 mod delayed_writes;
+mod diagnosis;
 mod erasure;
 mod expiry;
 mod failures;

@@ -48,7 +48,7 @@ fn read_deploy_file(path: &str) -> String {
     std::fs::read_to_string(format!("{DEPLOY_DIRECTORY}/{path}")).unwrap()
 }
 
-/// Returns the metrics of a node that has served each tier.
+/// Returns the metrics of a node that has served each tier, and has a hot slot.
 async fn collect_metrics() -> String {
     let deployment = Deployment { disk_cache_bytes: 1 << 20, ..create_cold_deployment() };
     let [node] = deployment.start_nodes().await;
@@ -56,6 +56,8 @@ async fn collect_metrics() -> String {
     client.call(&format!("SET key {}", "v".repeat(100_000))).await;
     tokio::time::sleep(Duration::from_secs(5)).await;
     client.run_pipeline(&["GET key", "GET absent"]).await;
+    client.run_pipeline(&["GET absent"; 5000]).await;
+    tokio::time::sleep(Duration::from_secs(10)).await;
     node.server.render_metrics()
 }
 
@@ -81,6 +83,9 @@ impl ExprVisitor for QueryChecker<'_> {
             _ => return Ok(true),
         };
         let name = selector.name.clone().unwrap();
+        if name == "ALERTS" {
+            return Ok(true);
+        }
         let series: Vec<_> =
             self.0.lines().filter(|line| line.split(['{', ' ']).next() == Some(&name)).collect();
         if series.is_empty() && name != "up" {

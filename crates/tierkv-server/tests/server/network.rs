@@ -238,6 +238,10 @@ async fn probes_ignore_a_store_outage_and_report_a_drain() {
         stream.read_to_string(&mut response).await.unwrap();
         response
     };
+    let mut idle_connections = Vec::new();
+    for _ in 0..300 {
+        idle_connections.push(TcpStream::connect(listening.http_address).await.unwrap());
+    }
     listening.node.cut_off_store();
     for (path, status) in [("/healthz", 200), ("/readyz", 200), ("/metrics", 200), ("/other", 404)]
     {

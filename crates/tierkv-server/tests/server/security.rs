@@ -44,6 +44,7 @@ async fn roles_include_the_lower_ones() {
         ("CLIENT LIST", "-NOPERM"),
         ("AUTH reader read-secret", "+OK"),
         ("AUTH default wrong", "-WRONGPASS"),
+        ("TIERKV HOTKEYS", "-NOPERM"),
         ("MULTI", "+OK"),
         ("DEL a", "-NOPERM"),
         ("EXEC", "-EXECABORT"),

@@ -84,6 +84,14 @@ impl ClientOptions {
         connect().with_context(|| format!("cannot connect to {address}"))
     }
 
+    /// Returns the most used keys of the node, each with its share of the sampled commands.
+    pub fn fetch_hot_keys(&self, address: &str) -> Result<Vec<(Vec<u8>, f64)>> {
+        let mut connection = self.connect(address, STATUS_TIMEOUT)?;
+        let (sample_count, keys): (f64, Vec<(Vec<u8>, f64)>) =
+            redis::cmd("TIERKV").arg("HOTKEYS").query(&mut connection)?;
+        Ok(keys.into_iter().map(|(key, count)| (key, count / sample_count)).collect())
+    }
+
     /// Returns the node's reply to `TIERKV STATUS`.
     pub fn fetch_status(&self, address: &str) -> Result<serde_json::Value> {
         let mut connection = self.connect(address, STATUS_TIMEOUT)?;

@@ -39,6 +39,8 @@ enum Command {
     Serve(Box<serve::ServeArgs>),
     /// Show the nodes and namespaces of a running cluster
     Status(status::StatusArgs),
+    /// Watch load and latency by node, namespace, slot and user
+    Top(status::TopArgs),
     /// Show or change the settings that all nodes share
     Configure(cluster_settings::ConfigureArgs),
     /// Enable the newest format, once every node runs this release
@@ -100,6 +102,7 @@ pub fn run_command(arguments: Vec<OsString>) -> Result<()> {
             serve::run_serve(*args, list_serve_settings(&matches), Box::new(read_settings))
         }
         Command::Status(args) => status::run_status(args),
+        Command::Top(args) => status::run_top(args),
         Command::Configure(args) => block_on(cluster_settings::run_configure(args)),
         Command::Upgrade(location) => block_on(upgrade::run_upgrade(location)),
         Command::LedgerKey(args) => block_on(ledger_key::run_ledger_key(args)),

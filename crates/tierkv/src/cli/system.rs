@@ -3,7 +3,8 @@
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use procfs::{Current, FromBufRead, Meminfo, MountInfos, ProcessCGroups};
+use procfs::process::MountInfos;
+use procfs::{Current, FromBufRead, Meminfo, ProcessCGroups};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 

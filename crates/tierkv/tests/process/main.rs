@@ -17,3 +17,4 @@ mod memory;
 mod model;
 mod reload;
 mod repair;
+mod status;

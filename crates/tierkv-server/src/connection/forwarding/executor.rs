@@ -32,6 +32,7 @@ use crate::connection::{
 };
 use crate::handlers::{Flow, LinkWatches, Session};
 use crate::link::{CommandResult, ForwardedCommand, LinkFence, Message, Outcome, Response};
+use crate::monitoring::ClientLabel;
 use crate::monitoring::CommandLabel;
 use crate::worker::Worker;
 
@@ -154,8 +155,9 @@ impl MessageRun<'_> {
             self.load_window.record_load_count(replies.get_loading_write_count());
             replies.stop_withholding();
             let record_redirect = |slot, redirect: &_| router.record_redirect(slot, redirect);
+            let client = ClientLabel { peer_address, user: None };
             has_progress |=
-                replies.release_replies(&mut self.output, worker, peer_address, record_redirect);
+                replies.release_replies(&mut self.output, worker, client, record_redirect);
             if replies.is_empty() && self.starts.len() == self.message.commands.len() {
                 return Poll::Ready(());
             } else if !has_progress {

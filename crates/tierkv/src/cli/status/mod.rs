@@ -1,20 +1,23 @@
-//! `tierkv status`: asks one node for the members, and each member for its own state.
+//! `tierkv status` and `tierkv top`: each asks one node for the members, and each member for its own state.
 
+mod fetch;
+mod format;
+mod notes;
 mod report;
 mod text;
+mod top;
 
 use std::io::IsTerminal;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Result;
-use serde_json::Value;
 
-use self::report::{NodeReply, Prices, Report};
+use self::fetch::{fetch_concurrently, fetch_report};
+use self::report::{Prices, Report};
 use super::client::ClientOptions;
 use super::print_line;
 use super::values::parse_positive_duration;
 
-const FETCH_CONCURRENCY: usize = 64;
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 
 #[derive(clap::Args)]
@@ -37,56 +40,78 @@ pub struct StatusArgs {
     client: ClientOptions,
 }
 
-fn fetch_node_reply(client: &ClientOptions, member: &Value) -> NodeReply {
-    let status = match member["state"].as_str() {
-        // Another program may use its address by now.
-        Some("stopped") => Err("stopped".to_owned()),
-        _ => (client.fetch_status(member["address"].as_str().unwrap_or("")))
-            .map_err(|error| format!("{error:#}")),
-    };
-    NodeReply { member: member.clone(), status, time: Instant::now() }
+#[derive(clap::Args)]
+pub struct TopArgs {
+    /// Any node of the cluster
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7000")]
+    address: String,
+    /// Also sample and show the most used keys. It needs the admin role
+    #[arg(long)]
+    keys: bool,
+    /// Print one view and exit
+    #[arg(long)]
+    once: bool,
+    /// Time between refreshes. Nodes update their figures every 10 s
+    #[arg(long, value_name = "DURATION", default_value = "5s", value_parser = parse_positive_duration)]
+    interval: Duration,
+    #[command(flatten)]
+    client: ClientOptions,
 }
 
-fn fetch_report(args: &StatusArgs, previous: Option<&Report>) -> Result<Report> {
-    // A watch outlives the node that it was started on.
-    let mut other_addresses = previous.into_iter().flat_map(Report::list_reachable_addresses);
-    let seed = args.client.fetch_status(&args.address).or_else(|error| {
-        other_addresses.find_map(|address| args.client.fetch_status(address).ok()).ok_or(error)
-    })?;
-    let mut replies = Vec::new();
-    let members = seed["cluster"]["nodes"].as_array().map_or(&[][..], Vec::as_slice);
-    for members in members.chunks(FETCH_CONCURRENCY) {
-        std::thread::scope(|scope| {
-            let start_fetch = |member| scope.spawn(move || fetch_node_reply(&args.client, member));
-            let threads: Vec<_> = members.iter().map(start_fetch).collect();
-            replies.extend(threads.into_iter().map(|thread| thread.join().expect("no panic")));
-        });
-    }
-    Ok(Report::new(&seed, replies, previous, args.prices))
-}
-
-pub fn run_status(args: StatusArgs) -> Result<()> {
-    let mut report = fetch_report(&args, None)?;
-    if !args.watch {
-        return print_line(if args.json {
-            serde_json::to_string_pretty(&report)?
-        } else {
-            report.to_string()
-        });
-    }
-    let prefix = if std::io::stdout().is_terminal() { CLEAR_SCREEN } else { "\n" };
+/// Prints a report, and with an `interval` keeps printing newer ones.
+fn print_reports(
+    interval: Option<Duration>,
+    fetch: impl Fn(Option<&Report>) -> Result<Report>,
+    format: impl Fn(&Report) -> Result<String>,
+) -> Result<()> {
+    let mut report = fetch(None)?;
     loop {
-        print_line(if args.json {
-            serde_json::to_string(&report)?
-        } else {
-            format!("{prefix}{report}")
-        })?;
+        print_line(format(&report)?)?;
+        let Some(interval) = interval else { return Ok(()) };
         report = loop {
-            std::thread::sleep(args.interval);
-            match fetch_report(&args, Some(&report)) {
+            std::thread::sleep(interval);
+            match fetch(Some(&report)) {
                 Ok(report) => break report,
                 Err(error) => eprintln!("warning: {error:#}"),
             }
         };
     }
+}
+
+fn get_refresh_prefix(is_refreshed: bool) -> &'static str {
+    match (is_refreshed, std::io::stdout().is_terminal()) {
+        (false, _) => "",
+        (true, true) => CLEAR_SCREEN,
+        (true, false) => "\n",
+    }
+}
+
+pub fn run_status(args: StatusArgs) -> Result<()> {
+    print_reports(
+        args.watch.then_some(args.interval),
+        |previous| fetch_report(&args.client, &args.address, args.prices, previous),
+        |report| match (args.json, args.watch) {
+            (true, true) => Ok(serde_json::to_string(report)?),
+            (true, false) => Ok(serde_json::to_string_pretty(report)?),
+            (false, _) => Ok(format!("{}{report}", get_refresh_prefix(args.watch))),
+        },
+    )
+}
+
+pub fn run_top(args: TopArgs) -> Result<()> {
+    print_reports(
+        (!args.once).then_some(args.interval),
+        |previous| fetch_report(&args.client, &args.address, Prices::default(), previous),
+        |report| {
+            let mut text = get_refresh_prefix(!args.once).to_owned() + &top::format_loads(report);
+            if args.keys {
+                let nodes =
+                    Vec::from_iter(report.nodes.iter().filter(|node| !node.statistics.is_null()));
+                let keys =
+                    fetch_concurrently(&nodes, |node| args.client.fetch_hot_keys(&node.address));
+                text = text + "\n\n" + &top::format_hot_keys(nodes.into_iter().zip(keys));
+            }
+            Ok(text)
+        },
+    )
 }

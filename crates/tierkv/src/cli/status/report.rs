@@ -8,7 +8,7 @@ use serde_json::Value;
 const SECONDS_PER_MONTH: f64 = 30.0 * 24.0 * 3600.0;
 
 // The defaults are the list prices of S3 Standard.
-#[derive(Clone, Copy, clap::Args)]
+#[derive(Clone, Copy, Default, clap::Args)]
 pub struct Prices {
     /// Price of a million PUT or LIST requests, in dollars
     #[arg(long, value_name = "DOLLARS", default_value_t = 5.0)]
@@ -56,6 +56,8 @@ pub struct NodeReport {
 #[derive(Serialize)]
 pub struct Report {
     pub served_namespace_count: usize,
+    /// Every namespace is served by its target, and every reachable node agrees.
+    pub is_converged: bool,
     pub monthly_request_cost_dollars: f64,
     /// An upper bound on the age of the oldest delete that is not erased, in the served namespaces.
     pub erasure_lag_ms: u64,
@@ -168,6 +170,9 @@ impl Report {
         prices: Prices,
     ) -> Self {
         let namespaces = merge_namespaces(seed, &replies);
+        let mut statuses = replies.iter().filter_map(|reply| reply.status.as_ref().ok());
+        let is_converged = statuses.all(|status| status["cluster"]["is_converged"] == true)
+            && namespaces.iter().all(|entry| entry["state"] == "serving");
         let nodes: Vec<_> =
             replies.into_iter().map(|reply| NodeReport::new(reply, previous)).collect();
         let compute_cost = |NodeReport { rates, .. }: &NodeReport| {
@@ -181,6 +186,7 @@ impl Report {
                 .iter()
                 .filter(|entry| entry["epoch"].is_u64())
                 .count(),
+            is_converged,
             monthly_request_cost_dollars: nodes.iter().map(compute_cost).sum::<f64>()
                 * SECONDS_PER_MONTH
                 / 1e6,
