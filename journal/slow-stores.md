@@ -36,3 +36,13 @@ the VM in the runs of 60 s and in some of the others.
 Detection takes 0.47 s, and a claim tens of milliseconds. The rest grows with the stream, because each successor downloads and decodes
 all of it. In one profile the successor's thread was about 75% busy, and 55% of the samples were the kernel clearing new pages.
 More frequent flushes cost much and did not reach 2 s. Not built: standbys that follow the stream before the failure.
+
+## A store that accepts connections slowly
+
+Three nodes with 480 namespaces stalled behind one saturated Python relay, and not behind one relay each. That looked like a fault of the harness, and then like
+the requests of a 40 s erasure deadline. But with the default deadline too, every write after the first batch failed for the whole minute. The relay's
+accept queues were full of abandoned connections. A request on a new connection waited over 150 ms, so each second the node replaced its pool, and with it every
+connection that worked.
+
+The pool is now replaced only if the silent request took an idle connection, and another is idle. In two runs, 65% to 100% of each batch then succeeded.
+The others still wait in the accept queue, because a node opens up to 512 connections at once. A limit on new connections was not built: it would add round trips to a cold fetch.

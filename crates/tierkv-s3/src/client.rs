@@ -68,11 +68,11 @@ impl S3Client {
             BackendError::Denied(format!("invalid request: {}", describe_error(error.as_ref())))
         })?;
         let sent_at = Instant::now();
-        let client = self.pool.lock().start_request(byte_count, sent_at);
+        let (client, generation) = self.pool.lock().start_request(byte_count, sent_at);
         let response = client.request(request).await.map_err(|error| {
             BackendError::Failed(format!("{}: {}", self.bucket_url, describe_error(&error)))
         })?;
-        self.pool.lock().record_reply();
+        self.pool.lock().record_reply(generation);
         self.record_date(response.headers(), sent_at);
         Reply::receive(response).await
     }
@@ -151,7 +151,9 @@ impl S3Client {
     }
 }
 
-fn create_connector(is_https: bool) -> Result<HttpsConnector<HttpConnector>, SetupError> {
+pub(crate) fn create_connector(
+    is_https: bool,
+) -> Result<HttpsConnector<HttpConnector>, SetupError> {
     let mut tcp = HttpConnector::new();
     tcp.enforce_http(false);
     tcp.set_nodelay(true);
