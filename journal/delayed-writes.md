@@ -47,13 +47,16 @@ have settled, and the generator now waits for its machine's closed sockets to ma
 
 Healthy traffic on one 8-core machine, three nodes of one core, alternating runs, no errors. Cells are before, then after.
 
-| | Cluster port, 3 runs each | Endpoint, 3 and 2 runs |
+| | Cluster port, 3 runs each | Endpoint, 3 runs each |
 |---|---|---|
-| Write p50 at 100/s, ms | 97-102, 101-102 | 97-105, 101 |
-| Write p50 at 20,000/s beside 100,000 reads/s, ms | 109-110, 106-108 | 141-150, 155-157 |
-| Server CPU in that run, s | 7.0-7.4, 6.9-7.5 | 8.0-8.2, 8.0-8.2 |
-| Two pipelines of 200,000 `SET`s on the same keys, s | 1.5-1.9, 1.7-1.8 | 3.1-3.4, 3.1 |
+| Write p50 at 100/s, ms | 97-102, 101-102 | 97-105, 100-101 |
+| Write p50 at 20,000/s beside 100,000 reads/s, ms | 109-110, 106-108 | 141-150, 155-540 |
+| Server CPU in that run, s | 7.0-7.4, 6.9-7.5 | 8.0-8.2, 7.7-8.2 |
+| Two pipelines of 200,000 `SET`s on the same keys, s | 1.5-1.9, 1.7-1.8 | 3.1-3.4, 3.1-3.3 |
 | 200 clients on one key, p99, ms | 188-236, 194-207 | 181-191, 185-206 |
+
+The 540 ms probably came from a saturated entry node. Three more pairs there gave 145-367 before and 140-244 after, and three on a faster machine
+130-135 and 131-135.
 
 ## What failed
 
