@@ -119,7 +119,12 @@ async fn send_requests(
 async fn node_that_only_clients_cannot_reach_is_ejected_until_one_connects() {
     let cluster = TestCluster::start(1, 5).await;
     let node = cluster.get_node(1);
+    let tracker = node.cluster.get_client_support().get_connection_tracker();
+    let mut connections = vec![tracker.token(); 8];
     send_requests(&cluster, 5 * SECOND, |_, _| true).await;
+    send_requests(&cluster, 6 * SECOND, |index, _| index != 1).await;
+    assert_eq!(count_slow_nodes(&cluster), 0, "idle connections show that clients reach the node");
+    connections.truncate(1);
     send_requests(&cluster, 6 * SECOND, |index, _| index != 1).await;
     assert_eq!(cluster.list_owned_namespaces(1).len(), 0);
     assert!(node.cluster.get_statistics().is_unreachable_for_clients);
@@ -127,8 +132,8 @@ async fn node_that_only_clients_cannot_reach_is_ejected_until_one_connects() {
     send_requests(&cluster, 40 * SECOND, |index, _| index != 1).await;
     assert_eq!((count_slow_nodes(&cluster), cluster.count_takeovers()), (1, takeover_count));
 
-    let _connection = node.cluster.get_client_support().get_connection_tracker().token();
-    send_requests(&cluster, 30 * SECOND, |index, _| index != 1).await;
+    connections.push(tracker.token());
+    send_requests(&cluster, 30 * SECOND, |_, _| true).await;
     assert_eq!((count_slow_nodes(&cluster), cluster.list_owned_namespaces(1).len()), (0, 3));
 }
 

@@ -43,7 +43,7 @@ fn sample_traffic(context: &HealthContext) -> TrafficSample {
     let (activity, owned) = (&context.node.client_activity, context.ownership.list_owned());
     let idle = owned.iter().filter(|owned| !activity.take_request_flag(owned.namespace.get_id()));
     TrafficSample {
-        has_connections: !activity.connections.is_empty(),
+        connection_count: activity.connections.len(),
         owned_count: owned.len() as u16,
         idle_count: idle.count() as u16,
     }

@@ -12,13 +12,15 @@ use super::window::WINDOW_INTERVAL_COUNT;
 const MAX_NEIGHBOR_IDLE_RATIO: f32 = 1.0 / 3.0;
 /// The highest accepted probability that a workload misses all of a node's namespaces by chance.
 const SIGNIFICANCE_LEVEL: f32 = 1e-3;
+/// A local exporter or a few lingering sockets may keep this fraction of the earlier connections open.
+const REMAINING_CONNECTION_DIVISOR: usize = 4;
 /// Most clients never connect to a node without slots, so it must take some again to find out.
 const RETRY_DELAY: Duration = Duration::from_secs(300);
 
 /// The client traffic of one interval.
 #[derive(Clone, Copy)]
 pub(super) struct TrafficSample {
-    pub has_connections: bool,
+    pub connection_count: usize,
     pub owned_count: u16,
     /// How many of the owned namespaces got no request.
     pub idle_count: u16,
@@ -43,6 +45,9 @@ impl TrafficSample {
 
 #[derive(Default)]
 pub(super) struct Reachability {
+    /// That of the last interval with requests.
+    earlier_connection_count: usize,
+    previous_connection_count: usize,
     missing_interval_count: usize,
     /// Set while the node counts as unreachable.
     retry_time: Option<Instant>,
@@ -56,9 +61,17 @@ impl Reachability {
         neighbor_idle_ratio: f32,
         now: Instant,
     ) -> bool {
-        if sample.has_connections || self.retry_time.is_some_and(|time| now >= time) {
-            *self = Self::default();
-        } else if sample.is_traffic_missing(neighbor_idle_ratio) {
+        let count = sample.connection_count;
+        let has_new_connection =
+            std::mem::replace(&mut self.previous_connection_count, count) < count;
+        if sample.idle_count < sample.owned_count {
+            self.earlier_connection_count = count;
+        }
+        if has_new_connection || self.retry_time.is_some_and(|time| now >= time) {
+            (self.missing_interval_count, self.retry_time) = (0, None);
+        } else if count <= self.earlier_connection_count / REMAINING_CONNECTION_DIVISOR
+            && sample.is_traffic_missing(neighbor_idle_ratio)
+        {
             self.missing_interval_count += 1;
         } else {
             self.missing_interval_count = 0;
