@@ -56,8 +56,8 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: >-
-            Namespace {{ $labels.namespace_id }} cannot read a table object, so its erasure waits. Run
-            `tierkv verify`.
+            Namespace {{ $labels.namespace_id }} cannot read a table object, so its erasure waits. If the
+            store is healthy, run `tierkv verify`.
       - alert: TierkvStoreWrongReplies
         expr: >-
           increase(tierkv_tree_recovered_objects_total[10m]) > 0
@@ -83,7 +83,7 @@ groups:
             Namespace {{ $labels.namespace_id }} holds deleted data close to its erasure deadline. Look for a
             node that is down and not forgotten.
       - alert: TierkvClocksDisagree
-        expr: tierkv_engine_clock_dispute_seconds > 0
+        expr: tierkv_engine_clock_dispute_seconds > 0 unless tierkv_server_is_ready == 0
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -136,8 +136,8 @@ groups:
           summary: >-
             So many reads on {{ $labels.instance }} wait for the store that they set the p99 of a fetch of 40 rows.
       - alert: TierkvHotSetNearSsdSize
-        expr: tierkv_tiers_hot_set_ratio > 0.8
-        for: 15m
+        expr: avg_over_time(tierkv_tiers_hot_set_ratio[10m]) > 0.8
+        for: 5m
         labels: {severity: warning}
         annotations:
           summary: >-

@@ -31,9 +31,13 @@ const FORWARDED_TIER_INDEX: usize = 4;
 /// Returns an index into [`TIER_NAMES`].
 #[inline]
 fn get_tier_index(label: CommandLabel, condition: ReleaseCondition) -> usize {
+    let is_write =
+        || COMMANDS.get(usize::from(label.command_index)).is_some_and(|command| command.is_write());
     match (condition, label.slot) {
         (ReleaseCondition::Immediate, _) | (ReleaseCondition::Completed, None) => NONE_TIER_INDEX,
         (ReleaseCondition::Confirmed(_), _) => 1,
+        // A write that was refused, or changed nothing, is no cache miss.
+        (ReleaseCondition::Completed, _) if is_write() => NONE_TIER_INDEX,
         (ReleaseCondition::Completed, Some(_)) => 2,
         (ReleaseCondition::Committed, _) => COMMIT_TIER_INDEX,
         (ReleaseCondition::Forwarded, _) => FORWARDED_TIER_INDEX,
@@ -62,6 +66,11 @@ pub(crate) struct ClientLabel<'a> {
     pub peer_address: &'a Arc<str>,
     /// `None` before authentication, and on a peer link.
     pub user: Option<&'a User>,
+}
+
+#[inline]
+fn is_read_command(command_index: usize) -> bool {
+    COMMANDS.get(command_index).is_some_and(|command| command.kind == CommandKind::Read)
 }
 
 fn get_command_name(command_index: usize) -> &'static str {
@@ -177,6 +186,17 @@ impl WorkerMetrics {
         self.reads_behind_commits.add_histogram(&other.reads_behind_commits);
     }
 
+    /// Returns the reads that this node received on the non-cluster endpoint.
+    pub(super) fn sum_forwarded_reads(&self) -> Histogram {
+        let mut total = Histogram::default();
+        for (_, by_tier) in
+            self.histograms.iter().enumerate().filter(|(index, _)| is_read_command(*index))
+        {
+            total.add_histogram(&by_tier[FORWARDED_TIER_INDEX]);
+        }
+        total
+    }
+
     /// Returns each used histogram with the names of its command and tier.
     pub(super) fn get_histograms(
         &self,
@@ -247,15 +267,12 @@ impl<'a> LatencyRecorder<'a> {
         if self.is_slow {
             self.log_slow_command(label);
         }
-        let is_write = || {
-            COMMANDS
-                .get(usize::from(label.command_index))
-                .is_some_and(|command| command.kind != CommandKind::Read)
-        };
         match tier_index {
             NONE_TIER_INDEX => return,
             COMMIT_TIER_INDEX => self.is_behind_commit = true,
-            FORWARDED_TIER_INDEX if is_write() => self.is_behind_commit = true,
+            FORWARDED_TIER_INDEX if !is_read_command(label.command_index.into()) => {
+                self.is_behind_commit = true
+            }
             _ if self.is_behind_commit => {
                 let histogram = &mut self.metrics.reads_behind_commits;
                 histogram.sum_us += self.duration_us;

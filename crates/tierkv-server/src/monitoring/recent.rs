@@ -53,6 +53,7 @@ define_statistics! {
 #[derive(Default)]
 struct Totals {
     reads: Histogram,
+    forwarded_reads: Histogram,
     writes: Histogram,
     reads_behind_commits: Histogram,
     failure_counts: [u64; FAILURE_CODES.len()],
@@ -91,6 +92,7 @@ impl Server {
             (self.sum_worker_metrics(), self.engine.get_store().get_statistics());
         let mut totals = Totals {
             reads_behind_commits: metrics.reads_behind_commits.clone(),
+            forwarded_reads: metrics.sum_forwarded_reads(),
             failure_counts: metrics.failure_counts,
             throttled_request_count: store.throttled_requests_total,
             failed_request_count: store.denied_requests_total
@@ -125,6 +127,9 @@ impl Server {
         let seconds = (now - start_time).as_secs_f64();
         let get_rate = |count: u64| count as f64 / seconds;
         let reads = end.reads.subtract_histogram(&start.reads);
+        // Only its owner counts a forwarded read as load, but only its entry node sees the whole latency.
+        let mut latencies = end.forwarded_reads.subtract_histogram(&start.forwarded_reads);
+        latencies.add_histogram(&reads);
         let writes = end.writes.subtract_histogram(&start.writes);
         let delayed_reads =
             end.reads_behind_commits.subtract_histogram(&start.reads_behind_commits);
@@ -135,8 +140,8 @@ impl Server {
             hot_slot_ratios: find_hot_slots(&samples.by_slot),
             reads_per_second: get_rate(reads.get_count()),
             writes_per_second: get_rate(writes.get_count()),
-            read_p50_seconds: reads.estimate_quantile_seconds(0.5),
-            read_p99_seconds: reads.estimate_quantile_seconds(0.99),
+            read_p50_seconds: latencies.estimate_quantile_seconds(0.5),
+            read_p99_seconds: latencies.estimate_quantile_seconds(0.99),
             write_p99_seconds: writes.estimate_quantile_seconds(0.99),
             errors_per_second_by_code: error_rates
                 .filter(|(code, rate)| *code != "MOVED" && *rate > 0.0)

@@ -36,8 +36,10 @@ async fn only_reads_after_a_write_count_as_behind_its_commit() {
             "{port:?}"
         );
         wait_until(|| node.server.get_status()["recent"]["reads_per_second"] != 0.0).await;
-        let mean = &fetch_status(&node).await["recent"]["reads_behind_commits_mean_seconds"];
-        assert!((0.1..0.4).contains(&mean.as_f64().unwrap()), "{mean}");
+        let recent = fetch_status(&node).await["recent"].take();
+        for field in ["reads_behind_commits_mean_seconds", "read_p99_seconds"] {
+            assert!((0.1..0.4).contains(&recent[field].as_f64().unwrap()), "{recent}");
+        }
     }
 }
 
@@ -103,4 +105,12 @@ async fn cluster_has_not_converged_while_a_live_owner_does_not_serve() {
     assert!(observer.cluster.get_status().is_converged, "the view still names the owner");
     assert_eq!(fetch_status(&observer).await["cluster"]["is_converged"], false);
     assert_eq!(read_metric(&owner, "tierkv_cluster_unserved_namespaces"), Some(1.0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn refused_write_does_not_count_as_a_read() {
+    let node = start_single_node(ServerConfig::default()).await;
+    node.engine.set_write_queue_limit(0);
+    assert!(node.connect().call("SET row 1").await.starts_with("-OOM"));
+    assert_eq!(read_metric(&node, "tierkv_tiers_recent_reads"), Some(0.0));
 }

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use redis::{
     Client, ClientTlsConfig, Connection, ConnectionAddr, IntoConnectionInfo, RedisConnectionInfo,
     TlsCertificates,
@@ -38,6 +38,11 @@ pub struct ClientOptions {
 
 fn read_file(path: &Path) -> Result<Vec<u8>> {
     std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// The library repeats its cause, and reports a timeout as `EAGAIN`.
+fn convert_error(error: redis::RedisError) -> anyhow::Error {
+    if error.is_timeout() { anyhow!("it did not answer in time") } else { anyhow!("{error}") }
 }
 
 impl ClientOptions {
@@ -76,7 +81,8 @@ impl ClientOptions {
     pub fn connect(&self, address: &str, reply_timeout: Duration) -> Result<Connection> {
         let connect = || -> Result<Connection> {
             let client = self.create_client(address)?;
-            let connection = client.get_connection_with_timeout(CONNECT_TIMEOUT)?;
+            let connection =
+                client.get_connection_with_timeout(CONNECT_TIMEOUT).map_err(convert_error)?;
             connection.set_read_timeout(Some(reply_timeout))?;
             connection.set_write_timeout(Some(reply_timeout))?;
             Ok(connection)
@@ -88,15 +94,16 @@ impl ClientOptions {
     pub fn fetch_hot_keys(&self, address: &str) -> Result<Vec<(Vec<u8>, f64)>> {
         let mut connection = self.connect(address, STATUS_TIMEOUT)?;
         let (sample_count, keys): (f64, Vec<(Vec<u8>, f64)>) =
-            redis::cmd("TIERKV").arg("HOTKEYS").query(&mut connection)?;
+            redis::cmd("TIERKV").arg("HOTKEYS").query(&mut connection).map_err(convert_error)?;
         Ok(keys.into_iter().map(|(key, count)| (key, count / sample_count)).collect())
     }
 
     /// Returns the node's reply to `TIERKV STATUS`.
     pub fn fetch_status(&self, address: &str) -> Result<serde_json::Value> {
         let mut connection = self.connect(address, STATUS_TIMEOUT)?;
-        let reply: String = (redis::cmd("TIERKV").arg("STATUS").query(&mut connection))
-            .with_context(|| format!("{address} did not report its status"))?;
+        let reply: String =
+            (redis::cmd("TIERKV").arg("STATUS").query(&mut connection).map_err(convert_error))
+                .with_context(|| format!("{address} did not report its status"))?;
         Ok(serde_json::from_str(&reply)?)
     }
 }

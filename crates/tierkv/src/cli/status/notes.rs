@@ -2,7 +2,7 @@
 
 use serde_json::Value;
 
-use super::format::{format_age, format_latency, format_rate, format_ratio, format_value};
+use super::format::{format_age, format_latency, format_rate, format_ratio};
 use super::report::{NodeReport, Report};
 
 /// Above this share of the SSD, writes soon displace hot rows.
@@ -13,6 +13,9 @@ const MAX_STORE_READ_RATIO: f64 = 0.00025;
 const MAX_STALL_RATIO: f64 = 0.1;
 const MAX_PACKET_LOSS_RATIO: f64 = 0.01;
 const MAX_ROUND_TRIP_SECONDS: f64 = 0.01;
+const MAX_COMPACTION_DEBT: f64 = 0.5;
+const MAX_CONNECTION_RATIO: f64 = 0.9;
+const MAX_NAMESPACE_NOTE_COUNT: usize = 24;
 
 fn exceeds_limit(value: &Value, limit: f64) -> bool {
     value.as_f64().is_some_and(|value| value > limit)
@@ -97,7 +100,12 @@ fn add_cache_notes(tiers: &Value, notes: &mut Vec<String>) {
 }
 
 fn add_client_notes(statistics: &Value, notes: &mut Vec<String>) {
-    let recent = &statistics["recent"];
+    let (recent, server) = (&statistics["recent"], &statistics["server"]);
+    if let Some(limit) = server["connection_limit"].as_f64()
+        && exceeds_limit(&server["connections"], limit * MAX_CONNECTION_RATIO)
+    {
+        notes.push(format!("{} of {limit} connections are open", server["connections"]));
+    }
     for (code, rate) in list_entries(&recent["errors_per_second_by_code"]) {
         notes.push(format!("{} commands/s fail with {code}", format_rate(rate)));
     }
@@ -136,20 +144,31 @@ fn list_node_notes(node: &NodeReport) -> impl Iterator<Item = String> {
     notes.into_iter().map(move |note| format!("Node {node_id}: {note}."))
 }
 
+fn list_namespace_notes(entry: &Value) -> impl Iterator<Item = String> {
+    let (namespace, statistics) = (&entry["namespace"], &entry["statistics"]);
+    let mut notes = Vec::from_iter(entry["error"].as_str().map(String::from));
+    if let Some(lead_ms @ 1..) = statistics["clock_lead_ms"].as_u64() {
+        notes.push(format!(
+            "its clock is {} in the future, so commands that depend on a TTL fail. See \
+             `tierkv repair --reset-clock`",
+            format_age(lead_ms)
+        ));
+    }
+    if let Some(count @ 1..) = statistics["suspected_object_count"].as_u64() {
+        notes.push(format!("table objects that are missing or corrupt: {count}"));
+    }
+    if exceeds_limit(&statistics["compaction_debt"], MAX_COMPACTION_DEBT) {
+        notes.push("compaction is behind, and delays its writes".into());
+    }
+    notes.into_iter().map(move |note| format!("Namespace {namespace}: {note}."))
+}
+
 pub fn list_notes(report: &Report) -> Vec<String> {
     let mut notes: Vec<_> = report.nodes.iter().flat_map(list_node_notes).collect();
-    for entry in &report.namespaces {
-        let namespace = &entry["namespace"];
-        if !entry["error"].is_null() {
-            notes.push(format!("Namespace {namespace}: {}", format_value(&entry["error"])));
-        }
-        if let Some(lead_ms @ 1..) = entry["statistics"]["clock_lead_ms"].as_u64() {
-            notes.push(format!(
-                "Namespace {namespace}: its clock is {} in the future, so commands that depend on a \
-                 TTL fail. See `tierkv repair --reset-clock`.",
-                format_age(lead_ms)
-            ));
-        }
+    let mut namespace_notes = report.namespaces.iter().flat_map(list_namespace_notes);
+    notes.extend(namespace_notes.by_ref().take(MAX_NAMESPACE_NOTE_COUNT));
+    if let count @ 1.. = namespace_notes.count() {
+        notes.push(format!("Further notes on namespaces: {count}. See --json."));
     }
     if report.is_upgrade_pending {
         notes.push(
