@@ -8,12 +8,12 @@ mod ssd;
 pub use directory::{CacheDirectory, DirectoryInUse};
 pub use disk::{Disk, DiskFaults, LocalDisk, MemoryDisk, ReadMethod, identify_location};
 pub use ram::{
-    BloomProbe, FillVersion, FilterDemand, FilterSlot, Guard, LockedIndex, Lookup, MetadataCache,
-    MetadataKey, OwnedRow, PositionCounts, RamStatistics, Row, RowCache, RowIndex, RowSnapshot,
-    SharedRow, Usage, prefetch_line, prefetch_value,
+    BloomProbe, FillVersion, FilterDemand, FilterHandle, FilterSlot, Guard, LockedIndex, Lookup,
+    MetadataCache, MetadataKey, OwnedRow, PinnedFilters, PositionCounts, RamStatistics, Row,
+    RowCache, RowIndex, RowSnapshot, SharedRow, Usage, prefetch_line, prefetch_value,
 };
 pub use ssd::{
     AccessKind, COLD_HEAT, DEAD_HEAT, DiskCache, DiskCacheConfig, DiskStatistics, DiskUsage,
-    FillSource, MAX_HEAT, READ_HEAT, RowLookup, SegmentFill, SegmentHeat, SegmentState, SpaceUsage,
-    UNREAD_HEAT, UNUSED_HEAT,
+    FillSource, MAX_HEAT, READ_HEAT, RowLookup, RowRead, SLOW_READ_DURATION, SegmentFill,
+    SegmentHandle, SegmentHeat, SegmentState, SpaceUsage, UNREAD_HEAT, UNUSED_HEAT,
 };

@@ -230,7 +230,8 @@ impl Source {
         position: Position,
         access: Access,
     ) -> Result<bool, ReadError> {
-        let (ListedSegment { info, slot, .. }, family) = (segment, Family::from_position(position));
+        let (info, slot) = (&segment.info, segment.filters.get_slot());
+        let family = Family::from_position(position);
         let Some(filter) = info.get_filter(family) else { return Ok(false) };
         let is_cacheable = self.context.has_disk_cache() || slot.needs_filter(family, filter);
         if !is_cacheable || !slot.get_backoff(family).lock().is_fetch_due() {

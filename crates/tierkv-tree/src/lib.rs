@@ -26,6 +26,7 @@ mod merge;
 mod merged_heat;
 mod output_check;
 mod probe;
+mod probe_table;
 mod provisional;
 mod reader;
 mod recheck;
@@ -45,6 +46,7 @@ pub use context::{SegmentAllocator, TreeConfig, TreeContext};
 
 pub use edit::TreeEdit;
 pub use error::{EditConflict, ReadError};
+pub use lookup::StartedLookup;
 pub use provisional::{LogContent, ProvisionalRun, merge_intact_logs};
 pub use run_builder::{BuildError, RunBuilder, RunRange};
 pub use scan::ScanPage;

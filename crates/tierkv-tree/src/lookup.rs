@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{Either, join_all, select};
-use tierkv_cache::{AccessKind, RowLookup};
+use tierkv_cache::{AccessKind, RowLookup, RowRead};
 use tierkv_format::segment::{BlockRecords, Family, decode_block, is_frame_intact};
 use tierkv_format::{Key, Position, Record, RecordKind, SegmentInfo};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
@@ -19,6 +19,15 @@ use crate::source::Access;
 use crate::tree::Tree;
 
 const OVERLOAD_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// The first step of a lookup.
+pub enum StartedLookup {
+    /// The filters in RAM exclude every run.
+    Absent,
+    /// The SSD reads the newest run that may hold the key. A row that it finds is the key's newest
+    /// record, unless its kind is `Damaged`.
+    Reading(RowRead),
+}
 
 impl Tree {
     /// Returns the newest record of `key`, which may be a tombstone or expired, in an allocation of
@@ -42,9 +51,69 @@ impl Tree {
         self.look_up(key, Access { kind, priority, ..Access::for_read(deadline) })
     }
 
-    async fn look_up(&self, key: Key<'_>, access: Access) -> Result<Option<Record>, ReadError> {
+    /// Returns `None`, and starts nothing, if the first step is not one small SSD read, or if
+    /// `may_read` returns false.
+    #[inline]
+    pub fn start_lookup(
+        &self,
+        position: Position,
+        may_read: impl FnOnce() -> bool,
+    ) -> Option<StartedLookup> {
+        let segment = match self.find_candidate_run(0, position) {
+            None => return Some(StartedLookup::Absent),
+            Some((_, Probe::Passed(segment))) => segment,
+            Some(_) => return None,
+        };
+        self.record_lookup();
+        let (disk_cache, id) =
+            (&self.source.context.disk_cache, (self.source.namespace, &segment.info.id));
+        let read = disk_cache.start_row_read(id, &segment.disk_handle, position, may_read);
+        read.map(StartedLookup::Reading)
+    }
+
+    /// Like [`Self::get`], after [`Self::start_lookup`] of this version returned `read` for `key`.
+    pub fn resume_lookup(
+        &self,
+        read: RowRead,
+        key: Key<'_>,
+        deadline: Instant,
+    ) -> impl Future<Output = Result<Option<Record>, ReadError>> {
+        self.finish_lookup(read, key, Access::for_read(deadline))
+    }
+
+    #[inline]
+    fn record_lookup(&self) {
         self.source.save_schedule.record_use();
         self.register_filter_demand();
+    }
+
+    async fn look_up(&self, key: Key<'_>, access: Access) -> Result<Option<Record>, ReadError> {
+        match self.start_lookup(key.position, || true) {
+            Some(StartedLookup::Absent) => Ok(None),
+            Some(StartedLookup::Reading(read)) => self.finish_lookup(read, key, access).await,
+            None => Box::pin(self.search_runs(key, access)).await,
+        }
+    }
+
+    async fn finish_lookup(
+        &self,
+        read: RowRead,
+        key: Key<'_>,
+        access: Access,
+    ) -> Result<Option<Record>, ReadError> {
+        let id = read.get_segment_id();
+        match read.wait_for_answer(key, access.kind).await {
+            RowLookup::Hit(record) if record.get_kind() != RecordKind::Damaged => Ok(Some(record)),
+            answer => {
+                let access = Access { disk_answer: Some((id, answer.map_row(drop))), ..access };
+                Box::pin(self.search_runs(key, access)).await
+            }
+        }
+    }
+
+    /// Callers box this future, which is several times larger than that of the common lookup.
+    async fn search_runs(&self, key: Key<'_>, access: Access) -> Result<Option<Record>, ReadError> {
+        self.record_lookup();
         let runs = self.get_runs_for(key.position);
         let (mut next_index, mut prefetch) = (0, None);
         while let Some((index, probe)) = self.find_candidate_run(next_index, key.position) {
@@ -152,7 +221,7 @@ impl Tree {
         }
         let Some(filter) = info.get_filter(family) else { return Ok(false) };
         if let Some(is_listed) = source.probe_page(info.id, filter, position).await {
-            source.request_bloom_filter(&segment.slot, info.id, family, *filter);
+            source.request_bloom_filter(segment.filters.get_slot(), info.id, family, *filter);
             return Ok(is_listed);
         }
         if matches!(self.probe_segment(segment, position), Probe::Excluded) {
@@ -208,7 +277,12 @@ impl Tree {
     ) -> Result<Option<Record>, ReadError> {
         let (source, family) = (&self.source, Family::from_position(key.position));
         if let Some(filter) = segment.info.get_filter(family) {
-            source.request_bloom_filter(&segment.slot, segment.info.id, family, *filter);
+            source.request_bloom_filter(
+                segment.filters.get_slot(),
+                segment.info.id,
+                family,
+                *filter,
+            );
         } else if source.context.metadata_cache.has_free_space() {
             let index = segment.info.find_partition(key.position);
             Box::pin(source.load_cached_partition(&segment.info, index, true)).await;
@@ -225,9 +299,19 @@ impl Tree {
         access: Access,
     ) -> Result<Option<Option<Record>>, ReadError> {
         let disk_cache = &self.source.context.disk_cache;
+        let mut earlier_answer = access.disk_answer.filter(|(id, _)| *id == segment.id);
         loop {
-            match disk_cache.get_row_for(self.source.namespace, segment.id, key, access.kind).await
-            {
+            let answer = match earlier_answer.take() {
+                Some((_, RowLookup::Absent)) => RowLookup::Absent,
+                Some((_, RowLookup::Miss)) => RowLookup::Miss,
+                Some((_, RowLookup::Overloaded)) => RowLookup::Overloaded,
+                _ => {
+                    disk_cache
+                        .get_row_for(self.source.namespace, segment.id, key, access.kind)
+                        .await
+                }
+            };
+            match answer {
                 RowLookup::Hit(record) => return Ok(Some(Some(record))),
                 RowLookup::Absent => return Ok(Some(None)),
                 RowLookup::Miss => return Ok(None),

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use tierkv_cache::{BloomProbe, Guard};
+use tierkv_cache::{BloomProbe, PinnedFilters, prefetch_value};
 use tierkv_format::segment::{Family, Partition};
 use tierkv_format::{Key, Position, SegmentId};
 
+use crate::probe_table::ProbeEntry;
 use crate::run::{ListedSegment, Run};
 use crate::tree::Tree;
 
@@ -30,41 +31,57 @@ fn finish_probe<'a>((probe, bloom_probe): PendingProbe<'a, '_>) -> Probe<'a> {
 
 impl Tree {
     #[inline]
+    fn with_filters<T>(&self, probe: impl FnOnce(PinnedFilters<'_>) -> T) -> T {
+        let cache = &self.source.context.metadata_cache;
+        probe(cache.get_filter_pool().pin_filters(&cache.pin()))
+    }
+
+    #[inline]
     fn start_segment_probe<'a: 'g, 'g>(
         &self,
-        guard: &'g Guard<'_>,
+        filters: PinnedFilters<'g>,
         segment: &'a ListedSegment,
         position: Position,
     ) -> PendingProbe<'a, 'g> {
-        let (family, info) = (Family::from_position(position), &segment.info);
-        if let Some(filter) = segment.slot.get_filter(guard, family) {
-            return (Probe::Passed(segment), Some(filter.start_probe(position)));
+        match segment.filters.start_probe(filters, position) {
+            Some(bloom_probe) => (Probe::Passed(segment), Some(bloom_probe)),
+            None => (self.probe_without_bloom_filter(filters, segment, position), None),
         }
+    }
+
+    fn probe_without_bloom_filter<'a>(
+        &self,
+        filters: PinnedFilters<'_>,
+        segment: &'a ListedSegment,
+        position: Position,
+    ) -> Probe<'a> {
+        let (family, info) = (Family::from_position(position), &segment.info);
         let may_contain = if info.has_paged_filters() {
             info.get_filter(family).is_none().then_some(false)
         } else {
             let key = self.source.get_partition_key(info, info.find_partition(position));
-            let partition = self.source.context.metadata_cache.get::<Partition>(guard, key);
+            let partition =
+                self.source.context.metadata_cache.get::<Partition>(filters.get_guard(), key);
             partition.map(|partition| partition.may_contain(position))
         };
         match may_contain {
-            Some(true) => (Probe::Passed(segment), None),
-            Some(false) => (Probe::Excluded, None),
-            None => (Probe::NeedsFilter(segment), None),
+            Some(true) => Probe::Passed(segment),
+            Some(false) => Probe::Excluded,
+            None => Probe::NeedsFilter(segment),
         }
     }
 
     #[inline]
     fn start_probe<'a: 'g, 'g>(
         &self,
-        guard: &'g Guard<'_>,
+        filters: PinnedFilters<'g>,
         run: &'a Run,
         position: Position,
     ) -> PendingProbe<'a, 'g> {
         match run.find_part(position).map(|part| part.find_listed_segment(position)) {
             None | Some(Some(None)) => (Probe::Excluded, None),
             Some(None) => (Probe::NeedsRunIndex, None),
-            Some(Some(Some(segment))) => self.start_segment_probe(guard, segment, position),
+            Some(Some(Some(segment))) => self.start_segment_probe(filters, segment, position),
         }
     }
 
@@ -73,8 +90,9 @@ impl Tree {
         segment: &'a ListedSegment,
         position: Position,
     ) -> Probe<'a> {
-        let guard = self.source.context.metadata_cache.pin();
-        finish_probe(self.start_segment_probe(&guard, segment, position))
+        self.with_filters(|filters| {
+            finish_probe(self.start_segment_probe(filters, segment, position))
+        })
     }
 
     /// Returns the runs that count for the family of `position`, newest first.
@@ -89,38 +107,53 @@ impl Tree {
     }
 
     /// Returns the first run from `first_index` on that RAM alone cannot exclude for `position`.
-    #[inline]
     pub(crate) fn find_candidate_run(
         &self,
         first_index: usize,
         position: Position,
     ) -> Option<(usize, Probe<'_>)> {
-        let guard = self.source.context.metadata_cache.pin();
-        let runs = &self.get_runs_for(position)[first_index..];
-        // The cache misses of all runs overlap.
-        let mut probes = SmallVec::<[_; 16]>::new();
-        runs.iter().for_each(|run| probes.push(self.start_probe(&guard, run, position)));
-        (first_index..).zip(runs).zip(&probes).find_map(|((index, run), pending)| {
-            let probe = finish_probe(*pending);
-            let is_candidate = !matches!(probe, Probe::Excluded)
-                || (run.damage.iter().any(|range| range.affects(position))
-                    && run.first_position <= position);
-            is_candidate.then_some((index, probe))
+        let entries = self.probe_table.get_entries(&self.runs);
+        entries.iter().for_each(prefetch_value);
+        let run_indexes = first_index..self.get_runs_for(position).len();
+        self.with_filters(|filters| {
+            // The cache misses of all runs overlap.
+            let mut probes = SmallVec::<[_; 16]>::new();
+            for entry in entries.iter().filter(|entry| run_indexes.contains(&entry.run_index)) {
+                let pending = match &entry.segment {
+                    Some(segment) if !segment.contains_position(position) => continue,
+                    Some(segment) => self.start_segment_probe(filters, segment, position),
+                    None => self.start_probe(filters, &self.runs[entry.run_index], position),
+                };
+                probes.push((entry, pending));
+            }
+            probes.iter().find_map(|(entry, pending)| {
+                let probe = finish_probe(*pending);
+                (!matches!(probe, Probe::Excluded) || self.is_damaged_at(entry, position))
+                    .then_some((entry.run_index, probe))
+            })
         })
+    }
+
+    #[inline]
+    fn is_damaged_at(&self, entry: &ProbeEntry, position: Position) -> bool {
+        entry.segment.is_none() && {
+            let run = &self.runs[entry.run_index];
+            run.damage.iter().any(|range| range.affects(position)) && run.first_position <= position
+        }
     }
 
     /// Returns whether a filter in RAM says that a run newer than run `run_index` holds `position`.
     pub(crate) fn is_probably_shadowed(&self, run_index: usize, position: Position) -> bool {
-        let guard = self.source.context.metadata_cache.pin();
-        let mut probes =
-            self.runs[..run_index].iter().map(|run| self.start_probe(&guard, run, position));
-        probes.any(|pending| matches!(finish_probe(pending), Probe::Passed(_)))
+        self.with_filters(|filters| {
+            let mut probes =
+                self.runs[..run_index].iter().map(|run| self.start_probe(filters, run, position));
+            probes.any(|pending| matches!(finish_probe(pending), Probe::Passed(_)))
+        })
     }
 
     /// Returns the segment of `run` that may hold `position`, if RAM names one.
     pub(crate) fn find_probable_segment(&self, run: &Run, position: Position) -> Option<SegmentId> {
-        let guard = self.source.context.metadata_cache.pin();
-        match finish_probe(self.start_probe(&guard, run, position)) {
+        match self.with_filters(|filters| finish_probe(self.start_probe(filters, run, position))) {
             Probe::Passed(segment) | Probe::NeedsFilter(segment) => Some(segment.info.id),
             _ => None,
         }

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock};
 
-use tierkv_cache::FilterSlot;
+use tierkv_cache::{FilterHandle, FilterSlot, SegmentHandle};
 use tierkv_format::run_index::validate_segments;
 use tierkv_format::segment::RecordSummary;
 use tierkv_format::{
@@ -32,28 +32,52 @@ pub(crate) fn describe_object(segment: &SegmentInfo) -> ObjectInfo {
     ObjectInfo { id: segment.id, length: segment.length, checksum: segment.checksum }
 }
 
-/// A segment as a lookup sees it. The positions are copied, so that a search reads only these entries.
+/// A segment as a lookup sees it.
 pub(crate) struct ListedSegment {
     first_position: Position,
     last_position: Position,
-    pub slot: Arc<FilterSlot>,
+    pub filters: FilterHandle,
+    pub disk_handle: SegmentHandle,
     pub info: Arc<SegmentInfo>,
+}
+
+impl ListedSegment {
+    fn new(info: Arc<SegmentInfo>, slot: Arc<FilterSlot>) -> Self {
+        Self {
+            first_position: info.first_position,
+            last_position: info.last_position,
+            filters: FilterHandle::new(slot),
+            disk_handle: SegmentHandle::default(),
+            info,
+        }
+    }
+
+    /// Returns a copy without the positions below `position`.
+    pub fn trim_below(&self, position: Position) -> Self {
+        let first_position = position.max(self.first_position);
+        Self { first_position, ..Self::new(self.info.clone(), self.filters.get_slot().clone()) }
+    }
+
+    #[inline]
+    pub fn contains_position(&self, position: Position) -> bool {
+        (self.first_position..=self.last_position).contains(&position)
+    }
 }
 
 struct SegmentList {
     infos: Vec<Arc<SegmentInfo>>,
     entries: Box<[ListedSegment]>,
+    /// Those of `entries`, so that a search reads few cache lines.
+    last_positions: Box<[Position]>,
 }
 
 impl SegmentList {
     fn new(source: &Source, infos: Vec<Arc<SegmentInfo>>) -> Self {
-        let create_entry = |info: &Arc<SegmentInfo>| ListedSegment {
-            first_position: info.first_position,
-            last_position: info.last_position,
-            slot: source.get_filter_slot(info.id),
-            info: info.clone(),
+        let create_entry = |info: &Arc<SegmentInfo>| {
+            ListedSegment::new(info.clone(), source.get_filter_slot(info.id))
         };
-        Self { entries: infos.iter().map(create_entry).collect(), infos }
+        let last_positions = infos.iter().map(|info| info.last_position).collect();
+        Self { entries: infos.iter().map(create_entry).collect(), last_positions, infos }
     }
 }
 
@@ -95,11 +119,15 @@ impl Part {
         self.segments.get().map(|list| &list.infos[..])
     }
 
+    pub fn get_listed_segments(&self) -> Option<&[ListedSegment]> {
+        self.segments.get().map(|list| &list.entries[..])
+    }
+
     /// Returns the segment whose range includes `position`, or `None` if the list is not loaded.
     #[inline]
     pub fn find_listed_segment(&self, position: Position) -> Option<Option<&ListedSegment>> {
-        let entries = &self.segments.get()?.entries;
-        let entry = entries.get(entries.partition_point(|entry| entry.last_position < position));
+        let SegmentList { entries, last_positions, .. } = self.segments.get()?;
+        let entry = entries.get(last_positions.partition_point(|last| *last < position));
         Some(entry.filter(|entry| entry.first_position <= position))
     }
 

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tierkv_cache::{AccessKind, FilterDemand, MetadataKey};
+use tierkv_cache::{AccessKind, FilterDemand, MetadataKey, RowLookup};
 use tierkv_format::segment::{Partition, is_frame_intact};
 use tierkv_format::{FormatError, NamespaceId, ObjectInfo, SegmentId, SegmentInfo, SegmentKind};
 use tierkv_runtime::instrument::record_probe;
@@ -29,6 +29,8 @@ pub(crate) struct Access {
     pub deadline: Option<Instant>,
     pub fills_caches: bool,
     pub kind: AccessKind,
+    /// The answer that the SSD has already given this lookup for one segment.
+    pub disk_answer: Option<(SegmentId, RowLookup<()>)>,
 }
 
 impl Access {
@@ -37,6 +39,7 @@ impl Access {
         deadline: None,
         fills_caches: false,
         kind: AccessKind::Load,
+        disk_answer: None,
     };
     pub const WARM_UP: Self = Self { priority: Priority::Warmup, ..Self::COMPACTION };
 
@@ -46,6 +49,7 @@ impl Access {
             deadline: Some(deadline),
             fills_caches: true,
             kind: AccessKind::Read,
+            disk_answer: None,
         }
     }
 }

@@ -12,6 +12,7 @@ use crate::context::TreeContext;
 use crate::error::ReadError;
 use crate::heat::HeatSummaries;
 use crate::probe::find_latest_request_id_ms;
+use crate::probe_table::ProbeTable;
 use crate::run::Run;
 use crate::source::{Access, Source};
 use crate::statistics::TreeShape;
@@ -24,6 +25,7 @@ pub struct Tree {
     pub(crate) source: Arc<Source>,
     /// Newest first.
     pub(crate) runs: Vec<Arc<Run>>,
+    pub(crate) probe_table: ProbeTable,
     pub(crate) cleared_through_batch: Option<u64>,
     pub(crate) latest_request_id_ms: Option<u64>,
     pub(crate) heat: Arc<HeatSummaries>,
@@ -41,6 +43,7 @@ impl Tree {
             source: Arc::new(Source::new(context, namespace)),
             latest_request_id_ms: find_latest_request_id_ms(&runs),
             runs,
+            probe_table: ProbeTable::default(),
             cleared_through_batch: manifest.cleared_through_batch,
             heat: Arc::new(HeatSummaries::new(manifest.heat_summaries)),
         })

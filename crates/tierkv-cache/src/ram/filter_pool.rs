@@ -3,18 +3,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ptr;
-use std::sync::atomic::AtomicPtr;
 use std::sync::atomic::Ordering::{Acquire, SeqCst};
-use std::sync::{Arc, Weak};
+use std::sync::atomic::{AtomicPtr, AtomicU64};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tierkv_format::segment::{Family, FilterInfo};
-use tierkv_format::{NamespaceId, SegmentId};
+use tierkv_format::{NamespaceId, Position, SegmentId};
 use tierkv_runtime::LiveSetting;
 use tokio::time::Instant;
 
-use super::bloom::BloomFilter;
+use super::bloom::{BloomFilter, BloomProbe, BloomShape, Line};
 use super::filter_budget::{
     Level, PositionCounts, choose_level, get_filter_bytes, get_limit_bytes,
 };
@@ -57,17 +57,41 @@ pub struct FilterPool {
     table: Arc<Table<MetadataPointer>>,
     capacity_bytes: LiveSetting<usize>,
     state: Mutex<State>,
+    /// Incremented after a live slot has lost its filter, and before that filter is retired.
+    removal_count: AtomicU64,
+}
+
+/// The address of a pool, and its `removal_count`.
+type PoolVersion = (usize, u64);
+
+/// Keeps the filters of one pool from being freed.
+#[derive(Clone, Copy)]
+pub struct PinnedFilters<'a> {
+    guard: &'a Guard<'a>,
+    version: PoolVersion,
+}
+
+impl<'a> PinnedFilters<'a> {
+    #[inline]
+    pub fn get_guard(self) -> &'a Guard<'a> {
+        self.guard
+    }
 }
 
 impl FilterPool {
     pub(super) fn new(table: Arc<Table<MetadataPointer>>, capacity_bytes: usize) -> Arc<Self> {
-        let pool = Arc::new(Self {
-            table,
-            capacity_bytes: capacity_bytes.into(),
-            state: Mutex::default(),
-        });
+        let (state, removal_count) = Default::default();
+        let pool =
+            Arc::new(Self { table, capacity_bytes: capacity_bytes.into(), state, removal_count });
         pool.replace_counts(&Default::default(), &Default::default());
         pool
+    }
+
+    #[inline]
+    pub fn pin_filters<'a>(&'a self, guard: &'a Guard<'a>) -> PinnedFilters<'a> {
+        guard.assert_owner(self.table.get_reclaimer());
+        let version = (ptr::from_ref(self).addr(), self.removal_count.load(SeqCst));
+        PinnedFilters { guard, version }
     }
 
     pub(super) fn get_capacity_bytes(&self) -> usize {
@@ -186,11 +210,7 @@ pub struct FilterSlot {
 
 impl FilterSlot {
     #[inline]
-    pub fn get_filter<'a>(
-        &'a self,
-        guard: &'a Guard<'_>,
-        family: Family,
-    ) -> Option<&'a BloomFilter> {
+    fn get_filter<'a>(&'a self, guard: &'a Guard<'_>, family: Family) -> Option<&'a BloomFilter> {
         guard.assert_owner(self.pool.table.get_reclaimer());
         // SAFETY: A replaced filter is freed only after `guard` is dropped.
         unsafe { self.filters[family as usize].load(Acquire).as_ref() }
@@ -254,6 +274,7 @@ impl FilterSlot {
     /// Returns whether the slot had a filter.
     fn replace_filter(&self, family: Family, new: Option<Box<PlannedFilter>>) -> bool {
         let Some(old) = self.swap_filter(family, new) else { return false };
+        self.pool.removal_count.fetch_add(1, SeqCst);
         let reclaimer = self.pool.table.get_reclaimer();
         reclaimer.defer_drop(old, reclaimer.create_ticket(0));
         true
@@ -284,6 +305,58 @@ impl FilterSlot {
             pool.table.set_capacity(pool.capacity_bytes.get().saturating_sub(total_bytes));
         }
         (!pointer.is_null()).then(|| RetiredFilter(pointer.into()))
+    }
+}
+
+/// The location of a slot's key filter, which is valid while its pool has `pool_version`.
+struct FilterLocation {
+    pool_version: PoolVersion,
+    lines: *const [Line],
+    shape: BloomShape,
+}
+
+// SAFETY: `lines` is only read, and an installed filter is immutable.
+unsafe impl Send for FilterLocation {}
+// SAFETY: As for `Send`.
+unsafe impl Sync for FilterLocation {}
+
+/// A slot with a copy of its key filter's location, which saves a probe two dependent cache misses.
+pub struct FilterHandle {
+    slot: Arc<FilterSlot>,
+    location: OnceLock<FilterLocation>,
+}
+
+impl FilterHandle {
+    pub fn new(slot: Arc<FilterSlot>) -> Self {
+        Self { slot, location: OnceLock::new() }
+    }
+
+    pub fn get_slot(&self) -> &Arc<FilterSlot> {
+        &self.slot
+    }
+
+    /// Returns `None` if the slot has no filter for the family of `position`.
+    #[inline]
+    pub fn start_probe<'a>(
+        &'a self,
+        filters: PinnedFilters<'a>,
+        position: Position,
+    ) -> Option<BloomProbe<'a>> {
+        let family = Family::from_position(position);
+        if let Some(location) = self.location.get()
+            && family == Family::Key
+            && location.pool_version == filters.version
+        {
+            // SAFETY: `slot` is alive, and no filter of a live slot was retired between the creation
+            // of `location` and that of `filters`. A later one is freed only after `filters.guard`.
+            return Some(location.shape.start_probe(unsafe { &*location.lines }, position));
+        }
+        let BloomFilter { lines, shape, .. } = self.slot.get_filter(filters.guard, family)?;
+        if family == Family::Key {
+            let (pool_version, lines) = (filters.version, ptr::from_ref(&lines[..]));
+            self.location.get_or_init(|| FilterLocation { pool_version, lines, shape: *shape });
+        }
+        Some(shape.start_probe(lines, position))
     }
 }
 

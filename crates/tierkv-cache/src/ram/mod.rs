@@ -23,7 +23,7 @@ mod version_table;
 pub use bloom::BloomProbe;
 pub use buckets::{prefetch_line, prefetch_value};
 pub use filter_budget::PositionCounts;
-pub use filter_pool::{FilterDemand, FilterSlot};
+pub use filter_pool::{FilterDemand, FilterHandle, FilterSlot, PinnedFilters};
 pub use metadata_cache::{MetadataCache, MetadataKey};
 pub use reclaim::Guard;
 pub use row_cache::RowCache;

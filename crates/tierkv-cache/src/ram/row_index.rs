@@ -209,15 +209,21 @@ pub struct RowSnapshot<'a> {
 impl<'a> RowSnapshot<'a> {
     #[inline]
     pub fn get(&self, key: Key<'_>) -> Lookup<Row<'a>> {
+        let lookup = self.get_uncounted(key);
+        self.guard.count_lookup(!matches!(lookup, Lookup::Missing));
+        lookup
+    }
+
+    /// Like [`Self::get`], for a lookup that the statistics already include.
+    #[inline]
+    pub fn get_uncounted(&self, key: Key<'_>) -> Lookup<Row<'a>> {
         let has_key = |row: Row<'_>, _| row.get_record().get_key().bytes == key.bytes;
-        let lookup = match self.versions.find(key.position, true, has_key) {
+        match self.versions.find(key.position, true, has_key) {
             Some(row) if is_cleared(row, self.cleared_batch) => Lookup::Absent,
             Some(row) => Lookup::Found(row),
             None if !is_request(key.position) && self.is_complete() => Lookup::Absent,
             None => Lookup::Missing,
-        };
-        self.guard.count_lookup(!matches!(lookup, Lookup::Missing));
-        lookup
+        }
     }
 
     /// Call it after a miss, because an eviction clears the flag before it removes its row.

@@ -3,8 +3,9 @@
 //! A lookup that overflowed to the object store would cost ten times the CPU time, and turn an
 //! overload into a collapse. See `journal/disk-reads.md`.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -32,35 +33,28 @@ struct Window {
 
 #[derive(Default)]
 pub(super) struct Admission {
-    lookup_count: AtomicUsize,
+    /// Each [`Permit`] holds a clone.
+    lookup_token: Arc<()>,
     has_window: AtomicBool,
     window: Mutex<Option<Window>>,
 }
 
 /// Counts a lookup as in flight.
-pub(super) struct Permit<'a>(&'a Admission);
-
-impl Drop for Permit<'_> {
-    fn drop(&mut self) {
-        self.0.lookup_count.fetch_sub(1, Relaxed);
-    }
+pub(super) struct Permit {
+    _token: Arc<()>,
 }
 
 impl Admission {
     pub fn is_queueing(&self) -> bool {
-        self.lookup_count.load(Relaxed) >= QUEUEING_LOOKUP_COUNT
+        self.get_lookup_count() >= QUEUEING_LOOKUP_COUNT
     }
 
     pub fn get_lookup_count(&self) -> usize {
-        self.lookup_count.load(Relaxed)
+        Arc::strong_count(&self.lookup_token) - 1
     }
 
     #[inline]
-    pub fn try_admit(
-        &self,
-        env: &Env,
-        get_counts: impl FnOnce() -> ReadCounts,
-    ) -> Option<Permit<'_>> {
+    pub fn try_admit(&self, env: &Env, get_counts: impl FnOnce() -> ReadCounts) -> Option<Permit> {
         if self.is_queueing() {
             if self.is_overloaded(env, get_counts()) {
                 return None;
@@ -70,8 +64,7 @@ impl Admission {
             self.has_window.store(false, Relaxed);
             *window = None;
         }
-        self.lookup_count.fetch_add(1, Relaxed);
-        Some(Permit(self))
+        Some(Permit { _token: self.lookup_token.clone() })
     }
 
     fn is_overloaded(&self, env: &Env, counts: ReadCounts) -> bool {
@@ -95,7 +88,7 @@ impl Admission {
             };
             (window.start, window.start_counts) = (now, counts);
         }
-        let lookup_count = self.lookup_count.load(Relaxed);
+        let lookup_count = self.get_lookup_count();
         if lookup_count > window.lookup_limit {
             window.shedder.record_overload(now, env.get_unix_ms());
         }

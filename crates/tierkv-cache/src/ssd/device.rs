@@ -187,19 +187,25 @@ impl Device {
         page_count: usize,
         class: ReadClass,
     ) -> io::Result<PageBuffer> {
-        let pages = if class == ReadClass::Maintenance {
+        let result = if class == ReadClass::Maintenance {
             let read = async { file.read_pages(first_page, page_count).await };
-            Box::pin(self.run_transfer(page_count * PAGE_BYTES, read)).await?
+            Ok(Box::pin(self.run_transfer(page_count * PAGE_BYTES, read)).await?)
         } else {
             let kind =
                 if class == ReadClass::Lookup { QueueKind::Lookup } else { QueueKind::Background };
-            let result = self.read_queue.read_pages(file, first_page, page_count, kind).await;
-            result.inspect_err(|error| {
-                if !matches!(error.kind(), ErrorKind::TimedOut | ErrorKind::ResourceBusy) {
-                    self.record_error(error);
-                }
-            })?
+            self.read_queue.read_pages(file, first_page, page_count, kind).await
         };
+        self.record_read(result)
+    }
+
+    /// Counts and returns the `result` of a read.
+    #[inline]
+    pub fn record_read(&self, result: io::Result<PageBuffer>) -> io::Result<PageBuffer> {
+        let pages = result.inspect_err(|error| {
+            if !matches!(error.kind(), ErrorKind::TimedOut | ErrorKind::ResourceBusy) {
+                self.record_error(error);
+            }
+        })?;
         self.counts.reads_total.inc();
         self.counts.read_bytes_total.inc_by(pages.len() as u64);
         Ok(pages)

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use prost::Message;
-use tierkv_format::Key;
+use tierkv_format::{Key, Position, RecordRef, SegmentId};
 use tierkv_runtime::yield_if_due;
 use tokio::sync::OnceCell;
 
@@ -28,7 +28,7 @@ use super::pages::Pages;
 use super::read_queue::MAX_SMALL_READ_PAGE_COUNT;
 use super::segment::SegmentKey;
 use super::usage::Totals;
-use crate::disk::PAGE_BYTES;
+use crate::disk::{PAGE_BYTES, PageBuffer};
 
 /// Bounds the memory that a frame or a log can make the cache allocate.
 pub(super) const MAX_LOG_BYTES: usize = 256 << 20;
@@ -293,6 +293,16 @@ impl CacheFile {
         self.write_frames(device, slot.offset, &[saved.encode_to_vec().into()]).await.map(drop)
     }
 
+    pub fn get_segment_id(&self) -> SegmentId {
+        self.checksummer.segment
+    }
+
+    /// Returns whether the log is loaded and has no item at `position`.
+    #[inline]
+    pub fn is_outside_log(&self, position: Position) -> bool {
+        self.log.get().is_some_and(|log| log.lock().find_entries(position).next().is_none())
+    }
+
     #[inline]
     pub async fn find_row(
         &self,
@@ -301,11 +311,7 @@ impl CacheFile {
         access: AccessKind,
     ) -> io::Result<RowLookup> {
         let pages = self.index.find_pages(key.position, key.position);
-        let is_outside_log = self
-            .log
-            .get()
-            .is_some_and(|log| log.lock().find_entries(key.position).next().is_none());
-        if is_outside_log {
+        if self.is_outside_log(key.position) {
             return self.find_in_extract(device, key, access, pages).await;
         }
         Box::pin(self.find_in_log_or_extract(device, key, access, pages)).await
@@ -338,16 +344,31 @@ impl CacheFile {
         access: AccessKind,
         pages: Range<usize>,
     ) -> io::Result<RowLookup> {
+        let bytes = self.read_extract(device, pages.clone(), ReadClass::Lookup).await?;
+        let bytes = bytes.as_deref().unwrap_or_default();
+        Ok(self.find_in_pages(device, key, access, (pages, bytes), |record| record.to_record()))
+    }
+
+    /// Looks `key` up in the `bytes` that were read from `pages` of the extract, and passes its row to
+    /// `convert_row`.
+    #[inline]
+    pub fn find_in_pages<T>(
+        &self,
+        device: &Device,
+        key: Key<'_>,
+        access: AccessKind,
+        (pages, bytes): (Range<usize>, &[u8]),
+        mut convert_row: impl FnMut(RecordRef<'_>) -> T,
+    ) -> RowLookup<T> {
         let mut answer = None;
         let visit = |ordinal, item: Item<'_>| {
-            if let Some(found) = item.answer_lookup(key) {
+            if let Some(found) = item.borrow_answer(key) {
                 self.levels.record_access(ordinal, item.get_encoded_length(), access);
-                answer = Some(found);
+                answer = Some(found.map_row(&mut convert_row));
             }
         };
-        let is_intact = self.read_items(device, pages, ReadClass::Lookup, visit).await?;
-        let is_absent = is_intact && self.is_complete;
-        Ok(answer.unwrap_or(if is_absent { RowLookup::Absent } else { RowLookup::Miss }))
+        let is_absent = self.decode_items(device, pages, bytes, visit) && self.is_complete;
+        answer.unwrap_or(if is_absent { RowLookup::Absent } else { RowLookup::Miss })
     }
 
     async fn find_in_log(
@@ -386,13 +407,37 @@ impl CacheFile {
         device: &Device,
         pages: Range<usize>,
         class: ReadClass,
-        mut visit: impl FnMut(usize, Item<'_>),
+        visit: impl FnMut(usize, Item<'_>),
     ) -> io::Result<bool> {
+        let bytes = self.read_extract(device, pages.clone(), class).await?;
+        Ok(self.decode_items(device, pages, bytes.as_deref().unwrap_or_default(), visit))
+    }
+
+    /// Returns `None` if `pages` is empty.
+    #[inline]
+    async fn read_extract(
+        &self,
+        device: &Device,
+        pages: Range<usize>,
+        class: ReadClass,
+    ) -> io::Result<Option<PageBuffer>> {
         if pages.is_empty() {
-            return Ok(true);
+            return Ok(None);
         }
         let first_page = FIRST_EXTRACT_PAGE + pages.start as u64;
-        let bytes = self.get_pages().read(device, first_page, pages.len(), class).await?;
+        self.get_pages().read(device, first_page, pages.len(), class).await.map(Some)
+    }
+
+    /// Does the work of [`Self::read_items`] on the `bytes` of `pages`.
+    #[inline]
+    fn decode_items(
+        &self,
+        device: &Device,
+        pages: Range<usize>,
+        bytes: &[u8],
+        mut visit: impl FnMut(usize, Item<'_>),
+    ) -> bool {
+        let first_page = FIRST_EXTRACT_PAGE + pages.start as u64;
         let (mut decoder, mut is_intact) = (self.create_decoder(), true);
         for index in 0..pages.len() {
             let page = bytes.get(index * PAGE_BYTES..(index + 1) * PAGE_BYTES);
@@ -402,7 +447,7 @@ impl CacheFile {
         if !is_intact {
             device.record_damage();
         }
-        Ok(is_intact)
+        is_intact
     }
 
     pub fn create_decoder(&self) -> PageDecoder {

@@ -2,6 +2,8 @@
 
 use tierkv_format::{Key, Position, RecordRef};
 
+use super::RowLookup;
+
 const ROW_TAG: u8 = 1;
 const ABSENT_TAG: u8 = 2;
 const METADATA_TAG: u8 = 3;
@@ -72,13 +74,17 @@ impl<'a> Item<'a> {
 
     /// Returns the answer that this item gives for `key`, if any.
     #[inline]
-    pub fn answer_lookup(self, key: Key<'_>) -> Option<super::RowLookup> {
+    pub fn answer_lookup(self, key: Key<'_>) -> Option<RowLookup> {
+        Some(self.borrow_answer(key)?.map_row(RecordRef::to_record))
+    }
+
+    /// Like [`Self::answer_lookup`], without a copy of the row.
+    #[inline]
+    pub fn borrow_answer(self, key: Key<'_>) -> Option<RowLookup<RecordRef<'a>>> {
         match self {
             _ if self.get_position() != key.position => None,
-            Self::Row(record) => {
-                (record.get_key() == key).then(|| super::RowLookup::Hit(record.to_record()))
-            }
-            Self::Absent(_) => Some(super::RowLookup::Absent),
+            Self::Row(record) => (record.get_key() == key).then_some(RowLookup::Hit(record)),
+            Self::Absent(_) => Some(RowLookup::Absent),
         }
     }
 }

@@ -25,6 +25,7 @@ mod read_queue;
 mod remover;
 mod rewrite;
 mod rewrite_space;
+mod row_read;
 mod segment;
 mod selection;
 mod statistics;
@@ -56,7 +57,9 @@ use self::item::{Item, METADATA_HEADER_BYTES, encode_metadata};
 pub use self::level::{
     AccessKind, COLD_HEAT, DEAD_HEAT, MAX_HEAT, READ_HEAT, UNREAD_HEAT, UNUSED_HEAT,
 };
+pub use self::read_queue::SLOW_READ_DURATION;
 use self::remover::Remover;
+pub use self::row_read::{RowLookup, RowRead, SegmentHandle};
 use self::segment::{PendingKey, Segment, SegmentKey, UnwrittenGuard};
 use self::selection::Selection;
 pub use self::statistics::DiskStatistics;
@@ -100,17 +103,6 @@ impl DiskCacheConfig {
             row_cache: None,
         }
     }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum RowLookup {
-    Hit(Record),
-    /// The segment certainly has no record for the key.
-    Absent,
-    /// The cache does not know.
-    Miss,
-    /// The disk has too many reads queued. Fail the read: the object store would cost far more.
-    Overloaded,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -247,17 +239,9 @@ impl DiskCache {
             let Ok(Some(file)) = segment.load_file(device, ReadClass::Lookup).await else {
                 break 'answer RowLookup::Miss;
             };
-            file.find_row(device, key, access).await.unwrap_or_else(|error| match error.kind() {
-                io::ErrorKind::ResourceBusy => RowLookup::Overloaded,
-                _ => RowLookup::Miss,
-            })
+            file.find_row(device, key, access).await.unwrap_or_else(RowLookup::from_error)
         };
-        match answer {
-            RowLookup::Hit(_) => device.counts.hits_total.inc(),
-            RowLookup::Absent => device.counts.absences_total.inc(),
-            RowLookup::Miss => device.counts.misses_total.inc(),
-            RowLookup::Overloaded => device.counts.overloads_total.inc(),
-        };
+        answer.record_outcome(device);
         answer
     }
 

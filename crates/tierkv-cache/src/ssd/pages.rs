@@ -17,7 +17,7 @@ pub(super) enum Pages {
     Memory(Arc<RwLock<BTreeMap<u64, PageBuffer>>>),
 }
 
-fn copy_pages(
+pub(super) fn copy_pages(
     chunks: &BTreeMap<u64, PageBuffer>,
     first_page: u64,
     page_count: usize,

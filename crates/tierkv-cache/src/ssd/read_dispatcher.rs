@@ -4,10 +4,10 @@
 //! event loop would use each permit at most once per iteration, and leave the disk idle.
 
 use std::collections::VecDeque;
-use std::convert::Infallible;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
+use tierkv_runtime::{Env, TaskClass};
 use tokio::sync::{Semaphore, oneshot};
 
 use crate::disk::{DiskFile, PageRead, poll_thread_reads};
@@ -26,37 +26,47 @@ struct QueuedRead {
     sender: oneshot::Sender<PageRead>,
 }
 
+#[derive(Default)]
+struct Queue {
+    reads: VecDeque<QueuedRead>,
+    /// Alive while a task waits for the permits of `reads`.
+    task_token: Weak<()>,
+}
+
 pub(super) struct ReadDispatcher {
+    env: Env,
     permits: Arc<Semaphore>,
-    queued_reads: Mutex<VecDeque<QueuedRead>>,
-    /// Only its holder waits for `permits`, which assigns freed permits to all its waiters.
-    waiter_lock: tokio::sync::Mutex<()>,
+    queue: Mutex<Queue>,
 }
 
 impl ReadDispatcher {
-    pub fn new(permit_count: usize) -> Self {
-        let (queued_reads, waiter_lock) = Default::default();
-        Self { permits: Arc::new(Semaphore::new(permit_count)), queued_reads, waiter_lock }
+    pub fn new(env: Env, permit_count: usize) -> Arc<Self> {
+        let permits = Arc::new(Semaphore::new(permit_count));
+        Arc::new(Self { env, permits, queue: Mutex::default() })
     }
 
-    /// Starts the read, or else queues it. The caller then keeps `file` until
-    /// [`Self::wait_for_start`] has returned.
+    /// Starts the read, or else queues it. The caller then keeps `file` until it has received the read.
     #[inline]
     pub fn start_or_queue_read(
-        &self,
+        self: &Arc<Self>,
         file: &Arc<dyn DiskFile>,
         request: ReadRequest,
     ) -> Result<PageRead, oneshot::Receiver<PageRead>> {
-        let mut queued_reads = self.queued_reads.lock();
-        if queued_reads.is_empty()
+        let mut queue = self.queue.lock();
+        if queue.reads.is_empty()
             && let Ok(permit) = self.permits.clone().try_acquire_many_owned(request.permit_count)
         {
-            drop(queued_reads);
+            drop(queue);
             return Ok(file.start_read(request.first_page, request.page_count, Some(permit)));
         }
         let (sender, receiver) = oneshot::channel();
-        queued_reads.push_back(QueuedRead { file: Arc::downgrade(file), request, sender });
-        drop(queued_reads);
+        queue.reads.push_back(QueuedRead { file: Arc::downgrade(file), request, sender });
+        let task_token = (queue.task_token.strong_count() == 0).then(Arc::default);
+        task_token.iter().for_each(|token| queue.task_token = Arc::downgrade(token));
+        drop(queue);
+        if let Some(token) = task_token {
+            self.env.spawn_detached(TaskClass::Current, self.clone().dispatch_reads(token));
+        }
         poll_thread_reads();
         self.start_queued_reads();
         Err(receiver)
@@ -65,16 +75,16 @@ impl ReadDispatcher {
     /// Starts the reads for which permits are free. Returns the `permit_count` of the next one.
     fn start_queued_reads(&self) -> Option<u32> {
         loop {
-            let mut queued_reads = self.queued_reads.lock();
-            while queued_reads.front()?.sender.is_closed() {
-                queued_reads.pop_front();
+            let mut queue = self.queue.lock();
+            while queue.reads.front()?.sender.is_closed() {
+                queue.reads.pop_front();
             }
-            let permit_count = queued_reads.front()?.request.permit_count;
+            let permit_count = queue.reads.front()?.request.permit_count;
             let Ok(permit) = self.permits.clone().try_acquire_many_owned(permit_count) else {
                 return Some(permit_count);
             };
-            let QueuedRead { file, request, sender } = queued_reads.pop_front()?;
-            drop(queued_reads);
+            let QueuedRead { file, request, sender } = queue.reads.pop_front()?;
+            drop(queue);
             if let Some(file) = file.upgrade() {
                 let read = file.start_read(request.first_page, request.page_count, Some(permit));
                 let _ = sender.send(read);
@@ -82,19 +92,17 @@ impl ReadDispatcher {
         }
     }
 
-    /// Call it in a task of its own: later reads wait while the future is not polled.
-    pub async fn wait_for_start(&self, receiver: oneshot::Receiver<PageRead>) -> PageRead {
-        let dispatch_reads = async {
-            let _guard = self.waiter_lock.lock().await;
+    /// Starts reads until the queue is empty.
+    async fn dispatch_reads(self: Arc<Self>, task_token: Arc<()>) {
+        loop {
             while let Some(permit_count) = self.start_queued_reads() {
                 drop(self.permits.acquire_many(permit_count).await);
             }
-            std::future::pending::<Infallible>().await
-        };
-        tokio::select! {
-            biased;
-            read = receiver => read.expect("the caller keeps the file of a queued read"),
-            never = dispatch_reads => match never {},
+            let queue = self.queue.lock();
+            if queue.reads.is_empty() {
+                // Under the lock, so that the next queued read starts another task.
+                return drop(task_token);
+            }
         }
     }
 }
@@ -111,7 +119,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn new_read_starts_the_oldest_queued_read_whose_task_was_not_polled() {
         let file = MemoryDisk::new(1).create_file("file").await.unwrap();
-        let dispatcher = ReadDispatcher::new(1);
+        let dispatcher = ReadDispatcher::new(Env::for_current_runtime(), 1);
         let running_read = dispatcher.start_or_queue_read(&file, REQUEST).ok().unwrap();
         let queue_read = || dispatcher.start_or_queue_read(&file, REQUEST).err().unwrap();
         let (cancelled, mut oldest) = (queue_read(), queue_read());
@@ -122,18 +130,17 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn next_waiter_dispatches_after_the_first_is_cancelled() {
+    async fn queued_read_starts_after_an_earlier_one_is_cancelled() {
         let file = MemoryDisk::new(1).create_file("file").await.unwrap();
-        let dispatcher = ReadDispatcher::new(1);
+        let dispatcher = ReadDispatcher::new(Env::for_current_runtime(), 1);
         let running_read = dispatcher.start_or_queue_read(&file, REQUEST).ok().unwrap();
         let [first_wait, second_wait] = [(); 2].map(|()| {
-            let receiver = dispatcher.start_or_queue_read(&file, REQUEST).err().unwrap();
-            let mut wait = Box::pin(dispatcher.wait_for_start(receiver));
+            let mut wait = dispatcher.start_or_queue_read(&file, REQUEST).err().unwrap();
             assert!((&mut wait).now_or_never().is_none());
             wait
         });
         drop((running_read, first_wait));
         let result = tokio::time::timeout(std::time::Duration::from_secs(1), second_wait).await;
-        assert!(result.is_ok());
+        assert!(matches!(result, Ok(Ok(_))));
     }
 }

@@ -3,13 +3,13 @@
 //! The limits stay below a block device's 256 requests, beyond which submission blocks the thread.
 
 use std::io::{self, ErrorKind};
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::task::Poll;
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tierkv_runtime::instrument::record_probe;
 use tierkv_runtime::{Env, TaskClass};
@@ -27,7 +27,7 @@ const PAGES_PER_PERMIT: usize = 32;
 /// The permits of the `Lookup`, `Background` and `Large` queues.
 const PERMIT_COUNTS: [usize; 3] = [96, 16, 16];
 /// A read that takes longer is slower than the object store.
-const SLOW_READ_DURATION: Duration = Duration::from_millis(20);
+pub const SLOW_READ_DURATION: Duration = Duration::from_millis(20);
 /// How much longer a slow read is awaited before its caller uses the store.
 const SLOW_READ_TIMEOUT: Duration = Duration::from_millis(30);
 /// The time allowed for each page of a large read and of those ahead of it: 40 MB/s.
@@ -47,10 +47,24 @@ pub(super) enum QueueKind {
     Large,
 }
 
+pub(super) enum PendingRead {
+    /// It waits for a permit.
+    Queued {
+        receiver: oneshot::Receiver<PageRead>,
+        file: Arc<dyn DiskFile>,
+    },
+    Running {
+        read: PageRead,
+        start_time: Instant,
+    },
+}
+
+const FILE_IS_KEPT: &str = "PendingRead::Queued keeps the file";
+
 pub(super) struct ReadQueue {
     env: Env,
     counts: Arc<Counts>,
-    dispatchers: [ReadDispatcher; 3],
+    dispatchers: [Arc<ReadDispatcher>; 3],
     /// False only if `health` is not bypassed.
     may_be_bypassed: AtomicBool,
     health: Mutex<ReadHealth>,
@@ -59,7 +73,7 @@ pub(super) struct ReadQueue {
 
 impl ReadQueue {
     pub fn new(env: Env, counts: Arc<Counts>) -> Arc<Self> {
-        let dispatchers = PERMIT_COUNTS.map(ReadDispatcher::new);
+        let dispatchers = PERMIT_COUNTS.map(|count| ReadDispatcher::new(env.clone(), count));
         let (may_be_bypassed, health, average_latency_ns) = Default::default();
         Arc::new(Self { env, counts, dispatchers, may_be_bypassed, health, average_latency_ns })
     }
@@ -103,19 +117,72 @@ impl ReadQueue {
         if is_probe && !self.health.lock().try_start_probe(Instant::now()) {
             return Err(ErrorKind::TimedOut.into());
         }
+        let read = self.start_read(file, first_page, page_count, kind);
+        self.finish_read(read, page_count, kind, is_probe).await
+    }
+
+    /// Starts a read, even if the disk is bypassed.
+    #[inline]
+    pub fn start_read(
+        &self,
+        file: Arc<dyn DiskFile>,
+        first_page: u64,
+        page_count: usize,
+        kind: QueueKind,
+    ) -> PendingRead {
         let permit_count =
             page_count.div_ceil(PAGES_PER_PERMIT).min(PERMIT_COUNTS[kind as usize]) as u32;
         let request = ReadRequest { first_page, page_count, permit_count };
-        let receiver = match self.dispatchers[kind as usize].start_or_queue_read(&file, request) {
-            Ok(read) => return self.wait_for_read(read, page_count, kind, is_probe).await,
-            Err(receiver) => receiver,
+        match self.dispatchers[kind as usize].start_or_queue_read(&file, request) {
+            Ok(read) => PendingRead::Running { read, start_time: Instant::now() },
+            Err(receiver) => PendingRead::Queued { receiver, file },
+        }
+    }
+
+    /// Polls a read of `QueueKind::Lookup` without a timeout. The caller switches to
+    /// [`Self::finish_read`] within `SLOW_READ_DURATION`.
+    #[inline]
+    pub fn poll_lookup(
+        &self,
+        pending: &mut PendingRead,
+        context: &mut Context<'_>,
+    ) -> Poll<io::Result<PageBuffer>> {
+        loop {
+            match pending {
+                PendingRead::Queued { receiver, .. } => {
+                    let read = ready!(receiver.poll_unpin(context)).expect(FILE_IS_KEPT);
+                    *pending = PendingRead::Running { read, start_time: Instant::now() };
+                }
+                PendingRead::Running { read, start_time } => {
+                    let result = ready!(read.poll_unpin(context));
+                    self.record_latency(*start_time);
+                    return Poll::Ready(self.record_timely_read(result, false));
+                }
+            }
+        }
+    }
+
+    /// Waits for the result of [`Self::start_read`], and fails like [`Self::read_pages`].
+    #[inline]
+    pub async fn finish_read(
+        self: &Arc<Self>,
+        pending: PendingRead,
+        page_count: usize,
+        kind: QueueKind,
+        is_probe: bool,
+    ) -> io::Result<PageBuffer> {
+        let (receiver, file) = match pending {
+            PendingRead::Running { read, start_time } => {
+                return self.wait_for_read(read, start_time, page_count, kind, is_probe).await;
+            }
+            PendingRead::Queued { receiver, file } => (receiver, file),
         };
         // In a task, so that a caller that is not polled for a while holds no permit.
         let queue = self.clone();
         let read = async move {
             let _file = file;
             let read = queue.wait_for_start(kind, receiver).await?;
-            queue.wait_for_read(read, page_count, kind, false).await
+            queue.wait_for_read(read, Instant::now(), page_count, kind, false).await
         };
         let task = self.env.spawn(TaskClass::Current, read);
         task.await
@@ -124,12 +191,11 @@ impl ReadQueue {
     async fn wait_for_start(
         &self,
         kind: QueueKind,
-        receiver: oneshot::Receiver<PageRead>,
+        mut receiver: oneshot::Receiver<PageRead>,
     ) -> io::Result<PageRead> {
-        let mut start = pin!(self.dispatchers[kind as usize].wait_for_start(receiver));
         for _ in 0..QUEUE_TIMEOUT.as_millis() / QUEUE_CHECK_INTERVAL.as_millis() {
             let timely_count = self.counts.timely_reads_total.get();
-            let result = timeout(QUEUE_CHECK_INTERVAL, &mut start).await;
+            let result = timeout(QUEUE_CHECK_INTERVAL, &mut receiver).await;
             if result.is_err()
                 && kind != QueueKind::Large
                 && self.counts.timely_reads_total.get() == timely_count
@@ -140,7 +206,7 @@ impl ReadQueue {
                 return Err(ErrorKind::TimedOut.into());
             }
             if let Ok(read) = result {
-                return Ok(read);
+                return Ok(read.expect(FILE_IS_KEPT));
             }
         }
         // A client's large row is cheaper to fetch than to refuse, because such reads are few.
@@ -151,12 +217,12 @@ impl ReadQueue {
     async fn wait_for_read(
         &self,
         mut read: PageRead,
+        start_time: Instant,
         page_count: usize,
         kind: QueueKind,
         is_probe: bool,
     ) -> io::Result<PageBuffer> {
-        let start = Instant::now();
-        let mut deadline = start + SLOW_READ_DURATION;
+        let mut deadline = start_time + SLOW_READ_DURATION;
         if kind == QueueKind::Large {
             let queue_page_count = PERMIT_COUNTS[kind as usize] * PAGES_PER_PERMIT;
             deadline += PAGE_TRANSFER_DURATION * page_count.max(queue_page_count) as u32;
@@ -166,12 +232,18 @@ impl ReadQueue {
             Err(_) => Box::pin(self.wait_for_late_read(read, is_probe)).await,
         };
         if kind == QueueKind::Lookup {
-            // Concurrent updates may lose a sample.
-            let sum_ns = self.average_latency_ns.load(Relaxed) * (LATENCY_SAMPLE_COUNT - 1)
-                + start.elapsed().min(SLOW_READ_DURATION + SLOW_READ_TIMEOUT).as_nanos() as u64;
-            self.average_latency_ns.store(sum_ns / LATENCY_SAMPLE_COUNT, Relaxed);
+            self.record_latency(start_time);
         }
         result
+    }
+
+    /// Concurrent updates may lose a sample.
+    #[inline]
+    fn record_latency(&self, start_time: Instant) {
+        let latency = start_time.elapsed().min(SLOW_READ_DURATION + SLOW_READ_TIMEOUT);
+        let sum_ns = self.average_latency_ns.load(Relaxed) * (LATENCY_SAMPLE_COUNT - 1)
+            + latency.as_nanos() as u64;
+        self.average_latency_ns.store(sum_ns / LATENCY_SAMPLE_COUNT, Relaxed);
     }
 
     async fn wait_for_late_read(

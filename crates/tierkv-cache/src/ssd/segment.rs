@@ -223,6 +223,15 @@ impl Segment {
         }
     }
 
+    /// Returns the file if it is open, and no insert is pending at `position`.
+    #[inline]
+    pub fn get_file_for(&self, position: Position) -> Option<Arc<CacheFile>> {
+        let state = self.state.lock();
+        let FileState::Open(file) = &state.file else { return None };
+        crate::prefetch_value(&**file);
+        (!state.pending.contains_key(&PendingKey::Item(position))).then(|| file.clone())
+    }
+
     /// Returns the file, and opens it on first use.
     #[inline]
     pub async fn load_file(

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, WeakShared};
 use parking_lot::Mutex;
-use tierkv_cache::{AccessKind, FillVersion};
+use tierkv_cache::{AccessKind, FillVersion, RowRead};
 use tierkv_format::{Key, OwnedKey, Record};
 use tierkv_runtime::instrument::record_probe;
 use tierkv_runtime::{MemoryPool, Reservation};
@@ -29,8 +29,12 @@ pub(crate) async fn read_from_tree(
     key: Key<'_>,
     deadline: Instant,
     kind: AccessKind,
+    started_read: Option<RowRead>,
 ) -> Result<Record, ReadError> {
-    let record = tree.load(key, deadline, kind).await?;
+    let record = match started_read {
+        Some(read) => tree.resume_lookup(read, key, deadline).await?,
+        None => tree.load(key, deadline, kind).await?,
+    };
     Ok(record.unwrap_or_else(|| Record::new_tombstone(key)))
 }
 
@@ -85,16 +89,29 @@ impl Loader {
 
 impl RowState {
     /// Reads `key` from `runs`, and caches it. An absent key has a tombstone.
-    pub async fn load_row(
+    pub fn load_row(
         self: &Arc<Self>,
         runs: &Runs,
         key: OwnedKey,
         deadline: Instant,
         kind: AccessKind,
+    ) -> impl Future<Output = Result<Record, ReadError>> {
+        self.resume_load(runs, key, deadline, kind, None)
+    }
+
+    /// Like [`Self::load_row`]. `started_read` is the first step of a lookup of `key` in `runs`.
+    pub async fn resume_load(
+        self: &Arc<Self>,
+        runs: &Runs,
+        key: OwnedKey,
+        deadline: Instant,
+        kind: AccessKind,
+        mut started_read: Option<RowRead>,
     ) -> Result<Record, ReadError> {
         let key = Arc::new((key, runs.version));
         loop {
-            let (load, load_deadline) = self.join_load(runs, &key, deadline, kind);
+            let (load, load_deadline) =
+                self.join_load(runs, &key, deadline, kind, started_read.take());
             if load_deadline > deadline {
                 let timeout = TreeError::Unavailable("the read exceeded read_timeout".into());
                 return Box::pin(tokio::time::timeout_at(deadline, load))
@@ -114,6 +131,7 @@ impl RowState {
         key: &LoadKey,
         deadline: Instant,
         kind: AccessKind,
+        started_read: Option<RowRead>,
     ) -> (Shared<Load>, Instant) {
         let mut running = self.loader.running.lock();
         if let Some((load, load_deadline)) = running.get(key)
@@ -126,8 +144,9 @@ impl RowState {
             (Registration { rows: self.clone(), key: key.clone() }, runs.clone());
         let load = async move {
             let Registration { rows, key } = &registration;
-            let record = read_from_tree(&runs.tree, key.0.view(), deadline, kind).await?;
-            rows.fill_row(&runs, &record);
+            let record =
+                read_from_tree(&runs.tree, key.0.view(), deadline, kind, started_read).await?;
+            rows.fill_row(&runs, record.view());
             rows.loader.reserve_record(record)
         };
         let load = load.boxed().shared();

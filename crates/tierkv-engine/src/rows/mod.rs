@@ -111,6 +111,12 @@ impl RowState {
         &self.index
     }
 
+    #[inline]
+    pub fn prefetch_base(&self) {
+        tierkv_cache::prefetch_value(&self.base);
+    }
+
+    #[inline]
     fn get_base(&self) -> Result<Base, ReadError> {
         self.base.read().clone().ok_or(ReadError::NotOwner)
     }

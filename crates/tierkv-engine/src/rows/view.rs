@@ -9,7 +9,7 @@ use tierkv_format::{Key, OwnedKey, Position, Record, RecordRef};
 use tierkv_runtime::instrument::record_probe;
 use tierkv_tree::Tree;
 
-use super::RowState;
+use super::{Base, RowState};
 use crate::error::ReadError;
 
 /// What a position without a listed row counts toward the limit of a page.
@@ -63,12 +63,22 @@ impl RowState {
             let guard = self.cache.pin();
             let snapshot = self.index.read(&guard);
             let output = read(snapshot)?;
-            let base = self.get_base()?;
-            if let Some(version) = snapshot.validate_runs(base.flushed_batch) {
-                let runs = Runs { tree: base.tree, version, flushed_batch: base.flushed_batch };
+            if let Some(runs) = self.get_runs(snapshot)? {
                 return Ok((output, runs));
             }
         }
+    }
+
+    /// Returns the runs that hold the keys which earlier lookups in `snapshot` missed, or `None` if
+    /// the caller must start again.
+    #[inline]
+    pub fn get_runs(&self, snapshot: RowSnapshot<'_>) -> Result<Option<Runs>, ReadError> {
+        let Base { tree, flushed_batch } = self.get_base()?;
+        Ok(snapshot.validate_runs(flushed_batch).map(|version| Runs {
+            tree,
+            version,
+            flushed_batch,
+        }))
     }
 
     /// `prune` returns a record without its expired data, if that may replace it in RAM.
@@ -95,9 +105,7 @@ impl RowState {
         for source in &mut sources {
             match source {
                 Source::Tree(key) if runs.tree.is_absent(key.view()) => {
-                    let record = Record::new_tombstone(key.view());
-                    self.fill_row(&runs, &record);
-                    *source = Source::Ram(record);
+                    *source = Source::Ram(Record::new_tombstone(key.view()));
                 }
                 Source::Tree(_) => needs_runs = true,
                 Source::Ram(_) => {}
@@ -106,8 +114,8 @@ impl RowState {
         Ok(View { sources, runs: needs_runs.then_some(runs) })
     }
 
-    pub(super) fn fill_row(&self, runs: &Runs, record: &Record) {
-        if !self.cache.fill(&self.index, runs.version, record.view()) {
+    pub fn fill_row(&self, runs: &Runs, record: RecordRef<'_>) {
+        if !self.cache.fill(&self.index, runs.version, record) {
             record_probe("engine.cache_fill_skipped");
         }
     }

@@ -65,6 +65,12 @@ impl LoadGate {
         Some(*decision)
     }
 
+    /// Returns whether a load is admitted now. After false, the caller calls [`Self::decide_load`].
+    pub fn try_admit_load(&mut self, server: &Arc<Server>) -> bool {
+        !matches!(self, Self::Decided { decision: LoadDecision::Refused, .. })
+            && self.decide_load(server) == Some(LoadDecision::Admitted)
+    }
+
     fn from_decision(decision: LoadDecision) -> Self {
         Self::Decided { decision, remaining_count: LOADS_PER_DECISION }
     }

@@ -30,6 +30,7 @@ use super::pending_writes::PendingWrites;
 use super::redirect_filter::RedirectFilter;
 use super::release_condition::ReleaseCondition;
 use super::router::Router;
+use super::row_loads::{LoadOutcome, LoadingRead, RowLoads};
 use super::write_scheduler::ReplyTurn;
 use crate::failure::{Failure, Redirect};
 use crate::monitoring::{ClientLabel, CommandLabel, LatencyRecorder};
@@ -99,6 +100,7 @@ pub(crate) struct ReplyQueue {
     operations: FuturesUnordered<BoxFuture<'static, Completion>>,
     confirmation_waits: ConfirmationWaits,
     commit_waits: CommitWaits,
+    row_loads: RowLoads,
     /// The reads of the current batch that load a row.
     batch_load_count: usize,
     running_cost: Cost,
@@ -168,12 +170,16 @@ impl ReplyQueue {
             + self.operations.len() * OPERATION_BYTES
             + self.confirmation_waits.get_size_bytes()
             + self.commit_waits.get_size_bytes()
+            + self.row_loads.get_size_bytes()
             + self.writes.get_size_bytes()
     }
 
     /// Frees the memory of an empty queue above about `capacity` bytes.
     pub fn shrink_to(&mut self, capacity: usize) {
         self.staged.shrink_to(capacity);
+        if self.row_loads.is_empty() && self.row_loads.get_size_bytes() > capacity {
+            self.row_loads = RowLoads::default();
+        }
         if self.is_empty() && self.entries.capacity() * size_of::<Entry>() > capacity {
             (self.entries, self.batches, self.writes) = Default::default();
             (self.confirmation_waits, self.commit_waits) = Default::default();
@@ -219,6 +225,15 @@ impl ReplyQueue {
     pub fn push_read(&mut self, label: CommandLabel, guard: &NamespaceGuard) {
         let condition = self.require_confirmation(guard);
         self.push_staged(label, condition, Body::Staged);
+    }
+
+    /// Queues a read of the state of the namespace of `guard`, whose row the SSD is reading.
+    #[inline]
+    pub fn push_load(&mut self, label: CommandLabel, guard: &NamespaceGuard, read: LoadingRead) {
+        let condition = ReleaseCondition::Loaded(self.confirmation_waits.join_confirmation(guard));
+        let sequence = self.push_running(label, condition, read.get_cost());
+        self.batch_load_count += 1;
+        self.row_loads.add_read(sequence, read);
     }
 
     /// Copies a reply that was rendered elsewhere.
@@ -384,7 +399,35 @@ impl ReplyQueue {
                 }
             }
         }
+        has_progress |= !self.row_loads.is_empty() && self.poll_loads(context, worker, router);
         self.poll_operations(context) || has_progress
+    }
+
+    fn poll_loads(
+        &mut self,
+        context: &mut Context<'_>,
+        worker: &Arc<Worker>,
+        router: &Router,
+    ) -> bool {
+        self.row_loads.poll_reads(context);
+        let byte_limit = self.finished_bytes + MAX_COMPLETED_BYTES_PER_POLL;
+        let mut completion_count = 0;
+        while completion_count < MAX_COMPLETIONS_PER_POLL
+            && self.finished_bytes < byte_limit
+            && let Some((sequence, cost, outcome)) = self.row_loads.take_outcome(worker, router)
+        {
+            let complete = move |result| Completion::Reply { sequence, cost, result };
+            match outcome {
+                LoadOutcome::Reply(reply) => self.record_completion(complete(Ok(reply))),
+                LoadOutcome::Operation(operation) => {
+                    let entry = &mut self.entries[(sequence - self.first_sequence) as usize];
+                    entry.condition = ReleaseCondition::Completed;
+                    self.operations.push(operation.map(complete).boxed());
+                }
+            }
+            completion_count += 1;
+        }
+        completion_count > 0
     }
 
     #[cold]
@@ -395,10 +438,9 @@ impl ReplyQueue {
         wait: &ConfirmationWait,
     ) {
         let namespaces = wait.sequences.clone().filter_map(|sequence| {
-            match self.entries[(sequence - self.first_sequence) as usize].condition {
-                ReleaseCondition::Confirmed(id) => Some(id.get_namespace()),
-                _ => None,
-            }
+            self.entries[(sequence - self.first_sequence) as usize]
+                .condition
+                .get_confirmed_namespace()
         });
         let confirmations = wait.confirm_namespaces(worker.clone(), router, namespaces.collect());
         let sequence = wait.sequences.start;
@@ -640,12 +682,13 @@ impl ReplyQueue {
         let own_failure = match (body, condition) {
             (Body::Running | Body::Committing(_), _) => return Poll::Pending,
             (Body::Replaced(_, failure), _) => Some(&**failure),
-            (Body::Finished(result), _) => (**result).as_ref().err(),
-            (Body::Staged(_), ReleaseCondition::Confirmed(confirmation_id)) => {
+            (Body::Staged(_), ReleaseCondition::Confirmed(confirmation_id))
+            | (_, ReleaseCondition::Loaded(confirmation_id)) => {
                 let namespace = confirmation_id.get_namespace();
                 let mut failures = self.batches[0].failed_confirmations.iter();
                 failures.find(|(failed, _)| *failed == namespace).map(|(_, failure)| failure)
             }
+            (Body::Finished(result), _) => (**result).as_ref().err(),
             (
                 Body::Staged(_),
                 ReleaseCondition::Immediate
@@ -671,8 +714,10 @@ impl ReplyQueue {
 }
 
 fn is_loading_read(condition: ReleaseCondition, cost: Cost) -> bool {
-    matches!(condition, ReleaseCondition::Completed | ReleaseCondition::Forwarded)
-        && cost.read_count > 0
+    matches!(
+        condition,
+        ReleaseCondition::Loaded(_) | ReleaseCondition::Completed | ReleaseCondition::Forwarded
+    ) && cost.read_count > 0
 }
 
 fn may_apply(condition: ReleaseCondition, failure: Option<&Failure>) -> bool {

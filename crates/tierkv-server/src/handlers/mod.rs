@@ -11,7 +11,7 @@ mod import;
 mod keyspace;
 mod library;
 mod proxy;
-mod read;
+pub(crate) mod read;
 mod read_transaction;
 mod split_pipeline;
 mod topology;

@@ -1,29 +1,52 @@
 //! Commands that read keys.
 
+use std::sync::Arc;
+
 use smallvec::SmallVec;
 use tierkv_cache::Guard;
 use tierkv_cluster::{Confirmation, NamespaceGuard};
-use tierkv_commands::{Arguments, Command, ReplyWriter, execute_read};
-use tierkv_engine::{Read, Snapshot};
+use tierkv_commands::{Arguments, Command, OwnedArguments, Protocol, ReplyWriter, execute_read};
+use tierkv_engine::{DirectRead, Read, Snapshot};
 use tierkv_format::{Key, Record, RecordRef};
 use tokio::time::{Instant, timeout_at};
 
 use super::{Flow, HandlerResult, Session, get_common_slot, route_read};
-use crate::connection::{Cost, KeyUse, LoadDecision, Request};
+use crate::connection::{
+    Cost, KeyUse, LoadDecision, LoadingRead, OperationResult, Request, RequestBatch,
+};
 use crate::failure::Failure;
 use crate::monitoring::CommandLabel;
+use crate::worker::Worker;
 
 /// While the client buffers are exhausted, a read that has loaded more than this is refused.
 const LARGE_READ_BYTES: usize = 64 * 1024;
 
 /// A read of published state, and the confirmation that started beside it.
-pub(super) struct StartedRead {
+pub(crate) struct StartedRead {
     pub read: Read,
     pub confirmation: Confirmation,
     pub guard: NamespaceGuard,
 }
 
+/// The times at which a read fails that still lacks its rows, if they precede `read_timeout`.
+#[derive(Clone, Copy)]
+pub(crate) struct ReadDeadlines {
+    /// From the read timeout of the connection or its user.
+    pub client: Option<Instant>,
+    /// From the time that the request has waited to start.
+    pub backlog: Option<Instant>,
+}
+
 impl Session {
+    #[inline]
+    fn get_read_deadlines(&self, batch: &RequestBatch) -> ReadDeadlines {
+        let read_timeout = self.worker.server.config.read_timeout.get();
+        ReadDeadlines {
+            client: self.router.get_read_deadline(batch),
+            backlog: batch.backlog.get_load_deadline(read_timeout, self.replies.last_load_failure),
+        }
+    }
+
     #[inline]
     pub(super) fn start_read(
         &mut self,
@@ -67,15 +90,44 @@ impl Session {
             Some(KeyUse::Read) => return Ok(Flow::Blocked),
             _ => {}
         }
+        let deadlines = self.get_read_deadlines(request.batch);
         // Such a client could not wait for the SSD. The engine bounds its loads.
-        let has_own_timeout = self.router.get_read_deadline(request.batch).is_some();
+        let has_own_timeout = deadlines.client.is_some();
         let held = match route_read(&mut self.router, &mut self.replies, request, slot) {
             Ok(held) => held,
             Err(flow) => return Ok(flow),
         };
         let namespace = held.guard.get_namespace();
-        if keys.len() > 1 {
-            let now_ms = namespace.advance_time(request.batch.get_time(&self.worker.server.engine));
+        let (server, batch) = (&self.worker.server, request.batch);
+        let now_ms = namespace.advance_time(batch.get_time(&server.engine));
+        if let [key] = keys[..] {
+            let label = CommandLabel::new(request, Some(slot));
+            let may_load = || has_own_timeout || self.load_gate.try_admit_load(server);
+            match namespace.start_direct_read(cache_guard, key, may_load) {
+                Some(DirectRead::Absent) => {
+                    let mut writer = self.replies.get_writer(self.protocol);
+                    execute_read(command, arguments, &[None], now_ms, &mut writer);
+                    self.replies.push_read(label, &held.guard);
+                    return Ok(Flow::Started);
+                }
+                Some(DirectRead::Loading(load)) => {
+                    let read = LoadingRead {
+                        load,
+                        namespace: namespace.get_id(),
+                        position: key.position,
+                        command,
+                        arguments: arguments.to_owned_arguments(),
+                        protocol: self.protocol,
+                        ticket: batch.ticket,
+                        start_time: batch.start_time,
+                        deadlines,
+                    };
+                    self.replies.push_load(label, &held.guard, read);
+                    return Ok(Flow::Started);
+                }
+                None => {}
+            }
+        } else {
             if let Some(records) = namespace.read_batch(cache_guard, keys.iter().copied(), now_ms) {
                 execute_read(
                     command,
@@ -115,9 +167,7 @@ impl Session {
         let read = StartedRead { read, confirmation, guard: held.guard.clone() };
         let arguments = arguments.to_owned_arguments();
         let cost = Cost { request_bytes: arguments.get_size_bytes(), read_count: keys.len() };
-        self.queue_read_reply(request, slot, read, cost, move |snapshot, writer| {
-            render_records(command, arguments.view(), &snapshot.records, snapshot.now_ms, writer);
-        });
+        self.queue_read_reply(request, slot, read, cost, create_renderer(command, arguments));
         Ok(Flow::Started)
     }
 
@@ -126,60 +176,77 @@ impl Session {
         &mut self,
         request: Request<'_>,
         slot: u16,
-        StartedRead { mut read, confirmation, guard }: StartedRead,
+        read: StartedRead,
         cost: Cost,
         render: impl Fn(&Snapshot, &mut ReplyWriter<'_>) + Send + Sync + 'static,
     ) {
         let (worker, protocol) = (self.worker.clone(), self.protocol);
         let label = CommandLabel::new(request, Some(slot));
-        if let Some(deadline) = self.router.get_read_deadline(request.batch) {
-            read = guard.get_namespace().limit_read(
-                read,
-                cost.read_count,
-                cost.request_bytes,
-                deadline,
-            );
+        let deadlines = self.get_read_deadlines(request.batch);
+        let operation = finish_read(worker, protocol, read, cost, deadlines, render);
+        self.replies.push_operation(label, cost, operation);
+    }
+}
+
+/// Waits for the rows and for the confirmation, and returns the output of `render`.
+pub(crate) async fn finish_read(
+    worker: Arc<Worker>,
+    protocol: Protocol,
+    StartedRead { mut read, confirmation, guard }: StartedRead,
+    cost: Cost,
+    deadlines: ReadDeadlines,
+    render: impl Fn(&Snapshot, &mut ReplyWriter<'_>),
+) -> OperationResult {
+    if let Some(deadline) = deadlines.client {
+        read =
+            guard.get_namespace().limit_read(read, cost.read_count, cost.request_bytes, deadline);
+    }
+    let render_reply = |snapshot: &Snapshot| {
+        let mut reply = create_reply_buffer(count_value_bytes(snapshot));
+        render(snapshot, &mut ReplyWriter::new(&mut reply, protocol));
+        reply
+    };
+    let is_same_reply =
+        |left: &Snapshot, right: &Snapshot| render_reply(left) == render_reply(right);
+    let result = match (read, deadlines.backlog) {
+        (read @ Read::Pending(_), Some(deadline)) => {
+            // An overdue read is not started, so that it sends no request to the store.
+            if Instant::now() >= deadline {
+                return Err(Failure::Overdue);
+            }
+            Box::pin(timeout_at(deadline, read.wait_for_reply(is_same_reply)))
+                .await
+                .map_err(|_| Failure::Overdue)?
         }
-        let read_timeout = worker.server.config.read_timeout.get();
-        let deadline =
-            request.batch.backlog.get_load_deadline(read_timeout, self.replies.last_load_failure);
-        self.replies.push_operation(label, cost, async move {
-            let render_reply = |snapshot: &Snapshot| {
-                let mut reply = Vec::with_capacity(count_value_bytes(snapshot).min(2048) + 64);
-                render(snapshot, &mut ReplyWriter::new(&mut reply, protocol));
-                reply
-            };
-            let is_same_reply =
-                |left: &Snapshot, right: &Snapshot| render_reply(left) == render_reply(right);
-            let result = match (read, deadline) {
-                (read @ Read::Pending(_), Some(deadline)) => {
-                    // An overdue read is not started, so that it sends no request to the store.
-                    if Instant::now() >= deadline {
-                        return Err(Failure::Overdue);
-                    }
-                    Box::pin(timeout_at(deadline, read.wait_for_reply(is_same_reply)))
-                        .await
-                        .map_err(|_| Failure::Overdue)?
-                }
-                (read, _) => read.wait_for_reply(is_same_reply).await,
-            };
-            let snapshot = match result {
-                Ok(snapshot) => snapshot,
-                Err(error) => return Err(Box::pin(worker.convert_read_error(&guard, error)).await),
-            };
-            let namespace = guard.get_namespace().get_id();
-            let required_clock_ms = snapshot.required_clock_ms;
-            if confirmation.try_finish(required_clock_ms) != Some(Ok(())) {
-                Box::pin(worker.wait_for_confirmation(namespace, confirmation, required_clock_ms))
-                    .await?;
-            }
-            if count_value_bytes(&snapshot) > LARGE_READ_BYTES
-                && worker.server.is_client_memory_exhausted()
-            {
-                return Err(Failure::ClientBuffersFull);
-            }
-            Ok(render_reply(&snapshot))
-        });
+        (read, _) => read.wait_for_reply(is_same_reply).await,
+    };
+    let snapshot = match result {
+        Ok(snapshot) => snapshot,
+        Err(error) => return Err(Box::pin(worker.convert_read_error(&guard, error)).await),
+    };
+    let namespace = guard.get_namespace().get_id();
+    let required_clock_ms = snapshot.required_clock_ms;
+    if confirmation.try_finish(required_clock_ms) != Some(Ok(())) {
+        Box::pin(worker.wait_for_confirmation(namespace, confirmation, required_clock_ms)).await?;
+    }
+    if count_value_bytes(&snapshot) > LARGE_READ_BYTES && worker.server.is_client_memory_exhausted()
+    {
+        return Err(Failure::ClientBuffersFull);
+    }
+    Ok(render_reply(&snapshot))
+}
+
+#[inline]
+pub(crate) fn create_reply_buffer(value_bytes: usize) -> Vec<u8> {
+    Vec::with_capacity(value_bytes.min(2048) + 64)
+}
+
+pub(crate) fn create_renderer(
+    command: &'static Command,
+    arguments: OwnedArguments,
+) -> impl Fn(&Snapshot, &mut ReplyWriter<'_>) {
+    move |snapshot, writer| {
+        render_records(command, arguments.view(), &snapshot.records, snapshot.now_ms, writer);
     }
 }
 

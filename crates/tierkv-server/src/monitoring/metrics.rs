@@ -38,7 +38,7 @@ fn get_tier_index(label: CommandLabel, condition: ReleaseCondition) -> usize {
         (ReleaseCondition::Confirmed(_), _) => 1,
         // A write that was refused, or changed nothing, is no cache miss.
         (ReleaseCondition::Completed, _) if is_write() => NONE_TIER_INDEX,
-        (ReleaseCondition::Completed, Some(_)) => 2,
+        (ReleaseCondition::Completed, Some(_)) | (ReleaseCondition::Loaded(_), _) => 2,
         (ReleaseCondition::Committed, _) => COMMIT_TIER_INDEX,
         (ReleaseCondition::Forwarded, _) => FORWARDED_TIER_INDEX,
     }

@@ -25,6 +25,7 @@ mod pipelines;
 mod proxy;
 mod security;
 mod sockets;
+mod ssd_reads;
 mod threads;
 mod transactions;
 mod wait;

@@ -19,6 +19,7 @@ const REQUIRED_PROBES: &str = "
     cluster.datagram_replayed cluster.named_process_superseded cluster.unknown_sender
     fault.copied_bucket fault.replayed_datagrams
     engine.cache_fill_skipped engine.compaction_interrupted engine.damaged_manifest_download
+    engine.direct_read_finished engine.direct_read_resumed
     engine.embedded_copy_adopted engine.embedded_log_renamed engine.erasure_completed
     engine.indeterminate_write engine.orphan_found engine.swap_fenced engine.swap_retried
     engine.import_loads_field_entries engine.imported_row_dropped simulation.import_checked
