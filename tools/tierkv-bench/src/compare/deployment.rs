@@ -12,8 +12,9 @@ use serde_json::Value;
 
 use super::idle_polling::IdlePolling;
 use super::options::{CacheSizes, CpuLayout, MachineOptions};
+use super::page_cache::PageCacheEviction;
 use super::scratch_directory::ScratchDirectory;
-use super::system::{Program, System, list_node_settings};
+use super::system::{Peer, Program, System, list_node_settings};
 use crate::client::{Credentials, resolve_address};
 use crate::earlier_writes::fetch_status;
 use crate::resources::{StoreTotals, fetch_cpu_seconds, read_cpu_time};
@@ -56,6 +57,7 @@ pub struct Deployment {
     /// The stand-in, and its URL.
     store: Option<(Process, String)>,
     idle_polling: IdlePolling,
+    _page_cache_eviction: Option<PageCacheEviction>,
     ports: PortAllocator,
     /// The path of each log file, without its suffix.
     log_prefix: String,
@@ -77,6 +79,9 @@ impl Deployment {
         let cpus = machine.assign_cpus(!is_running)?;
         let used_cpus = cpus.nodes.iter().chain([&cpus.store, &cpus.generator]).flatten().copied();
         let is_polling = !machine.halt_idle_cpus && !machine.share_cpus;
+        let evicts_page_cache = system.program == Program::Peer(Peer::Kvrocks)
+            && sizes.ram_bytes.is_some()
+            && !machine.keep_page_cache;
         let mut deployment = Self {
             program: system.program.clone(),
             credentials: if is_running {
@@ -85,6 +90,8 @@ impl Deployment {
                 Credentials::default()
             },
             idle_polling: IdlePolling::start(used_cpus.filter(|_| is_polling)),
+            _page_cache_eviction: evicts_page_cache
+                .then(|| PageCacheEviction::start(data_directory.clone(), cpus.store.clone())),
             cpus,
             addresses: Vec::new(),
             servers: Vec::new(),

@@ -4,6 +4,7 @@ mod backfill;
 mod deployment;
 mod idle_polling;
 mod options;
+mod page_cache;
 mod scratch_directory;
 mod search;
 mod summary;
@@ -60,6 +61,9 @@ pub struct CompareArgs {
     /// Length of the trials that confirm a capacity, or of the trial at --rate
     #[arg(long, default_value = "10s", value_parser = parse_duration)]
     duration: Duration,
+    /// Length of an unreported trial at half of --rate, which fills the RAM caches first
+    #[arg(long, value_name = "DURATION", requires = "rate", value_parser = parse_duration)]
+    warm_up: Option<Duration>,
     /// Length of each other trial of the search
     #[arg(long, default_value = "2s", value_parser = parse_duration)]
     probe_duration: Duration,
@@ -113,6 +117,10 @@ impl CompareArgs {
         if let Some(rate) = self.rate {
             let load =
                 OfferedLoad { rate: rate.into(), duration: self.duration, stops_on_failure: false };
+            if let Some(duration) = self.warm_up.filter(|duration| !duration.is_zero()) {
+                experiment
+                    .run_trial(OfferedLoad { rate: load.rate / 2.0, duration, ..load }, None)?;
+            }
             trials.push(experiment.run_trial(load, self.profile.as_deref())?);
             return Ok(Some(0));
         }

@@ -107,6 +107,10 @@ pub struct MachineOptions {
     /// milliseconds to the p99 (journal/mixed-benchmark.md)
     #[arg(long)]
     pub halt_idle_cpus: bool,
+    /// Let Kvrocks use the page cache even where --caches limits the RAM cache. Its data then
+    /// fits RAM, which tierkv's does not (journal/direct-ssd-reads.md)
+    #[arg(long)]
+    pub keep_page_cache: bool,
     /// Memory limit of all tierkv nodes together
     #[arg(long, value_name = "SIZE", default_value = "16GiB")]
     pub total_memory: ByteSize,
