@@ -128,7 +128,7 @@ pub struct SegmentFill<'a>(&'a WriteBuffer, UnwrittenGuard);
 impl SegmentFill<'_> {
     /// Caches a selection of `rows`, which must be ALL rows of the segment, each with its heat, and the
     /// metadata inserted since [`DiskCache::start_fill`]. They are visible on return, and are written
-    /// in the background. Returns false if it skipped rows because the disk is behind.
+    /// in the background. Returns false if it skipped rows that were read, because the disk is behind.
     pub async fn write_rows<'a>(
         self,
         rows: impl Iterator<Item = (RecordRef<'a>, u8)>,

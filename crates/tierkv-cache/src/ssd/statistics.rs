@@ -76,6 +76,8 @@ define_statistics! {
         dropped_inserts_total,
         /// Rows of new segments that were not cached because the disk was behind.
         skipped_bytes_total,
+        /// The part of `skipped_bytes_total` that had been read.
+        skipped_read_bytes_total,
         /// Reads whose bytes failed their checksum.
         checksum_failures_total,
         /// Disk operations that failed, and maintenance that timed out.

@@ -114,7 +114,7 @@ impl WriteBuffer {
     }
 
     /// Builds the segment's file from `selection` and its pending metadata. Returns false if it
-    /// skipped rows because the disk is behind.
+    /// skipped rows that were read, because the disk is behind.
     pub async fn add_file(
         &self,
         guard: UnwrittenGuard,
@@ -153,11 +153,14 @@ impl WriteBuffer {
             }
         };
         selection.limit_to_space(storage, segment.key.namespace, self.get_buffered_bytes());
-        let skipped_bytes = selection.admitted_bytes[..skipped_level_count]
-            .iter_mut()
-            .map(std::mem::take)
-            .sum::<usize>();
-        storage.device.counts.skipped_bytes_total.inc_by(skipped_bytes as u64);
+        let skipped_levels = &mut selection.admitted_bytes[..skipped_level_count];
+        let counts = &storage.device.counts;
+        counts
+            .skipped_read_bytes_total
+            .inc_by(skipped_levels.iter().skip(COLD_HEAT.into()).sum::<usize>() as u64);
+        counts
+            .skipped_bytes_total
+            .inc_by(skipped_levels.iter_mut().map(std::mem::take).sum::<usize>() as u64);
         if skipped_level_count == LEVEL_COUNT {
             return false;
         }
@@ -177,7 +180,7 @@ impl WriteBuffer {
         segment.remove_pending(&metadata);
         self.queues.lock()[source as usize].push_back(BufferedFile { guard, source, memory });
         self.file_added.notify_one();
-        skipped_bytes == 0
+        true
     }
 
     /// Waits until `pool` holds at most `max_bytes`, unless the disk is slow. `get_timeout` returns the

@@ -1,6 +1,7 @@
 //! Saves the owner's heat, one range at a time.
 
 use std::collections::VecDeque;
+use std::io::ErrorKind;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -83,7 +84,9 @@ impl Source {
     /// Returns the position and the heat of each cached row of segment `id`. A damaged file has none.
     pub async fn list_cached_heats(&self, id: SegmentId) -> Result<Vec<(Position, u8)>, ReadError> {
         match self.context.disk_cache.list_heats(self.namespace, id).await {
-            Err(_) if self.context.disk_cache.is_slow() => {
+            Err(error)
+                if error.kind() == ErrorKind::TimedOut || self.context.disk_cache.is_slow() =>
+            {
                 Err(ReadError::Unavailable("the SSD is slow".into()))
             }
             result => Ok(result.unwrap_or_default()),
@@ -123,6 +126,9 @@ impl Tree {
 
     /// Returns whether it is this namespace's turn for [`Self::save_heat`], and takes it.
     pub fn try_take_save_turn(&self) -> bool {
+        if self.has_postponed_sweep() {
+            return false;
+        }
         let (context, now) = (&self.source.context, Instant::now());
         let level_bytes = context.disk_cache.get_namespace_usage(self.source.namespace).level_bytes;
         let hot_bytes: usize = level_bytes[COLD_HEAT.into()..].iter().sum();

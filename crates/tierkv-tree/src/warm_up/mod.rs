@@ -119,13 +119,24 @@ impl Tree {
         Ok(has_more)
     }
 
-    /// Returns whether a pass is due.
-    fn prepare_owner_pass(&self) -> bool {
+    /// Returns a number that rises whenever the SSD may have lost hot rows.
+    fn get_loss_count(&self) -> u64 {
         let disk = self.source.context.disk_cache.get_statistics();
-        let loss_count = disk.skipped_bytes_total
+        disk.skipped_read_bytes_total
             + disk.checksum_failures_total
             + disk.errors_total
-            + disk.bypasses_total;
+            + disk.bypasses_total
+    }
+
+    /// Returns whether a sweep for lost rows is postponed. It needs the current summaries.
+    pub(crate) fn has_postponed_sweep(&self) -> bool {
+        let [pass_count, sweep_count] = self.source.warm_up.lock().loss_counts;
+        pass_count != sweep_count
+    }
+
+    /// Returns whether a pass is due.
+    fn prepare_owner_pass(&self) -> bool {
+        let loss_count = self.get_loss_count();
         let (mut progress, now) = (self.source.warm_up.lock(), Instant::now());
         if !progress.is_finished {
             progress.loss_counts = match progress.registration {

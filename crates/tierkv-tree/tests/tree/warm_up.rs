@@ -232,6 +232,24 @@ async fn owner_reloads_the_hot_rows_of_files_that_its_disk_could_not_write() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn owner_saves_no_summary_until_it_has_reloaded_the_rows_of_a_repeated_loss() {
+    let (mut harness, hot_rows, disk) = create_tree_with_heat(1000).await;
+    for is_first_loss in [true, false] {
+        disk.set_faults(tierkv_cache::DiskFaults { error_probability: 1.0, ..Default::default() });
+        harness.compact_fully().await;
+        harness.context.disk_cache.flush().await;
+        disk.set_faults(Default::default());
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        harness.warm_up().await;
+        assert_eq!(harness.tree.try_take_save_turn(), is_first_loss);
+    }
+    tokio::time::sleep(Duration::from_secs(600)).await;
+    harness.warm_up().await;
+    assert!(harness.tree.try_take_save_turn());
+    assert_eq!(harness.count_gets(&hot_rows).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn restart_fetches_nothing_for_rows_that_were_loaded_on_demand() {
     let (mut harness, hot_rows, disk) = create_tree_with_heat(3000).await;
     harness.reopen_on_disk(&disk, SMALL_CAPACITY_BYTES).await;

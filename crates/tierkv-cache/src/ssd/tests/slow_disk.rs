@@ -82,7 +82,7 @@ async fn new_segments_do_not_wait_for_slow_writes_and_keep_the_rows_that_are_rea
             let start = Instant::now();
             let heats = (0..).map(|index| if index < 5 { READ_HEAT } else { UNREAD_HEAT });
             let fill = cache.start_fill(NAMESPACE, id).unwrap();
-            fill.write_rows(rows.iter().map(Record::view).zip(heats), source).await;
+            assert!(fill.write_rows(rows.iter().map(Record::view).zip(heats), source).await);
             wait_duration += start.elapsed();
             assert_eq!(count_hits(&cache, id, &rows[..5]).await, 5);
             assert!(cache.get_statistics().pending_bytes < 6 << 20);
