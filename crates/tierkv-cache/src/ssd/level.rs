@@ -43,6 +43,8 @@ impl AccessKind {
     #[inline]
     pub(super) fn raise_level(self, level: u8) -> u8 {
         match self {
+            // With one level less, the next aging would make a new row cold at once.
+            Self::Read if LevelSet::UNREAD.contains(level) => READ_HEAT + 1,
             Self::Read => MAX_HEAT.min(level.max(COLD_HEAT) + 1),
             Self::Load | Self::Overwrite => level.max(UNREAD_HEAT),
         }

@@ -23,7 +23,9 @@ const MIN_GENERATION_PERMILLE: usize = 15;
 /// While unread rows get read, a generation holds this multiple of their size, up to the limit.
 const GENERATION_BYTES_PER_FIRST_READ: usize = 4;
 const MAX_READ_GENERATION_PERMILLE: usize = 80;
-/// Otherwise generations grow only as far as this much garbage remains, which keeps rewrites cheap.
+/// A generation ends after this many first reads, so that rows that are never read do not accumulate.
+const MAX_FIRST_READ_PERMILLE: usize = 200;
+/// Without first reads, generations grow only as far as this much garbage remains, which keeps rewrites cheap.
 const SPARE_GARBAGE_PERMILLE: usize = 120;
 /// The newly read rows between two agings of read rows.
 const AGING_INTERVAL_PERMILLE: usize = 15;
@@ -134,7 +136,7 @@ impl DiskUsage {
             let limit_bytes = match level {
                 UNUSED_HEAT => 0,
                 COLD_HEAT.. => self.get_share(MAX_WRITE_PERMILLE),
-                _ => unread_limit,
+                _ => unread_limit + admitted_bytes[COLD_HEAT.into()..].iter().sum::<usize>(),
             };
             let remaining_bytes =
                 limit_bytes.clamp(free_bytes, max_bytes).saturating_sub(total_bytes);
@@ -151,11 +153,13 @@ impl DiskUsage {
         let unread_limit = (self.get_spare_bytes())
             .saturating_sub(self.get_share(SPARE_GARBAGE_PERMILLE) + self.reserved_bytes)
             .max(2 * self.get_generation_bytes());
-        // Without writes, only the last condition returns the space of unread rows to fetched ones.
+        // Without this, rows that are never read would keep their space until further writes.
+        let is_expired = self.generation_fetched_bytes > unread_limit
+            || self.first_read_bytes > unread_limit.max(self.get_share(MAX_FIRST_READ_PERMILLE));
         if get_bytes(UNREAD_HEAT) > unread_limit / 2
             || self.owned.count_bytes(LevelSet::UNREAD)
                 > unread_limit + self.get_share(MIN_GENERATION_PERMILLE)
-            || self.generation_fetched_bytes > unread_limit
+            || is_expired
         {
             return Some(Aging::UnreadRows);
         }
@@ -169,7 +173,13 @@ impl DiskUsage {
 
     /// Returns the aging that makes more rows evictable when no target has any.
     pub(super) fn choose_forced_aging(&self) -> Option<Aging> {
-        let agings = [(LevelSet::UNREAD, Aging::UnreadRows), (LevelSet::READ, Aging::ReadRows)];
+        let mut agings = [(LevelSet::UNREAD, Aging::UnreadRows), (LevelSet::READ, Aging::ReadRows)];
+        // So few unread rows would not free enough space.
+        if self.owned.count_bytes(LevelSet::UNREAD)
+            < self.get_share(MIN_EVICTABLE_PERMILLE).min(self.first_read_bytes)
+        {
+            agings.reverse();
+        }
         agings
             .into_iter()
             .find(|(levels, _)| self.owned.count_bytes(*levels) > 0)

@@ -102,6 +102,18 @@ async fn compaction_output_inherits_the_cached_rows() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn large_segment_of_hot_rows_keeps_its_few_unread_rows_in_a_full_cache() {
+    let cache = open_cache(&MemoryDisk::new(1), CAPACITY_BYTES).await;
+    for id in (1..20).map(create_id) {
+        write_segment(&cache, id, &create_rows(id, 0..200, 500), COLD_HEAT).await;
+    }
+    let (id, rows) = (create_id(0), create_rows(create_id(0), 0..400, 500));
+    let heats = (0..).map(|index| if index < 10 { UNREAD_HEAT } else { MAX_HEAT });
+    cache.write_extract(NAMESPACE, id, rows.iter().map(Record::view).zip(heats)).await;
+    assert_eq!(count_hits(&cache, id, &rows).await, rows.len());
+}
+
+#[tokio::test(start_paused = true)]
 async fn standby_rows_survive_a_backfill_and_yield_to_rows_that_are_read() {
     const STANDBY: NamespaceId = 9;
     let disk = MemoryDisk::new(1);
