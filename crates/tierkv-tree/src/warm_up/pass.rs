@@ -1,6 +1,7 @@
 //! One step of a warm-up: loads the segments that are new to the SSD, and then sweeps the others.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures::FutureExt;
 use tierkv_cache::{COLD_HEAT, DEAD_HEAT, READ_HEAT, UNREAD_HEAT, UNUSED_HEAT};
@@ -28,6 +29,8 @@ pub(super) struct Pass {
     recent_run_count: usize,
     sparse_run_count: usize,
     heat_reader: HeatReader,
+    /// The downloads of new segments.
+    fetched_bytes: AtomicU64,
 }
 
 impl Pass {
@@ -47,9 +50,13 @@ impl Pass {
             recent_run_count: count_newest_runs(&tree, recent_bytes),
             sparse_run_count: count_newest_runs(&tree, sparse_bytes),
             heat_reader: HeatReader::default(),
+            fetched_bytes: AtomicU64::new(0),
             tree,
         });
         let has_all_segments = pass.load_new_segments().await?;
+        if plan.is_partial {
+            pass.pause_sweeps(pass.fetched_bytes.load(Ordering::Relaxed));
+        }
         let is_complete = pass.sweep_summaries().await? && has_all_segments;
         let has_time = pass.has_time();
         context.disk_cache.flush().await;
@@ -160,7 +167,8 @@ impl Pass {
             let is_shadowed = heat > unused_heat && tree.is_probably_shadowed(run_index, position);
             if is_shadowed { unused_heat } else { heat }
         };
-        source.load_rows(&segment, &mut is_needed, &mut get_heat).await?;
+        let byte_count = source.load_rows(&segment, &mut is_needed, &mut get_heat).await?;
+        self.fetched_bytes.fetch_add(byte_count, Ordering::Relaxed);
         source.mark_as_warm(segment.id);
         if run_index >= self.sparse_run_count {
             // Another sweep finds the versions that these rows replace.
@@ -173,13 +181,29 @@ impl Pass {
         Ok(())
     }
 
+    /// Charges a standby's download of `byte_count` bytes against its next sweep.
+    fn pause_sweeps(&self, byte_count: u64) {
+        if self.is_standby() && byte_count > 0 {
+            let share = byte_count as f64 / self.tree.get_shape().byte_count.max(1) as f64;
+            let end_time = Instant::now() + self.plan.sweep_cycle.mul_f64(share.min(1.0));
+            let next_sweep_time = &mut self.tree.source.warm_up.lock().next_sweep_time;
+            *next_sweep_time = Some(end_time).max(*next_sweep_time);
+        }
+    }
+
     /// Returns whether the SSD lacks none of the planned rows.
     async fn sweep_summaries(&self) -> Result<bool, ReadError> {
         let (tree, source) = (&self.tree, &self.tree.source);
         if !source.context.has_disk_cache() {
             return Ok(true);
         }
-        let has_download_budget = source.warm_up.lock().next_sweep_time <= Some(Instant::now());
+        let has_download_budget = self.is_standby() && {
+            // The cycle shortens when a partial copy gets room for all hot rows.
+            let (next_sweep_time, now) =
+                (&mut source.warm_up.lock().next_sweep_time, Instant::now());
+            *next_sweep_time = Some(now + self.plan.sweep_cycle).min(*next_sweep_time);
+            *next_sweep_time <= Some(now)
+        };
         let choose_min_heat = || match (self.is_standby(), self.has_space()) {
             (true, has_space) => (has_space && has_download_budget).then_some(self.plan.min_heat),
             (false, true) => Some(self.plan.min_heat),
@@ -188,11 +212,7 @@ impl Pass {
         };
         let mut sweep = Sweep::new(tree, &self.heat_reader, self.is_standby());
         let max_missing_heat = sweep.run(&|| self.may_continue(), &choose_min_heat).await;
-        if self.is_standby() && sweep.fetched_bytes > 0 {
-            let share = sweep.fetched_bytes as f64 / tree.get_shape().byte_count.max(1) as f64;
-            let pause = self.plan.sweep_cycle.mul_f64(share.min(1.0));
-            source.warm_up.lock().next_sweep_time = Some(Instant::now() + pause);
-        }
+        self.pause_sweeps(sweep.fetched_bytes);
         Ok(max_missing_heat?.is_some_and(|heat| !self.is_standby() || heat < self.plan.min_heat))
     }
 }

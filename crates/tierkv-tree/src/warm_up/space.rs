@@ -87,6 +87,8 @@ struct DemandTotal {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Plan {
     pub includes_all_rows: bool,
+    /// `budget_bytes` is too small for all hot rows.
+    pub is_partial: bool,
     pub min_heat: u8,
     pub budget_bytes: u64,
     /// The expected share of a segment's bytes that has at least `min_heat`.
@@ -113,7 +115,8 @@ impl Plan {
         };
         let max_heat = if demand.is_standby { MAX_HEAT } else { READ_HEAT };
         let cycle_seconds = standby.total_bytes / MAX_SWEEP_BYTES_PER_SECOND;
-        let min_cycle_seconds = match demand.get_hot_bytes() > budget_bytes {
+        let is_partial = demand.get_hot_bytes() > budget_bytes;
+        let min_cycle_seconds = match is_partial {
             true => MIN_PARTIAL_SWEEP_CYCLE_SECONDS,
             false => MIN_SWEEP_CYCLE_SECONDS,
         };
@@ -123,6 +126,7 @@ impl Plan {
         Self {
             includes_all_rows: owned.total_bytes + standby_bytes
                 <= capacity_bytes * SPARE_LIMIT_SHARE,
+            is_partial,
             min_heat,
             loaded_share: (loaded_bytes / demand.total_bytes).min(1.0),
             budget_bytes: budget_bytes as u64,
