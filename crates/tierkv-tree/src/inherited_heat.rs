@@ -16,8 +16,11 @@ use tierkv_runtime::{Reservation, TaskClass, yield_if_due};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::merged_heat::Mark;
+use crate::probe::PROBE_BATCH_COUNT;
 use crate::tree::Tree;
 
+/// The work of one batch of probes, as a byte count for [`yield_if_due`].
+const BATCH_WORK_BYTES: usize = 4 << 10;
 const CONCURRENT_SEGMENT_COUNT: usize = 8;
 /// A flush spends a quarter of the time since the previous one on its marks, within these limits.
 const MIN_DURATION: Duration = Duration::from_millis(100);
@@ -119,7 +122,13 @@ impl Tree {
         self.search_older_versions(&mut searches, deadline).await;
 
         let mut failed_searches = Vec::new();
-        for (heat, search) in heats.iter_mut().filter(|heat| **heat == UNREAD_HEAT).zip(searches) {
+        let mut searches = searches.into_iter();
+        for (index, heat) in heats.iter_mut().filter(|heat| **heat == UNREAD_HEAT).enumerate() {
+            if index.is_multiple_of(PROBE_BATCH_COUNT) {
+                let batch = searches.as_slice().iter().take(PROBE_BATCH_COUNT);
+                context.disk_cache.prefetch_ram_heats(batch.map(|search| search.position));
+            }
+            let search = searches.next().expect("each data record has a search");
             let position = search.position;
             *heat = match search.old_heat {
                 // An earlier attempt of this flush has taken the heat.
@@ -178,13 +187,15 @@ impl Tree {
     async fn search_older_versions(&self, searches: &mut [Search], deadline: Instant) {
         for run in self.runs.iter().take_while(|run| !self.is_cleared(run)) {
             let mut candidates = Vec::new();
-            for search in searches.iter_mut() {
-                if search.is_active()
-                    && let Some(segment) = self.find_probable_segment(run, search.position)
-                {
-                    candidates.push((Version { run_id: run.id, segment }, search));
-                }
-                yield_if_due(0).await;
+            for searches in searches.chunks_mut(PROBE_BATCH_COUNT) {
+                let active = searches.iter().filter(|search| search.is_active());
+                let segments =
+                    self.find_probable_segments(run, active.map(|search| search.position));
+                let active = searches.iter_mut().filter(|search| search.is_active());
+                candidates.extend(active.zip(segments).filter_map(|(search, segment)| {
+                    Some((Version { run_id: run.id, segment: segment? }, search))
+                }));
+                yield_if_due(BATCH_WORK_BYTES).await;
             }
             self.mark_versions(candidates, deadline, Search::visit_version).await;
         }

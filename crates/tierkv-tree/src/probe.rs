@@ -11,6 +11,9 @@ use crate::probe_table::ProbeEntry;
 use crate::run::{ListedSegment, Run};
 use crate::tree::Tree;
 
+/// The number of positions whose cache misses overlap.
+pub(crate) const PROBE_BATCH_COUNT: usize = 32;
+
 /// What the metadata in RAM says about one position in one run.
 #[derive(Clone, Copy)]
 pub(crate) enum Probe<'a> {
@@ -151,12 +154,22 @@ impl Tree {
         })
     }
 
-    /// Returns the segment of `run` that may hold `position`, if RAM names one.
-    pub(crate) fn find_probable_segment(&self, run: &Run, position: Position) -> Option<SegmentId> {
-        match self.with_filters(|filters| finish_probe(self.start_probe(filters, run, position))) {
-            Probe::Passed(segment) | Probe::NeedsFilter(segment) => Some(segment.info.id),
-            _ => None,
-        }
+    /// Returns, for each of `positions`, the segment of `run` that may hold it, if RAM names one.
+    pub(crate) fn find_probable_segments(
+        &self,
+        run: &Run,
+        positions: impl Iterator<Item = Position>,
+    ) -> SmallVec<[Option<SegmentId>; PROBE_BATCH_COUNT]> {
+        self.with_filters(|filters| {
+            // The cache misses of all positions overlap.
+            let probes: SmallVec<[_; PROBE_BATCH_COUNT]> =
+                positions.map(|position| self.start_probe(filters, run, position)).collect();
+            let get_segment = |pending| match finish_probe(pending) {
+                Probe::Passed(segment) | Probe::NeedsFilter(segment) => Some(segment.info.id),
+                _ => None,
+            };
+            probes.into_iter().map(get_segment).collect()
+        })
     }
 
     /// Returns true if the filters in RAM prove that no run holds `key`. False means unknown.

@@ -561,6 +561,13 @@ impl DiskCache {
         if heat < MAX_HEAT && row_cache.is_some_and(is_hot) { MAX_HEAT } else { heat }
     }
 
+    /// Prepares calls of [`Self::apply_ram_heat`], so that their cache misses overlap.
+    pub fn prefetch_ram_heats(&self, positions: impl Iterator<Item = Position> + Clone) {
+        if let Some(cache) = self.get_storage().and_then(|storage| storage.row_cache.as_deref()) {
+            cache.prefetch_rows(positions);
+        }
+    }
+
     /// Returns the number of lookups that are reading the disk or wait for it.
     pub fn get_lookup_count(&self) -> usize {
         self.get_storage().map_or(0, |storage| storage.device.admission.get_lookup_count())
