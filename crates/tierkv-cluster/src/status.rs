@@ -153,6 +153,7 @@ pub(crate) fn get_statistics(parts: &Parts) -> ClusterStatistics {
         packet_loss_ratio: statistics.packet_loss_ratio,
         stall_ratio: statistics.stall_ratio,
         slow_disk_read_seconds: statistics.slow_disk_read_seconds,
+        upload_stall_seconds: statistics.upload_stall_seconds,
         ..
     } = parts.membership.get_slowness_metrics();
     statistics.is_unreachable_for_clients = parts.membership.is_unreachable_for_clients();

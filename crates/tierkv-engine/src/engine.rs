@@ -26,6 +26,7 @@ use crate::namespace::Namespace;
 use crate::settings::{ClusterSettings, CurrentRevision};
 use crate::statistics::{Counters, EngineStatistics};
 use crate::stream::StreamRegistry;
+use crate::upload_stalls::PendingUploads;
 
 pub struct Engine {
     pub(crate) env: Env,
@@ -40,7 +41,10 @@ pub struct Engine {
     pub(crate) background_loads: BackgroundLoads,
     pub(crate) foreign_trees: ForeignTrees,
     pub(crate) compaction_permits: Semaphore,
+    /// Replays run in order, so that each reuses the memory of the logs before it.
+    pub(crate) replay_permits: Semaphore,
     pub(crate) flush_limit: FlushLimit,
+    pub(crate) pending_uploads: PendingUploads,
     pub(crate) scrub_limit: ScrubLimit,
     pub(crate) counters: Counters,
     pub(crate) backpressure: Backpressure,
@@ -75,9 +79,11 @@ impl Engine {
             background_loads: BackgroundLoads::default(),
             foreign_trees: ForeignTrees::default(),
             compaction_permits: Semaphore::new(config.compaction_concurrency),
+            replay_permits: Semaphore::new(config.compaction_concurrency.max(1)),
             revision: CurrentRevision::new(&cluster_record, config.default_settings),
             config,
             flush_limit: FlushLimit::new(),
+            pending_uploads: PendingUploads::default(),
             scrub_limit: ScrubLimit::default(),
             counters: Counters::default(),
             backpressure: Backpressure::default(),

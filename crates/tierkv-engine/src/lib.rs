@@ -43,6 +43,7 @@ mod statistics;
 mod stream;
 mod swap_requests;
 mod takeover;
+mod upload_stalls;
 mod write;
 
 pub use backpressure::{Backlog, BackpressureToken};
@@ -70,9 +71,10 @@ pub use scan::{ScanResult, StoredSnapshot};
 pub use settings::ClusterSettings;
 pub use snapshot::{LoadedRead, Snapshot};
 pub use statistics::{EngineStatistics, NamespaceStatistics};
-pub use stream::StreamTail;
+pub use stream::{StreamTail, TakeoverAnnouncement};
 pub use takeover::{Activation, Claim, PublishedActivation};
 pub use tierkv_tree::{WarmUpOutcome, WarmUpRole, WarmUpStatistics};
+pub use upload_stalls::UploadStallMeter;
 pub use write::{
     Admission, Evaluated, ImportedFields, Outcome, Progress, RowFilter, Ticket, Transaction, Watch,
     WriteRequest,

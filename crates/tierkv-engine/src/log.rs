@@ -80,6 +80,7 @@ pub(crate) async fn upload_log(
     bytes: &Bytes,
     backoff: &mut Backoff,
 ) -> bool {
+    let _pending = engine.pending_uploads.add_upload();
     loop {
         let policy = match engine.get_commit_copy_count() as u32 - 1 {
             _ if bytes.len() > MAX_HEDGED_BYTES => Some(LARGE_LOG_HEDGE),

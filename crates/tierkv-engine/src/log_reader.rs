@@ -10,6 +10,7 @@ use tierkv_format::stream::{
     Directory, DirectoryEntry, StreamLocation, StreamLogFooter, StreamLogInfo, slice_segment,
 };
 use tierkv_format::{LogEntry, NamespaceId, SegmentId, SegmentKind, StreamId, StreamManifest};
+use tierkv_runtime::instrument::record_probe;
 use tierkv_store::{Download, Object, Priority, Store, StoreError};
 use tokio::sync::Semaphore;
 
@@ -19,7 +20,7 @@ use crate::error::EngineError;
 use crate::log::LogSegment;
 use crate::manifest::{Head, read_pair_head};
 use crate::shared_reads::SharedReads;
-use crate::stream::FollowingStreamLogs;
+use crate::stream::{AnnouncedTakeovers, ExtractedSegments, FollowingStreamLogs};
 
 const MAX_DOWNLOAD_COUNT: usize = 256;
 /// Up to this length, one request for a whole stream log is cheaper than two for parts of it.
@@ -27,7 +28,9 @@ const MAX_SMALL_LOG_BYTES: u64 = 32 << 10;
 /// A stream log with more segments belongs to a small cluster, where a successor takes many of them.
 const MAX_SPARSE_SEGMENT_COUNT: u32 = 32;
 /// A reader forgets its downloads once they exceed this.
-const MAX_CACHED_BYTES: u64 = 640 << 20;
+const MAX_CACHED_BYTES: u64 = 1 << 30;
+/// The stream logs that are being downloaded for an extraction. Later ones reuse their memory.
+const MAX_EXTRACTION_BYTES: u64 = 40 << 20;
 
 /// A download of a whole stream log.
 #[derive(Clone)]
@@ -70,6 +73,11 @@ pub struct LogReader {
     cached_bytes: AtomicU64,
     whole_logs: SharedReads<SegmentId, WholeLog>,
     footers: SharedReads<SegmentId, Option<Arc<StreamLogFooter>>>,
+    takeovers: Arc<AnnouncedTakeovers>,
+    extraction_permits: Semaphore,
+    extracted_segments: ExtractedSegments,
+    /// Those of intact logs lack their earlier directories.
+    extracted_footers: SharedReads<SegmentId, Option<Arc<StreamLogFooter>>>,
     /// By stream, sequence number and first log.
     directories: SharedReads<(StreamId, u64, u32), Arc<Directories>>,
     heads: SharedReads<StreamId, Head<StreamManifest>>,
@@ -87,6 +95,10 @@ impl LogReader {
             cached_bytes: 0.into(),
             whole_logs: SharedReads::default(),
             footers: SharedReads::default(),
+            takeovers: Arc::default(),
+            extraction_permits: Semaphore::new(MAX_EXTRACTION_BYTES as usize),
+            extracted_segments: ExtractedSegments::default(),
+            extracted_footers: SharedReads::default(),
             directories: SharedReads::default(),
             heads: SharedReads::default(),
             seals: SharedReads::default(),
@@ -97,6 +109,11 @@ impl LogReader {
     /// Returns a reader that prefers downloading a stream log once to reading many parts of it.
     pub fn for_many_namespaces(store: &Store, priority: Priority) -> Self {
         Self { has_many_namespaces: true, ..Self::for_one_namespace(store, priority) }
+    }
+
+    /// Returns a reader that keeps, of a stream's logs, only the batches of `takeovers`.
+    pub(crate) fn for_takeovers(store: &Store, takeovers: Arc<AnnouncedTakeovers>) -> Self {
+        Self { takeovers, ..Self::for_many_namespaces(store, Priority::Commit) }
     }
 
     pub(crate) fn get_store(&self) -> &Store {
@@ -155,17 +172,29 @@ impl LogReader {
             let logs = Vec::from_iter(
                 stream.list_logs().filter(|(id, _)| id.get_log_number() >= first_log),
             );
-            let read_footer = |index: usize| {
+            let read_footer = async |index: usize, is_extracting: bool| {
                 let (id, info) = logs[index];
-                async move {
-                    match stream.get_embedded_copy(id) {
-                        Some(bytes) => Ok(StreamLogFooter::from_log(id, bytes).map(Arc::new)),
-                        None => self.read_footer(id, info).await,
+                match stream.get_embedded_copy(id) {
+                    Some(bytes) => Ok(StreamLogFooter::from_log(id, bytes).map(Arc::new)),
+                    None if is_extracting && self.is_read_whole(info) => {
+                        self.extract_segments(stream, id, info).await
                     }
+                    None => self.read_footer(id, info).await,
                 }
             };
             let mut result = Directories { footers: BTreeMap::new(), copies: BTreeMap::new() };
-            let footers = download_all(logs.len(), read_footer).await?;
+            let is_extracting = !self.takeovers.list_namespaces().is_empty();
+            let mut footers =
+                download_all(logs.len(), |index| read_footer(index, is_extracting)).await?;
+            if is_extracting && let Some(start) = footers.iter().position(Option::is_none) {
+                // A later log may hold a copy of the directory.
+                let later =
+                    Vec::from_iter((start..logs.len()).filter(|index| footers[*index].is_some()));
+                let reread = download_all(later.len(), |index| read_footer(later[index], false));
+                for (footer, &index) in reread.await?.into_iter().zip(&later) {
+                    footers[index] = footer.or(footers[index].take());
+                }
+            }
             for (footer, (id, _)) in footers.iter().zip(&logs) {
                 if let Some(footer) = footer {
                     let namespaces =
@@ -206,16 +235,50 @@ impl LogReader {
         self.footers.get_or_read(id, Option::is_some, read).await
     }
 
+    /// Like [`Self::read_footer`], but downloads the whole log, and keeps only what takeovers need.
+    async fn extract_segments(
+        &self,
+        stream: &StreamManifest,
+        id: SegmentId,
+        log: StreamLogInfo,
+    ) -> Result<Option<Arc<StreamLogFooter>>, EngineError> {
+        let read = || async move {
+            let permit_count = log.length.min(MAX_EXTRACTION_BYTES) as u32;
+            let _permit = self.extraction_permits.acquire_many(permit_count).await;
+            let (bytes, is_intact) = self.download_log(id, log).await?;
+            if !is_intact {
+                self.record_cached_bytes(bytes.len());
+                return Ok(StreamLogFooter::from_log(id, &bytes).map(Arc::new));
+            }
+            let range = log.get_directory_range();
+            let footer = slice_segment(&bytes, range.start, range.end - range.start);
+            let Some(directory) = Directory::copy_from_range(id, &footer) else { return Ok(None) };
+            let namespaces = self.takeovers.list_namespaces();
+            let byte_count =
+                self.extracted_segments.add_log(stream, &namespaces, (log, &directory), &bytes);
+            self.record_cached_bytes(byte_count + footer.len());
+            record_probe("engine.stream_log_extracted");
+            Ok(Some(Arc::new(StreamLogFooter { directory, earlier_directories: Vec::new() })))
+        };
+        self.extracted_footers.get_or_read(id, Option::is_some, read).await
+    }
+
+    async fn download_log(
+        &self,
+        id: SegmentId,
+        log: StreamLogInfo,
+    ) -> Result<(Bytes, bool), EngineError> {
+        let key = id.get_object_key(0, SegmentKind::Log);
+        self.download_range(key, 0..log.length, |bytes| log.is_intact(id, bytes)).await
+    }
+
     async fn read_whole_log(
         &self,
         id: SegmentId,
         log: StreamLogInfo,
     ) -> Result<WholeLog, EngineError> {
         let read = || async move {
-            let key = id.get_object_key(0, SegmentKind::Log);
-            let download =
-                self.download_range(key, 0..log.length, |bytes| log.is_intact(id, bytes));
-            let (bytes, is_intact) = download.await?;
+            let (bytes, is_intact) = self.download_log(id, log).await?;
             self.record_cached_bytes(bytes.len());
             Ok(WholeLog {
                 footer: StreamLogFooter::from_log(id, &bytes).map(Arc::new),
@@ -231,6 +294,8 @@ impl LogReader {
             self.cached_bytes.store(0, Ordering::Relaxed);
             self.whole_logs.clear_results();
             self.footers.clear_results();
+            self.extracted_segments.clear_segments();
+            self.extracted_footers.clear_results();
             self.directories.clear_results();
         }
     }
@@ -262,8 +327,13 @@ impl LogReader {
         let bytes = match (&log.embedded_copy, log.location) {
             (Some(bytes), _) => bytes.clone(),
             (None, Some(StreamLocation { log, offset })) if self.is_read_whole(log) => {
-                let bytes = self.read_whole_log(id, log).await?.bytes;
-                slice_segment(&bytes, offset, info.length)
+                match self.extracted_segments.take_segment(namespace, id, offset) {
+                    Some(bytes) if bytes.len() as u64 == info.length => bytes,
+                    _ => {
+                        let bytes = Box::pin(self.read_whole_log(id, log)).await?.bytes;
+                        slice_segment(&bytes, offset, info.length)
+                    }
+                }
             }
             (None, Some(location)) => download(location.offset).await?.0,
             (None, None) if id.get_stream().is_some() => Bytes::new(),

@@ -21,6 +21,7 @@ use crate::recovery::{
     upload_embedded_copies,
 };
 use crate::rows::RowState;
+use crate::stream::TakeoverAnnouncement;
 
 const STEP_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -33,6 +34,7 @@ pub struct Claim {
     /// Yields the claim with its open attachment ended, and the read of the logs that this names.
     recovery: Task<Result<(Manifest, Replay), EngineError>>,
     adoption: Task<Result<FollowingLogs, EngineError>>,
+    _announcement: TakeoverAnnouncement,
 }
 
 pub struct Activation {
@@ -48,6 +50,7 @@ impl Engine {
     /// Publishes a copy of `head` with the next epoch (T1). Fails with `Fenced` if `head` is superseded.
     pub async fn claim(self: &Arc<Self>, head: Head) -> Result<Claim, EngineError> {
         let reader = self.get_log_reader();
+        let _announcement = self.announce_takeover(head.manifest.namespace as NamespaceId);
         // The reader keeps the stream's directories, so they are downloaded during the claim and the seal.
         let prefetch = head.manifest.get_open_attachment().map(|attachment| {
             let (reader, manifest) = (reader.clone(), head.manifest.clone());
@@ -73,7 +76,7 @@ impl Engine {
             let replay = async move { reader.read_logs(namespace, &logs).await };
             Ok((manifest, engine.env.spawn(TaskClass::Control, replay)))
         });
-        Ok(Claim { engine: self.clone(), head, recovery, adoption })
+        Ok(Claim { engine: self.clone(), head, recovery, adoption, _announcement })
     }
 
     pub(crate) async fn publish_claim(&self, head: &Head) -> Result<Head, EngineError> {
@@ -114,7 +117,7 @@ impl Claim {
         activation: Activation,
         predecessor: Option<NamedOwner>,
     ) -> Result<PublishedActivation, EngineError> {
-        let Self { engine, head: claim, recovery, adoption } = self;
+        let Self { engine, head: claim, recovery, adoption, _announcement } = self;
         // Downloads have no time limit while they make progress, so a slow link only delays a takeover.
         let (recovered, replay) = recovery.await?;
         let id = claim.manifest.namespace as NamespaceId;
@@ -161,7 +164,9 @@ impl Claim {
         let head = run_step("the flush of unreadable logs", flush).await?;
 
         let tree = Tree::open(engine.tree_context.clone(), id, head.manifest.tree.clone());
+        let permit = engine.replay_permits.acquire().await;
         let rows = RowState::replay(&engine, &head.manifest, tree.clone(), logs).await?;
+        drop(permit);
         let purger = activation.purger;
         Ok(PublishedActivation { engine, head, tree, rows, replaced_logs, purger })
     }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use bytes::{BufMut, Bytes};
+use bytes::{BufMut, Bytes, BytesMut};
 use prost::Message;
 use serde::Serialize;
 
@@ -131,7 +131,27 @@ pub struct Directory {
     pub entries: Vec<DirectoryEntry>,
 }
 
+/// The start of a [`StreamLogFooter`].
+#[derive(Message)]
+struct FooterPrefix {
+    #[prost(message, required, tag = "1")]
+    directory: Directory,
+}
+
 impl Directory {
+    /// Like [`StreamLogFooter::from_range`] for the log's own directory, which does not retain `bytes`.
+    pub fn copy_from_range(id: SegmentId, bytes: &Bytes) -> Option<Self> {
+        let FooterPrefix { mut directory } = DIRECTORY.decode(bytes).ok()?;
+        let length = directory.entries.iter().map(|entry| entry.encoded_log.len()).sum();
+        let mut buffer = BytesMut::with_capacity(length);
+        for entry in &mut directory.entries {
+            buffer.extend_from_slice(&entry.encoded_log);
+            entry.encoded_log = buffer.split().freeze();
+        }
+        directory.entries.shrink_to_fit();
+        (directory.log == id).then_some(directory)
+    }
+
     pub fn find_entry(&self, namespace: NamespaceId) -> Option<&DirectoryEntry> {
         let index = self.entries.binary_search_by_key(&namespace.into(), |entry| entry.namespace);
         self.entries.get(index.ok()?)

@@ -183,6 +183,7 @@ impl NamespaceManager {
                 return Err(AcquireError::Deferred);
             }
         }
+        let _announcement = ownership.node.engine.announce_takeover(namespace);
         // Asking the expected owner beside the head read takes its timeout off a failover.
         let (head, early_report) =
             tokio::join!(biased; self.read_head(), self.inspect(expected_owner));

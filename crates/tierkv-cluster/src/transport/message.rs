@@ -204,6 +204,9 @@ pub struct SlownessMetrics {
     #[prost(float, tag = "5")]
     #[serde(skip)]
     pub idle_namespace_ratio: f32,
+    /// For how long a flush or a log has failed to upload while the store answered other uploads.
+    #[prost(float, tag = "6")]
+    pub upload_stall_seconds: f32,
 }
 
 /// Tells the recipient a claimed epoch, after which it neither serves nor confirms a lower one.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tierkv_cluster::{NetworkFaults, NodeState};
-use tierkv_store::{Fault, FaultRule};
+use tierkv_store::{Fault, FaultRule, Method};
 use tokio::time::sleep;
 
 use crate::client::Request;
@@ -164,4 +164,44 @@ async fn ejections_are_bounded_and_end_when_the_node_is_needed() {
     wait_until("the ejection", || cluster.list_owned_namespaces(1).is_empty()).await;
     cluster.shut_down_node(2).await;
     assert!(wait_until("the return", || count_slow_nodes(&cluster) == 0).await < 2 * SECOND);
+}
+
+/// Starts four nodes that flush after each commit, and makes each write once under `set_faults`.
+async fn write_with_faults(set_faults: impl Fn(&TestCluster)) -> TestCluster {
+    let mut cluster = TestCluster::create(1, 12).await;
+    cluster.engine_config.flush_log_count = 1;
+    cluster.start_nodes(0..4).await;
+    set_faults(&cluster);
+    cluster.execute_everywhere(0, Request::Increment, Some(1)).await;
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_that_cannot_flush_hands_over_and_is_not_ready() {
+    for fault in [Fault::Timeout, Fault::Denied] {
+        let rule = FaultRule::new(fault).with_method(Method::Put).with_key("/table/");
+        let set_faults = |cluster: &TestCluster| {
+            cluster.get_node(1).store_client.set_client_faults([rule.clone()])
+        };
+        let cluster = write_with_faults(set_faults).await;
+        let elapsed =
+            wait_until("the ejection", || cluster.list_owned_namespaces(1).is_empty()).await;
+        assert!(elapsed < 30 * SECOND && !cluster.get_node(1).cluster.is_ready(), "{elapsed:?}");
+        cluster.execute_everywhere(0, Request::Increment, Some(2)).await;
+        cluster.get_node(1).store_client.clear_faults();
+        wait_until("the return", || cluster.list_owned_namespaces(1).len() == 3).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn flushes_that_fail_everywhere_eject_nobody() {
+    let rule = FaultRule::new(Fault::Denied).with_method(Method::Put).with_key("/table/");
+    let cluster = write_with_faults(|cluster| cluster.backend.set_faults([rule.clone()])).await;
+    for second in 0..90 {
+        if second == 45 {
+            cluster.start_store_outage();
+        }
+        sleep(SECOND).await;
+        assert_eq!(count_slow_nodes(&cluster), 0);
+    }
 }

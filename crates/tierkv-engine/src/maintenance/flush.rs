@@ -26,6 +26,8 @@ impl Namespace {
         // A flush copies its short rows, and later writes need room until it ends.
         let is_memory_low = || {
             used_bytes >= limit_bytes / 3
+                // A stream's leader spreads the flushes of its members, and aims for that third.
+                && (used_bytes >= limit_bytes / 5 * 3 || self.get_published().get_open_attachment().is_none())
                 && size.memory_bytes * self.engine.namespaces.lock().len() >= used_bytes
         };
         !size.is_flush_running
@@ -67,6 +69,7 @@ impl Namespace {
                 let input = FlushInput { records, damage: Vec::new(), first_batch, last_batch };
                 self.flush_records(input).await
             };
+            let _pending = self.engine.pending_uploads.add_upload();
             self.retry_until_done("flush", upload).await;
             Ok::<_, EngineError>(rows)
         };

@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use super::collection::get_stream_lifetime;
+use super::flush_schedule::{FlushSchedule, StreamLoad, get_cycle_log_count};
 use super::membership::{EndedMembership, Membership, StreamHandle};
 use super::shared_log::{BATCH_WORK_BYTES, MemberBatch, SharedLog};
 use super::state::{LogVolume, StreamState};
@@ -49,6 +50,7 @@ pub(super) struct Members {
     engine: Arc<Engine>,
     handle: Arc<StreamHandle>,
     state: StreamState,
+    flush_schedule: FlushSchedule,
     members: BTreeMap<NamespaceId, Member>,
     /// The members and former members that have unflushed batches in the stream.
     unflushed_namespaces: BTreeMap<NamespaceId, Arc<Namespace>>,
@@ -75,6 +77,7 @@ impl Members {
             engine,
             handle,
             state: StreamState::new(manifest.clone()),
+            flush_schedule: FlushSchedule::default(),
             members: BTreeMap::new(),
             unflushed_namespaces: BTreeMap::new(),
             is_retired: false,
@@ -100,6 +103,12 @@ impl Members {
     pub async fn publish_logs(&mut self, manifest: &StreamManifest, logs: Vec<SharedLog>) {
         let described_logs = Vec::from_iter(logs.iter().map(|log| (log.info, &log.footer)));
         self.state.record_publication(manifest, &described_logs);
+        let load = StreamLoad {
+            member_count: self.members.len(),
+            memory_bytes: self.engine.memtable_memory.get_used_bytes(),
+            elapsed: self.last_swap_time.elapsed(),
+        };
+        self.flush_schedule.record_publication(manifest, &self.engine.config, load);
         (self.last_swap_time, self.has_flushed_logs) =
             (Instant::now(), self.state.has_flushed_logs());
         for MemberBatch { membership, batch, clock_ms } in logs.iter().flat_map(|log| &log.batches)
@@ -123,12 +132,12 @@ impl Members {
             yield_if_due(BATCH_WORK_BYTES).await;
         }
 
-        // Every successor reads the logs. Many members mean few nodes, so the stream can be longer.
-        let config = &self.engine.config;
-        let log_count = config.flush_log_count.saturating_mul((self.members.len() / 4).clamp(1, 8));
-        let byte_count = (config.memtable_bytes as u64)
-            .saturating_mul((self.members.len() as u64 / 8).clamp(4, 8));
-        self.request_flushes(LogVolume { log_count, byte_count });
+        for (id, batch, log_number) in self.state.list_oldest_batches() {
+            if self.flush_schedule.is_flush_due(id, log_number) {
+                self.unflushed_namespaces[&id].request_flush(batch);
+            }
+        }
+        let log_count = get_cycle_log_count(&self.engine.config, self.members.len());
         let log_count = log_count.max(32).saturating_mul(OVERDUE_FACTOR);
         if manifest.logs.len() > log_count {
             let overdue =

@@ -3,6 +3,8 @@
 
 mod collection;
 mod evacuation;
+mod extraction;
+mod flush_schedule;
 mod leader;
 mod members;
 mod membership;
@@ -11,6 +13,8 @@ mod shared_log;
 mod state;
 mod tail;
 
+pub use extraction::TakeoverAnnouncement;
+pub(crate) use extraction::{AnnouncedTakeovers, ExtractedSegments};
 pub(crate) use membership::{EndedMembership, Membership, StreamHandle};
 pub(crate) use registry::StreamRegistry;
 pub(crate) use tail::FollowingStreamLogs;

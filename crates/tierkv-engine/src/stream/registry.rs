@@ -5,12 +5,12 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tierkv_format::StreamId;
+use tierkv_format::{NamespaceId, StreamId};
 use tierkv_runtime::TaskClass;
-use tierkv_store::Priority;
 use tokio::time::Instant;
 
 use super::collection::CollectionState;
+use super::extraction::{AnnouncedTakeovers, TakeoverAnnouncement};
 use super::leader::run_leader;
 use super::membership::StreamHandle;
 use crate::engine::Engine;
@@ -33,6 +33,7 @@ pub(crate) struct StreamRegistry {
     /// The leader starts no swap before this time.
     pause_end: Mutex<Option<Instant>>,
     reader: Mutex<Option<(Weak<LogReader>, Instant)>>,
+    takeovers: Arc<AnnouncedTakeovers>,
     collections: Mutex<BTreeMap<StreamId, Weak<tokio::sync::Mutex<CollectionState>>>>,
 }
 
@@ -80,6 +81,11 @@ impl Engine {
         None
     }
 
+    /// Makes the takeovers of other namespaces keep the batches of `namespace` that they download.
+    pub fn announce_takeover(&self, namespace: NamespaceId) -> TakeoverAnnouncement {
+        self.streams.takeovers.add_namespace(namespace)
+    }
+
     /// Returns the reader through which concurrent takeovers share their downloads.
     pub(crate) fn get_log_reader(&self) -> Arc<LogReader> {
         let (min_lifetime, max_lifetime) = READER_LIFETIMES;
@@ -90,7 +96,8 @@ impl Engine {
         {
             return reader;
         }
-        let reader = Arc::new(LogReader::for_many_namespaces(&self.store, Priority::Commit));
+        let reader =
+            Arc::new(LogReader::for_takeovers(&self.store, self.streams.takeovers.clone()));
         *current = Some((Arc::downgrade(&reader), Instant::now()));
         let retained = reader.clone();
         self.env.spawn_detached(TaskClass::Control, async move {

@@ -169,6 +169,12 @@ impl StreamState {
         self.unflushed.get(&namespace).into_iter().flatten().map(decode).collect()
     }
 
+    /// Returns each namespace with its oldest unflushed batch, and the number of that batch's log.
+    pub fn list_oldest_batches(&self) -> impl Iterator<Item = (NamespaceId, u64, u32)> {
+        (self.unflushed.iter())
+            .map(|(&namespace, batches)| (namespace, batches[0].entry.batch, batches[0].log_number))
+    }
+
     /// Returns each namespace, with its oldest unflushed batch, that keeps about `limit` or more from
     /// being deleted. The exact limit differs between namespaces, so that they do not flush together.
     pub fn list_due_flushes(&self, limit: LogVolume) -> impl Iterator<Item = (NamespaceId, u64)> {

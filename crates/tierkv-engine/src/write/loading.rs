@@ -25,6 +25,8 @@ use crate::error::{ReadError, TreeError, WriteError};
 
 /// The memory of a waiting request and of its read, beyond `size_bytes`.
 pub(super) const REQUEST_OVERHEAD_BYTES: usize = 2048;
+/// A longer row is loaded only below the queue limit, because its write makes several copies of it.
+const LARGE_ROW_BYTES: usize = 256 << 10;
 
 enum LoadState {
     Loading { load_id: u64, _task: Task<()> },
@@ -217,7 +219,9 @@ impl Writer {
             let (pool, byte_count) = (&self.context.engine.queue_memory, get_memory_bytes(length));
             loaded.state = LoadState::Finished(
                 match length <= REQUEST_OVERHEAD_BYTES / 2
-                    || Admission::Continued.try_grow(pool, &mut loaded.reservation, byte_count)
+                    || ((length < LARGE_ROW_BYTES
+                        || pool.get_used_bytes() < pool.get_limit_bytes())
+                        && Admission::Continued.try_grow(pool, &mut loaded.reservation, byte_count))
                 {
                     true => result,
                     false => Err(TreeError::Unavailable("the write queue is full".into()).into()),

@@ -319,3 +319,26 @@ async fn late_upload_creates_no_object_after_an_erasure() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn takeovers_extract_each_log_once_and_a_late_one_misses_nothing() {
+    let cluster = Cluster::create_with_namespaces(21, NAMESPACE_COUNT).await;
+    cluster.backend.set_latency(Latency::Fixed(Duration::from_millis(8)));
+    let nodes = start_attached_process(&cluster).await;
+    for index in 1..=20 {
+        write_round(&nodes, index, "value").await;
+    }
+    crash_process(nodes);
+    take_probe_counts();
+    let (engine, client) = cluster.create_engine();
+    let activate = async |id| {
+        tokio::time::sleep(Duration::from_millis(if id < 4 { 0 } else { 500 })).await;
+        cluster.activate_namespace(&engine, &client, id).await.unwrap()
+    };
+    let nodes = join_all((0..6).map(activate)).await;
+    // The stream's manifest embeds the last log.
+    assert_eq!(take_probe_counts()["engine.stream_log_extracted"], 19);
+    for index in 1..=20 {
+        assert_round(&nodes, index, Some("value")).await;
+    }
+}

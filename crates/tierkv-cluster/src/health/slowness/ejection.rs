@@ -15,6 +15,7 @@ const THRESHOLDS: SlownessMetrics = SlownessMetrics {
     packet_loss_ratio: 0.018,
     stall_ratio: 0.33,
     slow_disk_read_seconds: 0.010,
+    upload_stall_seconds: 10.0,
     // `Reachability` evaluates it.
     idle_namespace_ratio: f32::INFINITY,
 };

@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use tierkv_engine::UploadStallMeter;
 use tierkv_format::FeatureSet;
 use tierkv_runtime::instrument::record_probe;
 use tokio::time::Instant;
@@ -16,6 +17,7 @@ use self::sampler::Sampler;
 use self::window::Window;
 use super::context::HealthContext;
 use crate::membership::Member;
+use crate::transport::SlownessMetrics;
 
 mod ejection;
 mod reachability;
@@ -52,7 +54,7 @@ fn sample_traffic(context: &HealthContext) -> TrafficSample {
 pub(crate) async fn watch_slowness(context: Arc<HealthContext>) {
     let (mut window, mut ejection) = (Window::default(), Ejection::default());
     let (mut sampler, mut reachability) = (Sampler::new(&context), Reachability::default());
-    let membership = &context.membership;
+    let (membership, mut stall_meter) = (&context.membership, UploadStallMeter::default());
     while !membership.is_stopped() {
         let (local, peers) =
             (membership.get_local_member(), membership.list_peers(Member::is_live));
@@ -65,7 +67,13 @@ pub(crate) async fn watch_slowness(context: Arc<HealthContext>) {
         let (traffic, now) = (sample_traffic(&context), Instant::now());
         let disk_cache = &context.node.engine.get_tree_context().disk_cache;
         let disk_latency = disk_cache.is_slow().then(|| disk_cache.get_read_latency());
-        window.add_interval(interval, disk_latency.unwrap_or_default(), traffic.get_idle_ratio());
+        let other_metrics = SlownessMetrics {
+            slow_disk_read_seconds: disk_latency.unwrap_or_default().as_secs_f32(),
+            idle_namespace_ratio: traffic.get_idle_ratio(),
+            upload_stall_seconds: stall_meter.measure_stall(&context.node.engine).as_secs_f32(),
+            ..SlownessMetrics::default()
+        };
+        window.add_interval(interval, other_metrics);
         let neighbors = window.get_neighbor_median();
         let neighbor_idle_ratio = neighbors.map_or(1.0, |median| median.idle_namespace_ratio);
         let is_unreachable = reachability.update(traffic, neighbor_idle_ratio, now);

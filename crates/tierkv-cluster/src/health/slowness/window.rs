@@ -12,13 +12,14 @@ const LASTING_INTERVAL_COUNT: usize = 5;
 const MAX_TIMER_DELAY: Duration = Duration::from_millis(8);
 
 impl SlownessMetrics {
-    pub(super) fn to_array(self) -> [f32; 5] {
+    pub(super) fn to_array(self) -> [f32; 6] {
         [
             self.round_trip_seconds,
             self.packet_loss_ratio,
             self.stall_ratio,
             self.slow_disk_read_seconds,
             self.idle_namespace_ratio,
+            self.upload_stall_seconds,
         ]
     }
 
@@ -33,6 +34,7 @@ impl SlownessMetrics {
             stall_ratio,
             slow_disk_read_seconds,
             idle_namespace_ratio,
+            upload_stall_seconds,
         ] = std::array::from_fn(|index| {
             let mut values: Vec<_> =
                 samples.clone().map(|sample| sample.to_array()[index]).collect();
@@ -45,6 +47,7 @@ impl SlownessMetrics {
             stall_ratio,
             slow_disk_read_seconds,
             idle_namespace_ratio,
+            upload_stall_seconds,
         }
     }
 }
@@ -98,7 +101,7 @@ impl Interval {
     }
 
     /// One slow or lossy neighbor has no effect on the result.
-    fn summarize(&self, disk_latency: Duration, idle_namespace_ratio: f32) -> SlownessMetrics {
+    fn summarize(&self, other_metrics: SlownessMetrics) -> SlownessMetrics {
         let mut answering: Vec<_> =
             self.neighbors.values().filter(|samples| !samples.round_trips.is_empty()).collect();
         let medians =
@@ -112,8 +115,7 @@ impl Interval {
             round_trip_seconds: round_trip.as_secs_f32(),
             packet_loss_ratio: loss_count as f32 / (loss_count + reply_count).max(1) as f32,
             stall_ratio: self.stalled_duration.div_duration_f32(self.duration),
-            slow_disk_read_seconds: disk_latency.as_secs_f32(),
-            idle_namespace_ratio,
+            ..other_metrics
         }
     }
 }
@@ -126,14 +128,9 @@ pub(super) struct Window {
 }
 
 impl Window {
-    pub fn add_interval(
-        &mut self,
-        interval: Interval,
-        disk_latency: Duration,
-        idle_namespace_ratio: f32,
-    ) {
+    pub fn add_interval(&mut self, interval: Interval, other_metrics: SlownessMetrics) {
         self.summaries.truncate(WINDOW_INTERVAL_COUNT - 1);
-        self.summaries.push_front(interval.summarize(disk_latency, idle_namespace_ratio));
+        self.summaries.push_front(interval.summarize(other_metrics));
         self.latest = interval;
     }
 

@@ -1,0 +1,75 @@
+//! Detects that flushes or large logs cannot be uploaded although the store answers other uploads.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tierkv_store::Method;
+use tokio::time::Instant;
+
+use crate::engine::Engine;
+
+/// Without any answer to an upload for this long, the store is down, which is no stall.
+const OUTAGE_THRESHOLD: Duration = Duration::from_secs(2);
+
+/// The uploads that the engine repeats until they succeed.
+#[derive(Default)]
+pub(crate) struct PendingUploads {
+    /// The start times by ID, oldest first.
+    start_times: Mutex<BTreeMap<u64, Instant>>,
+}
+
+pub(crate) struct PendingUpload<'a> {
+    uploads: &'a PendingUploads,
+    id: u64,
+}
+
+impl PendingUploads {
+    /// The upload counts until the result is dropped.
+    pub fn add_upload(&self) -> PendingUpload<'_> {
+        let mut start_times = self.start_times.lock();
+        let id = start_times.last_key_value().map_or(0, |(id, _)| id + 1);
+        start_times.insert(id, Instant::now());
+        PendingUpload { uploads: self, id }
+    }
+}
+
+impl Drop for PendingUpload<'_> {
+    fn drop(&mut self) {
+        self.uploads.start_times.lock().remove(&self.id);
+    }
+}
+
+#[derive(Default)]
+pub struct UploadStallMeter {
+    /// When the store was last seen to be down or to throttle.
+    outage_time: Option<Instant>,
+    error_count: u64,
+    /// When `error_count` last grew.
+    error_time: Option<Instant>,
+}
+
+impl UploadStallMeter {
+    /// Returns for how long an upload has been failing. Call it about once a second. An upload that
+    /// is merely slow, as on a busy node, does not count.
+    pub fn measure_stall(&mut self, engine: &Engine) -> Duration {
+        let (store, now) = (&engine.store, Instant::now());
+        let statistics = store.get_statistics();
+        let error_count = statistics.timeouts_total
+            + statistics.failed_requests_total
+            + statistics.denied_requests_total
+            + statistics.damaged_uploads_total;
+        if std::mem::replace(&mut self.error_count, error_count) < error_count {
+            self.error_time = Some(now);
+        }
+        let unanswered_since = store.get_unanswered_since(Method::Put);
+        if statistics.is_throttled
+            || unanswered_since.is_some_and(|time| now - time > OUTAGE_THRESHOLD)
+        {
+            self.outage_time = Some(now);
+        }
+        let oldest_time = engine.pending_uploads.start_times.lock().values().next().copied();
+        let start_time = oldest_time.map(|time| time.max(self.outage_time.unwrap_or(time)));
+        start_time.zip(self.error_time).map_or(Duration::ZERO, |(start, error)| error - start)
+    }
+}
