@@ -37,6 +37,8 @@ pub struct ServerConfig {
     /// The memory of all connections' buffers.
     pub client_buffer_bytes: usize,
     pub max_connections: LiveSetting<usize>,
+    /// The percentage of a thread that serves reads in which writes with a lasting backlog may start.
+    pub backfill_percent: LiveSetting<usize>,
     pub slowlog_threshold: LiveSetting<Duration>,
     pub users: Users,
     /// The names and values that `CONFIG GET` reports. They must not hold secrets.
@@ -58,6 +60,7 @@ impl Default for ServerConfig {
             split_transactions: false,
             client_buffer_bytes: 512 << 20,
             max_connections: 10_000.into(),
+            backfill_percent: 8.into(),
             slowlog_threshold: Duration::from_millis(250).into(),
             users: Users::default(),
             settings: Vec::new(),

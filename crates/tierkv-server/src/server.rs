@@ -144,7 +144,7 @@ impl Server {
             server: self.clone(),
             routes,
             metrics,
-            write_scheduler: WriteScheduler::start(&self.env),
+            write_scheduler: WriteScheduler::start(&self.env, self.config.backfill_percent.clone()),
             commit_window: create_commit_window(self.config.write_timeout.get()),
             poll_monitor: PollMonitor::start(&self.env),
         }))
@@ -220,7 +220,10 @@ impl Server {
         if self.is_draining() {
             Err("draining")
         } else if !self.cluster.is_ready() {
-            Err("joining or leaving the cluster")
+            Err(match self.cluster.get_statistics().is_slow {
+                true => "slower than its neighbors, or unable to flush",
+                false => "joining or leaving the cluster",
+            })
         } else {
             Ok(())
         }

@@ -6,6 +6,7 @@ mod run_queue;
 mod scheduler;
 mod socket_wait;
 mod statistics;
+mod turns;
 
 use std::io;
 use std::sync::Arc;
@@ -19,9 +20,12 @@ use tokio::task::spawn_local;
 
 pub use self::backlog::BacklogReport;
 use self::scheduler::Scheduler;
-pub use self::scheduler::{get_loop_task_time, set_loop_checkpoint, spawn_beside_caller};
+pub use self::scheduler::{
+    get_loop_task_time, record_loop_reads, set_loop_checkpoint, spawn_beside_caller,
+};
 pub use self::socket_wait::{get_input_arrival_time, record_socket_receive};
 pub use self::statistics::{ByClass, EventLoopStatistics};
+pub use self::turns::READ_IDLE_TIME;
 use crate::env::{Executor, TaskClass};
 use crate::scheduling::{ThreadClass, set_thread_class};
 

@@ -11,19 +11,16 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::task::coop::has_budget_remaining;
 
-use super::backlog::{Backlog, BacklogReport, compute_control_share};
+use super::backlog::{Backlog, BacklogReport};
 use super::run_queue::{QueueClass, RunQueue};
 use super::statistics::{EventLoopStatistics, LONG_SLICE, Recorder};
+use super::turns::{SLICE_DURATION, TurnPlanner};
 use crate::env::TaskClass;
 use crate::slice::{SliceBudget, requeue_task, run_slice};
 
-const SLICE_DURATION: Duration = Duration::from_micros(75);
-/// The most time that one class gets in one iteration, unless connections took eight times as long.
-const MAX_TURN_DURATION: Duration = Duration::from_millis(2);
 /// If connections take longer in one iteration, they saturate the loop. Tasks then
 /// queue behind the connections only once, or commits would time out.
 const SATURATED_ITERATION_DURATION: Duration = Duration::from_millis(3);
-const MAX_SATURATED_TURN_DURATION: Duration = Duration::from_millis(20);
 /// Input passes through this many tasks, each woken by the previous one, until its reply is sent.
 const CONNECTION_TASK_DEPTH: usize = 3;
 
@@ -34,12 +31,19 @@ thread_local! {
     static CURRENT_LOOP: RefCell<Option<(Arc<Scheduler>, usize)>> = const { RefCell::new(None) };
     static RUNNING_CLASS: Cell<Option<QueueClass>> = const { Cell::new(None) };
     static TASK_TIME: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    static HAS_READS: Cell<bool> = const { Cell::new(false) };
     static CHECKPOINT: RefCell<Option<Box<dyn Fn()>>> = const { RefCell::new(None) };
 }
 
 /// Returns the total time for which the calling loop has run control and background tasks.
 pub fn get_loop_task_time() -> Duration {
     TASK_TIME.get()
+}
+
+/// Records that the calling loop serves reads, which keeps the turns of its tasks short.
+#[inline]
+pub fn record_loop_reads() {
+    HAS_READS.set(true);
 }
 
 /// Makes the calling loop run `checkpoint` between two slices of one turn.
@@ -134,14 +138,15 @@ impl Scheduler {
     pub fn attach_loop(self: Arc<Self>, loop_index: usize) -> impl Future<Output = ()> {
         CURRENT_LOOP.set(Some((self.clone(), loop_index)));
         async move {
+            let mut turns = TurnPlanner::default();
             loop {
                 self.loops[loop_index].activated.notified().await;
-                self.run_until_idle(loop_index).await;
+                self.run_until_idle(loop_index, &mut turns).await;
             }
         }
     }
 
-    async fn run_until_idle(&self, loop_index: usize) {
+    async fn run_until_idle(&self, loop_index: usize, turns: &mut TurnPlanner) {
         let state = &self.loops[loop_index];
         let mut wait_start = *state.activation_time.lock();
         let mut control_idle_time = wait_start;
@@ -151,15 +156,19 @@ impl Scheduler {
             let mut is_saturated = connection_time > SATURATED_ITERATION_DURATION;
             state.recorder.lock().record_delay(connection_time, now);
             let background_share = self.backlog.lock().compute_background_share(now);
-            let control_share = compute_control_share(now - control_idle_time);
-            for (class, share) in
-                [(QueueClass::Control, control_share), (QueueClass::Background, background_share)]
+            turns.start_iteration(connection_time, HAS_READS.take(), now);
+            let (turn, task_time) =
+                (turns.plan_control_turn(now - control_idle_time), TASK_TIME.get());
+            now = self.run_turn(state, QueueClass::Control, now, turn, &mut is_saturated).await;
+            let is_control_idle = self.queue.lock().is_empty(QueueClass::Control);
+            let (control_time, task_time) = (TASK_TIME.get() - task_time, TASK_TIME.get());
+            if let Some(turn) =
+                turns.plan_background_turn(control_time, background_share, is_control_idle)
             {
-                let duration = connection_time.mul_f64(share / (1.0 - share));
-                let max_duration =
-                    (connection_time / 8).clamp(MAX_TURN_DURATION, MAX_SATURATED_TURN_DURATION);
-                let duration = duration.clamp(SLICE_DURATION, max_duration);
-                now = self.run_turn(state, class, now, duration, &mut is_saturated).await;
+                now = self
+                    .run_turn(state, QueueClass::Background, now, turn, &mut is_saturated)
+                    .await;
+                turns.record_background_turn(turn, TASK_TIME.get() - task_time);
             }
             let helper_index = {
                 let mut queue = self.queue.lock();

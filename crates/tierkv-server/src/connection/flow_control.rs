@@ -67,6 +67,8 @@ pub(super) struct FlowControl {
     reported_bytes: usize,
     /// Below this size of the unacknowledged requests, the current batch needs no further check.
     allowed_bytes: usize,
+    /// The next write has waited for a quarter of `write_timeout`.
+    is_late: bool,
     delay: Option<WriteDelay>,
     resume_time: Option<Instant>,
 }
@@ -74,7 +76,15 @@ pub(super) struct FlowControl {
 impl FlowControl {
     pub fn new(worker: Arc<Worker>) -> Self {
         let turn = WriteTurn::new(&worker.write_scheduler);
-        Self { worker, turn, reported_bytes: 0, allowed_bytes: 0, delay: None, resume_time: None }
+        Self {
+            worker,
+            turn,
+            reported_bytes: 0,
+            allowed_bytes: 0,
+            is_late: false,
+            delay: None,
+            resume_time: None,
+        }
     }
 
     /// `is_caught_up` states that no input was left over from the previous batch.
@@ -96,10 +106,12 @@ impl FlowControl {
     ) -> bool {
         let mut delay = None;
         if unacknowledged_bytes >= self.allowed_bytes {
+            let write_timeout = self.worker.server.config.write_timeout.get();
+            self.is_late = batch.start_time >= batch.arrival.time + write_timeout / 4;
             delay = self.find_overload(batch, unacknowledged_bytes);
             self.allowed_bytes = unacknowledged_bytes + UPDATE_BYTES;
         }
-        if delay.is_none() && !self.turn.try_start_write(context, request_bytes) {
+        if delay.is_none() && !self.turn.try_start_write(context, request_bytes, self.is_late) {
             delay = Some(WriteDelay::TimeSlice);
         }
         if std::mem::replace(&mut self.delay, delay) != delay
@@ -125,7 +137,7 @@ impl FlowControl {
         let write_timeout = server.config.write_timeout.get();
         // Only a failing store delays a write this long. The write queue then takes or refuses it.
         let resume_time = batch.arrival.time + write_timeout * 2 / 3;
-        let is_late = now >= batch.arrival.time + write_timeout / 4;
+        let is_late = self.is_late;
         // In an outage no commit frees memory or ends a backlog, so the write queue decides at once.
         let unanswered_since = server.engine.get_store().get_unanswered_since(Method::Put);
         let resume_time = resume_time.min(unanswered_since.unwrap_or(now) + write_timeout / 3);

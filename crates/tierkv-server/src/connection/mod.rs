@@ -5,6 +5,7 @@
 
 mod arrivals;
 mod backlog;
+mod bulk_limit;
 mod byte_queue;
 mod commit_waits;
 mod confirmation_waits;
@@ -31,6 +32,7 @@ mod transport;
 mod write_gate;
 mod write_kind;
 mod write_scheduler;
+mod write_waiters;
 
 use std::future::poll_fn;
 use std::io;
@@ -483,6 +485,7 @@ impl<T: Transport> Connection<T> {
         let is_reset = arrivals.get_peer_state() == PeerState::Reset;
         arrivals.select_request(self.input.get_length() - 1);
         let (mut batch, mut has_write) = (create_batch(arrivals.get_arrival()), false);
+        let mut has_read = false;
         for command_count in 0.. {
             match self.input.fill_window(session.is_authenticated(), &prefetcher) {
                 Ok(true) => {}
@@ -532,6 +535,10 @@ impl<T: Transport> Connection<T> {
                 Next::Request(request) if is_reset && request.command.kind == CommandKind::Read => {
                 }
                 Next::Request(request) => {
+                    if !has_read && request.command.kind == CommandKind::Read {
+                        has_read = true;
+                        self.worker.write_scheduler.record_reads(start_time);
+                    }
                     if let Flow::Blocked = session.start_command(request, &cache_guard) {
                         self.ticket = None;
                         return Stall::Commands;

@@ -16,8 +16,10 @@ use crate::server::Server;
 pub(crate) struct RequestBatch {
     pub start_time: Instant,
     pub arrival: Arrival,
-    /// By this time a write is refused, is acknowledged or gets `INDETERMINATE`.
+    /// A write that has not started by this time is refused.
     pub deadline: Instant,
+    /// A started write gets `INDETERMINATE` at this time. However long it waited, it has time to commit.
+    pub commit_deadline: Instant,
     /// The wait before `start_time`, which shortens loads and the wait for an owner.
     pub backlog: Backlog,
     pub ticket: RoundTicket,
@@ -35,9 +37,21 @@ impl RequestBatch {
         backlog: Backlog,
         ticket: RoundTicket,
     ) -> Self {
-        let deadline = arrival.time + config.write_timeout.get();
+        let write_timeout = config.write_timeout.get();
+        let deadline = arrival.time + write_timeout;
+        let commit_deadline = deadline.max(start_time + write_timeout / 3);
         let (admission, time, write_timing) = Default::default();
-        Self { start_time, arrival, deadline, backlog, ticket, admission, time, write_timing }
+        Self {
+            start_time,
+            arrival,
+            deadline,
+            commit_deadline,
+            backlog,
+            ticket,
+            admission,
+            time,
+            write_timing,
+        }
     }
 
     /// Returns one reading of the validated time for all requests.

@@ -450,7 +450,7 @@ impl Submitter<'_> {
     #[inline]
     fn get_deadline(&self, is_write: bool) -> Instant {
         match is_write {
-            true => self.batch.deadline,
+            true => self.batch.commit_deadline,
             false => self.batch.start_time + self.worker.server.config.write_timeout.get(),
         }
     }

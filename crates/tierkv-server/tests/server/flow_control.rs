@@ -123,3 +123,30 @@ async fn count_overloads_of_deletes(key_count: usize) -> u64 {
     assert_eq!(replies.iter().flatten().find(|reply| **reply != format!(":{key_count}")), None);
     node.engine.get_tree_context().disk_cache.get_statistics().overloads_total
 }
+
+#[tokio::test(start_paused = true)]
+async fn backfill_beside_reads_is_slowed_and_fails_no_write() {
+    let node =
+        start_single_node(ServerConfig { backfill_percent: 1.into(), ..ServerConfig::default() })
+            .await;
+    let commands = Vec::from_iter((0..60_000).map(|row| format!("SET {} value", row % 1000)));
+    let run_backfill = async || {
+        let (start_time, replies) = (Instant::now(), node.connect().run_pipeline(&commands).await);
+        assert_eq!(replies.iter().find(|reply| *reply != "+OK"), None);
+        start_time.elapsed()
+    };
+    let normal_duration = run_backfill().await;
+    let read_continuously = async {
+        let mut reader = node.connect();
+        loop {
+            reader.call("GET 0").await;
+            sleep(Duration::from_millis(5)).await;
+        }
+    };
+    let duration = tokio::select! {
+        biased;
+        duration = run_backfill() => duration,
+        duration = read_continuously => duration,
+    };
+    assert!(duration > 2 * normal_duration, "{duration:?} against {normal_duration:?}");
+}

@@ -255,6 +255,11 @@ pub struct ServeOptions {
     #[arg(value_parser = |text: &str| parse_count(text, 4))]
     #[arg(default_value_t = EngineConfig::default().commit_copies)]
     pub commit_copies: usize,
+    /// Percentage of a thread that serves reads in which the writes of a backfill may start
+    #[arg(long, help_heading = "Tuning", value_name = "PERCENT")]
+    #[arg(value_parser = |text: &str| parse_count(text, 100))]
+    #[arg(default_value_t = ServerConfig::default().backfill_percent.get())]
+    pub backfill_percent: usize,
     /// Size at which a namespace flushes its memtable [default: 64MiB, at most 3% of --memory-limit]
     #[arg(long, help_heading = "Tuning", value_name = "SIZE", value_parser = parse_buffer_size)]
     pub memtable_size: Option<usize>,

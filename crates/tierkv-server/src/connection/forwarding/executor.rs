@@ -296,6 +296,9 @@ impl MessageRun<'_> {
                 self.reply_count += 1;
                 break;
             };
+            if request.command.kind == CommandKind::Read {
+                session.worker.write_scheduler.record_reads(batch.start_time);
+            }
             let watches = &self.executor.watches;
             session.write_gate.begin_batch();
             match session.start_forwarded_request(request, command, watches, cache_guard) {

@@ -177,6 +177,7 @@ impl ServeOptions {
         node.server.allow_flush = self.allow_flush;
         node.server.split_transactions = self.split_transactions;
         node.server.max_connections = self.max_connections.into();
+        node.server.backfill_percent = self.backfill_percent.into();
         node.server.slowlog_threshold = self.slowlog_threshold.into();
         node.server.users = users;
         node.server.settings = settings;
