@@ -8,9 +8,10 @@ mod ssd;
 pub use directory::{CacheDirectory, DirectoryInUse};
 pub use disk::{Disk, DiskFaults, LocalDisk, MemoryDisk, ReadMethod, identify_location};
 pub use ram::{
-    BloomProbe, FillVersion, FilterDemand, FilterHandle, FilterSlot, Guard, LockedIndex, Lookup,
-    MetadataCache, MetadataKey, OwnedRow, PinnedFilters, PositionCounts, RamStatistics, Row,
-    RowCache, RowIndex, RowSnapshot, SharedRow, Usage, prefetch_line, prefetch_value,
+    AppendHint, BloomProbe, FillVersion, FilterDemand, FilterHandle, FilterSlot, Guard,
+    LockedIndex, Lookup, MetadataCache, MetadataKey, OwnedRow, PinnedFilters, PositionCounts,
+    RamStatistics, Row, RowCache, RowIndex, RowSnapshot, SharedRow, Usage, prefetch_bytes,
+    prefetch_line, prefetch_value,
 };
 pub use ssd::{
     AccessKind, COLD_HEAT, DEAD_HEAT, DiskCache, DiskCacheConfig, DiskStatistics, DiskUsage,

@@ -9,6 +9,8 @@
 mod block_pool;
 #[path = "../src/ram/buckets.rs"]
 mod buckets;
+#[path = "../src/ram/prefetch.rs"]
+mod prefetch;
 #[path = "../src/ram/row_index.rs"]
 mod row_index;
 #[path = "../src/ram/usage.rs"]

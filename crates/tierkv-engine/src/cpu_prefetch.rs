@@ -1,22 +1,33 @@
 //! Prefetches a namespace's own state. With hundreds of namespaces, it does not stay in the CPU's caches.
 
 use tierkv_cache::prefetch_value;
+use tierkv_format::Position;
 
 use crate::namespace::Namespace;
 
 impl Namespace {
-    /// Starts loading the cache line that [`Self::prefetch_state`] reads.
+    /// Starts loading the state that every request uses.
     #[inline]
-    pub fn prefetch_pointers(&self) {
-        tierkv_cache::prefetch_line(std::ptr::from_ref(self).addr());
+    pub fn prefetch_read_state(&self) {
+        prefetch_value(&*self.clock);
     }
 
-    /// Starts loading the state that a read uses, and with `is_write` also that of a write.
+    /// Starts loading the state that a write locks or reads.
     #[inline]
-    pub fn prefetch_state(&self, is_write: bool) {
-        prefetch_value(&*self.clock);
-        if is_write {
-            prefetch_value(&*self.writer);
-        }
+    pub fn prefetch_write_state(&self) {
+        prefetch_value(&*self.writer);
+        self.index.prefetch_locked_state();
+        prefetch_value(&*self.published);
+        prefetch_value(&*self.progress);
+        prefetch_value(&*self.expiry_index);
+    }
+
+    /// Starts loading the memory that a write at `position` changes. It reads what
+    /// [`Self::prefetch_write_state`] loaded.
+    #[inline]
+    pub fn prefetch_write_targets(&self, position: Position) {
+        self.writer.prefetch_open_batch();
+        self.index.prefetch_write_lists();
+        self.expiry_index.prefetch_bucket(position);
     }
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use tierkv_cache::prefetch_bytes;
 use tierkv_format::segment::LogMetadata;
 use tierkv_format::{
     FormatError, NamespaceId, Record, RecordRef, SegmentBuilder, SegmentId, SegmentInfo,
@@ -19,6 +20,9 @@ pub(crate) const MAX_UPLOAD_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A larger log is sent again only if its request seems to hang.
 const MAX_HEDGED_BYTES: usize = 1 << 20;
 const LARGE_LOG_HEDGE: HedgePolicy = HedgePolicy { delay: Duration::from_secs(1), max_count: 1 };
+/// The encoder prefetches this many records together, and this much of each.
+const PREFETCH_RECORD_COUNT: usize = 32;
+const MAX_PREFETCH_BYTES: usize = 1 << 10;
 
 /// An encoded log segment that may not be in the store yet.
 pub(crate) struct LogSegment {
@@ -32,9 +36,14 @@ impl LogSegment {
         let capacity_bytes = byte_count + byte_count / 256 + metadata.get_byte_count() + 256;
         let mut builder =
             SegmentBuilder::new(id, SegmentOptions { capacity_bytes, ..SegmentOptions::LOG });
-        for record in records {
-            builder.add(*record);
-            yield_if_due(record.as_bytes().len()).await;
+        for group in records.chunks(PREFETCH_RECORD_COUNT) {
+            for bytes in group.iter().map(|record| record.as_bytes()) {
+                prefetch_bytes(&bytes[..bytes.len().min(MAX_PREFETCH_BYTES)]);
+            }
+            for record in group {
+                builder.add(*record);
+                yield_if_due(record.as_bytes().len()).await;
+            }
         }
         let (bytes, info) = builder.finish_log(metadata);
         Self { info, bytes }

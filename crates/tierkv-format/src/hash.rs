@@ -13,6 +13,7 @@ mod tests;
 
 use std::cmp::Ordering;
 
+use smallvec::SmallVec;
 use wide::u8x16;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -23,6 +24,7 @@ use self::layout::{HEADER_BYTES, LONG_FIELD_MARKER, Layout};
 pub use self::patch::HashPatch;
 use crate::error::FormatError;
 
+const WIDE_GROUP_TAG_COUNT: usize = 64;
 const MALFORMED_ENTRY: FormatError = FormatError::Malformed("hash entry");
 
 /// One field of a hash.
@@ -57,17 +59,21 @@ fn hash_field(field: &[u8]) -> u32 {
     xxh3_64(field) as u32
 }
 
-/// Compares fields of 4 to 8 bytes (Feast's have 4) without a call to `memcmp`.
+/// Compares fields of 2 to 16 bytes (Feast's have 4) without a call to `memcmp`.
 #[inline(always)]
 fn are_fields_equal(left: &[u8], right: &[u8]) -> bool {
-    if left.len() != right.len() {
-        false
-    } else if (4..=8).contains(&left.len()) {
-        (left.first_chunk::<4>() == right.first_chunk())
-            & (left.last_chunk::<4>() == right.last_chunk())
-    } else {
-        left == right
+    #[inline(always)]
+    fn are_ends_equal<const LENGTH: usize>(left: &[u8], right: &[u8]) -> bool {
+        (left.first_chunk::<LENGTH>() == right.first_chunk())
+            & (left.last_chunk::<LENGTH>() == right.last_chunk())
     }
+    left.len() == right.len()
+        && match left.len() {
+            4..=8 => are_ends_equal::<4>(left, right),
+            9..=16 => are_ends_equal::<8>(left, right),
+            2..=3 => are_ends_equal::<2>(left, right),
+            _ => left == right,
+        }
 }
 
 impl<'a> HashView<'a> {
@@ -100,6 +106,41 @@ impl<'a> HashView<'a> {
             Location::Found { value, .. } => Some(value),
             Location::Absent { .. } => None,
         })
+    }
+
+    /// Reads one byte of each entry that a search for one of `fields` will compare. In a hash that is
+    /// not in the CPU cache, those misses then overlap.
+    pub fn load_entries<'f>(&self, fields: impl Iterator<Item = &'f [u8]>) {
+        let mut offsets = SmallVec::<[usize; 64]>::new();
+        for hash in fields.map(hash_field) {
+            if self.layout.is_indexed {
+                let is_lower = |candidate: &[u8; 4]| u32::from_le_bytes(*candidate) < hash;
+                offsets.push(self.get_offset(self.get_hash_column().partition_point(is_lower)));
+                continue;
+            }
+            for group_start in (0..self.get_field_count()).step_by(WIDE_GROUP_TAG_COUNT) {
+                let mut matches = self.match_wide_group(group_start, hash as u8);
+                while matches != 0 {
+                    offsets.push(self.get_offset(group_start + matches.trailing_zeros() as usize));
+                    matches &= matches - 1;
+                }
+            }
+        }
+        let bytes = offsets.iter().filter_map(|offset| self.entries.get(*offset));
+        std::hint::black_box(bytes.fold(0, |sum, byte| sum ^ byte));
+    }
+
+    /// Returns a bit for each of the next [`WIDE_GROUP_TAG_COUNT`] fields that has `tag`.
+    #[inline(always)]
+    fn match_wide_group(&self, group_start: usize, tag: u8) -> u64 {
+        let match_part = |start: usize| {
+            let tags = load_tags(self.tags.get(group_start + start..).unwrap_or_default());
+            u64::from(tags.simd_eq(u8x16::splat(tag)).to_bitmask()) << start
+        };
+        let excess_count =
+            (group_start + WIDE_GROUP_TAG_COUNT).saturating_sub(self.get_field_count());
+        (match_part(0) | match_part(16) | match_part(32) | match_part(48))
+            & (u64::MAX >> excess_count)
     }
 
     /// Returns the value and expiry time of `field`.
@@ -145,6 +186,25 @@ impl<'a> HashView<'a> {
         } else {
             self.search_tags(field, hash as u8)
         }
+    }
+
+    /// Like [`Self::find_field`], but first tries entry `expected_index`.
+    #[inline(always)]
+    fn find_expected_field(
+        &self,
+        field: &[u8],
+        hash: u32,
+        expected_index: usize,
+    ) -> Result<Location<'a>, FormatError> {
+        // The first byte of a tag is the low byte of the hash in both layouts.
+        if expected_index < self.get_field_count()
+            && self.tags[expected_index * self.layout.get_tag_width()] == hash as u8
+            && let (candidate, value) = self.split_entry(expected_index)?
+            && are_fields_equal(candidate, field)
+        {
+            return Ok(Location::Found { index: expected_index, value });
+        }
+        self.find_field(field, hash)
     }
 
     /// Compares 16 tags at a time, and the field only where the tag matches.

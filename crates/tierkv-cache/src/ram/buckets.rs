@@ -6,10 +6,10 @@
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
+use super::prefetch::{CACHE_LINE_BYTES, prefetch_line};
 use super::sync::AtomicU64;
 
 pub(super) const SLOTS_PER_BUCKET: usize = 7;
-pub(super) const CACHE_LINE_BYTES: usize = 64;
 
 const OVERFLOW_SHIFT: u32 = 56;
 const LOW_TAG_BITS: u64 = 0x0001_0101_0101_0101;
@@ -86,31 +86,6 @@ fn get_tag(hash: u64) -> u64 {
 fn match_tags(control: u64, tag: u64) -> u64 {
     let difference = control ^ (tag * LOW_TAG_BITS);
     difference.wrapping_sub(LOW_TAG_BITS) & !difference & (LOW_TAG_BITS << 7)
-}
-
-/// Starts loading the cache line at `address`, which need not be valid.
-#[inline]
-pub fn prefetch_line(address: usize) {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: A prefetch never faults, whatever its address.
-    unsafe {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T0>(std::ptr::without_provenance(address));
-    }
-    #[cfg(target_arch = "aarch64")]
-    // SAFETY: A prefetch never faults, whatever its address.
-    unsafe {
-        std::arch::asm!("prfm pldl1keep, [{}]", in(reg) address, options(nostack, readonly));
-    }
-}
-
-/// Starts loading all of `value`, so that its cache misses overlap.
-#[inline]
-pub fn prefetch_value<T>(value: &T) {
-    let start = std::ptr::from_ref(value).addr();
-    let line_count = (size_of::<T>() + CACHE_LINE_BYTES.saturating_sub(align_of::<T>()))
-        .div_ceil(CACHE_LINE_BYTES);
-    (0..line_count).for_each(|index| prefetch_line(start + index * CACHE_LINE_BYTES));
 }
 
 /// A view of a bucket array whose length is a power of two.

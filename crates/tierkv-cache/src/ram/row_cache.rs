@@ -217,14 +217,7 @@ impl RowCache {
         unsafe { pointers[usize::from(namespace)].load(Acquire).as_ref() }
     }
 
-    /// Starts loading the root of the index that holds `position`.
-    #[inline]
-    pub fn prefetch_index(&self, guard: &Guard<'_>, position: Position) {
-        self.find_index(guard, position)
-            .inspect(|index| super::prefetch_line(std::ptr::from_ref(*index).addr()));
-    }
-
-    /// Starts loading the bucket of `position`. Call it for each key of a pipeline as it is parsed.
+    /// Starts loading the bucket of `position`. Call it for all keys of a pipeline, in one loop.
     #[inline]
     pub fn prefetch(&self, guard: &Guard<'_>, position: Position) {
         if let Some(index) = self.find_index(guard, position) {

@@ -15,7 +15,7 @@ use tierkv_format::record::RecordPatch;
 use tierkv_format::{Key, Position, RecordKind, RecordRef};
 use tierkv_runtime::instrument::is_bug_planted;
 
-use super::buckets::prefetch_line;
+use super::prefetch::prefetch_line;
 use super::reclaim::{Guard, Reclaimer};
 use super::sync::{AtomicBool, AtomicU64};
 use super::usage::{CacheUsage, IndexUsage, Usage};
@@ -158,6 +158,12 @@ impl RowIndex {
         self.table.prefetch_locked_state();
     }
 
+    /// Starts loading the ends of the lists that a write extends. It reads the locked state.
+    #[inline]
+    pub fn prefetch_write_lists(&self) {
+        self.table.prefetch_retired_rows();
+    }
+
     /// Runs `update`, which must take only microseconds, under the index's lock.
     #[inline]
     pub fn update<T>(&self, update: impl FnOnce(&mut LockedIndex<'_, '_>) -> T) -> T {
@@ -270,7 +276,6 @@ impl LockedIndex<'_, '_> {
     /// Returns the newest version of `key`, and the unpublished batch that wrote or deleted it.
     #[inline]
     pub fn get_newest(&self, key: Key<'_>) -> (Lookup<Row<'_>>, Option<u64>) {
-        self.prefetch_write_lists();
         let published_batch = self.get_published_batch();
         let is_data = !is_request(key.position);
         let clear_batch = if is_data { self.state.queued_clear_batch } else { 0 };
@@ -284,12 +289,6 @@ impl LockedIndex<'_, '_> {
             None => (Lookup::Missing, 0),
         };
         (lookup, (batch > published_batch).then_some(batch))
-    }
-
-    #[inline]
-    fn prefetch_write_lists(&self) {
-        self.table.prefetch_replaced_rows();
-        self.state.usage.prefetch_newest_sum();
     }
 
     /// Returns the unpublished versions of `key`, newest first.
@@ -314,14 +313,14 @@ impl LockedIndex<'_, '_> {
     #[inline]
     fn add_usage(&mut self, entry: Entry) {
         let (batch, usage) = self.get_usage(entry);
-        self.state.usage.update_sums(batch, |sum| sum.add(usage));
+        self.state.usage.get_sum(batch).add(usage);
         self.report_usage(false);
     }
 
     #[inline]
     fn subtract_usage(&mut self, entry: Entry) {
         let (batch, usage) = self.get_usage(entry);
-        self.state.usage.update_sums(batch, |sum| sum.subtract(usage));
+        self.state.usage.get_sum(batch).subtract(usage);
     }
 
     #[inline]
@@ -339,7 +338,6 @@ impl LockedIndex<'_, '_> {
     /// `row` replaces it and takes its label.
     #[inline]
     pub fn write(&mut self, mut row: OwnedRow, batch: u64) -> Row<'_> {
-        self.prefetch_write_lists();
         let entry = match self.table.find(row.get_record().get_key()) {
             Some(entry) => {
                 let newest = self.table.get_newest(entry);
@@ -370,6 +368,7 @@ impl LockedIndex<'_, '_> {
     /// Makes the batches through `batch` visible to readers, with one store.
     pub fn publish(&mut self, batch: u64) {
         self.table.publish(batch);
+        self.state.usage.merge_published_sums(batch);
     }
 
     /// Deletes the data rows for writers, at the start of the unpublished `batch`.
@@ -387,6 +386,7 @@ impl LockedIndex<'_, '_> {
     /// Keeps the rows as of `batch`, which is not below the published one, for [`Self::list_dirty_rows`].
     pub fn hold_batch(&mut self, batch: Option<u64>) {
         self.table.hold_batch(batch);
+        batch.into_iter().for_each(|cut| self.state.usage.set_flush_cut(cut));
     }
 
     /// Returns the dirty rows at `position` as they were written, as of the held `batch`, in key order.
@@ -420,6 +420,7 @@ impl LockedIndex<'_, '_> {
     }
 
     /// Makes the rows through `batch` clean. Readers must already see the runs that hold them.
+    /// `batch` is the published batch, or the one that was last held.
     pub fn set_flushed_batch(&mut self, batch: u64) {
         assert!(batch <= self.get_published_batch(), "batch {batch} is not published");
         self.index.table.header.flushed_batch.store(batch, SeqCst);

@@ -6,7 +6,8 @@
 
 use std::collections::VecDeque;
 
-use super::buckets::{Bucket, Buckets, Slot, SlotIndex, prefetch_line};
+use super::buckets::{Bucket, Buckets, Slot, SlotIndex};
+use super::prefetch::prefetch_line;
 
 const MIN_BUCKET_COUNT: usize = 2;
 const MAX_ENTRIES_PER_TWO_BUCKETS: usize = 9;

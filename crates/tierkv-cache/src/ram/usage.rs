@@ -3,15 +3,14 @@
 //! A row is *dirty* until a sorted run holds its newest version, and *clean* afterwards. Only clean
 //! rows can be evicted, so only they count against the cache's capacity.
 
-use std::collections::VecDeque;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use crossbeam_utils::CachePadded;
+use smallvec::SmallVec;
 use tierkv_format::key::is_request;
 use tokio::sync::Notify;
 
-use super::buckets::prefetch_value;
 use super::version::Row;
 
 /// An index reports a change once it exceeds this fraction of the capacity.
@@ -76,15 +75,23 @@ impl CacheUsage {
     }
 }
 
-/// The rows of one index. The dirty ones are summed by batch, so a flush visits no row.
+/// The dirty rows of consecutive batches.
+struct DirtySum {
+    first_batch: u64,
+    last_batch: u64,
+    usage: Usage,
+}
+
+/// The rows of one index. The dirty ones are summed up to each batch at which a flush can still end,
+/// so a flush visits no row.
 #[derive(Default)]
 pub(super) struct IndexUsage {
-    total: Usage,
     clean: Usage,
     flushed_batch: u64,
-    /// One for each batch from `first_dirty_batch` on.
-    dirty: VecDeque<Usage>,
-    first_dirty_batch: u64,
+    /// The last batch of the latest flush that has begun.
+    flush_cut: u64,
+    /// In batch order: the published rows on each side of `flush_cut`, then each unpublished batch.
+    dirty: SmallVec<[DirtySum; 5]>,
     /// This index's part of [`CacheUsage::totals`].
     reported: [usize; 3],
 }
@@ -99,54 +106,63 @@ impl IndexUsage {
         row.get_batch() <= self.flushed_batch
     }
 
+    /// Returns the sum that includes the rows of `batch`.
     #[inline]
-    pub fn prefetch_newest_sum(&self) {
-        self.dirty.back().into_iter().for_each(prefetch_value);
-    }
-
-    /// Calls `update` for the sums that include the rows of `batch`.
-    #[inline]
-    pub fn update_sums(&mut self, batch: u64, update: impl Fn(&mut Usage)) {
-        update(&mut self.total);
-        update(self.get_sum(batch));
-    }
-
-    #[inline]
-    fn get_sum(&mut self, batch: u64) -> &mut Usage {
+    pub fn get_sum(&mut self, batch: u64) -> &mut Usage {
         if batch <= self.flushed_batch {
             return &mut self.clean;
-        } else if self.dirty.is_empty() {
-            self.first_dirty_batch = batch;
         }
-        let index = (batch - self.first_dirty_batch) as usize;
-        if index >= self.dirty.len() {
-            self.dirty.resize(index + 1, Usage::default());
+        let index = self.dirty.partition_point(|sum| sum.last_batch < batch);
+        if index == self.dirty.len() {
+            self.dirty.push(DirtySum {
+                first_batch: batch,
+                last_batch: batch,
+                usage: Usage::default(),
+            });
         }
-        &mut self.dirty[index]
+        &mut self.dirty[index].usage
+    }
+
+    /// Records that a flush will end at `batch`, which is not below the published batch.
+    pub fn set_flush_cut(&mut self, batch: u64) {
+        self.flush_cut = batch;
+    }
+
+    /// Merges the sums through `published_batch` that `flush_cut` does not separate.
+    pub fn merge_published_sums(&mut self, published_batch: u64) {
+        self.dirty.dedup_by(|later, earlier| {
+            let is_merged = later.last_batch <= published_batch
+                && !(earlier.last_batch..later.last_batch).contains(&self.flush_cut);
+            if is_merged {
+                earlier.last_batch = later.last_batch;
+                earlier.usage.add(later.usage);
+            }
+            is_merged
+        });
+        if self.dirty.len() < self.dirty.inline_size() {
+            self.dirty.shrink_to_fit();
+        }
     }
 
     pub fn get_clean_bytes(&self) -> usize {
         self.clean.byte_count
     }
 
-    pub fn sum_dirty_rows(&self, last_batch: u64) -> Usage {
-        let mut sum = self.total;
-        sum.subtract(self.clean);
-        let included_count = (last_batch + 1).saturating_sub(self.first_dirty_batch) as usize;
-        self.dirty.iter().skip(included_count).for_each(|usage| sum.subtract(*usage));
-        sum
+    pub fn sum_dirty_rows(&self, published_batch: u64) -> Usage {
+        let mut total = Usage::default();
+        let published = self.dirty.iter().take_while(|sum| sum.last_batch <= published_batch);
+        published.for_each(|sum| total.add(sum.usage));
+        total
     }
 
     pub fn set_flushed_batch(&mut self, batch: u64) {
         assert!(batch >= self.flushed_batch, "batch {batch} precedes the flushed one");
         self.flushed_batch = batch;
-        while self.first_dirty_batch <= batch
-            && let Some(usage) = self.dirty.pop_front()
-        {
-            self.clean.add(usage);
-            self.first_dirty_batch += 1;
+        let flushed_count = self.dirty.partition_point(|sum| sum.first_batch <= batch);
+        for sum in self.dirty.drain(..flushed_count) {
+            assert!(sum.last_batch <= batch, "batch {batch} is not the cut of a flush");
+            self.clean.add(sum.usage);
         }
-        self.dirty.shrink_to_fit();
     }
 
     /// Adds the changes since the last report to `cache`, if they are large or `is_forced`.

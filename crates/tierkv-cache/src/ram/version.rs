@@ -13,7 +13,7 @@ use tierkv_format::record::{RecordHeader, RecordPatch};
 use tierkv_format::{Expiry, Key, Record, RecordKind, RecordRef};
 
 use super::block_pool::{allocate_block, free_block, round_to_class};
-use super::buckets::prefetch_line;
+use super::prefetch::prefetch_line;
 use super::sync::AtomicU32;
 
 /// Copying a longer record costs more than sharing it.
@@ -155,7 +155,7 @@ impl<'a> Row<'a> {
     pub fn to_record(self) -> Record {
         match self.get_record() {
             record if record.as_bytes().len() <= MAX_COPIED_BYTES => record.to_record(),
-            _ => Record::from_encoded(Bytes::from_owner(self.share())),
+            _ => self.share().into_record(),
         }
     }
 }
@@ -176,12 +176,18 @@ impl SharedRow {
     }
 
     #[inline]
+    pub fn into_record(self) -> Record {
+        Record::from_encoded(Bytes::from_owner(self))
+    }
+
+    #[inline]
     pub fn prefetch(&self) {
         prefetch_line(self.0.get_address());
     }
 }
 
 impl AsRef<[u8]> for SharedRow {
+    #[inline]
     fn as_ref(&self) -> &[u8] {
         self.view().get_record().as_bytes()
     }
@@ -285,7 +291,7 @@ impl OwnedRow {
     }
 
     pub fn into_record(self) -> Record {
-        Record::from_encoded(Bytes::from_owner(self.0))
+        self.0.into_record()
     }
 
     #[inline]

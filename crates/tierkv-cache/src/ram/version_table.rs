@@ -5,7 +5,7 @@
 //! hashing: one segment of at most 16 KiB is rebuilt at a time.
 //!
 //! Invariants, on which memory safety depends:
-//! - Each version has one owner: a slot, a [`ReplacedRows`] list, or [`Garbage`].
+//! - Each version has one owner: a slot, a [`ReplacedRow`], or [`Garbage`].
 //! - The batches of a chain never increase.
 //! - A version that batch B replaced becomes garbage only once B is published and not held. A reader
 //!   loads the published batch under its guard, so it either stops before that version or has a guard
@@ -22,9 +22,8 @@ use tierkv_format::key::get_table_hash;
 use tierkv_format::record::RecordPatch;
 use tierkv_format::{Key, Position};
 
-use super::buckets::{
-    Bucket, Buckets, CACHE_LINE_BYTES, Slot, SlotIndex, prefetch_line, prefetch_value,
-};
+use super::buckets::{Bucket, Buckets, Slot, SlotIndex};
+use super::prefetch::{AppendHint, CACHE_LINE_BYTES, prefetch_line, prefetch_value};
 use super::reclaim::{Guard, Reclaimer};
 use super::sync::{
     AtomicU64, AtomicUsize, MAX_SEGMENT_BUCKET_COUNT, MIN_ENTRIES_PER_DIRECTORY_ENTRY, Mutex,
@@ -32,15 +31,20 @@ use super::sync::{
 use super::version::{Link, OwnedRow, Row, SharedRow};
 
 const MAX_ENTRIES_PER_BUCKET: usize = 5;
-const MAX_PREFETCH_LINE_COUNT: usize = 10;
+const MAX_PREFETCH_LINE_COUNT: usize = 16;
 /// Rows are freed in groups of this size, which take a few microseconds each.
-const GROUP_ROW_COUNT: usize = 128;
-const GROUP_BYTES: usize = 128 << 10;
+const GROUP_ROW_COUNT: usize = 64;
+const GROUP_BYTES: usize = 64 << 10;
 /// A commit releases replaced versions beyond this size itself. Later writes release the rest.
 const MAX_UNRELEASED_BYTES: usize = 512 << 10;
 const MAX_ROWS_RELEASED_BY_COMMIT: usize = 2048;
 /// The position of the directory's depth in its packed address.
 const DEPTH_SHIFT: u32 = 56;
+
+#[inline]
+fn is_full_group(row_count: usize, byte_count: usize) -> bool {
+    row_count >= GROUP_ROW_COUNT || byte_count >= GROUP_BYTES
+}
 
 /// Memory that new readers cannot reach. Dropping it frees it.
 #[derive(Default)]
@@ -52,12 +56,14 @@ struct Garbage {
 }
 
 impl Garbage {
+    #[inline]
     fn is_full(&self) -> bool {
-        self.rows.len() >= GROUP_ROW_COUNT || self.byte_count >= GROUP_BYTES
+        is_full_group(self.rows.len(), self.byte_count)
     }
 
     fn add_row(&mut self, row: SharedRow) {
         self.byte_count += row.view().get_charged_bytes();
+        self.rows.reserve(GROUP_ROW_COUNT.saturating_sub(self.rows.len()));
         self.rows.push(row);
     }
 }
@@ -68,10 +74,12 @@ impl Drop for Garbage {
     }
 }
 
-/// Versions that were replaced by batches up to `batch`.
-struct ReplacedRows {
+/// A version that `batch` replaced.
+struct ReplacedRow {
     batch: u64,
-    rows: Garbage,
+    row: SharedRow,
+    /// The charged size of `row`, which is no longer in the CPU cache when it is released.
+    byte_count: usize,
 }
 
 /// The entries whose hashes start with the `depth` high bits of `prefix`.
@@ -91,8 +99,12 @@ struct Content {
     segments: Vec<Segment>,
     entry_count: usize,
     bucket_count: usize,
-    replaced: VecDeque<ReplacedRows>,
+    /// Oldest first.
+    replaced: VecDeque<ReplacedRow>,
     replaced_bytes: usize,
+    /// The number and the size of the versions that were replaced since a write last released a group.
+    group_row_count: usize,
+    group_bytes: usize,
     held_batch: Option<u64>,
     /// The table is empty for good, so no replaced version is reachable.
     is_discarded: bool,
@@ -123,7 +135,13 @@ pub(super) struct VersionTable<Header, State> {
     /// The caller's data for readers, in the same cache line as `root`.
     pub header: Header,
     reclaimer: Arc<Reclaimer>,
-    locked: CachePadded<Mutex<(Content, State)>>,
+    writer: CachePadded<WriterState<State>>,
+}
+
+struct WriterState<State> {
+    locked: Mutex<(Content, State)>,
+    replaced_end: AppendHint,
+    garbage_end: AppendHint,
 }
 
 #[inline]
@@ -159,7 +177,14 @@ impl<Header, State> VersionTable<Header, State> {
         table.replace_directory(vec![0.into()], vec![0]);
         table.rebuild_segment(0, &[], 1);
         content.garbage = Garbage::default();
-        Self { root, header, reclaimer, locked: CachePadded::new(Mutex::new((content, state))) }
+        let (locked, (replaced_end, garbage_end)) =
+            (Mutex::new((content, state)), Default::default());
+        Self {
+            root,
+            header,
+            reclaimer,
+            writer: WriterState { locked, replaced_end, garbage_end }.into(),
+        }
     }
 
     /// Returns the published state as of this call.
@@ -171,15 +196,26 @@ impl<Header, State> VersionTable<Header, State> {
 
     #[inline]
     pub fn prefetch_locked_state(&self) {
-        prefetch_value(&*self.locked);
+        prefetch_value(&*self.writer);
+    }
+
+    /// Starts loading the ends of the lists that [`LockedTable::push_version`] extends.
+    #[inline]
+    pub fn prefetch_retired_rows(&self) {
+        self.writer.replaced_end.prefetch_lines(2);
+        self.writer.garbage_end.prefetch_lines(1);
     }
 
     /// Runs `update` under the lock.
     #[inline]
     pub fn update<T>(&self, update: impl FnOnce(&mut LockedTable<'_>, &mut State) -> T) -> T {
-        let mut locked = self.locked.lock();
+        let mut locked = self.writer.locked.lock();
         let (content, state) = &mut *locked;
         let result = update(&mut LockedTable { root: &self.root, content }, state);
+        if let Some(newest) = content.replaced.back() {
+            self.writer.replaced_end.set_end(std::slice::from_ref(newest));
+        }
+        self.writer.garbage_end.set_end(&content.garbage.rows);
         if content.garbage.is_full() {
             drop(locked);
             self.retire_garbage();
@@ -190,7 +226,7 @@ impl<Header, State> VersionTable<Header, State> {
     /// Hands the removed rows to the reclaimer.
     #[inline(never)]
     pub fn retire_garbage(&self) {
-        let mut locked = self.locked.lock();
+        let mut locked = self.writer.locked.lock();
         if locked.0.garbage.byte_count > 0 {
             let garbage = std::mem::take(&mut locked.0.garbage);
             let ticket = self.reclaimer.create_ticket(garbage.byte_count);
@@ -402,12 +438,6 @@ impl LockedTable<'_> {
         }
     }
 
-    /// Starts loading the list that [`Self::push_version`] extends.
-    #[inline]
-    pub fn prefetch_replaced_rows(&self) {
-        self.content.replaced.back().into_iter().for_each(prefetch_value);
-    }
-
     /// Returns the replaced version. The new one inherits its eviction state.
     #[inline]
     fn replace_newest(&mut self, entry: Entry, row: OwnedRow, batch: u64) -> SharedRow {
@@ -432,16 +462,16 @@ impl LockedTable<'_> {
         if old_batch == batch {
             return self.content.garbage.add_row(old_row);
         }
-        let is_open = |group: &ReplacedRows| group.batch == batch && !group.rows.is_full();
-        if !self.content.replaced.back().is_some_and(is_open) {
-            // Writers free rows faster than they replace them, so no backlog builds up.
-            let _ = self.release_replaced_rows() && self.release_replaced_rows();
-            let mut rows = Garbage::default();
-            rows.rows.reserve(GROUP_ROW_COUNT / 4);
-            self.content.replaced.push_back(ReplacedRows { batch, rows });
+        let (content, byte_count) = (&mut *self.content, old_row.view().get_charged_bytes());
+        content.replaced.push_back(ReplacedRow { batch, row: old_row, byte_count });
+        content.replaced_bytes += byte_count;
+        content.group_row_count += 1;
+        content.group_bytes += byte_count;
+        // Writers free rows at the rate at which they replace them, so the block pools neither overflow nor run empty.
+        if is_full_group(content.group_row_count, content.group_bytes) {
+            (content.group_row_count, content.group_bytes) = (0, 0);
+            self.release_replaced_rows();
         }
-        self.content.replaced_bytes += old_row.view().get_charged_bytes();
-        self.content.replaced.back_mut().expect("a group was added").rows.add_row(old_row);
     }
 
     /// Replaces the newest version, which must be published, with an equivalent one.
@@ -507,22 +537,25 @@ impl LockedTable<'_> {
         self.content.held_batch = batch;
     }
 
-    /// Turns the oldest group of replaced versions into garbage. Returns false if it is still needed.
+    /// Turns a group of the oldest replaced versions into garbage. Returns false if all are still needed.
     pub fn release_replaced_rows(&mut self) -> bool {
         let retained_batch =
             if self.content.is_discarded { u64::MAX } else { self.get_retained_batch() };
-        let content = &mut *self.content;
-        let Some(mut group) = content.replaced.pop_front_if(|group| group.batch <= retained_batch)
-        else {
-            return false;
-        };
-        content.replaced_bytes -= group.rows.byte_count;
-        content.garbage.byte_count += group.rows.byte_count;
-        content.garbage.rows.append(&mut group.rows.rows);
-        if content.replaced.is_empty() {
-            content.replaced.shrink_to(4);
+        let Content { replaced, replaced_bytes, garbage, .. } = &mut *self.content;
+        let (mut row_count, mut byte_count) = (0, 0);
+        while !is_full_group(row_count, byte_count)
+            && let Some(oldest) = replaced.pop_front_if(|row| row.batch <= retained_batch)
+        {
+            garbage.rows.reserve(GROUP_ROW_COUNT - row_count);
+            garbage.rows.push(oldest.row);
+            (row_count, byte_count) = (row_count + 1, byte_count + oldest.byte_count);
         }
-        true
+        *replaced_bytes -= byte_count;
+        garbage.byte_count += byte_count;
+        if replaced.len() < replaced.capacity() / 16 {
+            replaced.shrink_to(replaced.len() * 4);
+        }
+        row_count > 0
     }
 
     /// Lets [`Self::release_replaced_rows`] release every version. The table must stay empty.

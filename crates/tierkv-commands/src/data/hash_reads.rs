@@ -11,6 +11,9 @@ use crate::scan::{ScanOptions, parse_cursor, write_scan_header};
 
 /// Larger than Valkey's 10, because each page of a cold hash reads the whole record.
 const DEFAULT_SCAN_COUNT: usize = 1000;
+/// The server prefetches this much of a row. In a longer one, the entries of several fields are loaded together.
+const MAX_PREFETCHED_BYTES: usize = 1 << 10;
+const LOADED_FIELD_COUNT: usize = 16;
 
 /// `HGET`
 pub(crate) fn get_value(
@@ -31,7 +34,11 @@ pub(crate) fn get_values(
     let hash = get_hash(record)?;
     let start = writer.get_length();
     writer.write_array_header(fields.len());
-    for field in fields.iter() {
+    let is_large = record.is_some_and(|record| record.as_bytes().len() > MAX_PREFETCHED_BYTES);
+    for (index, field) in fields.iter().enumerate() {
+        if is_large && index % LOADED_FIELD_COUNT == 0 {
+            hash.load_entries(fields.skip(index).take(LOADED_FIELD_COUNT).iter());
+        }
         writer.write_optional_bulk(hash.get_value(field)?);
         writer.check_reply_size(start)?;
     }

@@ -29,6 +29,7 @@ impl InheritedLead {
     }
 }
 
+#[repr(align(64))]
 pub(crate) struct NamespaceClock {
     inherited_lead: Option<InheritedLead>,
     source: Arc<TimeSource>,

@@ -43,6 +43,11 @@ impl ExpiryIndex {
         &self.buckets[(get_table_hash(position) >> 32) as usize & (self.buckets.len() - 1)]
     }
 
+    #[inline]
+    pub fn prefetch_bucket(&self, position: Position) {
+        tierkv_cache::prefetch_value(self.get_bucket(position));
+    }
+
     /// Records that a write of `batch` reads data that expires at `expiry_ms`.
     ///
     /// The caller holds the write lock, and reads the clock afterwards. A reader does the reverse, so

@@ -111,7 +111,8 @@ impl Members {
         self.flush_schedule.record_publication(manifest, &self.engine.config, load);
         (self.last_swap_time, self.has_flushed_logs) =
             (Instant::now(), self.state.has_flushed_logs());
-        for MemberBatch { membership, batch, clock_ms } in logs.iter().flat_map(|log| &log.batches)
+        for MemberBatch { membership, batch, clock_ms } in
+            logs.into_iter().flat_map(|log| log.batches)
         {
             let namespace = &membership.namespace;
             let member = self.members.get_mut(&namespace.id);
@@ -122,7 +123,7 @@ impl Members {
                 "batches are unordered"
             );
             self.unflushed_namespaces.entry(namespace.id).or_insert_with(|| namespace.clone());
-            namespace.publish_stream_batch(batch.number, *clock_ms);
+            namespace.publish_stream_batch(batch.number, clock_ms);
             self.state
                 .record_visibility(namespace.id, namespace.ledger.get_visible_ms(batch.number));
             self.idle_flush_time = Some(self.last_swap_time + IDLE_FLUSH_DELAY);

@@ -57,21 +57,14 @@ impl SharedLog {
 
     async fn encode_attempt(&mut self) {
         let id = self.stream.get_log_id(self.number, self.info.attempt);
-        let (mut sorted_batches, mut capacity_bytes) = (Vec::new(), self.footer.get_byte_count());
-        for MemberBatch { batch, .. } in &self.batches {
-            let records = batch.sort_records();
-            let record_bytes: usize = records.iter().map(|record| record.as_bytes().len()).sum();
-            capacity_bytes +=
-                record_bytes * 257 / 256 + records.len() * size_of::<u32>() + BATCH_OVERHEAD_BYTES;
-            sorted_batches.push(records);
-            yield_if_due(BATCH_WORK_BYTES).await;
-        }
-        let mut bytes = Vec::with_capacity(capacity_bytes);
+        let estimate_bytes =
+            |each: &MemberBatch| each.batch.estimate_log_bytes() + BATCH_OVERHEAD_BYTES;
+        let batch_bytes: usize = self.batches.iter().map(estimate_bytes).sum();
+        let mut bytes = Vec::with_capacity(batch_bytes + self.footer.get_byte_count());
         let (mut entries, mut checksum) =
             (Vec::with_capacity(self.batches.len()), Checksum::new(id, 0));
-        for (MemberBatch { membership, batch, clock_ms }, records) in
-            self.batches.iter().zip(sorted_batches)
-        {
+        for MemberBatch { membership, batch, clock_ms } in &self.batches {
+            let records = batch.sort_records();
             let (required_batch, clock_ms) = (batch.number - 1, *clock_ms);
             let metadata = LogMetadata { required_batch, clock_ms, ..LogMetadata::default() };
             let LogSegment { info, bytes: segment } =

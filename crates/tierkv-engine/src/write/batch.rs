@@ -7,7 +7,7 @@
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use tierkv_cache::{LockedIndex, Lookup, OwnedRow, Row, RowIndex, SharedRow, prefetch_line};
+use tierkv_cache::{AppendHint, LockedIndex, Lookup, OwnedRow, Row, RowIndex, SharedRow};
 use tierkv_format::edit::Edit;
 use tierkv_format::ledger::LedgerEntry;
 use tierkv_format::record::RecordPatch;
@@ -83,9 +83,38 @@ pub(crate) struct Batch {
     order: OnceLock<Order>,
     /// The part of `reservation` that is in use.
     memory_bytes: usize,
+    /// The part of `memory_bytes` that counts the copies of records in `buffer`.
+    copied_bytes: usize,
     /// The part of `memory_bytes` that does not count, because edits stand for its rows.
     unlogged_bytes: usize,
     reservation: Reservation,
+}
+
+/// Where the next write will extend the open batch.
+#[derive(Default)]
+pub(super) struct BatchEnd {
+    entries: AppendHint,
+    buffer: AppendHint,
+}
+
+impl BatchEnd {
+    #[inline]
+    pub fn set_batch(&self, batch: &Batch) {
+        self.entries.set_end(&batch.entries);
+        self.buffer.set_end(&batch.buffer);
+    }
+
+    #[inline]
+    pub fn prefetch_lines(&self) {
+        self.entries.prefetch_lines(2);
+        self.buffer.prefetch_lines(3);
+    }
+}
+
+impl Drop for Batch {
+    fn drop(&mut self) {
+        self.prefetch_shared_rows();
+    }
 }
 
 impl Batch {
@@ -98,6 +127,7 @@ impl Batch {
             buffer: Vec::new(),
             order: OnceLock::new(),
             memory_bytes: 0,
+            copied_bytes: 0,
             unlogged_bytes: 0,
             reservation,
         }
@@ -114,13 +144,6 @@ impl Batch {
         self.buffer.reserve(buffer_bytes * 5 / 4);
     }
 
-    #[inline]
-    pub(super) fn prefetch_next_entry(&self) {
-        prefetch_line(self.entries.as_ptr_range().end.addr() + size_of::<Entry>() - 1);
-        let end_address = self.buffer.as_ptr_range().end.addr();
-        [0, 64, 128].into_iter().for_each(|offset| prefetch_line(end_address + offset));
-    }
-
     pub fn get_key_count(&self) -> usize {
         self.entries.len()
     }
@@ -129,6 +152,22 @@ impl Batch {
     #[inline]
     pub fn get_memory_bytes(&self) -> usize {
         self.memory_bytes - self.unlogged_bytes
+    }
+
+    /// Returns a little more than the length of the logged records and their digest. It reads no entry.
+    pub fn estimate_log_bytes(&self) -> usize {
+        self.get_memory_bytes()
+            - self.copied_bytes
+            - self.entries.len() * RECORD_OVERHEAD_BYTES * 3 / 4
+    }
+
+    /// Starts loading the headers of the rows, which hold their lengths and reference counts.
+    fn prefetch_shared_rows(&self) {
+        for entry in &self.entries {
+            if let Location::Index(row) = &entry.location {
+                row.prefetch();
+            }
+        }
     }
 
     fn get_logged_length(&self, entry: &Entry) -> usize {
@@ -298,6 +337,7 @@ impl Batch {
             .map_err(|record| OwnedRow::from_patched_record(record.view(), patch))
     }
 
+    #[inline]
     fn release_row(&mut self, entry_index: usize) {
         let location = &mut self.entries[entry_index].location;
         if let Location::Index(row) = location {
@@ -324,6 +364,7 @@ impl Batch {
             }
             location if bytes.len() <= MAX_COPIED_BYTES => {
                 self.buffer.extend_from_slice(bytes);
+                self.copied_bytes += bytes.len();
                 let end = u32::try_from(self.buffer.len()).expect("a batch is below 4 GiB");
                 *location = Location::Buffer(end - bytes.len() as u32..end);
             }
@@ -344,6 +385,7 @@ impl Batch {
     /// The batch must take no further write.
     fn get_order(&self) -> &Order {
         self.order.get_or_init(|| {
+            self.prefetch_shared_rows();
             let mut order: Vec<(Position, u32)> =
                 self.entries.iter().map(|entry| entry.position).zip(0..).collect();
             order.sort_unstable_by_key(|(position, _)| *position);

@@ -1,7 +1,5 @@
 //! A transaction's use of the deletion ledger: adding entries, and filtering imported rows.
 
-use std::sync::Arc;
-
 use tierkv_format::ledger::{Deletion, LedgerEntry};
 use tierkv_format::{Expiry, Key, OwnedKey, RecordKind};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
@@ -18,20 +16,16 @@ use crate::namespace::Namespace;
 const MAX_FIELD_ENTRY_COUNT: usize = 65_536;
 
 /// The ledger state of one transaction.
-pub(super) struct Deletions {
-    ledger: Arc<Ledger>,
+pub(super) struct Deletions<'a> {
+    ledger: &'a Ledger,
     has_key_entry: bool,
     field_entry_count: usize,
     source_error: Option<SourceError>,
 }
 
-impl Deletions {
-    pub fn new(ledger: Arc<Ledger>) -> Self {
+impl<'a> Deletions<'a> {
+    pub fn new(ledger: &'a Ledger) -> Self {
         Self { ledger, has_key_entry: false, field_entry_count: 0, source_error: None }
-    }
-
-    pub fn reset(&mut self) {
-        (self.has_key_entry, self.field_entry_count, self.source_error) = (false, 0, None);
     }
 
     pub fn get_source_error(&self) -> Option<SourceError> {
@@ -134,7 +128,7 @@ impl Writer {
     }
 }
 
-impl Transaction {
+impl Transaction<'_> {
     /// Returns false if the format has no ledger.
     fn add_entry(&mut self, key: Key<'_>, deletion: Deletion<'_>) -> bool {
         let Some(ledger_key) = self.deletions.ledger.get_recording_key() else { return false };
@@ -181,6 +175,7 @@ impl Transaction {
     }
 
     /// A transaction that deletes `key` and writes it again replaces a row, which is no deletion.
+    #[inline]
     pub(super) fn cancel_key_entry(&mut self, key: Key<'_>) {
         let Deletions { ledger, has_key_entry, field_entry_count, .. } = &self.deletions;
         if *has_key_entry && *field_entry_count <= MAX_FIELD_ENTRY_COUNT {
@@ -196,7 +191,7 @@ impl Transaction {
         source: Source,
         fields: impl Iterator<Item = &'a [u8]>,
     ) -> RowFilter {
-        let ledger = &self.deletions.ledger;
+        let ledger = self.deletions.ledger;
         let cutoff_ms = match ledger.get_cutoff_ms(source, self.time.get_bounds().latest_ms) {
             Ok(cutoff_ms) => cutoff_ms,
             Err(error) => {

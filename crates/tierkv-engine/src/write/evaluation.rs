@@ -10,7 +10,7 @@ use super::submit::WriteRequest;
 use super::ticket::{Evaluation, Outcome};
 use super::transaction::Transaction;
 use super::watch::Watch;
-use super::writer::{WriteState, Writer};
+use super::writer::{WriteContext, WriteState, Writer};
 use crate::clock::TimeBounds;
 use crate::error::{ReadError, WriteError};
 use crate::snapshot::get_live_record;
@@ -75,21 +75,20 @@ impl Writer {
                 return WriteError::ExpiredId.into();
             }
         }
-        state.transaction.begin(request.slot, time);
-        let evaluation =
-            self.run_transaction(state, request, inputs, evaluate).unwrap_or_else(Evaluation::from);
-        state.transaction.reset();
-        evaluation
+        let WriteContext { ledger, engine, .. } = &self.context;
+        let transaction = &mut Transaction::new(request.slot, time, ledger, &engine.queue_memory);
+        self.run_transaction(state, transaction, request, inputs, evaluate)
+            .unwrap_or_else(Evaluation::from)
     }
 
     fn run_transaction(
         &self,
         state: &mut WriteState,
+        transaction: &mut Transaction,
         request: Conditions<'_>,
         inputs: Inputs,
         evaluate: impl FnOnce(&mut Transaction) -> Vec<u8>,
     ) -> Result<Evaluation, WriteError> {
-        let transaction = &mut state.transaction;
         let TimeBounds { now_ms, latest_ms } = transaction.time.get_bounds();
         let first_data_index = usize::from(request.request_id.is_some());
         let input_batch = inputs.iter().map(|input| input.batch).max();
@@ -124,7 +123,6 @@ impl Writer {
             transaction.add_read(record, None);
         }
 
-        state.queue.prefetch_next_entry();
         let reply = evaluate(transaction);
         if transaction.is_too_large {
             return Err(WriteError::QueueFull);
@@ -183,9 +181,10 @@ impl Writer {
             let key = slot_queue.is_some().then(|| version.get_key().to_owned_key());
             batch.add_version(state.inputs.get_index(), version, changes, now_ms);
             if let Some((slot_queue, key)) = slot_queue.as_mut().zip(key) {
-                slot_queue.update_record(&key, &mut state.inputs);
+                slot_queue.update_record(&key, &state.inputs);
             }
         }
+        self.batch_end.set_batch(batch);
         let batch = batch.number;
         if state.queue.get_unsent_state() != former_state {
             self.context.commit_wakeup.notify_one();

@@ -2,19 +2,14 @@
 
 use std::sync::Arc;
 
-use bytes::BytesMut;
 use smallvec::SmallVec;
-use tierkv_cache::{Lookup, RowIndex, prefetch_line};
-use tierkv_format::record::RecordHeader;
-use tierkv_format::{Expiry, Key, Record, RecordKind, RequestId};
+use tierkv_cache::{Lookup, RowIndex};
+use tierkv_format::{Key, Record, RecordKind, RequestId};
 use tierkv_runtime::instrument::is_bug_planted;
 use tierkv_tree::Tree;
 
 use crate::error::ReadError;
 use crate::rows::{RowState, Source};
-
-/// A longer record is shared with the row index.
-const MAX_COPIED_BYTES: usize = 1 << 10;
 
 /// A key's newest record, and the queued batch that holds it (0 if it is visible).
 pub(super) struct Input {
@@ -60,8 +55,6 @@ pub(super) fn collect_inputs<'a>(
 pub(super) struct InputReader {
     rows: Arc<RowState>,
     index: Arc<RowIndex>,
-    /// Holds short inputs. It is reused once they are dropped, so they need no allocation.
-    buffer: BytesMut,
 }
 
 /// A request ID with a later time than all in `tree` needs no filter.
@@ -73,7 +66,7 @@ fn is_absent_from_tree(tree: &Tree, key: Key<'_>, request_id: Option<&RequestId>
 
 impl InputReader {
     pub fn new(rows: Arc<RowState>) -> Self {
-        Self { index: rows.get_index().clone(), rows, buffer: BytesMut::new() }
+        Self { index: rows.get_index().clone(), rows }
     }
 
     #[inline]
@@ -81,21 +74,10 @@ impl InputReader {
         &self.index
     }
 
-    #[inline]
-    pub fn prefetch_state(&self) {
-        self.index.prefetch_locked_state();
-        prefetch_line(self.buffer.as_ptr().addr());
-    }
-
-    /// Frees the buffer, which holds copies of user data.
-    pub fn release_buffer(&mut self) {
-        self.buffer = BytesMut::new();
-    }
-
     /// Returns the newest queued or visible record of `key`, or `None` if that needs I/O.
     #[inline]
     pub fn get_input(
-        &mut self,
+        &self,
         key: Key<'_>,
         request_id: Option<&RequestId>,
     ) -> Result<Option<Input>, ReadError> {
@@ -106,7 +88,7 @@ impl InputReader {
         }
         Ok(match self.find_input(key) {
             None if is_absent_from_tree(&*self.rows.get_tree()?, key, request_id) => {
-                Some(Input::from_visible_record(create_tombstone(&mut self.buffer, key)))
+                Some(Input::from_visible_record(Record::new_tombstone(key)))
             }
             input => input,
         })
@@ -114,8 +96,7 @@ impl InputReader {
 
     /// Returns the newest record of `key`, if the row index can tell it.
     #[inline]
-    pub fn find_input(&mut self, key: Key<'_>) -> Option<Input> {
-        let buffer = &mut self.buffer;
+    pub fn find_input(&self, key: Key<'_>) -> Option<Input> {
         self.index.update(|index| {
             let (lookup, batch) = index.get_newest(key);
             let base_batch = match &lookup {
@@ -123,18 +104,15 @@ impl InputReader {
                 _ => None,
             };
             let record = match lookup {
-                Lookup::Found(row) => match row.get_record().as_bytes() {
-                    bytes if bytes.len() <= MAX_COPIED_BYTES => copy_record(buffer, [bytes, &[]]),
-                    _ => row.to_record(),
-                },
-                Lookup::Absent => create_tombstone(buffer, key),
+                Lookup::Found(row) => row.share().into_record(),
+                Lookup::Absent => Record::new_tombstone(key),
                 Lookup::Missing => return None,
             };
             Some(Input { record, batch: batch.unwrap_or(0), base_batch })
         })
     }
 
-    pub fn get_queued_input(&mut self, key: Key<'_>) -> Option<Input> {
+    pub fn get_queued_input(&self, key: Key<'_>) -> Option<Input> {
         let is_queued = self.is_queued(key) && !is_bug_planted("evaluate_committed_only");
         is_queued.then(|| self.find_input(key)).flatten()
     }
@@ -143,20 +121,4 @@ impl InputReader {
     pub fn is_queued(&self, key: Key<'_>) -> bool {
         self.index.update(|index| index.get_newest(key).1.is_some())
     }
-}
-
-#[inline]
-fn copy_record(buffer: &mut BytesMut, parts: [&[u8]; 2]) -> Record {
-    // The start of the buffer is the part that is most likely in the CPU cache.
-    if !buffer.try_reclaim(MAX_COPIED_BYTES) && buffer.capacity() < parts[0].len() + parts[1].len()
-    {
-        buffer.reserve(MAX_COPIED_BYTES);
-    }
-    parts.into_iter().for_each(|part| buffer.extend_from_slice(part));
-    Record::from_encoded(buffer.split().freeze())
-}
-
-fn create_tombstone(buffer: &mut BytesMut, key: Key<'_>) -> Record {
-    let header = RecordHeader::new(key, RecordKind::Tombstone, Expiry::NEVER, 0);
-    copy_record(buffer, [header.as_bytes(), key.bytes])
 }

@@ -55,7 +55,7 @@ pub(super) struct SlotQueue {
 
 impl SlotQueue {
     /// Call it after a write to `key`.
-    pub fn update_record(&mut self, key: &OwnedKey, inputs: &mut InputReader) {
+    pub fn update_record(&mut self, key: &OwnedKey, inputs: &InputReader) {
         if let Some(loaded) = self.keys.get_mut(key) {
             let input = inputs.find_input(key.view()).expect("a queued write is in the row index");
             loaded.state = LoadState::Finished(Ok(input.record));

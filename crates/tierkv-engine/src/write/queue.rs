@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use tierkv_cache::{RowIndex, prefetch_value};
+use smallvec::SmallVec;
+use tierkv_cache::RowIndex;
 use tierkv_format::key::is_request;
 use tierkv_format::{Key, Record};
 use tierkv_runtime::MemoryPool;
@@ -45,7 +46,7 @@ pub(super) struct Queue {
     /// The batches whose upload has begun, oldest first.
     sent: VecDeque<Arc<Batch>>,
     /// The later batches, oldest first. The last one takes new writes until it is full.
-    unsent: VecDeque<Batch>,
+    unsent: SmallVec<[Batch; 1]>,
     next_batch: u64,
     /// The size of the last batch that was sent, which the next one is likely to have too.
     sent_lengths: (usize, usize),
@@ -61,7 +62,7 @@ impl Queue {
             pool,
             batch_bytes,
             sent: VecDeque::new(),
-            unsent: VecDeque::new(),
+            unsent: SmallVec::new(),
             next_batch,
             sent_lengths: (0, 0),
             flush_cut: next_batch - 1,
@@ -114,53 +115,46 @@ impl Queue {
     }
 
     /// Returns the number of the batch that takes the next write.
+    #[inline]
     pub fn get_open_batch(&self) -> u64 {
-        let open_batch = self.unsent.back().filter(|batch| !self.is_full(batch));
+        let open_batch = self.unsent.last().filter(|batch| !self.is_full(batch));
         open_batch.map_or(self.next_batch, |batch| batch.number)
     }
 
     #[inline]
-    pub fn prefetch_open_batch(&self) {
-        self.unsent.back().into_iter().for_each(prefetch_value);
-    }
-
-    #[inline]
-    pub fn prefetch_next_entry(&self) {
-        self.unsent.back().into_iter().for_each(Batch::prefetch_next_entry);
-    }
-
     fn is_full(&self, batch: &Batch) -> bool {
         batch.get_memory_bytes() >= self.batch_bytes
     }
 
     fn push_batch(&mut self, batch: Batch) {
         self.next_batch += 1;
-        self.unsent.back_mut().map(Batch::close);
-        self.unsent.push_back(batch);
+        self.unsent.last_mut().map(Batch::close);
+        self.unsent.push(batch);
     }
 
     /// Returns the batch in which the caller must insert the records, or `None` if the pool is full.
+    #[inline]
     pub fn try_reserve(
         &mut self,
         byte_count: usize,
         now_ms: u64,
         admission: Admission,
     ) -> Option<&mut Batch> {
-        if self.unsent.back().is_some_and(|batch| !self.is_full(batch)) {
-            self.unsent.back_mut()?.try_reserve(&self.pool, admission, byte_count).then_some(())?;
+        if self.unsent.last().is_some_and(|batch| !self.is_full(batch)) {
+            self.unsent.last_mut()?.try_reserve(&self.pool, admission, byte_count).then_some(())?;
         } else {
             let reservation = admission.try_reserve(&self.pool, byte_count)?;
             let mut batch = Batch::new(self.next_batch, now_ms, reservation);
-            batch.reserve_lengths(self.unsent.back().map_or(self.sent_lengths, Batch::get_lengths));
+            batch.reserve_lengths(self.unsent.last().map_or(self.sent_lengths, Batch::get_lengths));
             self.push_batch(batch);
         }
-        self.unsent.back_mut()
+        self.unsent.last_mut()
     }
 
     /// Queues the deletion of every key, and returns its batch.
     pub fn append_clear(&mut self, now_ms: u64) -> u64 {
         // A second FLUSHALL with no write after the first needs no batch of its own.
-        if self.unsent.back().is_none_or(|batch| !batch.is_clearing || batch.get_key_count() > 0) {
+        if self.unsent.last().is_none_or(|batch| !batch.is_clearing || batch.get_key_count() > 0) {
             let mut batch = Batch::new(self.next_batch, now_ms, self.pool.force_reserve(0));
             batch.is_clearing = true;
             self.push_batch(batch);
@@ -169,8 +163,9 @@ impl Queue {
     }
 
     /// Returns how far the oldest unsent batch has come.
+    #[inline]
     pub fn get_unsent_state(&self) -> UnsentState {
-        match self.unsent.front() {
+        match self.unsent.first() {
             None => UnsentState::Empty,
             Some(batch) if self.is_full(batch) => UnsentState::Full,
             Some(_) => UnsentState::Partial,
@@ -179,7 +174,8 @@ impl Queue {
 
     /// Marks the oldest unsent batch as sent (W5), and returns it.
     pub fn take_batch(&mut self) -> Option<Arc<Batch>> {
-        let mut batch = self.unsent.pop_front()?;
+        let mut batch = (!self.unsent.is_empty()).then(|| self.unsent.remove(0))?;
+        self.unsent.shrink_to_fit();
         batch.close();
         if batch.select_edits(self.flush_cut) {
             self.last_edit_batch = batch.number;
@@ -197,7 +193,7 @@ impl Queue {
     }
 
     pub fn get_next_batch(&self) -> Option<NextBatch> {
-        self.unsent.front().map(|batch| NextBatch {
+        self.unsent.first().map(|batch| NextBatch {
             number: batch.number,
             byte_count: batch.get_memory_bytes(),
             is_full: self.is_full(batch),
@@ -207,7 +203,7 @@ impl Queue {
     }
 
     pub fn get_first_unsent_batch(&self) -> u64 {
-        self.unsent.front().map_or(self.next_batch, |batch| batch.number)
+        self.unsent.first().map_or(self.next_batch, |batch| batch.number)
     }
 
     pub fn get_last_batch(&self) -> u64 {

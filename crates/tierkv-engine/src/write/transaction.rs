@@ -1,11 +1,11 @@
 //! The view and the changes of one write request.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use hashbrown::HashTable;
-use tierkv_cache::{OwnedRow, prefetch_value};
+use smallvec::SmallVec;
+use tierkv_cache::OwnedRow;
 use tierkv_format::hash::HashEditor;
 use tierkv_format::key::get_table_hash;
 use tierkv_format::record::{MAX_KEY_BYTES, MAX_VALUE_BYTES, RecordPatch};
@@ -98,32 +98,38 @@ impl Version {
     }
 }
 
-/// Its changes apply atomically, or not at all. It is reused, to keep its allocations.
-pub struct Transaction {
+/// Its changes apply atomically, or not at all.
+pub struct Transaction<'a> {
     slot: u16,
     pub time: TransactionTime,
     /// One for each key, in the order of first use.
-    versions: Vec<Version>,
+    versions: SmallVec<[Version; 2]>,
     index: HashTable<usize>,
     /// The encoded changes of the fields of all versions.
     changes: Vec<u8>,
     /// The memory that the written versions need in the write queue.
     memory_bytes: usize,
-    queue_memory: MemoryPool,
+    queue_memory: &'a MemoryPool,
     /// A write was dropped for lack of memory, so the request must fail.
     pub(super) is_too_large: bool,
-    pub(super) deletions: Deletions,
+    pub(super) deletions: Deletions<'a>,
     pub(super) has_watch_failed: bool,
     /// Set if the caller broke a rule. The request then fails as a whole.
     pub(super) misuse: std::cell::Cell<Option<&'static str>>,
 }
 
-impl Transaction {
-    pub(super) fn new(ledger: Arc<Ledger>, queue_memory: MemoryPool) -> Self {
+impl<'a> Transaction<'a> {
+    #[inline]
+    pub(super) fn new(
+        slot: u16,
+        time: TimeBounds,
+        ledger: &'a Ledger,
+        queue_memory: &'a MemoryPool,
+    ) -> Self {
         Self {
-            slot: 0,
-            time: TransactionTime::default(),
-            versions: Vec::new(),
+            slot,
+            time: TransactionTime::new(time),
+            versions: SmallVec::new(),
             index: HashTable::new(),
             changes: Vec::new(),
             memory_bytes: 0,
@@ -133,29 +139,6 @@ impl Transaction {
             has_watch_failed: false,
             misuse: None.into(),
         }
-    }
-
-    #[inline]
-    pub(super) fn prefetch_versions(&mut self) {
-        self.versions.spare_capacity_mut().first().into_iter().for_each(prefetch_value);
-    }
-
-    pub(super) fn begin(&mut self, slot: u16, time: TimeBounds) {
-        (self.slot, self.time) = (slot, TransactionTime::new(time));
-    }
-
-    pub(super) fn reset(&mut self) {
-        const RETAINED_CAPACITY: usize = 64;
-        if self.versions.capacity() > RETAINED_CAPACITY {
-            (self.versions, self.index) = Default::default();
-        }
-        self.versions.clear();
-        self.changes.clear();
-        self.index.clear();
-        (self.memory_bytes, self.is_too_large) = (0, false);
-        self.deletions.reset();
-        self.has_watch_failed = false;
-        self.misuse.set(None);
     }
 
     /// Records the current version of a key that the request reads. `base_batch` is present if
@@ -211,15 +194,10 @@ impl Transaction {
     /// Short commands can create large rows, so the limit is checked before each write.
     #[inline]
     fn has_memory_for_write(&mut self) -> bool {
-        let pool = &self.queue_memory;
+        let pool = self.queue_memory;
         self.is_too_large |= self.memory_bytes > MAX_UNCHECKED_BYTES
             && self.memory_bytes + pool.get_used_bytes() / 2 > pool.get_limit_bytes();
         !self.is_too_large
-    }
-
-    /// Frees the buffer of changes, which holds copies of user data.
-    pub(super) fn release_buffer(&mut self) {
-        self.changes = Vec::new();
     }
 
     /// Ends the transaction. Also returns the buffer that each [`Difference`] refers to.

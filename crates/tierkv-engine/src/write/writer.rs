@@ -9,15 +9,13 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use crossbeam_utils::CachePadded;
 use parking_lot::{Mutex, MutexGuard};
-use tierkv_cache::prefetch_value;
 use tierkv_format::Key;
 use tierkv_runtime::{Reservation, TaskClass};
 use tokio::sync::{Notify, oneshot};
 
 use super::admission::Admission;
-use super::batch::Batch;
+use super::batch::{Batch, BatchEnd};
 use super::evaluation::Conditions;
 use super::inputs::{InputReader, collect_inputs};
 use super::loading::{REQUEST_OVERHEAD_BYTES, SlotQueue};
@@ -62,12 +60,13 @@ pub(super) struct WriteState {
     pub next_load_id: u64,
     pub overload: OverloadDetector,
     pub watches: WatchRegistry,
-    pub transaction: Transaction,
 }
 
+#[repr(align(64))]
 pub(crate) struct Writer {
     pub(super) context: WriteContext,
-    pub(super) state: CachePadded<Mutex<WriteState>>,
+    pub(super) state: Mutex<WriteState>,
+    pub(super) batch_end: BatchEnd,
     deferred: Mutex<Vec<(WriteRequest, oneshot::Sender<Evaluation>, Reservation)>>,
     has_deferred: AtomicBool,
 }
@@ -84,10 +83,14 @@ impl Writer {
             next_load_id: 0,
             overload: OverloadDetector::new(config.write_timeout.clone()),
             watches: WatchRegistry::default(),
-            transaction: Transaction::new(context.ledger.clone(), pool.clone()),
         };
-        let state = Mutex::new(state).into();
-        Self { context, state, deferred: Mutex::default(), has_deferred: false.into() }
+        let (batch_end, deferred, has_deferred) = Default::default();
+        Self { context, state: Mutex::new(state), batch_end, deferred, has_deferred }
+    }
+
+    #[inline]
+    pub fn prefetch_open_batch(&self) {
+        self.batch_end.prefetch_lines();
     }
 
     /// Locks the state, and runs the deferred requests.
@@ -104,10 +107,6 @@ impl Writer {
             true => self.state.try_lock(),
             false => self.state.try_lock_for(MAX_LOCK_WAIT),
         }?;
-        state.inputs.prefetch_state();
-        state.queue.prefetch_open_batch();
-        state.transaction.prefetch_versions();
-        prefetch_value(&*self.context.published);
         self.run_deferred_requests(&mut state);
         Some(state)
     }
@@ -184,8 +183,6 @@ impl Writer {
         read_keys: impl Iterator<Item = Key<'a>>,
         evaluate: impl FnOnce(&mut Transaction) -> Vec<u8>,
     ) -> Option<Evaluation> {
-        // With hundreds of namespaces, little of this one is in the CPU cache.
-        prefetch_value(&**self);
         let mut state = self.try_lock_in_order()?;
         if !state.is_accepting || state.slot_queues.contains_key(&slot) {
             return None;
@@ -278,8 +275,6 @@ impl Writer {
 
     pub fn record_commit(&self, now_ms: u64) {
         let state = &mut *self.state.lock();
-        state.inputs.release_buffer();
-        state.transaction.release_buffer();
         state.overload.record_commit(state.queue.get_oldest_evaluation_ms(), now_ms);
     }
 
@@ -309,8 +304,6 @@ impl Writer {
         state.is_accepting = false;
         state.slot_queues.values_mut().for_each(SlotQueue::refuse_requests);
         state.slot_queues.clear();
-        state.inputs.release_buffer();
-        state.transaction.release_buffer();
         state.queue.discard_batches()
     }
 }

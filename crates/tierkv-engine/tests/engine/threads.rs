@@ -121,7 +121,8 @@ async fn writes_behind_a_long_transaction_do_not_block_their_thread_and_keep_the
         node.delete("key").await;
         let deferred = std::thread::scope(|scope| {
             scope.spawn(|| {
-                let hold_lock = |_: &mut _| (0..2).for_each(|_| _ = barrier.wait());
+                let hold_lock =
+                    |_: &mut tierkv_engine::Transaction| (0..2).for_each(|_| _ = barrier.wait());
                 while node
                     .namespace
                     .try_write(0, Admission::Admitted, std::iter::empty(), hold_lock)

@@ -10,7 +10,8 @@ use super::{HashEntry, HashPatch, HashView, Location, hash_field};
 use crate::error::FormatError;
 
 /// Up to this many changes are searched linearly, which needs no index.
-const MAX_UNINDEXED_CHANGE_COUNT: usize = 64;
+const MAX_UNINDEXED_CHANGE_COUNT: usize = 256;
+const FILTER_WORD_COUNT: usize = 32;
 
 struct Change<'a> {
     hash: u32,
@@ -26,21 +27,30 @@ struct Change<'a> {
 pub struct HashEditor<'a> {
     source: HashView<'a>,
     changes: SmallVec<[Change<'a>; INLINE_CHANGE_COUNT]>,
-    /// The bit `hash % 128` of each change, so that most new fields skip the search.
-    hash_bits: u128,
+    /// One bit for the hash of each change, so that most new fields skip the search.
+    filter: [u64; FILTER_WORD_COUNT],
+    /// The source index after the last field that was found. Clients usually write fields in stored order.
+    next_index: usize,
     /// The indexes of the changes after the first [`MAX_UNINDEXED_CHANGE_COUNT`].
     later_changes: BTreeMap<(u32, &'a [u8]), usize>,
     /// [`Self::encode`] has reordered the fields for another layout.
     is_layout_changed: bool,
 }
 
+#[inline]
+fn locate_filter_bit(hash: u32) -> (usize, u64) {
+    ((hash / u64::BITS) as usize % FILTER_WORD_COUNT, 1 << (hash % u64::BITS))
+}
+
 impl<'a> HashEditor<'a> {
     /// `expected_change_count` only sizes an allocation.
+    #[inline]
     pub fn new(source: HashView<'a>, expected_change_count: usize) -> Self {
         Self {
             source,
             changes: SmallVec::with_capacity(expected_change_count),
-            hash_bits: 0,
+            filter: [0; FILTER_WORD_COUNT],
+            next_index: 0,
             later_changes: BTreeMap::new(),
             is_layout_changed: false,
         }
@@ -60,19 +70,22 @@ impl<'a> HashEditor<'a> {
             change.entry = update(previous);
             return Ok(previous);
         }
-        let (index, previous) = match self.source.find_field(field, hash)? {
-            Location::Found { index, value } => (
-                index,
-                Some(HashEntry { field, value, expiry_ms: self.source.get_expiry_ms(index) }),
-            ),
-            Location::Absent { insertion_index } => (insertion_index, None),
-        };
+        let (index, previous) =
+            match self.source.find_expected_field(field, hash, self.next_index)? {
+                Location::Found { index, value } => (
+                    index,
+                    Some(HashEntry { field, value, expiry_ms: self.source.get_expiry_ms(index) }),
+                ),
+                Location::Absent { insertion_index } => (insertion_index, None),
+            };
+        self.next_index = index + 1;
         let entry = update(previous);
         if previous.is_some() || entry.is_some() {
             if self.changes.len() >= MAX_UNINDEXED_CHANGE_COUNT {
                 self.later_changes.insert((hash, field), self.changes.len());
             }
-            self.hash_bits |= 1 << (hash % u128::BITS);
+            let (word_index, bit) = locate_filter_bit(hash);
+            self.filter[word_index] |= bit;
             self.changes.push(Change {
                 hash,
                 field,
@@ -150,7 +163,8 @@ impl<'a> HashEditor<'a> {
 
     #[inline]
     fn find_change(&mut self, hash: u32, field: &'a [u8]) -> Option<&mut Change<'a>> {
-        if self.hash_bits >> (hash % u128::BITS) & 1 == 0 {
+        let (word_index, bit) = locate_filter_bit(hash);
+        if self.filter[word_index] & bit == 0 {
             return None;
         }
         let mut first_changes = self.changes.iter().take(MAX_UNINDEXED_CHANGE_COUNT);

@@ -108,7 +108,7 @@ fn get_encoded_length(entry: &HashEntry<'_>) -> usize {
     (if is_long_field(entry.field) { 5 } else { 1 }) + entry.field.len() + entry.value.len()
 }
 
-#[inline]
+#[inline(always)]
 pub(super) fn append_entry(bytes: &mut Vec<u8>, entry: &HashEntry<'_>) {
     if is_long_field(entry.field) {
         bytes.push(LONG_FIELD_MARKER);
@@ -138,7 +138,7 @@ impl Encoder {
     }
 
     /// Returns the tags, end offsets and expiry times, each from the next entry onwards.
-    #[inline]
+    #[inline(always)]
     fn get_columns(&mut self) -> (&mut [u8], &mut [u8], &mut [u8]) {
         let (layout, index) = (self.layout, self.next_index);
         let (tags, rest) =

@@ -1,7 +1,9 @@
-//! Overlaps the CPU cache misses of consecutive requests. Each stage reads what the previous one loaded.
+//! Overlaps the CPU cache misses of consecutive requests. Each stage is one short loop over all of them,
+//! and reads what an earlier stage loaded. See `journal/cache-misses.md`.
 
 use tierkv_cache::Guard;
-use tierkv_cluster::{NamespaceGuard, RouteSnapshot};
+use tierkv_cluster::RouteSnapshot;
+use tierkv_engine::Namespace;
 use tierkv_format::Position;
 use tierkv_format::key::get_position_slot;
 
@@ -15,28 +17,32 @@ pub(super) struct CpuPrefetcher<'a> {
 
 impl CpuPrefetcher<'_> {
     #[inline]
-    fn find_guard(&self, position: Position) -> Option<&NamespaceGuard> {
-        self.routes.find_guard(self.server.slot_map.get_namespace(get_position_slot(position)))
+    fn find_namespace(&self, position: Position) -> Option<&Namespace> {
+        let namespace = self.server.slot_map.get_namespace(get_position_slot(position));
+        Some(self.routes.find_guard(namespace)?.get_namespace())
     }
 
-    #[inline]
-    pub fn prefetch_route(&self, position: Position) {
-        self.find_guard(position).inspect(|guard| guard.prefetch_state());
-        self.server.engine.get_row_cache().prefetch_index(self.cache_guard, position);
-    }
-
-    #[inline]
-    pub fn prefetch_bucket(&self, position: Position) {
-        self.find_guard(position).inspect(|guard| guard.get_namespace().prefetch_pointers());
-        self.server.engine.get_row_cache().prefetch(self.cache_guard, position);
-    }
-
-    #[inline]
-    pub fn prefetch_row(&self, position: Position, is_write: bool) {
-        self.server.engine.get_row_cache().prefetch_row(self.cache_guard, position);
-        if is_write {
-            self.server.recent_writes.prefetch_bucket(position);
+    /// `positions` are those of all keys, and `written_positions` those that the requests may write.
+    pub fn prefetch_keys(&self, positions: &[Position], written_positions: &[Position]) {
+        let row_cache = self.server.engine.get_row_cache();
+        for &position in positions {
+            let namespace = self.server.slot_map.get_namespace(get_position_slot(position));
+            self.routes.find_guard(namespace).inspect(|guard| guard.prefetch_state());
+            row_cache.prefetch(self.cache_guard, position);
         }
-        self.find_guard(position).inspect(|guard| guard.get_namespace().prefetch_state(is_write));
+        for &position in written_positions {
+            self.server.recent_writes.prefetch_bucket(position);
+            self.find_namespace(position).inspect(|namespace| namespace.prefetch_write_state());
+        }
+        for &position in positions {
+            self.find_namespace(position).inspect(|namespace| namespace.prefetch_read_state());
+        }
+        for &position in positions {
+            row_cache.prefetch_row(self.cache_guard, position);
+        }
+        for &position in written_positions {
+            self.find_namespace(position)
+                .inspect(|namespace| namespace.prefetch_write_targets(position));
+        }
     }
 }

@@ -4,6 +4,7 @@ use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
+use smallvec::SmallVec;
 use tierkv_commands::{
     Arguments, Command, CommandError, CommandId, Frame, ProtocolError, RequestLimits,
     RequestParser, Role, resolve_command,
@@ -18,12 +19,10 @@ use super::write_kind::WriteKind;
 const INITIAL_CAPACITY: usize = 4 * 1024;
 /// The buffer of a busy connection grows to this size, so that one read takes many requests.
 pub(super) const STREAMING_CAPACITY: usize = 64 * 1024;
-/// The number of requests whose index entries are prefetched before the first of them runs.
+/// The number of requests whose rows are prefetched before the first of them runs.
 const PREFETCH_WINDOW: usize = 64;
-/// A bucket is prefetched this many requests after its own was parsed.
-const BUCKET_PREFETCH_DELAY: usize = 3;
-/// A row is prefetched this many requests before its own.
-const ROW_PREFETCH_DISTANCE: usize = 12;
+
+type Positions = SmallVec<[Position; PREFETCH_WINDOW]>;
 
 /// A command with valid arity and key lengths.
 #[derive(Clone, Copy)]
@@ -203,28 +202,12 @@ impl Input {
         prefetcher: &CpuPrefetcher<'_>,
     ) -> Result<bool, ProtocolError> {
         if self.next_index < self.window.len() {
-            self.prefetch_row(self.next_index + ROW_PREFETCH_DISTANCE, prefetcher);
             return Ok(true);
         }
         self.parse_window(is_authenticated, prefetcher);
         match self.protocol_error {
             Some(error) if self.window.is_empty() => Err(error),
             _ => Ok(!self.window.is_empty()),
-        }
-    }
-
-    #[inline]
-    fn prefetch_bucket(&self, index: usize, prefetcher: &CpuPrefetcher<'_>) {
-        self.window[index].first_position.inspect(|position| prefetcher.prefetch_bucket(*position));
-    }
-
-    #[inline]
-    fn prefetch_row(&self, index: usize, prefetcher: &CpuPrefetcher<'_>) {
-        if let Some(ParsedRequest {
-            command: Some(command), first_position: Some(position), ..
-        }) = self.window.get(index)
-        {
-            prefetcher.prefetch_row(*position, command.role == Role::Write);
         }
     }
 
@@ -240,6 +223,7 @@ impl Input {
         };
         self.parser.set_limits(limits);
         let mut offset = self.start;
+        let (mut positions, mut written_positions) = (Positions::new(), Positions::new());
         while self.protocol_error.is_none()
             && offset < self.buffer.len()
             && self.window.len() < window_length
@@ -261,21 +245,18 @@ impl Input {
                 if let Some(key) = command.get_keys(arguments).next() {
                     let key = prefetcher.server.key_hasher.hash_key(key);
                     parsed.first_position = Some(key.position);
-                    prefetcher.prefetch_route(key.position);
+                    if positions.last() != Some(&key.position) {
+                        positions.push(key.position);
+                        if command.role == Role::Write {
+                            written_positions.push(key.position);
+                        }
+                    }
                 }
             }
             self.window.push(parsed);
             offset += frame.get_length();
-            if let Some(index) = self.window.len().checked_sub(BUCKET_PREFETCH_DELAY + 1) {
-                self.prefetch_bucket(index, prefetcher);
-            }
         }
-        for index in self.window.len().saturating_sub(BUCKET_PREFETCH_DELAY)..self.window.len() {
-            self.prefetch_bucket(index, prefetcher);
-        }
-        for index in 0..self.window.len().min(ROW_PREFETCH_DISTANCE + 1) {
-            self.prefetch_row(index, prefetcher);
-        }
+        prefetcher.prefetch_keys(&positions, &written_positions);
     }
 
     /// Returns whether the next request has been parsed, and deletes.

@@ -33,7 +33,7 @@ pub(super) fn declare_import(
 
 pub(super) fn run_import(
     arguments: Arguments<'_>,
-    keyspace: &mut TransactionKeyspace<'_>,
+    keyspace: &mut TransactionKeyspace<'_, '_>,
     writer: &mut ReplyWriter<'_>,
 ) {
     match import_row(arguments, keyspace) {
@@ -44,7 +44,7 @@ pub(super) fn run_import(
 
 fn import_row(
     arguments: Arguments<'_>,
-    keyspace: &mut TransactionKeyspace<'_>,
+    keyspace: &mut TransactionKeyspace<'_, '_>,
 ) -> Result<ImportOutcome, CommandError> {
     let row = ImportRow::parse(arguments)?;
     let key = keyspace.hasher.hash_key(row.key);

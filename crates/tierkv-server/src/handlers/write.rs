@@ -149,7 +149,7 @@ impl Step {
         }
     }
 
-    fn run(&self, keyspace: &mut TransactionKeyspace<'_>, writer: &mut ReplyWriter<'_>) {
+    fn run(&self, keyspace: &mut TransactionKeyspace<'_, '_>, writer: &mut ReplyWriter<'_>) {
         let (arguments, now_ms) = (self.arguments.view(), keyspace.get_time_ms());
         if self.command.id == CommandId::Erase {
             run_erase(arguments, keyspace.hasher, keyspace.transaction, writer);
@@ -163,14 +163,14 @@ impl Step {
     }
 }
 
-pub(super) struct TransactionKeyspace<'a> {
-    pub transaction: &'a mut Transaction,
+pub(super) struct TransactionKeyspace<'a, 't> {
+    pub transaction: &'a mut Transaction<'t>,
     pub hasher: KeyHasher,
     /// A key whose position is already computed.
     known_key: Option<Key<'a>>,
 }
 
-impl TransactionKeyspace<'_> {
+impl TransactionKeyspace<'_, '_> {
     fn hash_key<'k>(&self, bytes: &'k [u8]) -> Key<'k> {
         match self.known_key {
             Some(key) if std::ptr::eq(key.bytes, bytes) => Key { position: key.position, bytes },
@@ -179,7 +179,7 @@ impl TransactionKeyspace<'_> {
     }
 }
 
-impl Keyspace for TransactionKeyspace<'_> {
+impl Keyspace for TransactionKeyspace<'_, '_> {
     fn get_time_ms(&self) -> u64 {
         self.transaction.get_time_ms()
     }

@@ -9,10 +9,10 @@ use rustix::io::Errno;
 use tierkv_cluster::RoundTicket;
 use tierkv_runtime::Reservation;
 
+use super::buffer_pool::{SMALL_BUFFER_BYTES, release_buffer, reserve_buffer};
+
 /// With more unread bytes than this, a socket stops receiving and TCP flow control takes over.
 const MAX_UNREAD_BYTES: usize = 128 * 1024;
-/// Memory up to this size per buffer is covered by the connection's fixed reservation.
-const RETAINED_BUFFER_BYTES: usize = 16 * 1024;
 /// The size of a read that follows a full one.
 const STREAMING_READ_BYTES: usize = 64 * 1024;
 
@@ -85,6 +85,7 @@ impl Socket {
 
     #[inline]
     pub fn append_input(&mut self, bytes: &[u8]) {
+        reserve_buffer(&mut self.received, bytes.len());
         self.received.extend_from_slice(bytes);
         self.update_reservation();
     }
@@ -94,7 +95,7 @@ impl Socket {
         self.read_offset += byte_count;
         if self.read_offset == self.received.len() {
             self.read_offset = 0;
-            clear_buffer(&mut self.received);
+            release_buffer(&mut self.received);
             self.update_reservation();
         }
     }
@@ -105,9 +106,8 @@ impl Socket {
 
     /// Reads with one system call, and returns whether the kernel may hold more input.
     pub fn receive_directly(&mut self) -> bool {
-        let byte_count =
-            if self.is_streaming { STREAMING_READ_BYTES } else { RETAINED_BUFFER_BYTES };
-        self.received.reserve_exact(byte_count);
+        let byte_count = if self.is_streaming { STREAMING_READ_BYTES } else { SMALL_BUFFER_BYTES };
+        reserve_buffer(&mut self.received, byte_count);
         match rustix::io::read(&self.stream, spare_capacity(&mut self.received)) {
             Ok(1..) | Err(Errno::AGAIN) => {}
             Ok(0) => self.end_input(None),
@@ -133,6 +133,7 @@ impl Socket {
     #[inline]
     pub fn set_output(&mut self, bytes: &[u8]) {
         assert!(!self.is_sending(), "the kernel may be reading the send buffer");
+        reserve_buffer(&mut self.send_buffer, bytes.len());
         self.send_buffer.extend_from_slice(bytes);
         self.update_reservation();
     }
@@ -144,7 +145,7 @@ impl Socket {
         self.error_code = self.error_code.or(result.err());
         if self.sent_byte_count == self.send_buffer.len() {
             self.sent_byte_count = 0;
-            clear_buffer(&mut self.send_buffer);
+            release_buffer(&mut self.send_buffer);
             self.update_reservation();
             self.write_waker.take().into_iter().for_each(Waker::wake);
         }
@@ -162,18 +163,11 @@ impl Socket {
         }
     }
 
+    /// A small buffer is covered by the connection's fixed reservation.
     #[inline]
     fn update_reservation(&mut self) {
-        let byte_count = self.received.capacity().saturating_sub(RETAINED_BUFFER_BYTES)
-            + self.send_buffer.capacity().saturating_sub(RETAINED_BUFFER_BYTES);
+        let byte_count = self.received.capacity().saturating_sub(SMALL_BUFFER_BYTES)
+            + self.send_buffer.capacity().saturating_sub(SMALL_BUFFER_BYTES);
         crate::connection::resize_reservation(&mut self.reservation, byte_count);
-    }
-}
-
-#[inline]
-fn clear_buffer(buffer: &mut Vec<u8>) {
-    buffer.clear();
-    if buffer.capacity() > RETAINED_BUFFER_BYTES {
-        *buffer = Vec::new();
     }
 }
