@@ -3,6 +3,7 @@
 //! A [`Server`] has no sockets or threads, so a simulation can run it over in-memory streams.
 //! [`Listeners`] connects it to the network with one [`Worker`] on each thread.
 
+mod buffer_pool;
 mod config;
 mod connection;
 mod failure;

@@ -146,6 +146,7 @@ impl Server {
             metrics,
             write_scheduler: WriteScheduler::start(&self.env, self.config.backfill_percent.clone()),
             commit_window: create_commit_window(self.config.write_timeout.get()),
+            buffer_pool: Arc::default(),
             poll_monitor: PollMonitor::start(&self.env),
         }))
     }

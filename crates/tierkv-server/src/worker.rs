@@ -12,6 +12,7 @@ use tierkv_runtime::instrument::record_probe;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, timeout_at};
 
+use crate::buffer_pool::BufferPool;
 use crate::connection::{
     Commit, Connection, PlainTransport, PollMonitor, ThroughputWindow, Transport, WriteScheduler,
 };
@@ -41,6 +42,7 @@ pub struct Worker {
     pub(crate) write_scheduler: WriteScheduler,
     /// The requests that wait for a commit, in bytes.
     pub(crate) commit_window: Mutex<ThroughputWindow>,
+    pub(crate) buffer_pool: Arc<BufferPool>,
     pub(crate) poll_monitor: PollMonitor,
     pub(crate) links: Mutex<LinkTable>,
     pub(crate) _link_listener: Task<()>,

@@ -1,5 +1,7 @@
 //! A FIFO queue of bytes in one contiguous buffer.
 
+use crate::buffer_pool::BufferPool;
+
 #[derive(Default)]
 pub(super) struct ByteQueue {
     /// Producers append to it directly.
@@ -38,19 +40,27 @@ impl ByteQueue {
 
     /// Moves the first `byte_count` bytes to the end of `target`, without a copy if it can.
     #[inline]
-    pub fn transfer_to(&mut self, target: &mut Self, byte_count: usize) {
+    pub fn transfer_to(&mut self, target: &mut Self, byte_count: usize, pool: &BufferPool) {
         if target.is_empty() && byte_count == self.get_length() {
             std::mem::swap(self, target);
         } else {
+            pool.reserve_bytes(&mut target.buffer, byte_count);
             target.buffer.extend_from_slice(&self.get_bytes()[..byte_count]);
             self.consume(byte_count);
         }
     }
 
-    /// Frees the memory above `capacity` if the queue is empty.
-    pub fn shrink_to(&mut self, capacity: usize) {
+    /// Returns the buffer, if it holds no consumed bytes.
+    #[inline]
+    pub fn get_unconsumed_buffer(&mut self) -> Option<&mut Vec<u8>> {
+        (self.start == 0).then_some(&mut self.buffer)
+    }
+
+    /// Gives the buffer to `pool` if the queue is empty.
+    #[inline]
+    pub fn release_buffer(&mut self, pool: &BufferPool) {
         if self.is_empty() {
-            self.buffer.shrink_to(capacity);
+            pool.release_buffer(&mut std::mem::take(self).buffer);
         }
     }
 }

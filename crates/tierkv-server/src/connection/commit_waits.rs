@@ -43,6 +43,11 @@ pub(super) struct CommitWaits {
 
 impl CommitWaits {
     #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.waits.is_empty()
+    }
+
+    #[inline]
     pub fn add_wait(&mut self, wait: CommitWait) {
         self.waits.push_back(wait);
     }

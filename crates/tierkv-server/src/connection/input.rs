@@ -21,6 +21,8 @@ const INITIAL_CAPACITY: usize = 4 * 1024;
 pub(super) const STREAMING_CAPACITY: usize = 64 * 1024;
 /// The number of requests whose rows are prefetched before the first of them runs.
 const PREFETCH_WINDOW: usize = 64;
+/// A write needs more cache lines, and its time slice may end before it runs.
+const PREFETCHED_WRITE_COUNT: usize = 16;
 
 type Positions = SmallVec<[Position; PREFETCH_WINDOW]>;
 
@@ -84,6 +86,8 @@ pub(super) struct Input {
     /// Consecutive requests. The one at `next_index` begins at `start`.
     window: Vec<ParsedRequest>,
     next_index: usize,
+    /// The memory of the requests in `window` below this index has been prefetched.
+    prefetched_count: usize,
     /// The error that follows the requests in `window`.
     protocol_error: Option<ProtocolError>,
     /// This many bytes before the end of the input, a request is known to start.
@@ -100,6 +104,7 @@ impl Input {
             parser: RequestParser::new(RequestLimits::UNAUTHENTICATED),
             window: Vec::new(),
             next_index: 0,
+            prefetched_count: 0,
             protocol_error: None,
             unscanned_bytes: 0,
             is_streaming: false,
@@ -199,22 +204,54 @@ impl Input {
     pub fn fill_window(
         &mut self,
         is_authenticated: bool,
-        prefetcher: &CpuPrefetcher<'_>,
+        hasher: KeyHasher,
     ) -> Result<bool, ProtocolError> {
-        if self.next_index < self.window.len() {
-            return Ok(true);
+        if self.next_index == self.window.len() {
+            self.parse_window(is_authenticated, hasher);
         }
-        self.parse_window(is_authenticated, prefetcher);
         match self.protocol_error {
             Some(error) if self.window.is_empty() => Err(error),
             _ => Ok(!self.window.is_empty()),
         }
     }
 
+    /// Call it before a batch. Other work may have evicted what was prefetched for the previous one.
+    #[inline]
+    pub fn restart_prefetch(&mut self) {
+        self.prefetched_count = self.next_index;
+    }
+
+    /// Prefetches for the first request of a filled window and for some that follow, unless that is done.
+    #[inline]
+    pub fn prefetch_if_due(&mut self, prefetcher: &CpuPrefetcher<'_>) {
+        if self.next_index == self.prefetched_count {
+            self.prefetch_requests(prefetcher);
+        }
+    }
+
     #[inline(never)]
-    fn parse_window(&mut self, is_authenticated: bool, prefetcher: &CpuPrefetcher<'_>) {
+    fn prefetch_requests(&mut self, prefetcher: &CpuPrefetcher<'_>) {
+        let (mut positions, mut written_positions) = (Positions::new(), Positions::new());
+        while written_positions.len() < PREFETCHED_WRITE_COUNT
+            && let Some(request) = self.window.get(self.prefetched_count)
+        {
+            self.prefetched_count += 1;
+            if let Some((command, position)) = request.command.zip(request.first_position)
+                && positions.last() != Some(&position)
+            {
+                positions.push(position);
+                if command.role == Role::Write {
+                    written_positions.push(position);
+                }
+            }
+        }
+        prefetcher.prefetch_keys(&positions, &written_positions);
+    }
+
+    #[inline(never)]
+    fn parse_window(&mut self, is_authenticated: bool, hasher: KeyHasher) {
         self.window.clear();
-        self.next_index = 0;
+        (self.next_index, self.prefetched_count) = (0, 0);
         self.parser.release_frames();
         // `AUTH` changes the limits of the request that follows it.
         let (limits, window_length) = match is_authenticated {
@@ -223,7 +260,6 @@ impl Input {
         };
         self.parser.set_limits(limits);
         let mut offset = self.start;
-        let (mut positions, mut written_positions) = (Positions::new(), Positions::new());
         while self.protocol_error.is_none()
             && offset < self.buffer.len()
             && self.window.len() < window_length
@@ -243,20 +279,13 @@ impl Input {
             {
                 parsed.command = Some(command);
                 if let Some(key) = command.get_keys(arguments).next() {
-                    let key = prefetcher.server.key_hasher.hash_key(key);
+                    let key = hasher.hash_key(key);
                     parsed.first_position = Some(key.position);
-                    if positions.last() != Some(&key.position) {
-                        positions.push(key.position);
-                        if command.role == Role::Write {
-                            written_positions.push(key.position);
-                        }
-                    }
                 }
             }
             self.window.push(parsed);
             offset += frame.get_length();
         }
-        prefetcher.prefetch_keys(&positions, &written_positions);
     }
 
     /// Returns whether the next request has been parsed, and deletes.

@@ -38,7 +38,7 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use tierkv_cluster::RoundTicket;
@@ -138,6 +138,8 @@ pub(crate) struct Connection<T> {
     ticket: Option<RoundTicket>,
     session: Session,
     output: ByteQueue,
+    /// The size of the replies to a recent large batch.
+    expected_reply_bytes: usize,
     stall: Stall,
     is_end_of_input: bool,
     /// Present once the client has closed the connection with an unanswered write.
@@ -172,6 +174,7 @@ impl<T: Transport> Connection<T> {
             abandonment_token: None,
             input: Input::new(),
             output: ByteQueue::default(),
+            expected_reply_bytes: 0,
             stall: Stall::Input,
             is_end_of_input: false,
             needs_flush: false,
@@ -250,6 +253,9 @@ impl<T: Transport> Connection<T> {
                 return Poll::Ready(Ok(Turn::Close));
             }
             if !self.poll_timers(context)? {
+                if !self.session.replies.is_waiting_for_commit() {
+                    self.transport.stop_coalescing();
+                }
                 self.shrink_buffers();
                 self.update_reservation();
                 return Poll::Pending;
@@ -316,6 +322,9 @@ impl<T: Transport> Connection<T> {
             self.pause_reading();
             return self.session.is_closing;
         }
+        if self.session.write_gate.needs_close_check() {
+            self.transport.receive_coalesced_input();
+        }
         let is_between_bursts = self.input.get_length() == 0 && !self.input.is_streaming;
         let Poll::Ready(result) = self.input.poll_read(self.transport.get_stream(), context) else {
             self.arrivals.record_empty_socket(Instant::now);
@@ -347,7 +356,7 @@ impl<T: Transport> Connection<T> {
             Ok(0) => self.arrivals.record_peer_state(PeerState::Closed),
             Ok(byte_count) => {
                 let now = Instant::now();
-                let earliest_time = self.worker.poll_monitor.estimate_arrival_time(now);
+                let earliest_time = self.estimate_arrival_time(now);
                 self.socket_wait = poll_monitor::estimate_socket_wait(earliest_time, now);
                 self.arrivals.record_read(byte_count, earliest_time, now);
             }
@@ -373,7 +382,13 @@ impl<T: Transport> Connection<T> {
     }
 
     fn pause_reading(&mut self) {
-        self.arrivals.start_burst(self.worker.poll_monitor.estimate_arrival_time(Instant::now()));
+        self.arrivals.start_burst(self.estimate_arrival_time(Instant::now()));
+    }
+
+    /// Returns the earliest arrival time of input that is read at `now`.
+    #[inline]
+    fn estimate_arrival_time(&self, now: Instant) -> Instant {
+        self.worker.poll_monitor.estimate_arrival_time(now) - self.transport.get_coalescing_delay()
     }
 
     /// Determines whether the client has closed the connection. Call it once reading has stopped.
@@ -442,8 +457,14 @@ impl<T: Transport> Connection<T> {
         let ticket = *self.ticket.get_or_insert_with(|| self.worker.routes.get_ticket());
         self.transport.prepare_batch(start_time);
         let is_behind_write = self.session.write_gate.has_unanswered_write(&self.session.replies);
+        let old_reply_bytes = self.session.replies.get_reply_bytes();
+        self.session.replies.reserve_bytes(self.expected_reply_bytes, &self.worker.buffer_pool);
+        self.input.restart_prefetch();
         self.stall = self.run_requests(context, start_time, ticket);
         let arrival_time = self.arrivals.get_read_time() - self.socket_wait;
+        let reply_bytes =
+            (self.session.replies.get_reply_bytes() - old_reply_bytes).min(REPLY_BYTES_PER_STEP);
+        self.expected_reply_bytes = reply_bytes.max(self.expected_reply_bytes * 7 / 8);
         self.session.router.finish_batch();
         if self.stall == Stall::Commands {
             let is_held = self.session.router.is_blocked() || self.session.load_gate.is_waiting();
@@ -459,6 +480,9 @@ impl<T: Transport> Connection<T> {
                 self.worker.metrics.lock().counters.read_batches_behind_writes_total += 1;
             }
             self.timers.last_command_time = start_time;
+            if self.session.replies.is_waiting_for_commit() {
+                self.transport.allow_coalescing(start_time);
+            }
         }
         has_entries || self.input.get_length() < old_length || self.stall != old_stall
     }
@@ -487,7 +511,7 @@ impl<T: Transport> Connection<T> {
         let (mut batch, mut has_write) = (create_batch(arrivals.get_arrival()), false);
         let mut has_read = false;
         for command_count in 0.. {
-            match self.input.fill_window(session.is_authenticated(), &prefetcher) {
+            match self.input.fill_window(session.is_authenticated(), server.key_hasher) {
                 Ok(true) => {}
                 Ok(false) => return Stall::Input,
                 Err(error) => {
@@ -531,6 +555,7 @@ impl<T: Transport> Connection<T> {
                     break;
                 }
             }
+            self.input.prefetch_if_due(&prefetcher);
             match self.input.peek_request(&batch) {
                 Next::Request(request) if is_reset && request.command.kind == CommandKind::Read => {
                 }
@@ -587,14 +612,7 @@ impl<T: Transport> Connection<T> {
     #[inline]
     fn send_output(&mut self, context: &mut Context<'_>) -> io::Result<bool> {
         let mut has_progress = false;
-        if !self.output.is_empty()
-            && let Poll::Ready(byte_count) = Pin::new(self.transport.get_stream())
-                .poll_write(context, self.output.get_bytes())?
-        {
-            if byte_count == 0 {
-                return Err(io::ErrorKind::WriteZero.into());
-            }
-            self.output.consume(byte_count);
+        if !self.output.is_empty() && self.write_output(context)?.is_ready() {
             self.timers.record_output();
             self.arrivals.record_reply(Instant::now());
             (has_progress, self.needs_flush) = (true, true);
@@ -604,6 +622,22 @@ impl<T: Transport> Connection<T> {
                 Pin::new(self.transport.get_stream()).poll_flush(context)?.is_pending();
         }
         Ok(has_progress)
+    }
+
+    /// Passes some of the output to the transport.
+    #[inline]
+    fn write_output(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        if self
+            .output
+            .get_unconsumed_buffer()
+            .is_some_and(|buffer| self.transport.try_send_buffer(buffer))
+        {
+            return Poll::Ready(Ok(()));
+        }
+        let stream = Pin::new(self.transport.get_stream());
+        let byte_count = ready!(stream.poll_write(context, self.output.get_bytes()))?;
+        self.output.consume(byte_count);
+        Poll::Ready(if byte_count > 0 { Ok(()) } else { Err(io::ErrorKind::WriteZero.into()) })
     }
 
     #[inline]
@@ -617,8 +651,8 @@ impl<T: Transport> Connection<T> {
     fn shrink_buffers(&mut self) {
         let capacity = if self.is_memory_scarce() { 4 * 1024 } else { STREAMING_CAPACITY };
         self.input.shrink_to(capacity);
-        self.output.shrink_to(capacity);
-        self.session.replies.shrink_to(capacity);
+        self.output.release_buffer(&self.worker.buffer_pool);
+        self.session.replies.shrink_to(capacity, &self.worker.buffer_pool);
     }
 
     #[inline]

@@ -32,6 +32,7 @@ use super::release_condition::ReleaseCondition;
 use super::router::Router;
 use super::row_loads::{LoadOutcome, LoadingRead, RowLoads};
 use super::write_scheduler::ReplyTurn;
+use crate::buffer_pool::BufferPool;
 use crate::failure::{Failure, Redirect};
 use crate::monitoring::{ClientLabel, CommandLabel, LatencyRecorder};
 use crate::worker::Worker;
@@ -126,6 +127,12 @@ impl ReplyQueue {
         self.entries.is_empty()
     }
 
+    /// Returns whether the reply to any further command must wait for a commit.
+    #[inline]
+    pub fn is_waiting_for_commit(&self) -> bool {
+        !self.commit_waits.is_empty()
+    }
+
     #[inline]
     pub fn get_entry_count(&self) -> usize {
         self.entries.len()
@@ -175,15 +182,25 @@ impl ReplyQueue {
     }
 
     /// Frees the memory of an empty queue above about `capacity` bytes.
-    pub fn shrink_to(&mut self, capacity: usize) {
-        self.staged.shrink_to(capacity);
+    pub fn shrink_to(&mut self, capacity: usize, pool: &BufferPool) {
+        self.staged.release_buffer(pool);
         if self.row_loads.is_empty() && self.row_loads.get_size_bytes() > capacity {
             self.row_loads = RowLoads::default();
+        }
+        if self.is_empty() {
+            // The next entries then reuse the first cache lines.
+            self.entries.clear();
         }
         if self.is_empty() && self.entries.capacity() * size_of::<Entry>() > capacity {
             (self.entries, self.batches, self.writes) = Default::default();
             (self.confirmation_waits, self.commit_waits) = Default::default();
         }
+    }
+
+    /// Makes room for `byte_count` more bytes of replies.
+    #[inline]
+    pub fn reserve_bytes(&mut self, byte_count: usize, pool: &BufferPool) {
+        pool.reserve_bytes(&mut self.staged.buffer, byte_count);
     }
 
     /// Returns the writer for an immediate reply, which [`Self::push_rendered`] then queues.
@@ -574,7 +591,12 @@ impl ReplyQueue {
             let end_sequence = batch.end_sequence;
             recorder.select_batch(batch.start_time);
             if batch.failed_confirmations.is_empty() && self.sent_redirects.is_empty() {
-                self.release_staged_prefix(end_sequence, output, &mut recorder);
+                self.release_staged_prefix(
+                    end_sequence,
+                    output,
+                    &mut recorder,
+                    &worker.buffer_pool,
+                );
             }
             if self.first_sequence == end_sequence {
                 self.batches.pop_front();
@@ -596,6 +618,7 @@ impl ReplyQueue {
         end_sequence: u64,
         output: &mut ByteQueue,
         recorder: &mut LatencyRecorder<'_>,
+        pool: &BufferPool,
     ) {
         let mut byte_count = 0;
         while self.first_sequence < end_sequence
@@ -608,7 +631,7 @@ impl ReplyQueue {
             recorder.record_command(label, condition);
         }
         self.staged_entry_bytes -= byte_count;
-        self.staged.transfer_to(output, byte_count);
+        self.staged.transfer_to(output, byte_count, pool);
     }
 
     /// Releases the first entry, and returns false if it must wait.

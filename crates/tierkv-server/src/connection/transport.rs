@@ -67,6 +67,25 @@ pub(crate) trait Transport {
         None
     }
 
+    /// Takes all of `buffer` for sending, without a copy. If it returns false, use the stream.
+    fn try_send_buffer(&self, _buffer: &mut Vec<u8>) -> bool {
+        false
+    }
+
+    /// Reports that the batch of `now` left the connection waiting for a commit. The transport may
+    /// then deliver further input at short intervals, until [`Self::stop_coalescing`].
+    fn allow_coalescing(&self, _now: Instant) {}
+
+    fn stop_coalescing(&self) {}
+
+    /// Returns how long coalescing may have delayed the latest input.
+    fn get_coalescing_delay(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    /// Makes the input that coalescing has delayed readable now.
+    fn receive_coalesced_input(&self) {}
+
     /// Lets the thread send replies and exchange peer messages before a batch that starts at `now`.
     fn prepare_batch(&self, _now: Instant) {}
 

@@ -5,25 +5,29 @@
 //! See `journal/connection-path.md`.
 
 use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::io;
 use std::net::{Shutdown, TcpStream};
 use std::os::fd::OwnedFd;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use slab::Slab;
+use tierkv_runtime::instrument::record_probe;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
-use tokio::time::{Instant, Interval, MissedTickBehavior};
+use tokio::time::{Instant, Interval, MissedTickBehavior, Sleep};
 
 use super::IoBackend;
+use super::coalescing::{Coalescing, LOW_WATER_BYTES, compute_interval};
 use super::poller::Poller;
 use super::ring::Ring;
 use super::socket::{ReceiveState, Socket};
+use super::tcp_state::set_receive_low_water;
 use crate::worker::Worker;
 
 /// During a long iteration, replies are sent and peers are answered at this interval.
@@ -44,6 +48,10 @@ pub(super) struct SocketDriver {
     /// Present while the driver task is not scheduled.
     driver_waker: Option<Waker>,
     checkpoint_time: Instant,
+    /// The read times of the coalescing sockets, in order. An entry that its socket lacks is outdated.
+    coalesced_reads: VecDeque<(Instant, usize)>,
+    /// Ends at the first of `coalesced_reads`, or earlier.
+    coalescing_timer: Pin<Box<Sleep>>,
 }
 
 impl SocketDriver {
@@ -68,6 +76,8 @@ impl SocketDriver {
             sending_indexes: Vec::new(),
             driver_waker: None,
             checkpoint_time: Instant::now(),
+            coalesced_reads: VecDeque::new(),
+            coalescing_timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
         }));
         let weak_driver = Rc::downgrade(&driver);
         tierkv_runtime::set_loop_checkpoint(move || {
@@ -110,6 +120,7 @@ impl SocketDriver {
             self.checkpoint_time = now + CHECKPOINT_INTERVAL;
         }
         self.send_output();
+        self.run_coalesced_reads(context);
         if self.dispatch_input() {
             // The driver runs again directly behind those connections, and sends for all of them.
             return context.waker().wake_by_ref();
@@ -117,6 +128,81 @@ impl SocketDriver {
         self.driver_waker = Some(context.waker().clone());
         if self.ring.as_ref().is_some_and(Ring::has_unannounced_work) {
             let _ = pin!(tokio::task::yield_now()).poll(context);
+        }
+    }
+
+    pub fn get_coalescing_interval(&self) -> Duration {
+        compute_interval(self.worker.server.engine.get_config().commit_interval.get())
+    }
+
+    /// Records a batch of requests after which the connection of socket `index` waits for a commit.
+    #[inline]
+    pub fn allow_coalescing(&mut self, index: usize, now: Instant) {
+        let (interval, socket) = (self.get_coalescing_interval(), &mut self.sockets[index]);
+        let Some(read_time) = socket.coalescing.record_batch(now, interval) else { return };
+        if set_receive_low_water(&socket.stream, LOW_WATER_BYTES).is_ok() {
+            record_probe("server.input_coalesced");
+            self.coalesced_reads.push_back((read_time, index));
+            self.wake_driver();
+        } else {
+            socket.coalescing = Coalescing::Off;
+        }
+    }
+
+    #[inline]
+    pub fn stop_coalescing(&mut self, index: usize) {
+        if std::mem::take(&mut self.sockets[index].coalescing).get_read_time().is_some() {
+            self.restore_low_water(index);
+        }
+    }
+
+    /// The kernel then announces the input that it holds.
+    fn restore_low_water(&self, index: usize) {
+        set_receive_low_water(&self.sockets[index].stream, 1)
+            .expect("the socket has accepted this option before");
+    }
+
+    /// Reads the input that a coalescing socket has not announced. Returns whether any is unread.
+    pub fn receive_coalesced_input(&mut self, index: usize) -> bool {
+        let socket = &mut self.sockets[index];
+        // A direct read would overtake the input in those completions.
+        if self.ring.as_mut().is_some_and(Ring::has_pending_completions) {
+            self.stop_coalescing(index);
+            return false;
+        }
+        while socket.receive_state == ReceiveState::Armed
+            && !socket.is_input_full()
+            && socket.receive_directly()
+        {}
+        socket.input_ticket = self.worker.routes.get_ticket();
+        !socket.get_unread_bytes().is_empty()
+    }
+
+    fn run_coalesced_reads(&mut self, context: &mut Context<'_>) {
+        if self.coalesced_reads.is_empty() {
+            return;
+        }
+        let (now, interval) = (Instant::now(), self.get_coalescing_interval());
+        while let Some((read_time, index)) =
+            self.coalesced_reads.pop_front_if(|(time, _)| *time < now)
+        {
+            if self.sockets.get(index).and_then(|socket| socket.coalescing.get_read_time())
+                != Some(read_time)
+            {
+                continue;
+            }
+            let has_input = self.receive_coalesced_input(index);
+            self.readable_indexes.push(index);
+            match self.sockets[index].coalescing.record_read(has_input, now, interval) {
+                Some(read_time) => self.coalesced_reads.push_back((read_time, index)),
+                None => self.restore_low_water(index),
+            }
+        }
+        if let Some(&(read_time, _)) = self.coalesced_reads.front()
+            && self.coalescing_timer.as_mut().poll(context).is_ready()
+        {
+            self.coalescing_timer.as_mut().reset(read_time);
+            context.waker().wake_by_ref();
         }
     }
 
@@ -162,14 +248,19 @@ impl SocketDriver {
 
     pub fn add_socket(&mut self, stream: TcpStream) -> io::Result<usize> {
         let reservation = self.worker.server.client_memory.force_reserve(0);
-        let socket = Socket::new(stream, self.worker.routes.get_ticket(), reservation);
+        let socket = Socket::new(
+            stream,
+            self.worker.routes.get_ticket(),
+            reservation,
+            self.worker.buffer_pool.clone(),
+        );
         self.poller.add_socket(&socket, self.sockets.vacant_key())?;
         Ok(self.sockets.insert(socket))
     }
 
     pub fn close_socket(&mut self, index: usize) {
         let socket = &mut self.sockets[index];
-        socket.is_closed = true;
+        (socket.is_closed, socket.coalescing) = (true, Coalescing::Off);
         // This completes the operations in flight. It fails only if the peer has already reset
         // the connection, which completes them too.
         let _ = socket.stream.shutdown(Shutdown::Both);
@@ -195,8 +286,16 @@ impl SocketDriver {
 
     #[inline]
     pub fn start_send(&mut self, index: usize, bytes: &[u8]) {
+        let mut buffer = Vec::new();
+        self.worker.buffer_pool.reserve_bytes(&mut buffer, bytes.len());
+        buffer.extend_from_slice(bytes);
+        self.send_buffer(index, buffer);
+    }
+
+    #[inline]
+    pub fn send_buffer(&mut self, index: usize, buffer: Vec<u8>) {
         let socket = &mut self.sockets[index];
-        socket.set_output(bytes);
+        socket.set_output(buffer);
         match &mut self.ring {
             Some(ring) => ring.queue_send(socket, index),
             None => self.sending_indexes.push(index),

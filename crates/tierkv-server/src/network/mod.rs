@@ -1,6 +1,6 @@
 //! Sockets and worker threads. The simulation bypasses this module.
 
-mod buffer_pool;
+mod coalescing;
 mod driver;
 mod handshake;
 mod poller;

@@ -102,6 +102,12 @@ impl Ring {
         self.needs_task_work
     }
 
+    /// Returns whether the kernel has received input that no socket has been given yet.
+    pub fn has_pending_completions(&mut self) -> bool {
+        let has_overflow = self.ring.submission().cq_overflow();
+        has_overflow || !self.ring.completion().is_empty()
+    }
+
     /// Receives on all sockets that have input, and adds them to `readable_indexes`.
     pub fn run_task_work(&mut self, sockets: &mut Slab<Socket>, readable_indexes: &mut Vec<usize>) {
         for _ in 0..=sockets.len() / PARTIAL_RUN_COMPLETION_COUNT {

@@ -2,6 +2,7 @@
 
 use std::io::{self, Write};
 use std::net::TcpStream;
+use std::sync::Arc;
 use std::task::Waker;
 
 use rustix::buffer::spare_capacity;
@@ -9,10 +10,13 @@ use rustix::io::Errno;
 use tierkv_cluster::RoundTicket;
 use tierkv_runtime::Reservation;
 
-use super::buffer_pool::{SMALL_BUFFER_BYTES, release_buffer, reserve_buffer};
+use super::coalescing::Coalescing;
+use crate::buffer_pool::BufferPool;
 
 /// With more unread bytes than this, a socket stops receiving and TCP flow control takes over.
 const MAX_UNREAD_BYTES: usize = 128 * 1024;
+/// Memory up to this size per buffer is covered by the connection's fixed reservation.
+const SMALL_BUFFER_BYTES: usize = 16 * 1024;
 /// The size of a read that follows a full one.
 const STREAMING_READ_BYTES: usize = 64 * 1024;
 
@@ -44,11 +48,18 @@ pub(super) struct Socket {
     pub read_waker: Option<Waker>,
     pub write_waker: Option<Waker>,
     pub is_closed: bool,
+    pub coalescing: Coalescing,
     reservation: Reservation,
+    buffer_pool: Arc<BufferPool>,
 }
 
 impl Socket {
-    pub fn new(stream: TcpStream, input_ticket: RoundTicket, reservation: Reservation) -> Self {
+    pub fn new(
+        stream: TcpStream,
+        input_ticket: RoundTicket,
+        reservation: Reservation,
+        buffer_pool: Arc<BufferPool>,
+    ) -> Self {
         Self {
             stream,
             received: Vec::new(),
@@ -64,7 +75,9 @@ impl Socket {
             read_waker: None,
             write_waker: None,
             is_closed: false,
+            coalescing: Coalescing::Off,
             reservation,
+            buffer_pool,
         }
     }
 
@@ -85,7 +98,7 @@ impl Socket {
 
     #[inline]
     pub fn append_input(&mut self, bytes: &[u8]) {
-        reserve_buffer(&mut self.received, bytes.len());
+        self.buffer_pool.reserve_bytes(&mut self.received, bytes.len());
         self.received.extend_from_slice(bytes);
         self.update_reservation();
     }
@@ -95,7 +108,7 @@ impl Socket {
         self.read_offset += byte_count;
         if self.read_offset == self.received.len() {
             self.read_offset = 0;
-            release_buffer(&mut self.received);
+            self.buffer_pool.release_buffer(&mut self.received);
             self.update_reservation();
         }
     }
@@ -107,7 +120,7 @@ impl Socket {
     /// Reads with one system call, and returns whether the kernel may hold more input.
     pub fn receive_directly(&mut self) -> bool {
         let byte_count = if self.is_streaming { STREAMING_READ_BYTES } else { SMALL_BUFFER_BYTES };
-        reserve_buffer(&mut self.received, byte_count);
+        self.buffer_pool.reserve_bytes(&mut self.received, byte_count);
         match rustix::io::read(&self.stream, spare_capacity(&mut self.received)) {
             Ok(1..) | Err(Errno::AGAIN) => {}
             Ok(0) => self.end_input(None),
@@ -131,10 +144,9 @@ impl Socket {
     }
 
     #[inline]
-    pub fn set_output(&mut self, bytes: &[u8]) {
+    pub fn set_output(&mut self, buffer: Vec<u8>) {
         assert!(!self.is_sending(), "the kernel may be reading the send buffer");
-        reserve_buffer(&mut self.send_buffer, bytes.len());
-        self.send_buffer.extend_from_slice(bytes);
+        self.send_buffer = buffer;
         self.update_reservation();
     }
 
@@ -145,7 +157,7 @@ impl Socket {
         self.error_code = self.error_code.or(result.err());
         if self.sent_byte_count == self.send_buffer.len() {
             self.sent_byte_count = 0;
-            release_buffer(&mut self.send_buffer);
+            self.buffer_pool.release_buffer(&mut self.send_buffer);
             self.update_reservation();
             self.write_waker.take().into_iter().for_each(Waker::wake);
         }
@@ -163,7 +175,6 @@ impl Socket {
         }
     }
 
-    /// A small buffer is covered by the connection's fixed reservation.
     #[inline]
     fn update_reservation(&mut self) {
         let byte_count = self.received.capacity().saturating_sub(SMALL_BUFFER_BYTES)

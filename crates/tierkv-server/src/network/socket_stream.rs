@@ -6,6 +6,7 @@ use std::net::{Shutdown, TcpStream};
 use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use socket2::SockRef;
 use tierkv_cluster::RoundTicket;
@@ -42,16 +43,23 @@ impl Drop for SocketStream {
 
 /// A [`SocketStream`], or a layer over one.
 pub(super) trait SocketLayer: AsyncRead + AsyncWrite + Unpin {
+    /// The socket sends the bytes of the stream unchanged.
+    const IS_PLAIN: bool;
+
     fn get_socket(&self) -> &SocketStream;
 }
 
 impl SocketLayer for SocketStream {
+    const IS_PLAIN: bool = true;
+
     fn get_socket(&self) -> &SocketStream {
         self
     }
 }
 
 impl SocketLayer for tokio_rustls::server::TlsStream<SocketStream> {
+    const IS_PLAIN: bool = false;
+
     fn get_socket(&self) -> &SocketStream {
         self.get_ref().0
     }
@@ -87,6 +95,49 @@ impl<S: SocketLayer> Transport for SocketTransport<S> {
     fn get_input_ticket(&self) -> Option<RoundTicket> {
         let SocketStream { driver, index, .. } = self.0.get_socket();
         Some(driver.borrow().sockets[*index].input_ticket)
+    }
+
+    #[inline]
+    fn try_send_buffer(&self, buffer: &mut Vec<u8>) -> bool {
+        let SocketStream { driver, index, .. } = self.0.get_socket();
+        let mut driver = driver.borrow_mut();
+        let socket = &driver.sockets[*index];
+        let is_sent = S::IS_PLAIN
+            && buffer.len() <= MAX_SEND_BYTES
+            && !socket.is_sending()
+            && socket.check_error().is_ok();
+        if is_sent {
+            driver.send_buffer(*index, std::mem::take(buffer));
+        }
+        is_sent
+    }
+
+    #[inline]
+    fn allow_coalescing(&self, now: Instant) {
+        let SocketStream { driver, index, .. } = self.0.get_socket();
+        driver.borrow_mut().allow_coalescing(*index, now);
+    }
+
+    #[inline]
+    fn stop_coalescing(&self) {
+        let SocketStream { driver, index, .. } = self.0.get_socket();
+        driver.borrow_mut().stop_coalescing(*index);
+    }
+
+    #[inline]
+    fn get_coalescing_delay(&self) -> Duration {
+        let SocketStream { driver, index, .. } = self.0.get_socket();
+        let driver = driver.borrow();
+        let read_time = driver.sockets[*index].coalescing.get_read_time();
+        read_time.map_or(Duration::ZERO, |_| driver.get_coalescing_interval())
+    }
+
+    fn receive_coalesced_input(&self) {
+        let SocketStream { driver, index, .. } = self.0.get_socket();
+        let mut driver = driver.borrow_mut();
+        if driver.sockets[*index].coalescing.get_read_time().is_some() {
+            driver.receive_coalesced_input(*index);
+        }
     }
 
     fn prepare_batch(&self, now: Instant) {

@@ -34,6 +34,19 @@ const SOCKETS_PER_TURN: usize = 64;
 const TCP_ESTABLISHED: u8 = 1;
 const TCP_CLOSE_WAIT: u8 = 8;
 
+/// Makes the kernel announce input only once `byte_count` bytes wait, or the connection ends.
+pub(super) fn set_receive_low_water(stream: &TcpStream, byte_count: usize) -> std::io::Result<()> {
+    let value = byte_count as libc::c_int;
+    let (pointer, length) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
+    // SAFETY: the kernel reads `length` bytes of `value`.
+    match unsafe {
+        libc::setsockopt(stream.as_raw_fd(), libc::SOL_SOCKET, libc::SO_RCVLOWAT, pointer, length)
+    } {
+        0 => Ok(()),
+        _ => Err(std::io::Error::last_os_error()),
+    }
+}
+
 /// # Safety
 ///
 /// `T` must consist of integers.

@@ -111,7 +111,7 @@ impl Executor {
         session.router.release_guards();
         session.router.end_pipeline();
         session.load_gate = LoadGate::default();
-        session.replies.shrink_to(IDLE_BUFFER_BYTES);
+        session.replies.shrink_to(IDLE_BUFFER_BYTES, &session.worker.buffer_pool);
         let mut idle_sessions = self.idle_sessions.lock();
         if idle_sessions.len() < MAX_IDLE_SESSION_COUNT {
             idle_sessions.push(session);
