@@ -10,8 +10,8 @@ pub use disk::{Disk, DiskFaults, LocalDisk, MemoryDisk, ReadMethod, identify_loc
 pub use ram::{
     AppendHint, BloomProbe, FillVersion, FilterDemand, FilterHandle, FilterSlot, Guard,
     LockedIndex, Lookup, MetadataCache, MetadataKey, OwnedRow, PinnedFilters, PositionCounts,
-    RamStatistics, Row, RowCache, RowIndex, RowSnapshot, SharedRow, Usage, prefetch_bytes,
-    prefetch_line, prefetch_value,
+    RamStatistics, Row, RowCache, RowIndex, RowSnapshot, SharedRow, Usage, prefetch_line,
+    prefetch_value, preload_value,
 };
 pub use ssd::{
     AccessKind, COLD_HEAT, DEAD_HEAT, DiskCache, DiskCacheConfig, DiskStatistics, DiskUsage,

@@ -1,6 +1,6 @@
 //! Prefetches a namespace's own state. With hundreds of namespaces, it does not stay in the CPU's caches.
 
-use tierkv_cache::prefetch_value;
+use tierkv_cache::{prefetch_value, preload_value};
 use tierkv_format::Position;
 
 use crate::namespace::Namespace;
@@ -15,7 +15,7 @@ impl Namespace {
     /// Starts loading the state that a write locks or reads.
     #[inline]
     pub fn prefetch_write_state(&self) {
-        prefetch_value(&*self.writer);
+        preload_value(&*self.writer);
         self.index.prefetch_locked_state();
         prefetch_value(&*self.published);
         prefetch_value(&*self.progress);

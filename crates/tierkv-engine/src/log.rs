@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tierkv_cache::prefetch_bytes;
+use tierkv_cache::preload_value;
 use tierkv_format::segment::LogMetadata;
 use tierkv_format::{
     FormatError, NamespaceId, Record, RecordRef, SegmentBuilder, SegmentId, SegmentInfo,
@@ -38,7 +38,7 @@ impl LogSegment {
             SegmentBuilder::new(id, SegmentOptions { capacity_bytes, ..SegmentOptions::LOG });
         for group in records.chunks(PREFETCH_RECORD_COUNT) {
             for bytes in group.iter().map(|record| record.as_bytes()) {
-                prefetch_bytes(&bytes[..bytes.len().min(MAX_PREFETCH_BYTES)]);
+                preload_value(&bytes[..bytes.len().min(MAX_PREFETCH_BYTES)]);
             }
             for record in group {
                 builder.add(*record);

@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 
 use crc::{CRC_16_XMODEM, Crc, Table};
+use wide::u8x16;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub const SLOT_COUNT: usize = 16384;
@@ -35,6 +36,15 @@ pub fn get_slot(key: &[u8]) -> u16 {
 
 #[inline]
 fn find_hash_tag(key: &[u8]) -> Option<&[u8]> {
+    // Most keys have no brace, and this search has no branch for each byte.
+    let has_brace =
+        |block: &[u8; 16]| u8x16::from_array(*block).simd_eq(u8x16::splat(b'{')).to_bitmask() != 0;
+    if key
+        .last_chunk()
+        .is_some_and(|last| !has_brace(last) && !key.as_chunks().0.iter().any(has_brace))
+    {
+        return None;
+    }
     let rest = &key[key.iter().position(|byte| *byte == b'{')? + 1..];
     let length = rest.iter().position(|byte| *byte == b'}')?;
     (length > 0).then(|| &rest[..length])

@@ -7,11 +7,14 @@ use std::alloc::{self, Layout};
 use std::cell::RefCell;
 use std::ptr::NonNull;
 
+use super::prefetch::{CACHE_LINE_BYTES, prefetch_line};
+
 const BLOCK_ALIGNMENT: usize = 8;
 const MAX_POOLED_BLOCK_BYTES: usize = 8 << 10;
 /// The limits of one size class of one thread.
 const MAX_CLASS_BYTES: usize = 256 << 10;
 const MAX_CLASS_BLOCK_COUNT: usize = 1024;
+const REFILL_BYTES: usize = 4 << 10;
 const CLASS_COUNT: usize = get_class_index(MAX_POOLED_BLOCK_BYTES) + 1;
 
 /// Returns the allocator's size class for `byte_count` bytes: four classes for each power of two.
@@ -38,9 +41,18 @@ struct FreeBlock {
     class_bytes: usize,
 }
 
+impl FreeBlock {
+    fn allocate(class_bytes: usize) -> Self {
+        let layout = create_layout(class_bytes);
+        // SAFETY: A size class is not empty.
+        let pointer = NonNull::new(unsafe { alloc::alloc(layout) });
+        Self { pointer: pointer.unwrap_or_else(|| alloc::handle_alloc_error(layout)), class_bytes }
+    }
+}
+
 impl Drop for FreeBlock {
     fn drop(&mut self) {
-        // SAFETY: `allocate_block` used this layout, and `free_block` took the last pointer.
+        // SAFETY: `allocate` used this layout, and this is the only pointer.
         unsafe { alloc::dealloc(self.pointer.as_ptr(), create_layout(self.class_bytes)) }
     }
 }
@@ -54,15 +66,25 @@ thread_local! {
 #[inline]
 pub(super) fn allocate_block(byte_count: usize) -> (NonNull<u8>, usize) {
     let class_bytes = round_to_class(byte_count);
-    let pooled =
-        POOLS.try_with(|pools| pools.borrow_mut().get_mut(get_class_index(class_bytes))?.pop());
-    if let Ok(Some(block)) = pooled {
-        return (std::mem::ManuallyDrop::new(block).pointer, class_bytes);
+    let pooled = POOLS.try_with(|pools| {
+        let mut pools = pools.borrow_mut();
+        let pool = pools.get_mut(get_class_index(class_bytes))?;
+        if pool.is_empty() {
+            refill_pool(pool, class_bytes);
+        }
+        pool.pop()
+    });
+    let block = pooled.ok().flatten().unwrap_or_else(|| FreeBlock::allocate(class_bytes));
+    (std::mem::ManuallyDrop::new(block).pointer, class_bytes)
+}
+
+/// Allocates several blocks together, so that their cache misses overlap.
+#[cold]
+fn refill_pool(pool: &mut Vec<FreeBlock>, class_bytes: usize) {
+    pool.resize_with(REFILL_BYTES / class_bytes, || FreeBlock::allocate(class_bytes));
+    for start in pool.iter().map(|block| block.pointer.addr().get()) {
+        (start..start + class_bytes).step_by(CACHE_LINE_BYTES).for_each(prefetch_line);
     }
-    let layout = create_layout(class_bytes);
-    // SAFETY: A size class is not empty.
-    let pointer = NonNull::new(unsafe { alloc::alloc(layout) });
-    (pointer.unwrap_or_else(|| alloc::handle_alloc_error(layout)), class_bytes)
 }
 
 /// # Safety

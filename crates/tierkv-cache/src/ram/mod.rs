@@ -25,7 +25,7 @@ pub use bloom::BloomProbe;
 pub use filter_budget::PositionCounts;
 pub use filter_pool::{FilterDemand, FilterHandle, FilterSlot, PinnedFilters};
 pub use metadata_cache::{MetadataCache, MetadataKey};
-pub use prefetch::{AppendHint, prefetch_bytes, prefetch_line, prefetch_value};
+pub use prefetch::{AppendHint, prefetch_line, prefetch_value, preload_value};
 pub use reclaim::Guard;
 pub use row_cache::RowCache;
 pub use row_index::{FillVersion, LockedIndex, Lookup, RowIndex, RowSnapshot};

@@ -2,6 +2,7 @@
 //!
 //! A prefetch that misses the TLB retires only after its page walk, so it overlaps only with the next
 //! few hundred instructions. Issue many from one short loop, never one for each item of a long one.
+//! The CPU also drops prefetches while about a hundred are pending, so long runs of them use loads.
 //! See `journal/cache-misses.md`.
 
 use std::sync::atomic::AtomicUsize;
@@ -34,12 +35,23 @@ pub fn prefetch_value<T>(value: &T) {
     (0..line_count).for_each(|index| prefetch_line(start + index * CACHE_LINE_BYTES));
 }
 
-/// Starts loading all of `bytes`.
+/// Loads all cache lines of `value`. Unlike a prefetch, a load is never dropped.
 #[inline]
-pub fn prefetch_bytes(bytes: &[u8]) {
-    let range = bytes.as_ptr_range();
-    let lines = range.start.addr() / CACHE_LINE_BYTES..range.end.addr().div_ceil(CACHE_LINE_BYTES);
-    lines.for_each(|line| prefetch_line(line * CACHE_LINE_BYTES));
+pub fn preload_value<T: ?Sized>(value: &T) {
+    let (start, length) = (std::ptr::from_ref(value).cast::<u8>(), size_of_val(value));
+    let mut offset = 0;
+    while offset < length {
+        let pointer = start.wrapping_add(offset);
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: The byte is within `value`. The load is atomic, and its result is unused.
+        unsafe {
+            std::arch::asm!("movzx {:e}, byte ptr [{}]", lateout(reg) _, in(reg) pointer, options(nostack, readonly, preserves_flags));
+        }
+        #[cfg(not(target_arch = "x86_64"))]
+        prefetch_line(pointer.addr());
+        offset += CACHE_LINE_BYTES;
+    }
+    prefetch_line(start.addr() + length.saturating_sub(1));
 }
 
 /// The end address of a list that a lock protects, so that it can be prefetched without that lock.

@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use smallvec::SmallVec;
 use tierkv_format::key::get_position_slot;
 use tierkv_format::{NamespaceId, Position, RecordRef, SlotMap};
 use tierkv_runtime::instrument::record_probe;
@@ -232,6 +233,20 @@ impl RowCache {
         if let Some(index) = self.find_index(guard, position) {
             index.prefetch_row(guard, position);
         }
+    }
+
+    /// Like [`Self::prefetch_row`] for each of `positions`, and then for the versions behind unpublished ones.
+    #[inline]
+    pub fn prefetch_published_rows(&self, guard: &Guard<'_>, positions: &[Position]) {
+        let mut rows = SmallVec::<[_; 64]>::new();
+        for &position in positions {
+            if let Some(index) = self.find_index(guard, position)
+                && let Some(row) = index.prefetch_newest(guard, position)
+            {
+                rows.push(row);
+            }
+        }
+        rows.iter().for_each(|row| row.prefetch_previous());
     }
 
     /// Starts loading the rows at a few dozen `positions`, so that their cache misses overlap.

@@ -20,7 +20,9 @@ use super::reclaim::{Guard, Reclaimer};
 use super::sync::{AtomicBool, AtomicU64};
 use super::usage::{CacheUsage, IndexUsage, Usage};
 use super::version::{OwnedRow, Row, SharedRow};
-use super::version_table::{Cursor, Entry, LockedTable, TableSnapshot, VersionTable};
+use super::version_table::{
+    Cursor, Entry, LockedTable, PrefetchedRow, TableSnapshot, VersionTable,
+};
 
 /// The number of buckets that one eviction step examines.
 const EVICTION_BUCKET_COUNT: usize = 16;
@@ -149,7 +151,16 @@ impl RowIndex {
     /// Starts loading the row at `position`. It reads the bucket.
     #[inline]
     pub fn prefetch_row(&self, guard: &Guard<'_>, position: Position) {
-        self.table.read(guard).prefetch_row(position);
+        self.prefetch_newest(guard, position);
+    }
+
+    #[inline]
+    pub(super) fn prefetch_newest<'a>(
+        &'a self,
+        guard: &'a Guard<'_>,
+        position: Position,
+    ) -> Option<PrefetchedRow<'a>> {
+        self.table.read(guard).prefetch_row(position)
     }
 
     /// Starts loading what [`Self::update`] uses.

@@ -13,11 +13,13 @@ use tierkv_format::record::{RecordHeader, RecordPatch};
 use tierkv_format::{Expiry, Key, Record, RecordKind, RecordRef};
 
 use super::block_pool::{allocate_block, free_block, round_to_class};
-use super::prefetch::prefetch_line;
+use super::prefetch::{CACHE_LINE_BYTES, prefetch_line};
 use super::sync::AtomicU32;
 
 /// Copying a longer record costs more than sharing it.
 const MAX_COPIED_BYTES: usize = 256;
+/// The length of a previous version is unknown until it is loaded, so this much is prefetched.
+const PREVIOUS_LINE_COUNT: usize = 4;
 
 #[repr(C, align(8))]
 struct Header {
@@ -68,6 +70,21 @@ impl Link {
                 self = (*header).previous?;
             }
         }
+    }
+
+    /// Starts loading the previous version, if a reader at `batch` will need it.
+    ///
+    /// # Safety
+    /// This version is allocated.
+    #[inline]
+    pub unsafe fn prefetch_previous(self, batch: u64) {
+        let header = self.0.as_ptr();
+        // SAFETY: The caller guarantees it, and a patch writes neither field.
+        let (own_batch, previous) = unsafe { ((*header).batch, (*header).previous) };
+        let link =
+            std::hint::select_unpredictable(own_batch > batch, previous.unwrap_or(self), self);
+        (0..PREVIOUS_LINE_COUNT)
+            .for_each(|index| prefetch_line(link.get_address() + index * CACHE_LINE_BYTES));
     }
 
     /// # Safety

@@ -23,7 +23,7 @@ use tierkv_format::record::RecordPatch;
 use tierkv_format::{Key, Position};
 
 use super::buckets::{Bucket, Buckets, Slot, SlotIndex};
-use super::prefetch::{AppendHint, CACHE_LINE_BYTES, prefetch_line, prefetch_value};
+use super::prefetch::{AppendHint, CACHE_LINE_BYTES, prefetch_line, preload_value};
 use super::reclaim::{Guard, Reclaimer};
 use super::sync::{
     AtomicU64, AtomicUsize, MAX_SEGMENT_BUCKET_COUNT, MIN_ENTRIES_PER_DIRECTORY_ENTRY, Mutex,
@@ -196,7 +196,7 @@ impl<Header, State> VersionTable<Header, State> {
 
     #[inline]
     pub fn prefetch_locked_state(&self) {
-        prefetch_value(&*self.writer);
+        preload_value(&*self.writer);
     }
 
     /// Starts loading the ends of the lists that [`LockedTable::push_version`] extends.
@@ -267,13 +267,13 @@ impl<'a> TableSnapshot<'a> {
     }
 
     #[inline]
-    pub fn prefetch_row(self, position: Position) {
+    pub fn prefetch_row(self, position: Position) -> Option<PrefetchedRow<'a>> {
         let hash = get_table_hash(position);
-        if let Some((_, slot)) = self.load_buckets(hash).find(hash, |_| true) {
-            for line_index in 0..slot.get_prefetch_line_count() {
-                prefetch_line(slot.get_address() + line_index * CACHE_LINE_BYTES);
-            }
+        let (_, slot) = self.load_buckets(hash).find(hash, |_| true)?;
+        for line_index in 0..slot.get_prefetch_line_count() {
+            prefetch_line(slot.get_address() + line_index * CACHE_LINE_BYTES);
         }
+        Some(PrefetchedRow { link: get_link(slot), snapshot: self })
     }
 
     /// Returns the first row at `position` for which `is_match`, given its access frequency, is true.
@@ -297,6 +297,21 @@ impl<'a> TableSnapshot<'a> {
             buckets.record_access(index, slot);
         }
         row
+    }
+}
+
+/// The newest version of a key, which is being loaded into the CPU cache.
+pub struct PrefetchedRow<'a> {
+    link: Link,
+    snapshot: TableSnapshot<'a>,
+}
+
+impl PrefetchedRow<'_> {
+    /// Starts loading the version before it, if this one is unpublished. It reads the version.
+    #[inline]
+    pub fn prefetch_previous(&self) {
+        // SAFETY: The slot was read under the guard of `snapshot`.
+        unsafe { self.link.prefetch_previous(self.snapshot.batch) }
     }
 }
 

@@ -118,7 +118,12 @@ impl Timeline {
         if let Some(commit) = self.inherited_commits.get(index) {
             return Some(commit.visible_ms);
         }
-        let index = self.commits.partition_point(|(last_batch, _)| *last_batch < batch);
+        // Each commit asks for one of the latest batches, and a binary search would miss the CPU cache.
+        let is_earlier = |(last_batch, _): &(u64, u64)| *last_batch < batch;
+        let index = match self.commits.iter().rev().take(4).position(is_earlier) {
+            Some(later_count) => self.commits.len() - later_count,
+            None => self.commits.partition_point(is_earlier),
+        };
         self.commits.get(index).map(|(_, time_ms)| *time_ms)
     }
 

@@ -29,24 +29,24 @@ impl Writer {
         &self,
         state: &mut WriteState,
         request: WriteRequest,
-        inputs: Inputs,
+        mut inputs: Inputs,
         admission: Admission,
     ) -> Evaluation {
         let WriteRequest { slot, request_id, watches, evaluate, .. } = request;
         let conditions =
             Conditions { slot, request_id: request_id.as_ref(), watches: &watches, admission };
         self.context.clock.get_time();
-        self.evaluate_commands(state, conditions, inputs, evaluate)
+        self.evaluate_commands(state, conditions, &mut inputs, evaluate)
     }
 
     pub(super) fn evaluate_commands(
         &self,
         state: &mut WriteState,
         request: Conditions<'_>,
-        inputs: Inputs,
+        inputs: &mut Inputs,
         evaluate: impl FnOnce(&mut Transaction) -> Vec<u8>,
     ) -> Evaluation {
-        for Input { record, .. } in &inputs {
+        for Input { record, .. } in inputs.iter() {
             if let Some(expiry_ms) = record.view().get_expiry().get_earliest_ms() {
                 let (batch, visible_batch) =
                     (state.queue.get_open_batch(), self.context.progress.get_visible_batch());
@@ -86,7 +86,7 @@ impl Writer {
         state: &mut WriteState,
         transaction: &mut Transaction,
         request: Conditions<'_>,
-        inputs: Inputs,
+        inputs: &mut Inputs,
         evaluate: impl FnOnce(&mut Transaction) -> Vec<u8>,
     ) -> Result<Evaluation, WriteError> {
         let TimeBounds { now_ms, latest_ms } = transaction.time.get_bounds();
@@ -99,7 +99,7 @@ impl Writer {
             });
         let (mut required_clock_ms, mut pruned_record) = (0, None);
         let logs_edits = self.context.published.get_features().contains(Feature::LoggedEdits);
-        for Input { record, base_batch, .. } in inputs.into_iter().skip(first_data_index) {
+        for Input { record, base_batch, .. } in inputs.drain(first_data_index..) {
             if record.get_kind() != RecordKind::Damaged
                 && !record.view().has_expired_data(latest_ms)
             {

@@ -35,20 +35,29 @@ pub(super) fn is_repeat(input: &Input) -> bool {
 }
 
 /// Returns the inputs of a request with `keys`, or `None` if `get_input` lacks one.
-#[inline]
 pub(super) fn collect_inputs<'a>(
     keys: impl Iterator<Item = Key<'a>>,
-    mut get_input: impl FnMut(Key<'_>) -> Result<Option<Input>, ReadError>,
+    get_input: impl FnMut(Key<'_>) -> Result<Option<Input>, ReadError>,
 ) -> Result<Option<Inputs>, ReadError> {
     let mut inputs = Inputs::new();
+    Ok(append_inputs(&mut inputs, keys, get_input)?.then_some(inputs))
+}
+
+/// Like [`collect_inputs`], without moving the result. Returns whether `inputs` is complete.
+#[inline]
+pub(super) fn append_inputs<'a>(
+    inputs: &mut Inputs,
+    keys: impl Iterator<Item = Key<'a>>,
+    mut get_input: impl FnMut(Key<'_>) -> Result<Option<Input>, ReadError>,
+) -> Result<bool, ReadError> {
     for key in keys {
-        let Some(input) = get_input(key)? else { return Ok(None) };
+        let Some(input) = get_input(key)? else { return Ok(false) };
         inputs.push(input);
         if is_repeat(&inputs[0]) {
             break;
         }
     }
-    Ok(Some(inputs))
+    Ok(true)
 }
 
 /// Used only under the write lock, so no key changes during a call.

@@ -156,28 +156,48 @@ impl<'a> Transaction<'a> {
 
     #[inline]
     fn set_version(&mut self, content: Content, is_written: bool) -> &mut Version {
-        let mut version = Version {
+        let index = self.try_find_version(content.view().get_key());
+        let length = content.get_length();
+        self.store_version(index, content, is_written.then_some(length))
+    }
+
+    /// `index` is that of the key's version, if it has one. `written_length` is present for a write.
+    #[inline(always)]
+    fn store_version(
+        &mut self,
+        index: Option<usize>,
+        content: Content,
+        written_length: Option<usize>,
+    ) -> &mut Version {
+        let is_written = written_length.is_some();
+        self.memory_bytes += written_length.map_or(0, get_memory_bytes);
+        if let Some(index) = index {
+            let version = &mut self.versions[index];
+            self.memory_bytes -= version.get_memory_bytes();
+            version.difference = version.continue_difference();
+            (version.content, version.is_written, version.is_patch_of_input) =
+                (content, is_written, false);
+            return version;
+        }
+        let (is_blind, is_patch_of_input) = (is_written, false);
+        self.versions.push(Version {
             content,
             is_written,
-            is_blind: is_written,
-            is_patch_of_input: false,
+            is_blind,
+            is_patch_of_input,
             difference: None,
-        };
-        self.memory_bytes += version.get_memory_bytes();
-        if let Some(index) = self.try_find_version(version.get_key()) {
-            self.memory_bytes -= self.versions[index].get_memory_bytes();
-            version.is_blind = self.versions[index].is_blind;
-            version.difference = self.versions[index].continue_difference();
-            self.versions[index] = version;
-            return &mut self.versions[index];
-        }
-        self.versions.push(version);
+        });
         if self.versions.len() > UNINDEXED_VERSION_COUNT {
-            let get_hash = |index: &usize| get_table_hash(self.versions[*index].get_key().position);
-            let index = self.versions.len() - 1;
-            self.index.insert_unique(get_hash(&index), index, get_hash);
+            self.index_last_version();
         }
         self.versions.last_mut().expect("a version was added")
+    }
+
+    #[cold]
+    fn index_last_version(&mut self) {
+        let get_hash = |index: &usize| get_table_hash(self.versions[*index].get_key().position);
+        let index = self.versions.len() - 1;
+        self.index.insert_unique(get_hash(&index), index, get_hash);
     }
 
     /// Returns the memory that the writes need in the write queue.
@@ -324,6 +344,16 @@ impl<'a> Transaction<'a> {
             self.cancel_key_entry(key);
         }
         let row = OwnedRow::new(key, kind, expiry, value);
+        if expiry.get_earliest_ms().is_none_or(|expiry_ms| expiry_ms >= self.get_time_ms()) {
+            let length = row.get_record().as_bytes().len();
+            self.store_version(self.try_find_version(key), Content::Row(row), Some(length));
+        } else {
+            self.put_expired_row(row);
+        }
+    }
+
+    #[cold]
+    fn put_expired_row(&mut self, row: OwnedRow) {
         match row.get_record().apply_expiry(self.get_time_ms()) {
             Ok(None) => _ = self.set_version(Content::Row(row), true),
             Ok(Some((pruned, _))) => self.add_write(pruned),

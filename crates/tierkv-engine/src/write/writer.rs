@@ -17,7 +17,7 @@ use tokio::sync::{Notify, oneshot};
 use super::admission::Admission;
 use super::batch::{Batch, BatchEnd};
 use super::evaluation::Conditions;
-use super::inputs::{InputReader, collect_inputs};
+use super::inputs::{InputReader, Inputs, append_inputs, collect_inputs};
 use super::loading::{REQUEST_OVERHEAD_BYTES, SlotQueue};
 use super::overload::OverloadDetector;
 use super::queue::{NextBatch, Queue, QueuedVersion};
@@ -187,9 +187,12 @@ impl Writer {
         if !state.is_accepting || state.slot_queues.contains_key(&slot) {
             return None;
         }
-        let inputs = collect_inputs(read_keys, |key| state.inputs.get_input(key, None));
+        let inputs = &mut Inputs::new();
+        append_inputs(inputs, read_keys, |key| state.inputs.get_input(key, None))
+            .ok()?
+            .then_some(())?;
         let conditions = Conditions { slot, request_id: None, watches: &[], admission };
-        Some(self.evaluate_commands(&mut state, conditions, inputs.ok()??, evaluate))
+        Some(self.evaluate_commands(&mut state, conditions, inputs, evaluate))
     }
 
     pub(super) fn watch(self: &Arc<Self>, key: Key<'_>) -> Watch {

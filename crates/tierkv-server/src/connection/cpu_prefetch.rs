@@ -37,12 +37,10 @@ impl CpuPrefetcher<'_> {
         for &position in positions {
             self.find_namespace(position).inspect(|namespace| namespace.prefetch_read_state());
         }
-        for &position in positions {
-            row_cache.prefetch_row(self.cache_guard, position);
-        }
         for &position in written_positions {
             self.find_namespace(position)
                 .inspect(|namespace| namespace.prefetch_write_targets(position));
         }
+        row_cache.prefetch_published_rows(self.cache_guard, positions);
     }
 }

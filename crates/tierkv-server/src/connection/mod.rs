@@ -557,9 +557,9 @@ impl<T: Transport> Connection<T> {
             }
             self.input.prefetch_if_due(&prefetcher);
             match self.input.peek_request(&batch) {
-                Next::Request(request) if is_reset && request.command.kind == CommandKind::Read => {
-                }
-                Next::Request(request) => {
+                Next::Request(ref request)
+                    if is_reset && request.command.kind == CommandKind::Read => {}
+                Next::Request(ref request) => {
                     if !has_read && request.command.kind == CommandKind::Read {
                         has_read = true;
                         self.worker.write_scheduler.record_reads(start_time);

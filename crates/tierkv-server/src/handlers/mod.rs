@@ -158,23 +158,23 @@ impl Session {
     }
 
     #[inline]
-    pub fn start_command(&mut self, request: Request<'_>, cache_guard: &Guard) -> Flow {
+    pub fn start_command(&mut self, request: &Request<'_>, cache_guard: &Guard) -> Flow {
         if self.is_behind_barrier && !self.replies.is_empty() {
             return Flow::Blocked;
         }
         self.is_behind_barrier = false;
         if self.write_gate.is_fenced() {
-            let label = CommandLabel::new(request, request.first_key.map(|key| key.get_slot()));
+            let label = CommandLabel::new(*request, request.first_key.map(|key| key.get_slot()));
             self.replies.push_failure(label, Failure::StaleConnection);
             return Flow::Started;
         }
-        let result = match self.check_permission(request) {
+        let result = match self.check_permission(*request) {
             Err(refusal) => {
                 self.is_closing |= self.user.as_ref().is_some_and(User::is_revoked);
                 Err(refusal)
             }
-            Ok(()) if self.transaction.is_some() => self.start_in_transaction(request),
-            Ok(()) if self.proxy.is_some() => self.start_proxied_command(request),
+            Ok(()) if self.transaction.is_some() => self.start_in_transaction(*request),
+            Ok(()) if self.proxy.is_some() => self.start_proxied_command(*request),
             Ok(()) if request.command.kind == CommandKind::Read => {
                 self.start_read(request, cache_guard)
             }
@@ -183,10 +183,10 @@ impl Session {
                     && request.command.role == Role::Write
                     && request.key_count > 0 =>
             {
-                self.start_order_checked_write(request)
+                self.start_order_checked_write(*request)
             }
             Ok(()) if request.command.is_write() => self.start_write(request),
-            Ok(()) => self.start_other_command(request),
+            Ok(()) => self.start_other_command(*request),
         };
         if self.worker.server.key_sampler.is_active()
             && let (Ok(Flow::Started), Some(key), None) = (&result, request.first_key, &self.proxy)
@@ -194,7 +194,7 @@ impl Session {
             self.worker.server.key_sampler.record_key(key.bytes);
         }
         result.unwrap_or_else(|refusal| {
-            self.refuse_command(CommandLabel::new(request, None), refusal);
+            self.refuse_command(CommandLabel::new(*request, None), refusal);
             Flow::Started
         })
     }
@@ -227,7 +227,7 @@ impl Session {
     #[inline(never)]
     fn start_other_command(&mut self, request: Request<'_>) -> HandlerResult {
         match request.command.id {
-            _ if request.command.is_write() => self.start_write(request),
+            _ if request.command.is_write() => self.start_write(&request),
             CommandId::Once => self.start_once(request),
             CommandId::Erasure => self.start_erasure_query(request),
             CommandId::Prefetch => self.start_prefetch(request),
@@ -358,7 +358,7 @@ fn resolve_routing<'a>(
 }
 
 /// Returns the slot that all keys of `request` share.
-#[inline]
+#[inline(always)]
 fn get_common_slot(request: Request<'_>) -> HandlerResult<u16> {
     let slot = request.first_key.ok_or(CommandError::Syntax)?.get_slot();
     let mut other_keys = request.command.get_keys(request.arguments).skip(1);

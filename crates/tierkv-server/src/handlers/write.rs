@@ -289,16 +289,16 @@ struct Submission<'a> {
 impl Session {
     /// Starts a write, or a read that follows a write to its key. If its rows are in memory, it is
     /// evaluated from the input buffer into the reply buffer.
-    pub(super) fn start_write(&mut self, request: Request<'_>) -> HandlerResult {
-        let slot = get_common_slot(request)?;
-        let guard = match route_request(&mut self.router, &mut self.replies, request, slot) {
+    pub(super) fn start_write(&mut self, request: &Request<'_>) -> HandlerResult {
+        let slot = get_common_slot(*request)?;
+        let guard = match route_request(&mut self.router, &mut self.replies, *request, slot) {
             Ok(held) => &held.guard,
             Err(flow) => return Ok(flow),
         };
         let (server, replies) = (&*self.worker.server, &mut self.replies);
-        let Request { command, arguments, first_key: known_key, batch, .. } = request;
+        let Request { command, arguments, first_key: known_key, batch, .. } = *request;
         let (hasher, is_write) = (server.key_hasher, command.role == Role::Write);
-        let label = CommandLabel::new(request, Some(slot));
+        let label = CommandLabel::new(*request, Some(slot));
         let mut positions = SmallVec::<[_; 4]>::new();
         request.hash_keys(hasher).for_each(|key| positions.push((key.position, is_write)));
         let mut permit = None;
@@ -338,7 +338,7 @@ impl Session {
             }
             None => {
                 let mut script = Script::default();
-                script.add_command(request, hasher)?;
+                script.add_command(*request, hasher)?;
                 submitter.submit_script(slot, script, permit);
             }
         }

@@ -5,7 +5,7 @@
 //! unless it waits. Reservations serve only progress: a write whose reservation has ended is checked again.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -20,12 +20,14 @@ pub(crate) struct SlotReservations {
     start_times: Mutex<BTreeMap<(u16, u64), Instant>>,
     /// The number of each slot's entries in `start_times`, so that other slots' writes take no lock.
     entry_counts: Box<[AtomicU32]>,
+    /// False only if `start_times` is empty. It saves each write a cache miss on `entry_counts`.
+    has_entries: AtomicBool,
 }
 
 impl Default for SlotReservations {
     fn default() -> Self {
         let entry_counts = (0..SLOT_COUNT).map(|_| AtomicU32::new(0)).collect();
-        Self { start_times: Mutex::default(), entry_counts }
+        Self { start_times: Mutex::default(), entry_counts, has_entries: false.into() }
     }
 }
 
@@ -34,6 +36,7 @@ impl SlotReservations {
         let mut start_times = self.start_times.lock();
         if start_times.insert((slot, client_id), now).is_none() {
             self.entry_counts[usize::from(slot)].fetch_add(1, Ordering::Relaxed);
+            self.has_entries.store(true, Ordering::Relaxed);
         }
     }
 
@@ -41,6 +44,7 @@ impl SlotReservations {
         let mut start_times = self.start_times.lock();
         if start_times.remove(&(slot, client_id)).is_some() {
             self.entry_counts[usize::from(slot)].fetch_sub(1, Ordering::Relaxed);
+            self.has_entries.store(!start_times.is_empty(), Ordering::Relaxed);
         }
     }
 
@@ -55,7 +59,7 @@ impl SlotReservations {
         now: Instant,
     ) -> bool {
         let entry_count = &self.entry_counts[usize::from(slot)];
-        if entry_count.load(Ordering::Relaxed) == 0 {
+        if !self.has_entries.load(Ordering::Relaxed) || entry_count.load(Ordering::Relaxed) == 0 {
             return false;
         }
         let (mut start_times, range) = (self.start_times.lock(), (slot, 0)..=(slot, u64::MAX));
