@@ -1,0 +1,159 @@
+//! Runs the commands of a script under the namespace's write lock, and accounts for their reply.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use smallvec::SmallVec;
+use tierkv_commands::{
+    Command, CommandId, CommandKind, Keyspace, MAX_REPLY_BYTES, OwnedArguments, Protocol,
+    ReplyWriter, execute,
+};
+use tierkv_engine::Transaction;
+use tierkv_format::{KeyHasher, RequestId};
+use tierkv_runtime::{MemoryPool, Reservation};
+
+use super::keyspace::TransactionKeyspace;
+use crate::failure::Failure;
+use crate::handlers::client::run_stateless_command;
+use crate::handlers::erasure::run_erase;
+use crate::handlers::import::run_import;
+
+/// A reply above this size counts against the client buffers while it waits for its commit.
+const LARGE_REPLY_BYTES: usize = 4 * 1024;
+pub(crate) const REPLY_TOO_LARGE: &str = "ERR the command ran, but the reply to EXEC is too large";
+
+pub(super) struct Step {
+    pub command: &'static Command,
+    pub arguments: OwnedArguments,
+}
+
+impl Step {
+    pub fn run_stateless(&self, now_ms: u64, writer: &mut ReplyWriter<'_>) {
+        if let Err(refusal) =
+            run_stateless_command(self.command.id, self.arguments.view(), now_ms, writer)
+        {
+            writer.write_error(refusal);
+        }
+    }
+
+    fn run(&self, keyspace: &mut TransactionKeyspace<'_, '_>, writer: &mut ReplyWriter<'_>) {
+        let (arguments, now_ms) = (self.arguments.view(), keyspace.get_time_ms());
+        if self.command.id == CommandId::Erase {
+            run_erase(arguments, keyspace.hasher, keyspace.transaction, writer);
+        } else if self.command.id == CommandId::Import {
+            run_import(arguments, keyspace, writer);
+        } else if self.command.kind == CommandKind::Server {
+            self.run_stateless(now_ms, writer);
+        } else {
+            execute(self.command, arguments, keyspace, writer);
+        }
+    }
+}
+
+/// Accounts for a reply while the engine holds it, so that a pipeline of small requests for a large
+/// value cannot exhaust the node's memory.
+struct ReplyMemory {
+    pool: MemoryPool,
+    reservation: Mutex<Option<Reservation>>,
+}
+
+/// The connection's part of a reply that the engine will render and hold.
+pub(super) struct PendingReply {
+    protocol: Protocol,
+    is_transaction: bool,
+    /// The request has an ID, so its reply is in the stored form.
+    is_recorded: bool,
+    memory: Option<Arc<ReplyMemory>>,
+}
+
+impl PendingReply {
+    /// `pool` is present if the reply may hold stored values.
+    pub fn new(
+        protocol: Protocol,
+        is_transaction: bool,
+        request_id: Option<&RequestId>,
+        pool: Option<&MemoryPool>,
+    ) -> Self {
+        let memory = pool.map(|pool| {
+            Arc::new(ReplyMemory { pool: pool.clone(), reservation: Mutex::new(None) })
+        });
+        Self { protocol, is_transaction, is_recorded: request_id.is_some(), memory }
+    }
+
+    pub fn create_evaluator(&self, steps: SmallVec<[Step; 1]>, hasher: KeyHasher) -> Evaluator {
+        Evaluator {
+            steps,
+            is_transaction: self.is_transaction,
+            // A repeat may come on a connection with another protocol.
+            protocol: if self.is_recorded { Protocol::Resp3 } else { self.protocol },
+            hasher,
+            reply_memory: self.memory.clone(),
+        }
+    }
+
+    /// Returns whether the engine's reply needs no [`Self::finish_reply`].
+    pub fn is_plain(&self) -> bool {
+        !self.is_recorded && self.memory.is_none()
+    }
+
+    /// Releases the reservation, and returns the engine's `reply` in the connection's protocol.
+    pub fn finish_reply(self, reply: Vec<u8>) -> Vec<u8> {
+        if !self.is_recorded {
+            return reply;
+        }
+        let mut converted = Vec::with_capacity(reply.len());
+        let mut writer = ReplyWriter::new(&mut converted, self.protocol);
+        if self.is_transaction && reply == b"_\r\n" {
+            writer.write_null_array();
+        } else {
+            writer.write_stored(&reply);
+        }
+        converted
+    }
+}
+
+/// The part of a script that runs under the namespace's write lock.
+pub(super) struct Evaluator {
+    steps: SmallVec<[Step; 1]>,
+    is_transaction: bool,
+    protocol: Protocol,
+    hasher: KeyHasher,
+    reply_memory: Option<Arc<ReplyMemory>>,
+}
+
+impl Evaluator {
+    pub fn evaluate(self, transaction: &mut Transaction) -> Vec<u8> {
+        let mut reply = Vec::new();
+        let mut writer = ReplyWriter::new(&mut reply, self.protocol);
+        let pool = self.reply_memory.as_ref().map(|memory| &memory.pool);
+        if transaction.has_watch_failed() {
+            writer.write_null_array();
+        } else if pool.is_some_and(|pool| pool.get_used_bytes() >= pool.get_limit_bytes()) {
+            writer.write_error(Failure::ClientBuffersFull.describe(0));
+        } else {
+            self.run_steps(transaction, &mut writer);
+        }
+        if let Some(memory) = self.reply_memory.filter(|_| reply.len() > LARGE_REPLY_BYTES) {
+            *memory.reservation.lock() = Some(memory.pool.force_reserve(reply.capacity()));
+        }
+        reply
+    }
+
+    fn run_steps(&self, transaction: &mut Transaction, writer: &mut ReplyWriter<'_>) {
+        if self.is_transaction {
+            writer.write_array_header(self.steps.len());
+        }
+        let mut keyspace = TransactionKeyspace::new(transaction, self.hasher, None);
+        for step in &self.steps {
+            let start = writer.get_length();
+            let is_full = start > MAX_REPLY_BYTES;
+            if !is_full || step.command.kind != CommandKind::Read {
+                step.run(&mut keyspace, writer);
+            }
+            if is_full {
+                writer.truncate(start);
+                writer.write_error(REPLY_TOO_LARGE);
+            }
+        }
+    }
+}

@@ -1,0 +1,169 @@
+//! Commands that go through a namespace's write queue: writes, transactions and `ONCE`.
+
+mod evaluator;
+mod keyspace;
+mod script;
+mod submitter;
+
+use smallvec::SmallVec;
+use tierkv_commands::{CommandKind, Role, execute};
+use tierkv_engine::Admission;
+
+pub(super) use self::evaluator::REPLY_TOO_LARGE;
+use self::evaluator::Step;
+pub(super) use self::keyspace::TransactionKeyspace;
+pub(super) use self::script::Script;
+use self::submitter::Submitter;
+use super::{Flow, HandlerResult, Refusal, Session, get_common_slot, route_request};
+use crate::connection::{Rejection, ReplyQueue, Request, Write, WriteKind};
+use crate::failure::Failure;
+use crate::monitoring::CommandLabel;
+use crate::worker::Worker;
+
+impl Session {
+    /// Starts a write, or a read that follows a write to its key. If its rows are in memory, it is
+    /// evaluated from the input buffer into the reply buffer.
+    pub(super) fn start_write(&mut self, request: &Request<'_>) -> HandlerResult {
+        let slot = get_common_slot(*request)?;
+        let guard = match route_request(&mut self.router, &mut self.replies, *request, slot) {
+            Ok(held) => &held.guard,
+            Err(flow) => return Ok(flow),
+        };
+        let (server, replies) = (&*self.worker.server, &mut self.replies);
+        let Request { command, arguments, first_key: known_key, batch, .. } = *request;
+        let (hasher, is_write) = (server.key_hasher, command.role == Role::Write);
+        let label = CommandLabel::new(*request, Some(slot));
+        let mut positions = SmallVec::<[_; 4]>::new();
+        request.hash_keys(hasher).for_each(|key| positions.push((key.position, is_write)));
+        let mut permit = None;
+        if is_write {
+            let write =
+                Write { batch, kind: WriteKind::from_command(command.id), positions: &positions };
+            match self.write_gate.admit_write(server, guard, replies, write) {
+                Ok(granted) => permit = Some(granted),
+                Err(rejection) => return Ok(reject_write(&self.worker, replies, label, rejection)),
+            }
+        }
+        let admission = permit.as_ref().map_or(Admission::Continued, |permit| permit.admission);
+        let evaluate = || {
+            let needs_old_value = !is_write || command.needs_old_value(arguments);
+            let read_count = if needs_old_value { request.key_count } else { 0 };
+            let read_keys = request.hash_keys(hasher).take(read_count);
+            guard.get_namespace().advance_time(batch.get_time(&server.engine));
+            guard.get_namespace().try_write(slot, admission, read_keys, |transaction| {
+                let mut keyspace = TransactionKeyspace::new(transaction, hasher, known_key);
+                execute(command, arguments, &mut keyspace, &mut replies.get_writer(self.protocol));
+            })
+        };
+        let result = (command.kind != CommandKind::Server).then(evaluate).flatten();
+        let mut submitter = Submitter {
+            worker: &self.worker,
+            replies,
+            write_gate: &mut self.write_gate,
+            protocol: self.protocol,
+            guard,
+            batch,
+            label,
+        };
+        match result {
+            Some(result) => {
+                let size_bytes = size_of::<Step>() + arguments.get_size_bytes();
+                submitter.queue_rendered_reply(result, permit, &positions, size_bytes);
+            }
+            None => {
+                let mut script = Script::default();
+                script.add_command(*request, hasher)?;
+                submitter.submit_script(slot, script, permit);
+            }
+        }
+        Ok(Flow::Started)
+    }
+
+    /// `ONCE key request-id COMMAND [ARG ...]`.
+    pub(super) fn start_once(&mut self, request: Request<'_>) -> HandlerResult {
+        let hasher = self.worker.server.key_hasher;
+        if request.arguments.len() == 3 {
+            return Err(Refusal::Fixed(
+                "ERR ONCE needs a command, unless it directly follows MULTI",
+            ));
+        }
+        let inner = Request::resolve(request.arguments.skip(3), hasher, request.batch)?;
+        if !inner.command.is_write() {
+            let name = inner.command.name;
+            return Err(Refusal::Formatted(format!("ERR ONCE needs a write, not '{name}'")));
+        }
+        self.check_permission(inner)?;
+        let slot = get_common_slot(request)?;
+        if get_common_slot(inner)? != slot {
+            return Err(Refusal::CrossSlot);
+        }
+        let mut script = Script::default();
+        script.set_request_id(request)?;
+        script.add_command(inner, hasher)?;
+        Ok(self.submit_script(request, slot, &mut script))
+    }
+
+    /// Takes `script` unless the request is blocked.
+    pub(super) fn submit_script(
+        &mut self,
+        request: Request<'_>,
+        slot: u16,
+        script: &mut Script,
+    ) -> Flow {
+        let guard = match route_request(&mut self.router, &mut self.replies, request, slot) {
+            Ok(held) => &held.guard,
+            Err(flow) => return flow,
+        };
+        let Self { worker, replies, write_gate, protocol, .. } = self;
+        let (batch, label) = (request.batch, CommandLabel::new(request, Some(slot)));
+        let positions = script.get_positions().clone();
+        let write =
+            script.get_write_kind().map(|kind| Write { batch, kind, positions: &positions });
+        match write
+            .map(|write| write_gate.admit_write(&worker.server, guard, replies, write))
+            .transpose()
+        {
+            Ok(permit) => {
+                Submitter { worker, replies, write_gate, protocol: *protocol, guard, batch, label }
+                    .submit_script(slot, std::mem::take(script), permit);
+                Flow::Started
+            }
+            Err(rejection) => reject_write(worker, replies, label, rejection),
+        }
+    }
+
+    /// Runs `start`, which deletes every key of the node, unless the request is too old.
+    pub(super) fn start_node_wide_write(
+        &mut self,
+        request: Request<'_>,
+        start: fn(&mut Self, Request<'_>) -> HandlerResult,
+    ) -> HandlerResult {
+        let batch = request.batch;
+        if let Err(failure) = self.write_gate.check_age(batch.start_time, batch.deadline) {
+            let (label, rejection) =
+                (CommandLabel::new(request, None), Rejection::Refused(failure));
+            return Ok(reject_write(&self.worker, &mut self.replies, label, rejection));
+        }
+        let flow = start(self, request)?;
+        if let Flow::Started = flow {
+            self.worker.server.recent_writes.record_clear(batch.start_time);
+        }
+        Ok(flow)
+    }
+}
+
+/// Counts a refusal here, because the reply to a closed connection may never be released.
+#[cold]
+pub(super) fn reject_write(
+    worker: &Worker,
+    replies: &mut ReplyQueue,
+    label: CommandLabel,
+    rejection: Rejection,
+) -> Flow {
+    let Rejection::Refused(failure) = rejection else { return Flow::Blocked };
+    let counters = &mut worker.metrics.lock().counters;
+    counters.expired_writes_total += u64::from(matches!(failure, Failure::WriteExpired));
+    counters.superseded_writes_total += u64::from(matches!(failure, Failure::WriteSuperseded));
+    replies.push_failure(label, failure);
+    Flow::Started
+}

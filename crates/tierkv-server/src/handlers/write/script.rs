@@ -1,0 +1,162 @@
+//! The commands of a transaction or of `ONCE`, and the keys that they use.
+
+use smallvec::SmallVec;
+use tierkv_commands::{Command, CommandError, CommandId, Protocol, ReplyWriter};
+use tierkv_engine::{Namespace, Watch, WriteRequest};
+use tierkv_format::{KeyHasher, OwnedKey, Position, RequestId};
+
+use super::evaluator::{PendingReply, Step};
+use crate::connection::{Request, WriteKind};
+use crate::handlers::import::declare_import;
+use crate::handlers::{HandlerResult, Refusal};
+use crate::server::Server;
+
+const MAX_REQUEST_ID_BYTES: usize = 256;
+
+/// The position of each key, and whether it may be written.
+pub(super) type Positions = SmallVec<[(Position, bool); 2]>;
+
+/// A script in the form that the write queue takes.
+pub(super) struct Submission {
+    pub request: WriteRequest,
+    /// It includes the watched keys.
+    pub positions: Positions,
+    pub reply: PendingReply,
+}
+
+/// Commands that apply atomically.
+#[derive(Default)]
+pub(crate) struct Script {
+    steps: SmallVec<[Step; 1]>,
+    pub read_keys: Vec<OwnedKey>,
+    positions: Positions,
+    /// Some command may leave the record that it reads unchanged.
+    may_keep_record: bool,
+    /// `None` if no command writes.
+    write_kind: Option<WriteKind>,
+    pub size_bytes: usize,
+    /// Some reply may hold a stored value, so it can be large and must not be recorded.
+    returns_values: bool,
+    pub is_transaction: bool,
+    pub watches: Vec<Watch>,
+    /// The routing key and the ID of `ONCE`.
+    pub once: Option<(OwnedKey, Box<[u8]>)>,
+}
+
+impl Script {
+    pub fn is_empty(&self) -> bool {
+        self.steps.is_empty() && self.once.is_none()
+    }
+
+    pub fn is_read_only(&self) -> bool {
+        self.watches.is_empty() && self.positions.iter().all(|(_, is_written)| !is_written)
+    }
+
+    pub fn list_commands(
+        &self,
+    ) -> impl ExactSizeIterator<Item = (&'static Command, tierkv_commands::Arguments<'_>)> {
+        self.steps.iter().map(|step| (step.command, step.arguments.view()))
+    }
+
+    pub fn add_command(&mut self, request: Request<'_>, hasher: KeyHasher) -> HandlerResult<()> {
+        let Request { command, arguments, .. } = request;
+        let (is_write, is_storable) = (command.is_write(), command.is_reply_storable(arguments));
+        if self.once.is_some() && !is_storable {
+            return Err(Refusal::Formatted(format!(
+                "ERR ONCE cannot run '{}', because the stored reply could hold a value",
+                command.name
+            )));
+        }
+        let needs_old_value = !is_write || command.needs_old_value(arguments);
+        self.may_keep_record |= needs_old_value && !command.always_replaces_record(arguments);
+        for key in request.hash_keys(hasher) {
+            self.positions.push((key.position, is_write));
+            if needs_old_value {
+                self.size_bytes += size_of::<OwnedKey>() + key.bytes.len();
+                self.read_keys.push(key.to_owned_key());
+            }
+        }
+        if is_write {
+            let kind = WriteKind::from_command(command.id);
+            self.write_kind = Some(self.write_kind.map_or(kind, |other| other.merge_with(kind)));
+        }
+        let arguments = arguments.to_owned_arguments();
+        self.size_bytes += size_of::<Step>() + arguments.get_size_bytes();
+        self.returns_values |= !is_storable;
+        self.steps.push(Step { command, arguments });
+        Ok(())
+    }
+
+    /// Takes the key and the ID from `ONCE key request-id`, before any command is added.
+    pub fn set_request_id(&mut self, request: Request<'_>) -> HandlerResult<()> {
+        let (key, id) = (request.first_key.ok_or(CommandError::Syntax)?, request.arguments.get(2));
+        if id.is_empty() || id.len() > MAX_REQUEST_ID_BYTES {
+            return Err(Refusal::Formatted(format!(
+                "ERR a request ID has 1 to {MAX_REQUEST_ID_BYTES} bytes"
+            )));
+        }
+        // The request record counts as a write to the routing key.
+        self.positions.push((key.position, true));
+        self.once = Some((key.to_owned_key(), id.into()));
+        Ok(())
+    }
+
+    pub(super) fn get_positions(&self) -> &Positions {
+        &self.positions
+    }
+
+    /// Returns `None` if it only reads. `ONCE` writes its request record even around such commands.
+    pub(super) fn get_write_kind(&self) -> Option<WriteKind> {
+        self.write_kind.or(self.once.as_ref().map(|_| WriteKind::Store))
+    }
+
+    pub(super) fn into_submission(
+        mut self,
+        server: &Server,
+        namespace: &Namespace,
+        slot: u16,
+        protocol: Protocol,
+    ) -> Submission {
+        let request_id = self.create_request_id(&server.engine.get_cluster_record().secret, slot);
+        self.positions.extend(self.watches.iter().map(|watch| (watch.get_position(), false)));
+        let pool = self.returns_values.then_some(&server.client_memory);
+        let reply = PendingReply::new(protocol, self.is_transaction, request_id.as_ref(), pool);
+        let mut request = WriteRequest {
+            slot,
+            read_keys: self.read_keys,
+            replaces_records: !self.may_keep_record && self.watches.is_empty(),
+            size_bytes: self.size_bytes,
+            request_id,
+            watches: self.watches,
+            imported_fields: Vec::new(),
+            evaluate: Box::new(|_| Vec::new()),
+        };
+        for step in self.steps.iter().filter(|step| step.command.id == CommandId::Import) {
+            declare_import(step.arguments.view(), server.key_hasher, namespace, &mut request);
+        }
+        let evaluator = reply.create_evaluator(self.steps, server.key_hasher);
+        request.evaluate = Box::new(move |transaction| evaluator.evaluate(transaction));
+        Submission { request, positions: self.positions, reply }
+    }
+
+    fn create_request_id(&self, secret: &[u8; 32], slot: u16) -> Option<RequestId> {
+        let (key, id) = self.once.as_ref()?;
+        let counts: Vec<_> = self
+            .steps
+            .iter()
+            .map(|step| (step.arguments.view().len() as u64).to_le_bytes())
+            .collect();
+        let steps = self.steps.iter().zip(&counts).flat_map(|(step, count)| {
+            let arguments = step.arguments.view().skip(1).iter();
+            [&count[..], step.command.name.as_bytes()].into_iter().chain(arguments)
+        });
+        let form: &[u8] = if self.is_transaction { b"transaction" } else { b"command" };
+        Some(RequestId::new(secret, slot, id, [form, &key.bytes].into_iter().chain(steps)))
+    }
+
+    /// Renders the reply of a transaction that names no key.
+    pub fn run_without_keys(&self, now_ms: u64, writer: &mut ReplyWriter<'_>) {
+        writer.write_array_header(self.steps.len());
+        self.steps.iter().for_each(|step| step.run_stateless(now_ms, writer));
+    }
+}
