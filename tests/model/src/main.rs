@@ -2,6 +2,8 @@
 //!
 //! Each model is also checked with single rules removed, and must then find a violation.
 
+#![forbid(unsafe_code)]
+
 mod abandoned_writes;
 mod admission;
 mod cases;

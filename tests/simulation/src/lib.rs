@@ -1,6 +1,8 @@
 //! A deterministic simulation of whole clusters: the real nodes, on one thread, from one seed.
 //! `docs/design/testing.md` describes its checks and limits.
 
+#![forbid(unsafe_code)]
+
 pub mod abandonment;
 pub mod client;
 pub mod damage_oracle;

@@ -1,5 +1,7 @@
 //! Runs a range of seeds on several threads, and prints every failure and the totals.
 
+#![forbid(unsafe_code)]
+
 use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering};
