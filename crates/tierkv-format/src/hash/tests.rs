@@ -105,6 +105,7 @@ proptest! {
                 let _ = view.scan(offset as u64 * 700_000, 10).0.last();
                 let _ = apply_edits(view, &edits[..edits.len().min(50)]);
                 let _ = remove_expired_fields(&bytes, 50);
+                view.load_entries(edits.iter().take(50).map(|(field, _)| &field[..]));
             }
         }
     }
@@ -167,4 +168,16 @@ fn encoding_is_stable() {
     assert_eq!(compact, expected.concat());
     let indexed = encode_fields((0_u32..600).map(|number| number.to_le_bytes().to_vec()));
     assert_eq!(xxh3_64(&indexed), 1010519269508832523);
+}
+
+#[test]
+fn fields_that_differ_in_any_one_byte_are_unequal() {
+    for field in (1..20).map(|length| vec![b'f'; length]) {
+        assert!(are_fields_equal(&field, &field) && !are_fields_equal(&field, &field[1..]));
+        for index in 0..field.len() {
+            let mut other = field.clone();
+            other[index] = b'g';
+            assert!(!are_fields_equal(&field, &other), "byte {index} of {}", field.len());
+        }
+    }
 }

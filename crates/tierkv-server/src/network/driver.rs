@@ -17,7 +17,6 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use slab::Slab;
-use tierkv_runtime::instrument::record_probe;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::time::{Instant, Interval, MissedTickBehavior, Sleep};
@@ -141,7 +140,6 @@ impl SocketDriver {
         let (interval, socket) = (self.get_coalescing_interval(), &mut self.sockets[index]);
         let Some(read_time) = socket.coalescing.record_batch(now, interval) else { return };
         if set_receive_low_water(&socket.stream, LOW_WATER_BYTES).is_ok() {
-            record_probe("server.input_coalesced");
             self.coalesced_reads.push_back((read_time, index));
             self.wake_driver();
         } else {

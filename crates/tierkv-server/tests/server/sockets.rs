@@ -1,4 +1,4 @@
-//! Clients on real sockets that stop acknowledging, or that read late.
+//! Clients on real sockets that stop acknowledging, read late, or send many small packets.
 
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::sleep;
 
-use crate::client::{Client, encode_commands};
+use crate::client::{CLOSED, Client, encode_commands};
 use crate::harness::wait_until;
 use crate::network::{IO_BACKENDS, ListeningNode, start_listening_node};
 
@@ -64,4 +64,34 @@ async fn late_reader_gets_the_last_replies_of_a_closing_connection() {
         .await;
     }))
     .await;
+}
+
+/// The server coalesces such input while a write waits for its commit. Afterwards, the kernel must
+/// announce a single short request again, and also the end of the input.
+#[tokio::test]
+async fn small_packets_behind_a_commit_keep_their_order_and_leave_no_request_unread() {
+    const WRITE_COUNT: usize = 1500;
+    for io_backend in IO_BACKENDS {
+        let listening = start_node(io_backend).await;
+        let stream = TcpStream::connect(listening.client_address).await.unwrap();
+        stream.set_nodelay(true).unwrap();
+        let mut client = Client::new(stream);
+        for (round_index, is_last) in [false, false, true].into_iter().enumerate() {
+            for part in encode_commands(&["INCR counter"; WRITE_COUNT]).chunks(20) {
+                client.send_bytes(part).await;
+                std::thread::sleep(Duration::from_micros(50));
+                tokio::task::yield_now().await;
+            }
+            if is_last {
+                client.0.shutdown().await.unwrap();
+            }
+            let expected =
+                (1..=WRITE_COUNT).map(|count| format!(":{}", round_index * WRITE_COUNT + count));
+            assert_eq!(client.receive_replies(WRITE_COUNT).await, Vec::from_iter(expected));
+            match is_last {
+                true => assert_eq!(client.receive().await, CLOSED),
+                false => assert_eq!(client.call("PING").await, "+PONG"),
+            }
+        }
+    }
 }
