@@ -15,6 +15,8 @@ const MAX_POOLED_BLOCK_BYTES: usize = 8 << 10;
 const MAX_CLASS_BYTES: usize = 256 << 10;
 const MAX_CLASS_BLOCK_COUNT: usize = 1024;
 const REFILL_BYTES: usize = 4 << 10;
+/// An allocation prefetches this much of the next block.
+const PREFETCH_LINE_COUNT: usize = 6;
 const CLASS_COUNT: usize = get_class_index(MAX_POOLED_BLOCK_BYTES) + 1;
 
 /// Returns the allocator's size class for `byte_count` bytes: four classes for each power of two.
@@ -42,6 +44,13 @@ struct FreeBlock {
 }
 
 impl FreeBlock {
+    #[inline]
+    fn prefetch_lines(&self) {
+        let (start, last_offset) = (self.pointer.addr().get(), self.class_bytes - 1);
+        (0..PREFETCH_LINE_COUNT)
+            .for_each(|index| prefetch_line(start + last_offset.min(index * CACHE_LINE_BYTES)));
+    }
+
     fn allocate(class_bytes: usize) -> Self {
         let layout = create_layout(class_bytes);
         // SAFETY: A size class is not empty.
@@ -72,19 +81,18 @@ pub(super) fn allocate_block(byte_count: usize) -> (NonNull<u8>, usize) {
         if pool.is_empty() {
             refill_pool(pool, class_bytes);
         }
-        pool.pop()
+        let block = pool.pop();
+        pool.last().into_iter().for_each(FreeBlock::prefetch_lines);
+        block
     });
     let block = pooled.ok().flatten().unwrap_or_else(|| FreeBlock::allocate(class_bytes));
     (std::mem::ManuallyDrop::new(block).pointer, class_bytes)
 }
 
-/// Allocates several blocks together, so that their cache misses overlap.
+/// Allocates several blocks together, so that each can be prefetched.
 #[cold]
 fn refill_pool(pool: &mut Vec<FreeBlock>, class_bytes: usize) {
     pool.resize_with(REFILL_BYTES / class_bytes, || FreeBlock::allocate(class_bytes));
-    for start in pool.iter().map(|block| block.pointer.addr().get()) {
-        (start..start + class_bytes).step_by(CACHE_LINE_BYTES).for_each(prefetch_line);
-    }
 }
 
 /// # Safety

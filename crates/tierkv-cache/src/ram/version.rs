@@ -44,10 +44,12 @@ impl Link {
         NonNull::new(ptr::with_exposed_provenance_mut(address)).map(Self)
     }
 
+    #[inline]
     fn get_address(self) -> usize {
         self.0.as_ptr().expose_provenance()
     }
 
+    #[inline]
     fn get_record_pointer(self) -> *mut u8 {
         self.0.as_ptr().wrapping_add(1).cast()
     }

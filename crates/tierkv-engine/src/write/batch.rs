@@ -7,7 +7,9 @@
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use tierkv_cache::{AppendHint, LockedIndex, Lookup, OwnedRow, Row, RowIndex, SharedRow};
+use tierkv_cache::{
+    AppendHint, LockedIndex, Lookup, OwnedRow, Row, RowIndex, SharedRow, preload_value,
+};
 use tierkv_format::edit::Edit;
 use tierkv_format::ledger::LedgerEntry;
 use tierkv_format::record::RecordPatch;
@@ -23,6 +25,8 @@ const RECORD_OVERHEAD_BYTES: usize = 128;
 pub(super) const MAX_COPIED_BYTES: usize = 256;
 /// A batch reserves up to this much ahead, because all threads share the pool's counter.
 const MAX_SPARE_BYTES: usize = 32 << 10;
+/// Sorting reads the buffer in random order, so this much of it is first loaded in address order.
+const MAX_PRELOADED_BYTES: usize = 128 << 10;
 
 /// An edited row is copied but not uploaded, so it counts as this fraction of its length.
 const EDITED_ROW_DIVISOR: usize = 16;
@@ -386,6 +390,7 @@ impl Batch {
     fn get_order(&self) -> &Order {
         self.order.get_or_init(|| {
             self.prefetch_shared_rows();
+            preload_value(&self.buffer[..self.buffer.len().min(MAX_PRELOADED_BYTES)]);
             let mut order: Vec<(Position, u32)> =
                 self.entries.iter().map(|entry| entry.position).zip(0..).collect();
             order.sort_unstable_by_key(|(position, _)| *position);

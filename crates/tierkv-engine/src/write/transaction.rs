@@ -228,6 +228,7 @@ impl<'a> Transaction<'a> {
     }
 
     /// Returns the namespace clock, which is constant during the transaction.
+    #[inline]
     pub fn get_time_ms(&self) -> u64 {
         self.time.get_bounds().now_ms
     }

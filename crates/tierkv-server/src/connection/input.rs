@@ -312,15 +312,19 @@ impl Input {
     pub fn peek_request<'a>(&'a self, batch: &'a RequestBatch) -> Next<'a> {
         let ParsedRequest { frame, command, first_position } = self.window[self.next_index];
         let arguments = self.parser.get_arguments(frame, &self.buffer[self.start..]);
-        let Some(command) = command else {
-            let error = (!frame.is_empty()).then(|| resolve_command(arguments).err()).flatten();
-            return error.map_or(Next::Blank, Next::Invalid);
-        };
+        let Some(command) = command else { return self.describe_unresolved_request(frame) };
         let mut keys = command.get_keys(arguments);
         let key_count = keys.len();
         let first_key =
             first_position.zip(keys.next()).map(|(position, bytes)| Key { position, bytes });
         Next::Request(Request { command, arguments, first_key, key_count, batch })
+    }
+
+    #[cold]
+    fn describe_unresolved_request(&self, frame: Frame) -> Next<'_> {
+        let arguments = self.parser.get_arguments(frame, &self.buffer[self.start..]);
+        let error = (!frame.is_empty()).then(|| resolve_command(arguments).err()).flatten();
+        error.map_or(Next::Blank, Next::Invalid)
     }
 
     #[inline]
