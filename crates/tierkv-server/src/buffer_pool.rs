@@ -9,8 +9,15 @@ const CLASS_COUNT: usize = 9;
 const MAX_BYTES_PER_CLASS: usize = 256 << 10;
 
 #[derive(Default)]
+struct SizeClass {
+    buffers: Vec<Vec<u8>>,
+    /// It grows with each request that finds no buffer, so a class keeps no more than it has needed.
+    max_count: usize,
+}
+
+#[derive(Default)]
 pub(crate) struct BufferPool {
-    classes: Mutex<[Vec<Vec<u8>>; CLASS_COUNT]>,
+    classes: Mutex<[SizeClass; CLASS_COUNT]>,
 }
 
 /// Returns the largest class whose size is at most `capacity`.
@@ -31,11 +38,19 @@ impl BufferPool {
 
     fn replace_buffer(&self, buffer: &mut Vec<u8>, min_capacity: usize) {
         let capacity = min_capacity.next_power_of_two().max(MIN_CLASS_BYTES);
-        let pooled = find_class(capacity).and_then(|class| self.classes.lock()[class].pop());
+        let pooled = find_class(capacity).and_then(|class| self.take_buffer(class));
         let mut larger = pooled.unwrap_or_else(|| Vec::with_capacity(capacity));
         larger.extend_from_slice(buffer);
         self.release_buffer(buffer);
         *buffer = larger;
+    }
+
+    fn take_buffer(&self, class: usize) -> Option<Vec<u8>> {
+        let SizeClass { buffers, max_count } = &mut self.classes.lock()[class];
+        if buffers.is_empty() {
+            *max_count = (*max_count + 1).min(MAX_BYTES_PER_CLASS / (MIN_CLASS_BYTES << class));
+        }
+        buffers.pop()
     }
 
     /// Leaves `buffer` without content or capacity.
@@ -43,8 +58,8 @@ impl BufferPool {
     pub fn release_buffer(&self, buffer: &mut Vec<u8>) {
         let mut buffer = std::mem::take(buffer);
         if let Some(class) = find_class(buffer.capacity()) {
-            let buffers = &mut self.classes.lock()[class];
-            if buffers.len() * (MIN_CLASS_BYTES << class) < MAX_BYTES_PER_CLASS {
+            let SizeClass { buffers, max_count } = &mut self.classes.lock()[class];
+            if buffers.len() < *max_count {
                 buffer.clear();
                 buffers.push(buffer);
             }
@@ -70,12 +85,18 @@ mod tests {
     }
 
     #[test]
-    fn pool_keeps_a_bounded_size() {
+    fn pool_keeps_only_needed_buffers_and_a_bounded_size() {
         let pool = BufferPool::default();
-        for capacity in (0..22).flat_map(|exponent| [1 << exponent; 300]) {
-            pool.release_buffer(&mut Vec::with_capacity(capacity));
+        let count_pooled_bytes = || -> usize {
+            pool.classes.lock().iter().flat_map(|class| &class.buffers).map(Vec::capacity).sum()
+        };
+        pool.release_buffer(&mut Vec::with_capacity(MIN_CLASS_BYTES));
+        assert_eq!(count_pooled_bytes(), 0);
+        for exponent in 0..21 {
+            let mut buffers = vec![Vec::new(); 300];
+            buffers.iter_mut().for_each(|buffer| pool.reserve_bytes(buffer, 1 << exponent));
+            buffers.iter_mut().for_each(|buffer| pool.release_buffer(buffer));
         }
-        let pooled_bytes: usize = pool.classes.lock().iter().flatten().map(Vec::capacity).sum();
-        assert_eq!(pooled_bytes, CLASS_COUNT * MAX_BYTES_PER_CLASS);
+        assert_eq!(count_pooled_bytes(), CLASS_COUNT * MAX_BYTES_PER_CLASS);
     }
 }
