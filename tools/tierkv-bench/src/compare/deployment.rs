@@ -177,6 +177,17 @@ impl Deployment {
         self.restart_servers(true)
     }
 
+    /// Kills the last node, and waits until the others serve its namespaces.
+    pub fn remove_node(&mut self) -> anyhow::Result<()> {
+        ensure!(
+            matches!(self.program, Program::Tierkv(_)) && self.servers.len() > 1,
+            "a failover needs at least two tierkv nodes that this command starts"
+        );
+        self.servers.pop();
+        self.addresses.pop();
+        self.wait_for("the failover", Self::is_converged)
+    }
+
     /// Kills all running servers, and starts new ones at the same addresses.
     pub fn restart_servers(&mut self, keeps_files: bool) -> anyhow::Result<()> {
         let create_command = (self.create_server_command.as_ref())

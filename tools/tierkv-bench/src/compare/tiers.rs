@@ -11,6 +11,7 @@ use humantime::parse_duration;
 use serde::Serialize;
 use serde_json::Value;
 
+use super::deployment::Deployment;
 use super::options::{CacheMode, MachineOptions, REFERENCE_DISK_SHARE};
 use super::print_report;
 use super::system::System;
@@ -22,6 +23,8 @@ const FIELD_COUNT: usize = 8;
 const BACKFILL_PIPELINE_LENGTH: usize = 100;
 /// The requests that a backfill keeps in flight for each node.
 const BACKFILL_PENDING_COUNT: usize = 8192;
+
+type Fault = fn(&mut Deployment) -> anyhow::Result<()>;
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 enum BackfillRows {
@@ -86,6 +89,9 @@ pub struct TierArgs {
     /// Then do the same with empty disks
     #[arg(long)]
     cold_start: bool,
+    /// Then kill one node, and run those phases on the others
+    #[arg(long)]
+    failover: bool,
     /// Length of each phase
     #[arg(long, default_value = "30s", value_parser = parse_duration)]
     duration: Duration,
@@ -108,7 +114,7 @@ struct PhaseResult {
     /// `store_reads_per_present_row` as a multiple of the ideal cache's, unless that misses nothing.
     ideal_miss_ratio: Option<f64>,
     ssd_written_bytes_per_node_and_day: f64,
-    /// After a restart: all downloads since then, as a multiple of the stored tables.
+    /// After a fault: all downloads since the nodes started, as a multiple of the stored tables.
     download_ratio: Option<f64>,
     trial: Trial,
 }
@@ -156,10 +162,16 @@ impl TierArgs {
         self.ssd_size.0 as f64 * f64::from(self.machine.nodes) / table.get_row_bytes()
     }
 
-    /// Returns the name of each restart, and whether it keeps the disks.
-    fn list_restarts(&self) -> impl Iterator<Item = (&'static str, bool)> {
-        let cold_start = self.cold_start.then_some(("cold", false));
-        self.restart.then_some(("restart", true)).into_iter().chain(cold_start)
+    /// Returns the selected faults, each with the name of the phases after it.
+    fn list_faults(&self) -> impl Iterator<Item = (&'static str, Fault)> {
+        let faults: [(_, _, Fault); 3] = [
+            (self.restart, "restart", |deployment| deployment.restart_servers(true)),
+            (self.cold_start, "cold", |deployment| deployment.restart_servers(false)),
+            (self.failover, "lost", Deployment::remove_node),
+        ];
+        faults
+            .into_iter()
+            .filter_map(|(is_selected, name, fault)| is_selected.then_some((name, fault)))
     }
 
     fn compute_ideal_miss_share(&self, table: &TableSpec) -> f64 {
@@ -200,7 +212,7 @@ impl TierArgs {
         let table = &mut workload.tables[0];
         let write_count = self.get_total_rate(self.write_rate)
             * self.duration.as_secs_f64()
-            * f64::from(self.steady_phases * (1 + self.list_restarts().count() as u32) + 2);
+            * f64::from(self.steady_phases * (1 + self.list_faults().count() as u32) + 2);
         // A thread skips the spare rows that other threads write, and the number of replacements varies.
         let spare_rows_per_replacement = 1.5 * f64::from(self.machine.generator_cores);
         table.spare_row_count = TableSpec::round_row_count(
@@ -275,8 +287,8 @@ impl TierArgs {
         if self.backfill_size > 0.0 {
             report.phases.push(measure_phase(experiment, "after".into(), 0.0)?);
         }
-        for (name, keeps_files) in self.list_restarts() {
-            experiment.deployment.restart_servers(keeps_files)?;
+        for (name, inject_fault) in self.list_faults() {
+            inject_fault(&mut experiment.deployment)?;
             for number in 1..=self.steady_phases {
                 let result = measure_phase(experiment, format!("{name}-{number}"), 0.0)?;
                 let download_ratio =
