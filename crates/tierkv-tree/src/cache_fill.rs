@@ -8,6 +8,7 @@ use tierkv_store::Priority;
 
 use crate::error::ReadError;
 use crate::source::Source;
+use crate::warm_up::WarmMarker;
 
 /// A compaction step reads at most this fraction of the SSD cache's size, or two segments.
 const DUPLICATE_DIVISOR: usize = 64;
@@ -41,7 +42,7 @@ impl Source {
         };
         let is_warm = fill.write_rows(BlockRecords::new(blocks).zip(heats), source).await;
         if is_warm && self.warm_up.lock().is_finished {
-            self.mark_as_warm(segment.id);
+            self.mark_as_warm(segment.id, WarmMarker::Owner);
         }
         Ok(())
     }

@@ -21,6 +21,14 @@ use crate::tree::Tree;
 /// The SSD's metadata at this offset says that a segment's hot rows were loaded once.
 const MARKER_OFFSET: u64 = u64::MAX;
 
+/// The content of a marker: what the node was when it cached the segment's rows.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum WarmMarker {
+    Owner,
+    /// It may have omitted the newest version of a row of which it holds an older one.
+    Standby,
+}
+
 /// What is loaded of a segment.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Stage {
@@ -58,13 +66,16 @@ impl Tree {
 
 impl Source {
     /// Tells later warm-ups, also those of a later process, to skip segment `id`.
-    pub fn mark_as_warm(&self, id: SegmentId) {
-        self.cache_metadata(id, MARKER_OFFSET, &[0]);
+    pub fn mark_as_warm(&self, id: SegmentId, marker: WarmMarker) {
+        self.cache_metadata(id, MARKER_OFFSET, &[marker as u8]);
     }
 
-    pub(super) async fn is_warm(&self, id: SegmentId) -> bool {
-        self.context.disk_cache.get_metadata(self.namespace, id, MARKER_OFFSET).await.is_some()
-            || self.has_all_rows(id)
+    pub(super) async fn read_marker(&self, id: SegmentId) -> Option<WarmMarker> {
+        match self.context.disk_cache.get_metadata(self.namespace, id, MARKER_OFFSET).await {
+            _ if self.has_all_rows(id) => Some(WarmMarker::Owner),
+            Some(bytes) if bytes[..] == [WarmMarker::Standby as u8] => Some(WarmMarker::Standby),
+            bytes => bytes.map(|_| WarmMarker::Owner),
+        }
     }
 
     pub(super) fn has_all_rows(&self, id: SegmentId) -> bool {

@@ -16,6 +16,7 @@ use tierkv_format::{Position, SegmentId};
 use tierkv_runtime::TaskClass;
 use tokio::time::Instant;
 
+pub(crate) use self::loader::WarmMarker;
 use self::pass::Pass;
 pub use self::prefix::WarmedRange;
 use self::space::Registration;
@@ -55,6 +56,8 @@ pub(crate) struct WarmUpProgress {
     registration: Option<Arc<Registration>>,
     /// For each [`loader::Stage`], the segments that have passed it.
     loaded_segments: [BTreeSet<SegmentId>; 4],
+    /// Some segment has [`WarmMarker::Standby`].
+    has_standby_rows: bool,
     /// By the ID of the heat summary.
     sweeps: BTreeMap<SegmentId, SweepProgress>,
     /// A standby's sweeps download nothing, and an owner repeats none, before this time.

@@ -8,7 +8,7 @@ use tierkv_cache::{COLD_HEAT, DEAD_HEAT, READ_HEAT, UNREAD_HEAT, UNUSED_HEAT};
 use tierkv_format::{Position, RecordRef};
 use tokio::time::Instant;
 
-use super::loader::{Stage, Target};
+use super::loader::{Stage, Target, WarmMarker};
 use super::space::Plan;
 use super::sweep::Sweep;
 use super::{STEP_DURATION, WarmUpOutcome, WarmUpRole};
@@ -145,7 +145,8 @@ impl Pass {
 
     async fn load_hot_rows(self: Arc<Self>, target: Target) -> Result<(), ReadError> {
         let (Target { run_index, segment }, tree, source) = (target, &self.tree, &self.tree.source);
-        if source.is_warm(segment.id).await {
+        if let Some(marker) = source.read_marker(segment.id).await {
+            source.warm_up.lock().has_standby_rows |= marker == WarmMarker::Standby;
             return Ok(());
         }
         let positions = segment.get_positions();
@@ -165,11 +166,13 @@ impl Pass {
             let saved_heat = row_cursor.find_max_heat(&(position..=position));
             let heat = if saved_heat >= min_heat { saved_heat } else { default_heat };
             let is_shadowed = heat > unused_heat && tree.is_probably_shadowed(run_index, position);
-            if is_shadowed { unused_heat } else { heat }
+            // The sweep raises the false positives, which saves a second download of their blocks.
+            if is_shadowed { UNUSED_HEAT } else { heat }
         };
         let byte_count = source.load_rows(&segment, &mut is_needed, &mut get_heat).await?;
         self.fetched_bytes.fetch_add(byte_count, Ordering::Relaxed);
-        source.mark_as_warm(segment.id);
+        let marker = if self.is_standby() { WarmMarker::Standby } else { WarmMarker::Owner };
+        source.mark_as_warm(segment.id, marker);
         if run_index >= self.sparse_run_count {
             // Another sweep finds the versions that these rows replace.
             let mut progress = source.warm_up.lock();

@@ -31,7 +31,9 @@ const RECENT_SHARE: f64 = 0.25;
 /// A standby's sweeps download its namespaces at most once in this time, and at most at this rate.
 const MIN_SWEEP_CYCLE_SECONDS: f64 = 120.0;
 const MAX_SWEEP_BYTES_PER_SECOND: f64 = 32e6;
-/// The same time for a standby without room for all hot rows. Its sweeps only exchange some for others.
+/// A standby with room for less of the hot rows is partial.
+const MAX_PARTIAL_SHARE: f64 = 0.75;
+/// The shortest cycle of a partial standby, whose sweeps only exchange some hot rows for others.
 const MIN_PARTIAL_SWEEP_CYCLE_SECONDS: f64 = 3600.0;
 /// A load takes one permit for each multiple of this size.
 const PERMIT_BYTES: u64 = 6 << 20;
@@ -87,7 +89,7 @@ struct DemandTotal {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Plan {
     pub includes_all_rows: bool,
-    /// `budget_bytes` is too small for all hot rows.
+    /// `budget_bytes` is much too small for all hot rows.
     pub is_partial: bool,
     pub min_heat: u8,
     pub budget_bytes: u64,
@@ -115,7 +117,7 @@ impl Plan {
         };
         let max_heat = if demand.is_standby { MAX_HEAT } else { READ_HEAT };
         let cycle_seconds = standby.total_bytes / MAX_SWEEP_BYTES_PER_SECOND;
-        let is_partial = demand.get_hot_bytes() > budget_bytes;
+        let is_partial = demand.get_hot_bytes() * MAX_PARTIAL_SHARE > budget_bytes;
         let min_cycle_seconds = match is_partial {
             true => MIN_PARTIAL_SWEEP_CYCLE_SECONDS,
             false => MIN_SWEEP_CYCLE_SECONDS,

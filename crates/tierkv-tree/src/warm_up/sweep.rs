@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tierkv_cache::{COLD_HEAT, DEAD_HEAT, UNREAD_HEAT};
 use tierkv_format::heat_summary::{HeatInfo, HeatSection};
 use tierkv_format::segment::Family;
-use tierkv_format::{Position, RecordRef, SegmentInfo};
+use tierkv_format::{Position, RecordRef};
 use tierkv_runtime::instrument::record_probe;
 use tierkv_runtime::yield_if_due;
 
@@ -37,8 +37,8 @@ enum RowState {
     Missing,
     /// Its newest cached version was already hot.
     Cached(Position),
-    /// A version was just loaded or raised to a hot level. Newer runs may hold one that is not cached.
-    Added {
+    /// A version is cached, but newer runs may hold one that is not.
+    Unchecked {
         position: Position,
         run_index: u32,
     },
@@ -164,13 +164,24 @@ impl<'a> Sweep<'a> {
             (&source.context.disk_cache, intersect(window, &self.get_positions(target)));
         let cached_rows = source.list_cached_heats(id).await?;
         let (mut positions, mut changes) = (Vec::new(), Vec::new());
+        // Only an owner or a successor has the filters in RAM.
+        let checks_hot_rows = !self.is_standby && source.warm_up.lock().has_standby_rows;
         for (position, heat) in cached_rows {
             if !window.contains(&position) {
                 continue;
             }
             let new_heat = match find_row(rows, position) {
                 Some(index) => {
-                    rows[index].visit_version(position, target.run_index, heat, self.is_standby)
+                    let may_be_shadowed = heat < COLD_HEAT
+                        || checks_hot_rows
+                            && self.tree.is_probably_shadowed(target.run_index, position);
+                    let state = match may_be_shadowed {
+                        true => {
+                            RowState::Unchecked { position, run_index: target.run_index as u32 }
+                        }
+                        false => RowState::Cached(position),
+                    };
+                    rows[index].visit_version(position, state, heat, self.is_standby)
                 }
                 None if self.is_standby => heat.min(UNREAD_HEAT),
                 None => heat,
@@ -207,7 +218,7 @@ impl<'a> Sweep<'a> {
             self.fetched_bytes += byte_count;
             for (index, position) in found_rows {
                 rows[index].state =
-                    RowState::Added { position, run_index: targets[0].run_index as u32 };
+                    RowState::Unchecked { position, run_index: targets[0].run_index as u32 };
             }
         }
         Ok(())
@@ -235,10 +246,10 @@ impl<'a> Sweep<'a> {
         for index in find_indexes(&positions) {
             let is_needed = match rows[index].state {
                 _ if rows[index].heat < min_heat => false,
-                RowState::Added { position, run_index }
+                RowState::Unchecked { position, run_index }
                     if target.run_index < run_index as usize =>
                 {
-                    needed_indexes.len() > dense_count || self.may_contain(segment, position).await
+                    needed_indexes.len() > dense_count || self.may_contain(target, position).await
                 }
                 state => state == RowState::Missing,
             };
@@ -268,10 +279,11 @@ impl<'a> Sweep<'a> {
         Ok((catch_damage(result)?.unwrap_or(0), found_rows))
     }
 
-    /// Returns false if the filter of `segment` on the SSD excludes `position`.
-    async fn may_contain(&self, segment: &SegmentInfo, position: Position) -> bool {
-        let source = &self.tree.source;
-        if !segment.get_positions().contains(&position) {
+    /// Returns false if a filter of `target`, in RAM or on the SSD, excludes `position`.
+    async fn may_contain(&self, target: &Target, position: Position) -> bool {
+        let (source, segment) = (&self.tree.source, &target.segment);
+        let run = &self.tree.runs[target.run_index];
+        if self.tree.find_probable_segments(run, std::iter::once(position))[0] != Some(segment.id) {
             return false;
         } else if !segment.has_paged_filters() {
             let index = segment.find_partition(position);
@@ -297,7 +309,7 @@ impl HotRow {
     fn get_position(&self) -> Option<Position> {
         match self.state {
             RowState::Missing => None,
-            RowState::Cached(position) | RowState::Added { position, .. } => Some(position),
+            RowState::Cached(position) | RowState::Unchecked { position, .. } => Some(position),
         }
     }
 
@@ -305,7 +317,7 @@ impl HotRow {
     fn visit_version(
         &mut self,
         position: Position,
-        run_index: usize,
+        state: RowState,
         heat: u8,
         is_standby: bool,
     ) -> u8 {
@@ -314,10 +326,7 @@ impl HotRow {
         }
         let is_raised = (DEAD_HEAT + 1..COLD_HEAT).contains(&heat);
         if self.state == RowState::Missing {
-            self.state = match is_raised {
-                true => RowState::Added { position, run_index: run_index as u32 },
-                false => RowState::Cached(position),
-            };
+            self.state = state;
         }
         if is_raised || (is_standby && heat != DEAD_HEAT) { self.heat } else { heat }
     }

@@ -173,6 +173,25 @@ async fn standby_follows_flushes_compactions_and_newly_hot_rows() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn former_standby_loads_the_newer_versions_of_its_hot_rows() {
+    let (mut owner, _, _) = create_tree_with_heat(1000).await;
+    let mut standby = create_standby(&owner, SMALL_CAPACITY_BYTES).await;
+    refresh_standby(&mut standby, &owner).await;
+    let new_rows = create_rows("newer");
+    owner.flush(new_rows[..4000].to_vec()).await;
+    // Without a summary, the standby marks the new segments as warm and keeps none of their rows.
+    let manifest = TreeManifest { heat_summaries: Vec::new(), ..owner.tree.get_manifest() };
+    let live = owner.tree.list_objects().await.unwrap();
+    standby.context.disk_cache.retain_segments(NAMESPACE, &live).await.unwrap();
+    warm_standby(&standby.tree.open_version(manifest)).await;
+
+    standby.context.disk_cache.set_owned_epoch(NAMESPACE, Some(2));
+    standby.tree = Tree::open(standby.context.clone(), NAMESPACE, owner.tree.get_manifest());
+    standby.warm_up().await;
+    assert_eq!(standby.count_gets(&new_rows[..1000]).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn standby_of_a_growing_hot_set_downloads_the_tree_at_most_once_in_two_minutes() {
     let (mut owner, _, _) = create_tree_with_heat(10).await;
     let (mut standby, rows) =
