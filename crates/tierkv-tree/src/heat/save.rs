@@ -217,7 +217,7 @@ impl Tree {
         let mut builder = SummaryBuilder::default();
         for last_position in section_ends {
             let mut section_rows = Vec::new();
-            for (segments, rows, positions) in &mut inputs {
+            for (run_index, (segments, rows, positions)) in inputs.iter_mut().enumerate() {
                 if let Some(segment) =
                     segments.pop_front_if(|next| next.first_position <= last_position)
                 {
@@ -229,6 +229,10 @@ impl Tree {
                             let next_rows = cached_rows[index..].iter().take(PREFETCH_COUNT);
                             source.context.disk_cache.prefetch_ram_heat(next_rows.map(|row| row.0));
                         }
+                        // Such a row gave its heat to a run that only a later tree has.
+                        let is_being_flushed =
+                            heat == DEAD_HEAT && !self.is_probably_shadowed(run_index, position);
+                        let heat = if is_being_flushed { COLD_HEAT } else { heat };
                         if heat != DEAD_HEAT && positions.contains(&position) {
                             let heat = source.context.disk_cache.apply_ram_heat(position, heat);
                             rows.extend((heat >= COLD_HEAT).then_some((position, heat)));

@@ -96,6 +96,21 @@ async fn owner_loads_the_outputs_of_a_compaction_that_ran_beside_its_warm_up() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn summary_keeps_the_rows_of_a_concurrent_flush() {
+    let (mut harness, hot_rows, _) = create_tree_with_heat(1000).await;
+    let (old_tree, mut edits) = (harness.tree.clone(), Vec::new());
+    harness.flush(hot_rows[..500].to_vec()).await;
+    while let Some(edit) = old_tree.save_heat(harness.allocator.clone()).await.unwrap() {
+        edits.push(edit);
+    }
+    edits.iter().for_each(|edit| harness.publish(edit));
+    harness.compact_fully().await;
+    harness.reopen_on_disk(&MemoryDisk::new(2), SMALL_CAPACITY_BYTES).await;
+    harness.warm_up().await;
+    assert_eq!(harness.count_gets(&hot_rows).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn sparse_hot_rows_are_loaded_without_reading_whole_segments() {
     let (mut harness, hot_rows, _) = create_tree_with_heat(50).await;
     harness.reopen_on_disk(&MemoryDisk::new(2), SMALL_CAPACITY_BYTES).await;
