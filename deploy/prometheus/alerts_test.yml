@@ -95,6 +95,10 @@ tests:
   - name: a move, one stall, a restart and brief throttling raise no alert
     interval: 1m
     input_series:
+      - series: tierkv_cluster_is_isolated{job="tierkv", instance="unhealthy"}
+        values: 1x30
+      - series: tierkv_cluster_is_isolated{job="tierkv", instance="healthy"}
+        values: 0x19 1 0x10
       - series: tierkv_cluster_unserved_namespaces{job="tierkv", instance="unhealthy"}
         values: 2x30
       - series: tierkv_cluster_unserved_namespaces{job="tierkv", instance="healthy"}
@@ -119,6 +123,7 @@ tests:
       - expr: count by (alertname, instance, slot) (ALERTS{alertstate="firing"})
         eval_time: 20m
         exp_samples:
+          - {labels: '{alertname="TierkvNodeIsolated", instance="unhealthy"}', value: 1}
           - {labels: '{alertname="TierkvNamespacesUnserved", instance="unhealthy"}', value: 1}
           - {labels: '{alertname="TierkvNodeDegraded", instance="unhealthy"}', value: 1}
           - {labels: '{alertname="TierkvNodeNotReady", instance="unhealthy"}', value: 1}
