@@ -63,3 +63,6 @@ minute for a failing listing, so cycles started late. The first test missed it w
 
 Confirming a cycle took at least 20 serial rounds of listings, and each misspelled name added five. It now lists all 17 prefixes at once, and repeats
 only those with a new orphan, which makes four rounds.
+
+Deleting by number at first removed fences too, whenever a later listing was slow. Now only the collection that marks a stream as collected does it.
+Its test also found that no receipt ever completed while removing a cycle's copies took longer than the time to the next merge, which restarted the confirmation.

@@ -44,5 +44,5 @@ the requests of a 40 s erasure deadline. But with the default deadline too, ever
 accept queues were full of abandoned connections. A request on a new connection waited over 150 ms, so each second the node replaced its pool, and with it every
 connection that worked.
 
-The pool is now replaced only if the silent request took an idle connection, and another is idle. In two runs, 65% to 100% of each batch then succeeded.
+The pool is now replaced only if the silent request took an idle connection, and another is idle. In two runs, 65% to 100% of each batch then succeeded, and the run with the default deadline recovered fully.
 The others still wait in the accept queue, because a node opens up to 512 connections at once. A limit on new connections was not built: it would add round trips to a cold fetch.

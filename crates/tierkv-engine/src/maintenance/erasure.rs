@@ -154,6 +154,7 @@ impl Namespace {
         {
             let _ = self.publish_change(Change::ErasedBefore(target_ms, Vec::new())).await;
         }
+        let mut has_restarted = false;
         while self
             .wait_until_published(|published| get_unconfirmed_ms(&published.manifest).is_some())
             .await
@@ -162,7 +163,12 @@ impl Namespace {
         {
             let streams = list_erased_streams(&self.get_published());
             self.remove_local_copies(&streams).await;
-            while get_target_ms() == Some(target_ms) {
+            // Confirming a later merge covers this one. Slow cycles would restart forever, so only once.
+            has_restarted = !has_restarted && get_target_ms() != Some(target_ms);
+            if has_restarted {
+                continue;
+            }
+            loop {
                 if !self.engine.store.is_bucket_versioned()
                     && !self.has_unevicted_objects()
                     && self.engine.fence_late_uploads(self.id).await.is_ok()
@@ -177,6 +183,9 @@ impl Namespace {
                         self.publish_change(Change::ErasedBefore(target_ms, streams.clone())).await;
                 }
                 self.engine.sleep_by_settings(get_check_interval).await;
+                if get_target_ms() != Some(target_ms) {
+                    break;
+                }
             }
         }
     }

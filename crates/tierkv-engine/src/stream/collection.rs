@@ -1,6 +1,7 @@
 //! Deleting the logs of a sealed stream. Any number of processes may do that at once.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -45,8 +46,9 @@ pub(super) struct CollectionState {
     waiting_namespaces: BTreeMap<NamespaceId, (u64, Instant)>,
     /// The start of the first attempt to list the collected stream since one succeeded.
     unlisted_since: Option<Instant>,
-    /// The logs below this number were deleted without a listing, except for `undeleted_keys`.
-    next_unlisted_log: u32,
+    /// The log numbers to delete if listings fail. Only the collection that marks the stream as
+    /// collected has any, because a later one would delete the fences of late uploads.
+    unlisted_logs: Range<u32>,
     undeleted_keys: Vec<String>,
     deleter: Deleter,
 }
@@ -146,6 +148,7 @@ impl Engine {
             };
             head = swap_pair(self, &head, proposal).await.unwrap_or_else(|later_head| later_head);
             record_probe("engine.stream_collected");
+            state.unlisted_logs = 0..head.manifest.get_next_log().saturating_add(UNNAMED_LOG_COUNT);
         }
         let store = self.store.hide_fences();
         let list_logs = || list_stream_logs(&store, stream, 0, Priority::Compaction);
@@ -155,34 +158,36 @@ impl Engine {
         let ids = match timeout_at(listing_deadline, list_logs()).await {
             Ok(result) if result.is_ok() || Instant::now() < listing_deadline => result?,
             _ => {
-                self.delete_unlisted_logs(&head.manifest, state).await;
+                self.delete_unlisted_logs(stream, state).await;
                 list_logs().await?
             }
         };
         state.unlisted_since = None;
-        let keys = Vec::from_iter(ids.into_iter().map(|id| stream.get_log_key(id)));
-        if keys.is_empty() {
+        if ids.is_empty() {
+            state.unlisted_logs = 0..0;
             return Ok(true);
         }
+        let keys = Vec::from_iter(ids.into_iter().map(|id| stream.get_log_key(id)));
         sleep(self.get_gc_grace()).await;
         let (deleted, result) = state.deleter.delete_objects(&self.store, keys).await;
         self.counters.deleted_objects_total.inc_by(deleted.len() as u64);
         result?;
+        state.unlisted_logs = 0..0;
         Ok(list_logs().await?.is_empty())
     }
 
     /// Deletes the logs of the collected `stream` by their numbers, so that failing listings delay
     /// only the evidence of an erasure. The next call continues after a failed deletion.
-    async fn delete_unlisted_logs(&self, stream: &StreamManifest, state: &mut CollectionState) {
+    async fn delete_unlisted_logs(&self, stream: StreamId, state: &mut CollectionState) {
         record_probe("engine.stream_logs_deleted_unlisted");
-        let end_log = stream.get_next_log().saturating_add(UNNAMED_LOG_COUNT);
-        let CollectionState { next_unlisted_log, undeleted_keys, deleter, .. } = state;
-        while *next_unlisted_log < end_log || !undeleted_keys.is_empty() {
-            while *next_unlisted_log < end_log && undeleted_keys.len() < UNLISTED_BATCH_KEY_COUNT {
-                let ids = (0..UNLISTED_ATTEMPT_COUNT)
-                    .map(|attempt| stream.stream.get_log_id(*next_unlisted_log, attempt));
-                undeleted_keys.extend(ids.map(|id| stream.stream.get_log_key(id)));
-                *next_unlisted_log += 1;
+        let CollectionState { unlisted_logs, undeleted_keys, deleter, .. } = state;
+        while !Range::is_empty(unlisted_logs) || !undeleted_keys.is_empty() {
+            while undeleted_keys.len() < UNLISTED_BATCH_KEY_COUNT
+                && let Some(number) = unlisted_logs.next()
+            {
+                let ids =
+                    (0..UNLISTED_ATTEMPT_COUNT).map(|attempt| stream.get_log_id(number, attempt));
+                undeleted_keys.extend(ids.map(|id| stream.get_log_key(id)));
             }
             let (deleted, _) = deleter.delete_objects(&self.store, undeleted_keys.clone()).await;
             let former_count = undeleted_keys.len();

@@ -288,17 +288,25 @@ async fn late_upload_creates_no_object_after_an_erasure() {
     {
         plant_bug(bug);
         let mut cluster = Cluster::create_with_namespaces(11, NAMESPACE_COUNT).await;
-        cluster.config.default_settings.erasure_deadline = Duration::from_secs(640);
+        cluster.config.default_settings.erasure_deadline = Duration::from_secs(64);
         let nodes = start_attached_process(&cluster).await;
         let rule = FaultRule::new(Fault::DelayedApply(Duration::from_secs(900)));
         let pattern = if is_stream_log { "/log/" } else { "/table/" };
-        cluster.backend.set_faults([rule.with_method(Method::Put).with_key(pattern).with_count(1)]);
+        // These listings exceed their timeout, and deleting logs by number must spare the fence.
+        let slow_listings = FaultRule::new(Fault::Latency(Duration::from_secs(3)));
+        cluster.backend.set_faults([
+            rule.with_method(Method::Put).with_key(pattern).with_count(1),
+            slow_listings.with_method(Method::List),
+        ]);
         write_round(&nodes[..1], 1, "<marker>").await;
         nodes[0].namespace.flush_memtable().await.unwrap();
         write_round(&nodes[..1], 1, "overwritten").await;
         let receipt_ms = nodes[0].namespace.get_time_ms();
         sleep_seconds(640).await;
         assert!(nodes[0].namespace.is_erased(receipt_ms) && !cluster.contains_bytes("<marker>"));
+        // A delayed listing counts as pending too.
+        cluster.backend.clear_faults();
+        sleep_seconds(4).await;
         assert_eq!(cluster.backend.get_pending_write_count(), 1);
         while cluster.backend.get_pending_write_count() > 0 {
             sleep_seconds(1).await;
