@@ -10,8 +10,10 @@ use tierkv_runtime::instrument::record_probe;
 use tokio::time::{Instant, Sleep, sleep_until};
 use tokio_util::sync::WaitForCancellationFutureOwned;
 
-use super::limits::exceeds_fair_share;
-use super::{Connection, PIPELINE_GAP, Stall, Transport};
+use super::Connection;
+use crate::connection::batch_runner::Stall;
+use crate::connection::limits::exceeds_fair_share;
+use crate::connection::{PIPELINE_GAP, Transport};
 use crate::server::Server;
 
 /// A multiplexed client never pauses, so its redirects are repeated for this long at most.
@@ -34,7 +36,6 @@ pub(super) struct Timers {
     drain_deadline: Option<Instant>,
     /// When a connection that takes no more writes closes although it is not idle.
     close_deadline: Option<Instant>,
-    pub last_command_time: Instant,
     /// Since when no input has arrived, while the pipeline has refusals.
     quiet_since: Option<Instant>,
     refusal_expiry: Option<Instant>,
@@ -53,7 +54,6 @@ impl Timers {
             signal_waker: Waker::noop().clone(),
             drain_deadline: None,
             close_deadline: None,
-            last_command_time: now,
             quiet_since: None,
             refusal_expiry: None,
             first_refusal_time: None,
@@ -116,10 +116,8 @@ impl<T: Transport> Connection<T> {
     fn get_write_resume_time(&self) -> Option<Instant> {
         match self.session.write_gate.needs_close_check() {
             _ if self.session.is_closing => None,
-            true => self.arrivals.get_close_check_time(),
-            false => {
-                self.session.write_gate.get_resume_time().or(self.flow_control.get_resume_time())
-            }
+            true => self.reader.get_arrivals().get_close_check_time(),
+            false => self.session.write_gate.get_resume_time().or(self.runner.get_resume_time()),
         }
     }
 
@@ -128,8 +126,9 @@ impl<T: Transport> Connection<T> {
     }
 
     fn is_waiting_for_client(&self) -> bool {
-        let has_partial_request = self.stall == Stall::Input && self.input.get_length() > 0;
-        self.session.replies.is_empty() && (has_partial_request || self.has_unsent_output())
+        let has_partial_request =
+            self.runner.get_stall() == Stall::Input && self.reader.get_length() > 0;
+        self.session.replies.is_empty() && (has_partial_request || self.output.has_unsent_bytes())
     }
 
     #[cold]
@@ -155,7 +154,7 @@ impl<T: Transport> Connection<T> {
 
     fn check_client_timeouts(&mut self, schedule: &mut Schedule) -> io::Result<()> {
         let stall_deadline = self.is_waiting_for_client().then(|| {
-            let (server, now) = (&self.worker.server, schedule.now);
+            let (server, now) = (&self.session.worker.server, schedule.now);
             let mut timeout = server.config.client_timeout;
             if exceeds_fair_share(server, self.reservation.get_byte_count()) {
                 timeout = timeout.min(EVICTION_TIMEOUT);
@@ -168,7 +167,7 @@ impl<T: Transport> Connection<T> {
             self.session.authentication_deadline.filter(|_| self.session.replies.is_empty());
         let mut deadlines = stall_deadline.into_iter().chain(authentication_deadline);
         if deadlines.any(|deadline| schedule.check_deadline(deadline)) {
-            self.worker.metrics.lock().counters.client_timeouts_total += 1;
+            self.session.worker.metrics.lock().counters.client_timeouts_total += 1;
             return Err(io::ErrorKind::TimedOut.into());
         }
         Ok(())
@@ -179,14 +178,14 @@ impl<T: Transport> Connection<T> {
         let was_withholding = self.session.replies.is_withholding();
         let first_refusal_time = self.timers.first_refusal_time.unwrap_or(schedule.now);
         self.timers.first_refusal_time = self.has_refusals().then_some(first_refusal_time);
-        if !self.has_refusals() || self.stall != Stall::Input {
+        if !self.has_refusals() || self.runner.get_stall() != Stall::Input {
             // With requests still waiting, the pipeline continues, and may need the replies sent.
             (self.timers.quiet_since, self.timers.refusal_expiry) = (None, None);
             self.session.replies.stop_withholding();
             return was_withholding;
         }
         let (timers, now) = (&mut self.timers, schedule.now);
-        let is_input_drained = self.input.get_length() == 0;
+        let is_input_drained = self.reader.get_length() == 0;
         let is_idle = is_input_drained && self.session.replies.is_empty();
         let is_quiet = is_input_drained
             && schedule.check_deadline(*timers.quiet_since.get_or_insert(now) + PIPELINE_GAP);
@@ -219,28 +218,29 @@ impl<T: Transport> Connection<T> {
         if !self.session.write_gate.is_closed() || self.session.is_closing {
             return false;
         }
-        let write_timeout = self.worker.server.config.write_timeout.get();
+        let write_timeout = self.session.worker.server.config.write_timeout.get();
         let deadline = *self.timers.close_deadline.get_or_insert(schedule.now + write_timeout);
-        let is_idle = self.input.get_length() == 0 && self.session.replies.is_empty();
-        self.session.is_closing =
-            is_idle || (self.stall == Stall::Input && schedule.check_deadline(deadline));
+        let is_idle = self.reader.get_length() == 0 && self.session.replies.is_empty();
+        self.session.is_closing = is_idle
+            || (self.runner.get_stall() == Stall::Input && schedule.check_deadline(deadline));
         self.session.is_closing
     }
 
     fn check_drain(&mut self, schedule: &mut Schedule) -> bool {
-        let server = &self.worker.server;
+        let server = &self.session.worker.server;
         if !server.is_draining() || self.session.is_closing {
             return false;
         }
         let deadline =
             *self.timers.drain_deadline.get_or_insert(schedule.now + server.config.drain_timeout);
-        let is_idle = self.input.get_length() == 0 && self.session.replies.is_empty();
+        let is_idle = self.reader.get_length() == 0 && self.session.replies.is_empty();
         // Past the deadline, a connection still answers the requests that it has received.
-        self.session.is_closing = (self.stall == Stall::Input && schedule.check_deadline(deadline))
+        self.session.is_closing = (self.runner.get_stall() == Stall::Input
+            && schedule.check_deadline(deadline))
             || (is_idle
-                && schedule.check_deadline(self.timers.last_command_time + DRAIN_IDLE_TIME));
+                && schedule.check_deadline(self.runner.get_last_command_time() + DRAIN_IDLE_TIME));
         if self.session.is_closing && is_idle {
-            self.session.write_migration_notice(&mut self.output.buffer);
+            self.session.write_migration_notice(&mut self.output.get_queue().buffer);
         }
         self.session.is_closing
     }

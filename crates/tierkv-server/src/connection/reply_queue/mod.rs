@@ -1,6 +1,6 @@
 //! Puts the replies of concurrently running commands back in request order.
 //!
-//! A command whose rows are in memory renders its reply into `staged`, where it waits for its batch's
+//! A command whose rows are in memory renders its reply at once, which then waits for its batch's
 //! confirmation or for its commit. Any other command is an operation whose result arrives later.
 //! Commands that start together form a batch.
 //!
@@ -11,21 +11,29 @@
 //!   command would run after that write.
 //! - After a redirect, the later replies for that slot are the same redirect.
 
-use std::collections::{BTreeMap, VecDeque};
+mod batches;
+mod entries;
+mod operations;
+mod redirects;
+
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
-use futures::future::BoxFuture;
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::FutureExt;
 use tierkv_cluster::{NamespaceGuard, RoundTicket};
 use tierkv_commands::{Protocol, ReplyWriter};
 use tierkv_runtime::instrument::record_probe;
 use tokio::time::Instant;
 
+use self::batches::Batches;
+use self::entries::{Entries, Entry};
+use self::operations::{Completion, Operations};
+pub(crate) use self::operations::{Cost, OperationResult, RemainingOperation};
+use self::redirects::Redirects;
 use super::byte_queue::ByteQueue;
 use super::commit_waits::{Commit, CommitWait, CommitWaits, FinishedWaits};
-use super::confirmation_waits::{ConfirmationWait, ConfirmationWaits, FailedConfirmations};
+use super::confirmation_waits::{ConfirmationWait, ConfirmationWaits};
 use super::pending_writes::PendingWrites;
 use super::redirect_filter::RedirectFilter;
 use super::release_condition::ReleaseCondition;
@@ -37,94 +45,30 @@ use crate::failure::{Failure, Redirect};
 use crate::monitoring::{ClientLabel, CommandLabel, LatencyRecorder};
 use crate::worker::Worker;
 
-/// An estimate of the memory of an operation's future and of its node in the set.
-const OPERATION_BYTES: usize = 768;
 /// Work in one call is limited, so that other connections get their turn.
 const MAX_COMPLETIONS_PER_POLL: usize = 256;
 const MAX_COMPLETED_BYTES_PER_POLL: usize = 1 << 20;
 
-pub(crate) type OperationResult = Result<Vec<u8>, Failure>;
-
-enum Body {
-    /// The length of the reply in `staged`.
-    Staged(usize),
-    /// A staged reply that waits for its commit.
-    Committing(usize),
-    /// A staged reply whose commit failed.
-    Replaced(u32, Box<Failure>),
-    Running,
-    Finished(Box<OperationResult>),
-}
-
-struct Entry {
-    label: CommandLabel,
-    condition: ReleaseCondition,
-    body: Body,
-}
-
-struct Batch {
-    /// The sequence number after its last entry.
-    end_sequence: u64,
-    start_time: Instant,
-    /// Counts its confirmation and its reads that load a row, so that its replies leave in one send.
-    unfinished_count: usize,
-    failed_confirmations: FailedConfirmations,
-}
-
-/// The part of an operation that follows its loads.
-pub(crate) struct RemainingOperation<F>(pub F);
-
-enum Completion {
-    Loads { read_count: usize, remainder: BoxFuture<'static, Completion> },
-    Commit { waits: Vec<CommitWait>, failure: Option<Failure> },
-    Reply { sequence: u64, cost: Cost, result: OperationResult },
-    Confirmations { sequence: u64, failures: FailedConfirmations },
-}
-
-/// What a running operation counts against the connection's limits.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Cost {
-    pub request_bytes: usize,
-    /// The number of keys whose values it loads in order to reply with them.
-    pub read_count: usize,
-}
-
 #[derive(Default)]
 pub(crate) struct ReplyQueue {
-    entries: VecDeque<Entry>,
-    first_sequence: u64,
-    batches: VecDeque<Batch>,
-    staged: ByteQueue,
-    /// The bytes of `staged` that belong to entries; the rest is the reply being rendered.
-    staged_entry_bytes: usize,
-    finished_bytes: usize,
-    operations: FuturesUnordered<BoxFuture<'static, Completion>>,
+    entries: Entries,
+    batches: Batches,
+    operations: Operations,
+    redirects: Redirects,
     confirmation_waits: ConfirmationWaits,
     commit_waits: CommitWaits,
     row_loads: RowLoads,
-    /// The reads of the current batch that load a row.
-    batch_load_count: usize,
-    running_cost: Cost,
-    loading_write_count: usize,
     pub writes: PendingWrites,
     pub redirect_filter: RedirectFilter,
     /// When a load from the SSD or the store last failed.
     pub last_load_failure: Option<Instant>,
-    /// Redirects that were decided after their command started, each with the sequence number below
-    /// which it repeats. The router refuses the commands that start later.
-    sent_redirects: BTreeMap<u16, (Redirect, u64)>,
-    /// The highest sequence number in `sent_redirects`.
-    sent_redirects_end: u64,
-    /// Entries below this sequence number are not withheld.
-    withholding_sequence: u64,
-    is_withholding: bool,
     last_indeterminate_sequence: Option<u64>,
 }
 
 impl ReplyQueue {
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.entries.is_empty()
+        self.entries.get_count() == 0
     }
 
     /// Returns whether the reply to any further command must wait for a commit.
@@ -135,12 +79,12 @@ impl ReplyQueue {
 
     #[inline]
     pub fn get_entry_count(&self) -> usize {
-        self.entries.len()
+        self.entries.get_count()
     }
 
     #[inline]
     pub fn get_next_sequence(&self) -> u64 {
-        self.first_sequence + self.entries.len() as u64
+        self.get_first_sequence() + self.entries.get_count() as u64
     }
 
     /// Returns the sequence number of the latest command whose reply was `INDETERMINATE`.
@@ -150,31 +94,29 @@ impl ReplyQueue {
 
     #[inline]
     pub fn get_running_cost(&self) -> Cost {
-        self.running_cost
+        self.operations.get_running_cost()
     }
 
     /// Returns the number of keys of the requests in the write queue that wait for a row.
     #[inline]
     pub(super) fn get_loading_write_count(&self) -> usize {
-        self.loading_write_count
+        self.operations.get_loading_write_count()
     }
 
     #[inline]
     pub fn get_first_sequence(&self) -> u64 {
-        self.first_sequence
+        self.entries.get_first_sequence()
     }
 
     #[inline]
     pub fn get_reply_bytes(&self) -> usize {
-        self.staged_entry_bytes + self.finished_bytes
+        self.entries.get_reply_bytes()
     }
 
     pub fn get_size_bytes(&self) -> usize {
-        self.staged.buffer.capacity()
-            + self.finished_bytes
-            + self.entries.capacity() * size_of::<Entry>()
-            + self.batches.capacity() * size_of::<Batch>()
-            + self.operations.len() * OPERATION_BYTES
+        self.entries.get_size_bytes()
+            + self.batches.get_size_bytes()
+            + self.operations.get_size_bytes()
             + self.confirmation_waits.get_size_bytes()
             + self.commit_waits.get_size_bytes()
             + self.row_loads.get_size_bytes()
@@ -183,16 +125,13 @@ impl ReplyQueue {
 
     /// Frees the memory of an empty queue above about `capacity` bytes.
     pub fn shrink_to(&mut self, capacity: usize, pool: &BufferPool) {
-        self.staged.release_buffer(pool);
+        self.entries.release_buffer(pool);
         if self.row_loads.is_empty() && self.row_loads.get_size_bytes() > capacity {
             self.row_loads = RowLoads::default();
         }
-        if self.is_empty() {
-            // The next entries then reuse the first cache lines.
-            self.entries.clear();
-        }
-        if self.is_empty() && self.entries.capacity() * size_of::<Entry>() > capacity {
-            (self.entries, self.batches, self.writes) = Default::default();
+        if self.is_empty() && self.entries.get_list_bytes() > capacity {
+            self.entries.shrink_list();
+            (self.batches, self.writes) = Default::default();
             (self.confirmation_waits, self.commit_waits) = Default::default();
         }
     }
@@ -200,13 +139,13 @@ impl ReplyQueue {
     /// Makes room for `byte_count` more bytes of replies.
     #[inline]
     pub fn reserve_bytes(&mut self, byte_count: usize, pool: &BufferPool) {
-        pool.reserve_bytes(&mut self.staged.buffer, byte_count);
+        pool.reserve_bytes(self.entries.get_buffer(), byte_count);
     }
 
     /// Returns the writer for an immediate reply, which [`Self::push_rendered`] then queues.
     #[inline]
     pub fn get_writer(&mut self, protocol: Protocol) -> ReplyWriter<'_> {
-        ReplyWriter::new(&mut self.staged.buffer, protocol)
+        ReplyWriter::new(self.entries.get_buffer(), protocol)
     }
 
     /// Queues the rendered reply, which is sent once `condition` holds.
@@ -216,19 +155,7 @@ impl ReplyQueue {
             matches!(condition, ReleaseCondition::Immediate | ReleaseCondition::Confirmed(_)),
             "a rendered reply has no operation or commit to wait for"
         );
-        self.push_staged(label, condition, Body::Staged);
-    }
-
-    #[inline]
-    fn push_staged(
-        &mut self,
-        label: CommandLabel,
-        condition: ReleaseCondition,
-        create_body: impl FnOnce(usize) -> Body,
-    ) {
-        let length = self.staged.get_length() - self.staged_entry_bytes;
-        self.staged_entry_bytes += length;
-        self.entries.push_back(Entry { label, condition, body: create_body(length) });
+        self.entries.push_rendered(label, condition, false);
     }
 
     /// Returns the condition for a reply that is rendered from the state of the namespace of `guard`.
@@ -241,7 +168,7 @@ impl ReplyQueue {
     #[inline]
     pub fn push_read(&mut self, label: CommandLabel, guard: &NamespaceGuard) {
         let condition = self.require_confirmation(guard);
-        self.push_staged(label, condition, Body::Staged);
+        self.entries.push_rendered(label, condition, false);
     }
 
     /// Queues a read of the state of the namespace of `guard`, whose row the SSD is reading.
@@ -249,24 +176,23 @@ impl ReplyQueue {
     pub fn push_load(&mut self, label: CommandLabel, guard: &NamespaceGuard, read: LoadingRead) {
         let condition = ReleaseCondition::Loaded(self.confirmation_waits.join_confirmation(guard));
         let sequence = self.push_running(label, condition, read.get_cost());
-        self.batch_load_count += 1;
+        self.batches.add_load();
         self.row_loads.add_read(sequence, read);
     }
 
     /// Copies a reply that was rendered elsewhere.
     pub fn append_rendered(&mut self, reply: &[u8]) {
-        self.staged.buffer.extend_from_slice(reply);
+        self.entries.get_buffer().extend_from_slice(reply);
     }
 
     /// Removes the rendered reply that is not queued yet.
     pub fn take_rendered(&mut self) -> Vec<u8> {
-        let length = self.staged.get_length() - self.staged_entry_bytes;
-        self.staged.buffer.drain(self.staged.buffer.len() - length..).collect()
+        self.entries.take_rendered()
     }
 
     pub fn push_failure(&mut self, label: CommandLabel, failure: Failure) {
-        let body = Body::Finished(Box::new(Err(failure)));
-        self.entries.push_back(Entry { label, condition: ReleaseCondition::Immediate, body });
+        let sequence = self.entries.push_running(label, ReleaseCondition::Immediate);
+        self.entries.set_result(sequence, Err(failure));
     }
 
     /// Queues an operation. It must end in bounded time, and confirm ownership by itself.
@@ -288,9 +214,11 @@ impl ReplyQueue {
         operation: impl Future<Output = OperationResult> + Send + 'static,
     ) {
         let sequence = self.push_running(label, condition, cost);
-        self.batch_load_count += usize::from(is_loading_read(condition, cost));
+        if is_loading_read(condition, cost) {
+            self.batches.add_load();
+        }
         let completion = operation.map(move |result| Completion::Reply { sequence, cost, result });
-        self.operations.push(completion.boxed());
+        self.operations.add_operation(completion);
     }
 
     /// Queues an operation whose `cost.read_count` applies only until `load` ends.
@@ -298,22 +226,18 @@ impl ReplyQueue {
         &mut self,
         label: CommandLabel,
         condition: ReleaseCondition,
-        mut cost: Cost,
+        cost: Cost,
         load: impl Future<Output = RemainingOperation<F>> + Send + 'static,
     ) {
         let sequence = self.push_running(label, condition, cost);
-        let read_count = std::mem::take(&mut cost.read_count);
-        self.loading_write_count += read_count;
-        self.operations.push(Box::pin(load.map(move |RemainingOperation(operation)| {
-            let remainder =
-                operation.map(move |result| Completion::Reply { sequence, cost, result });
-            Completion::Loads { read_count, remainder: remainder.boxed() }
-        })));
+        self.operations.add_loading_write(sequence, cost, load);
     }
 
     /// Adds the entry of a forwarded command, and returns its sequence number.
     pub(super) fn push_forwarded(&mut self, label: CommandLabel, cost: Cost) -> u64 {
-        self.batch_load_count += usize::from(is_loading_read(ReleaseCondition::Forwarded, cost));
+        if is_loading_read(ReleaseCondition::Forwarded, cost) {
+            self.batches.add_load();
+        }
         self.push_running(label, ReleaseCondition::Forwarded, cost)
     }
 
@@ -327,13 +251,11 @@ impl ReplyQueue {
         condition: ReleaseCondition,
         cost: Cost,
     ) -> u64 {
-        let sequence = self.get_next_sequence();
-        self.entries.push_back(Entry { label, condition, body: Body::Running });
+        let sequence = self.entries.push_running(label, condition);
         if let (ReleaseCondition::Committed, Some(slot)) = (condition, label.slot) {
             self.writes.start_write(sequence, slot);
         }
-        self.running_cost.request_bytes += cost.request_bytes;
-        self.running_cost.read_count += cost.read_count;
+        self.operations.add_cost(cost);
         sequence
     }
 
@@ -348,11 +270,11 @@ impl ReplyQueue {
     ) {
         let sequence = self.get_next_sequence();
         assert_eq!(condition == ReleaseCondition::Committed, commit.has_own_write);
-        self.push_staged(label, condition, Body::Committing);
+        self.entries.push_rendered(label, condition, true);
         if commit.has_own_write {
             self.writes.start_write(sequence, label.slot.expect("a write has a slot"));
         }
-        self.running_cost.request_bytes += request_bytes;
+        self.operations.add_cost(Cost { request_bytes, read_count: 0 });
         self.commit_waits.add_wait(CommitWait { sequence, request_bytes, commit });
     }
 
@@ -360,21 +282,11 @@ impl ReplyQueue {
     /// whether the batch needs a confirmation.
     #[inline]
     pub(super) fn finish_batch(&mut self, start_time: Instant, ticket: RoundTicket) -> bool {
-        let start_sequence =
-            self.batches.back().map_or(self.first_sequence, |batch| batch.end_sequence);
+        let start_sequence = self.batches.get_end_sequence().unwrap_or(self.get_first_sequence());
         let end_sequence = self.get_next_sequence();
         let is_confirming =
             self.confirmation_waits.finish_batch(start_sequence..end_sequence, ticket);
-        let unfinished_count =
-            std::mem::take(&mut self.batch_load_count) + usize::from(is_confirming);
-        let failed_confirmations = Vec::new();
-        self.batches.push_back(Batch {
-            end_sequence,
-            start_time,
-            unfinished_count,
-            failed_confirmations,
-        });
-        unfinished_count > 0
+        self.batches.close_batch(end_sequence, start_time, is_confirming)
     }
 
     /// Drives the confirmations, commits and operations, and returns whether any of them ended.
@@ -391,7 +303,7 @@ impl ReplyQueue {
             self.confirmation_waits.take_finished(context, worker)
         {
             match is_confirmed {
-                true => self.find_batch(wait.sequences.start).unfinished_count -= 1,
+                true => self.batches.finish_confirmation(wait.sequences.start, Vec::new()),
                 false => self.start_confirmation_operation(worker, router, &wait),
             }
             has_progress = true;
@@ -427,19 +339,18 @@ impl ReplyQueue {
         router: &Router,
     ) -> bool {
         self.row_loads.poll_reads(context);
-        let byte_limit = self.finished_bytes + MAX_COMPLETED_BYTES_PER_POLL;
+        let byte_limit = self.get_reply_bytes() + MAX_COMPLETED_BYTES_PER_POLL;
         let mut completion_count = 0;
         while completion_count < MAX_COMPLETIONS_PER_POLL
-            && self.finished_bytes < byte_limit
+            && self.get_reply_bytes() < byte_limit
             && let Some((sequence, cost, outcome)) = self.row_loads.take_outcome(worker, router)
         {
             let complete = move |result| Completion::Reply { sequence, cost, result };
             match outcome {
                 LoadOutcome::Reply(reply) => self.record_completion(complete(Ok(reply))),
                 LoadOutcome::Operation(operation) => {
-                    let entry = &mut self.entries[(sequence - self.first_sequence) as usize];
-                    entry.condition = ReleaseCondition::Completed;
-                    self.operations.push(operation.map(complete).boxed());
+                    self.entries.get_entry_mut(sequence).condition = ReleaseCondition::Completed;
+                    self.operations.add_operation(operation.map(complete));
                 }
             }
             completion_count += 1;
@@ -455,14 +366,12 @@ impl ReplyQueue {
         wait: &ConfirmationWait,
     ) {
         let namespaces = wait.sequences.clone().filter_map(|sequence| {
-            self.entries[(sequence - self.first_sequence) as usize]
-                .condition
-                .get_confirmed_namespace()
+            self.entries.get_entry(sequence).condition.get_confirmed_namespace()
         });
         let confirmations = wait.confirm_namespaces(worker.clone(), router, namespaces.collect());
         let sequence = wait.sequences.start;
         let finish = move |failures| Completion::Confirmations { sequence, failures };
-        self.operations.push(confirmations.map(finish).boxed());
+        self.operations.add_operation(confirmations.map(finish));
     }
 
     #[cold]
@@ -474,43 +383,30 @@ impl ReplyQueue {
     ) {
         for (commit, waits) in waits_by_commit {
             let (worker, guard) = (worker.clone(), router.get_guard(commit.namespace).clone());
-            self.operations.push(Box::pin(async move {
+            self.operations.add_operation(async move {
                 let failure = worker.wait_for_commit(&guard, commit).await.err();
                 Completion::Commit { waits, failure }
-            }));
+            });
         }
-    }
-
-    #[inline]
-    fn find_batch(&mut self, sequence: u64) -> &mut Batch {
-        let index = self.batches.partition_point(|batch| batch.end_sequence <= sequence);
-        &mut self.batches[index]
     }
 
     #[inline]
     fn finish_commit_wait(&mut self, wait: &CommitWait, failure: Option<&Failure>) {
-        self.running_cost.request_bytes -= wait.request_bytes;
-        let entry = &mut self.entries[(wait.sequence - self.first_sequence) as usize];
-        let (&Body::Committing(length), Some(slot)) = (&entry.body, entry.label.slot) else {
-            unreachable!("push_committing created the entry")
-        };
+        self.operations.subtract_cost(Cost { request_bytes: wait.request_bytes, read_count: 0 });
+        let Entry { label, condition, .. } = self.entries.finish_commit(wait.sequence, failure);
         if wait.commit.has_own_write {
-            self.writes.finish_write(wait.sequence, slot, may_apply(entry.condition, failure));
+            let slot = label.slot.expect("a write has a slot");
+            self.writes.finish_write(wait.sequence, slot, may_apply(*condition, failure));
         }
-        entry.body = match failure {
-            None => Body::Staged(length),
-            Some(failure) => Body::Replaced(length as u32, Box::new(failure.clone())),
-        };
     }
 
     #[inline]
     fn poll_operations(&mut self, context: &mut Context<'_>) -> bool {
-        let byte_limit = self.finished_bytes + MAX_COMPLETED_BYTES_PER_POLL;
+        let byte_limit = self.get_reply_bytes() + MAX_COMPLETED_BYTES_PER_POLL;
         let mut completion_count = 0;
-        while !self.operations.is_empty()
-            && completion_count < MAX_COMPLETIONS_PER_POLL
-            && self.finished_bytes < byte_limit
-            && let Poll::Ready(Some(completion)) = self.operations.poll_next_unpin(context)
+        while completion_count < MAX_COMPLETIONS_PER_POLL
+            && self.get_reply_bytes() < byte_limit
+            && let Some(completion) = self.operations.take_completion(context)
         {
             self.record_completion(completion);
             completion_count += 1;
@@ -520,37 +416,28 @@ impl ReplyQueue {
 
     fn record_completion(&mut self, completion: Completion) {
         match completion {
-            Completion::Loads { read_count, remainder } => {
-                self.running_cost.read_count -= read_count;
-                self.loading_write_count -= read_count;
-                self.operations.push(remainder);
-            }
+            Completion::Loads => {}
             Completion::Commit { waits, failure } => {
                 waits.iter().for_each(|wait| self.finish_commit_wait(wait, failure.as_ref()));
             }
             Completion::Reply { sequence, cost, result } => {
-                self.running_cost.request_bytes -= cost.request_bytes;
-                self.running_cost.read_count -= cost.read_count;
+                self.operations.subtract_cost(cost);
                 if cost.read_count > 0 && matches!(result, Err(Failure::Unavailable(_))) {
                     self.last_load_failure = Some(Instant::now());
                 }
-                self.finished_bytes += result.as_ref().map_or(0, Vec::len);
-                let entry = &mut self.entries[(sequence - self.first_sequence) as usize];
+                let entry = self.entries.set_result(sequence, result);
                 if let (ReleaseCondition::Committed, Some(slot)) =
                     (entry.condition, entry.label.slot)
                 {
-                    let may_apply = may_apply(entry.condition, result.as_ref().err());
+                    let may_apply = may_apply(entry.condition, entry.get_failure());
                     self.writes.finish_write(sequence, slot, may_apply);
                 }
-                entry.body = Body::Finished(Box::new(result));
                 if is_loading_read(entry.condition, cost) {
-                    self.find_batch(sequence).unfinished_count -= 1;
+                    self.batches.finish_load(sequence);
                 }
             }
             Completion::Confirmations { sequence, failures } => {
-                let batch = self.find_batch(sequence);
-                batch.unfinished_count -= 1;
-                batch.failed_confirmations = failures;
+                self.batches.finish_confirmation(sequence, failures);
             }
         }
     }
@@ -558,12 +445,12 @@ impl ReplyQueue {
     /// Returns whether the first reply waits for [`Self::stop_withholding`].
     #[inline]
     pub(super) fn is_withholding(&self) -> bool {
-        self.is_withholding
+        self.redirects.is_withholding()
     }
 
     /// Lets the redirects of all current entries leave.
     pub(super) fn stop_withholding(&mut self) {
-        (self.withholding_sequence, self.is_withholding) = (self.get_next_sequence(), false);
+        self.redirects.stop_withholding(self.get_next_sequence());
     }
 
     /// Moves the replies that are ready to `output`, and returns whether there were any.
@@ -576,62 +463,36 @@ impl ReplyQueue {
         client: ClientLabel<'_>,
         mut record_redirect: impl FnMut(u16, &Redirect),
     ) -> bool {
-        let is_blocked = self.is_withholding
-            || self.batches.front().is_none_or(|batch| batch.unfinished_count > 0)
-            || self
-                .entries
-                .front()
-                .is_some_and(|entry| matches!(entry.body, Body::Running | Body::Committing(_)));
-        if is_blocked {
+        let start_sequence = self.get_first_sequence();
+        if self.is_withholding()
+            || self.is_empty()
+            || self.batches.get_finished().is_none()
+            || !self.entries.get_entry(start_sequence).is_finished()
+        {
             return false;
         }
-        let start_sequence = self.first_sequence;
         let mut recorder = LatencyRecorder::new(worker, client);
-        while let Some(batch) = self.batches.front().filter(|batch| batch.unfinished_count == 0) {
+        while let Some(batch) = self.batches.get_finished() {
             let end_sequence = batch.end_sequence;
             recorder.select_batch(batch.start_time);
-            if batch.failed_confirmations.is_empty() && self.sent_redirects.is_empty() {
-                self.release_staged_prefix(
+            if batch.is_confirmed() && !self.redirects.has_repetitions() {
+                self.entries.release_staged_prefix(
                     end_sequence,
                     output,
                     &mut recorder,
                     &worker.buffer_pool,
                 );
             }
-            if self.first_sequence == end_sequence {
-                self.batches.pop_front();
+            if self.get_first_sequence() == end_sequence {
+                self.batches.remove_oldest();
             } else if !self.release_entry(output, &mut recorder, &mut record_redirect) {
                 break;
             }
         }
-        self.writes.remove_before(self.first_sequence);
-        if !self.sent_redirects.is_empty() && self.first_sequence >= self.sent_redirects_end {
-            self.sent_redirects.clear();
-        }
-        self.first_sequence > start_sequence
-    }
-
-    /// The path of cached reads: one transfer for all leading staged replies.
-    #[inline]
-    fn release_staged_prefix(
-        &mut self,
-        end_sequence: u64,
-        output: &mut ByteQueue,
-        recorder: &mut LatencyRecorder<'_>,
-        pool: &BufferPool,
-    ) {
-        let mut byte_count = 0;
-        while self.first_sequence < end_sequence
-            && let Some(&Entry { label, condition, body: Body::Staged(length) }) =
-                self.entries.front()
-        {
-            self.entries.pop_front();
-            self.first_sequence += 1;
-            byte_count += length;
-            recorder.record_command(label, condition);
-        }
-        self.staged_entry_bytes -= byte_count;
-        self.staged.transfer_to(output, byte_count, pool);
+        let first_sequence = self.get_first_sequence();
+        self.writes.remove_before(first_sequence);
+        self.redirects.remove_before(first_sequence);
+        first_sequence > start_sequence
     }
 
     /// Releases the first entry, and returns false if it must wait.
@@ -641,93 +502,53 @@ impl ReplyQueue {
         recorder: &mut LatencyRecorder<'_>,
         record_redirect: &mut impl FnMut(u16, &Redirect),
     ) -> bool {
-        let slot = self.entries[0].label.slot;
+        let sequence = self.get_first_sequence();
+        let Entry { label, condition, .. } = *self.entries.get_entry(sequence);
         let Poll::Ready(failure) = self.get_first_failure() else { return false };
         if let Some(Failure::Redirect(redirect)) = &failure {
-            if redirect.is_withheld() && self.first_sequence >= self.withholding_sequence {
-                self.is_withholding = true;
+            if self.redirects.try_withhold(redirect, sequence) {
                 return false;
             }
             // A repetition must not renew the redirect, or it would never end on a busy connection.
-            if let Some(slot) = slot
-                && self.entries[0].condition != ReleaseCondition::Immediate
-                && self.get_sent_redirect(slot).is_none()
+            if let Some(slot) = label.slot
+                && condition != ReleaseCondition::Immediate
+                && self.redirects.find_repetition(slot, sequence).is_none()
             {
                 record_redirect(slot, redirect);
-                self.sent_redirects_end = self.get_next_sequence();
-                self.sent_redirects.insert(slot, (redirect.clone(), self.sent_redirects_end));
+                self.redirects.record_sent(slot, redirect, self.get_next_sequence());
             }
         }
-        let Entry { label, condition, body } =
-            self.entries.pop_front().expect("the entry was just read");
-        self.first_sequence += 1;
         recorder.record_command(label, condition);
-        let (reply, staged_length) = match &body {
-            Body::Staged(length) => (&self.staged.get_bytes()[..*length], *length),
-            Body::Finished(result) => ((**result).as_deref().unwrap_or_default(), 0),
-            Body::Replaced(length, _) => {
-                (&self.staged.get_bytes()[..*length as usize], *length as usize)
-            }
-            Body::Running | Body::Committing(_) => {
-                unreachable!("get_first_failure waits for a running entry")
-            }
-        };
-        self.finished_bytes -= reply.len() - staged_length;
-        self.staged_entry_bytes -= staged_length;
+        let failure = failure
+            .map(|failure| self.redirect_filter.filter_failure(sequence, label.slot, failure));
+        failure.iter().for_each(|failure| recorder.record_failure(failure));
         let reply_offset = output.buffer.len();
-        match failure {
-            None => output.buffer.extend_from_slice(reply),
-            Some(failure) => {
-                let failure =
-                    self.redirect_filter.filter_failure(self.first_sequence - 1, slot, failure);
-                recorder.record_failure(&failure);
-                ReplyWriter::new(&mut output.buffer, Protocol::Resp2)
-                    .write_error(failure.describe(slot.unwrap_or(0)));
-            }
-        }
+        self.entries.release_first(&mut output.buffer, failure);
         // The error of a forwarded write arrives as a rendered reply, not as a `Failure`.
         if output.buffer[reply_offset..].starts_with(b"-INDETERMINATE") {
-            self.last_indeterminate_sequence = Some(self.first_sequence - 1);
+            self.last_indeterminate_sequence = Some(sequence);
         }
-        self.staged.consume(staged_length);
         true
-    }
-
-    /// Returns the redirect that the first entry, on `slot`, must repeat.
-    fn get_sent_redirect(&self, slot: u16) -> Option<&Redirect> {
-        let (redirect, end_sequence) = self.sent_redirects.get(&slot)?;
-        (self.first_sequence < *end_sequence).then_some(redirect)
     }
 
     /// Returns the error that the first entry gets, or `Pending` if that is not decided yet.
     fn get_first_failure(&self) -> Poll<Option<Failure>> {
-        let Entry { label, condition, body } = &self.entries[0];
-        let own_failure = match (body, condition) {
-            (Body::Running | Body::Committing(_), _) => return Poll::Pending,
-            (Body::Replaced(_, failure), _) => Some(&**failure),
-            (Body::Staged(_), ReleaseCondition::Confirmed(confirmation_id))
-            | (_, ReleaseCondition::Loaded(confirmation_id)) => {
-                let namespace = confirmation_id.get_namespace();
-                let mut failures = self.batches[0].failed_confirmations.iter();
-                failures.find(|(failed, _)| *failed == namespace).map(|(_, failure)| failure)
-            }
-            (Body::Finished(result), _) => (**result).as_ref().err(),
-            (
-                Body::Staged(_),
-                ReleaseCondition::Immediate
-                | ReleaseCondition::Completed
-                | ReleaseCondition::Committed
-                | ReleaseCondition::Forwarded,
-            ) => None,
+        let entry @ Entry { label, condition, .. } =
+            self.entries.get_entry(self.get_first_sequence());
+        let Some(batch) = self.batches.get_finished().filter(|_| entry.is_finished()) else {
+            return Poll::Pending;
         };
+        let own_failure = entry
+            .get_failure()
+            .or_else(|| batch.find_failed_confirmation(condition.get_confirmed_namespace()?));
         let Some(slot) = label.slot else { return Poll::Ready(own_failure.cloned()) };
-        if let Some(redirect) = self.get_sent_redirect(slot)
+        if let Some(redirect) = self.redirects.find_repetition(slot, self.get_first_sequence())
             && !may_apply(*condition, own_failure)
         {
             return Poll::Ready(Some(Failure::Redirect(redirect.clone())));
         }
         if matches!(own_failure, Some(Failure::Redirect(_)))
-            && ready!(self.writes.poll_may_apply_after(slot, self.first_sequence))
+            && ready!(self.writes.poll_may_apply_after(slot, self.get_first_sequence()))
         {
             record_probe("server.redirect_suppressed_by_later_write");
             return Poll::Ready(Some(Failure::unavailable("this node lost the slot")));

@@ -1,0 +1,271 @@
+//! Starts the buffered requests of a connection in order, one batch at a time, until a limit applies.
+
+use std::sync::Arc;
+use std::task::Context;
+
+use tierkv_cluster::RoundTicket;
+use tierkv_commands::CommandKind;
+use tokio::time::Instant;
+
+use super::COMMANDS_PER_STEP;
+use super::backlog::Backlog;
+use super::cpu_prefetch::CpuPrefetcher;
+use super::flow_control::FlowControl;
+use super::input::Next;
+use super::limits::Limits;
+use super::load_window::LoadWindow;
+use super::reader::Reader;
+use super::request_batch::RequestBatch;
+use super::transport::{PeerState, Transport};
+use super::write_scheduler::ReplyTurn;
+use crate::handlers::{Flow, Session};
+use crate::monitoring::CommandLabel;
+use crate::worker::Worker;
+
+const REPLY_BYTES_PER_STEP: usize = 128 * 1024;
+
+/// Why a connection starts no further command.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Stall {
+    /// It has no complete request.
+    Input,
+    /// The client does not read. Input is still buffered, because many clients send a whole
+    /// pipeline before they read.
+    Output,
+    /// Earlier commands must finish, or a write has a [`super::WriteDelay`]. Both take bounded time,
+    /// and TCP flow control slows the client.
+    Commands,
+}
+
+pub(super) struct Budget {
+    pub limits: &'static Limits,
+    /// The released replies that the client has not taken.
+    pub unsent_bytes: usize,
+}
+
+pub(super) struct BatchRunner {
+    /// The session's worker, to borrow while the session changes.
+    worker: Arc<Worker>,
+    backlog: Backlog,
+    flow_control: FlowControl,
+    load_window: LoadWindow,
+    reply_turn: ReplyTurn,
+    /// Covers all input that has been read. `None` after a command was blocked: what it waited for may
+    /// have taken effect on another node, so its confirmation must start afterwards.
+    ticket: Option<RoundTicket>,
+    stall: Stall,
+    /// The size of the replies to a recent large batch.
+    expected_reply_bytes: usize,
+    batch_start_time: Instant,
+    /// The start of the latest batch that was not empty.
+    last_command_time: Instant,
+}
+
+impl BatchRunner {
+    pub fn new(worker: Arc<Worker>) -> Self {
+        let now = Instant::now();
+        Self {
+            backlog: Backlog::default(),
+            flow_control: FlowControl::new(worker.clone()),
+            load_window: LoadWindow::default(),
+            reply_turn: ReplyTurn::new(&worker.write_scheduler),
+            ticket: None,
+            stall: Stall::Input,
+            expected_reply_bytes: 0,
+            batch_start_time: now,
+            last_command_time: now,
+            worker,
+        }
+    }
+
+    #[inline]
+    pub fn get_stall(&self) -> Stall {
+        self.stall
+    }
+
+    pub fn get_last_command_time(&self) -> Instant {
+        self.last_command_time
+    }
+
+    /// Returns when flow control stops delaying the next write, if no other event ends its wait.
+    #[inline]
+    pub fn get_resume_time(&self) -> Option<Instant> {
+        self.flow_control.get_resume_time()
+    }
+
+    /// Records input that had arrived when `ticket` was issued.
+    #[inline]
+    pub fn record_input(&mut self, ticket: RoundTicket) {
+        self.ticket = self.ticket.map(|previous| previous.max(ticket));
+    }
+
+    /// Records that the socket is empty, and that all complete requests have started.
+    #[inline]
+    pub fn end_backlog(&mut self) {
+        self.backlog = Backlog::default();
+    }
+
+    /// Drives the started commands, and frees their part of the windows. Returns whether any ended.
+    #[inline]
+    pub fn poll_waits(&mut self, context: &mut Context<'_>, session: &mut Session) -> bool {
+        let Session { replies, router, .. } = session;
+        self.flow_control.report_unacknowledged_bytes(replies.get_running_cost().request_bytes);
+        let has_progress =
+            replies.poll_waits(context, &self.worker, router, Some(&mut self.reply_turn));
+        self.load_window.record_load_count(replies.get_loading_write_count());
+        self.flow_control.report_unacknowledged_bytes(replies.get_running_cost().request_bytes);
+        has_progress
+    }
+
+    /// Starts a batch of commands, and returns whether anything changed.
+    #[inline]
+    pub fn start_commands(
+        &mut self,
+        context: &Context<'_>,
+        session: &mut Session,
+        reader: &mut Reader,
+        transport: &impl Transport,
+        get_budget: impl FnOnce(&Session) -> Budget,
+    ) -> bool {
+        if session.is_closing || reader.get_length() == 0 {
+            self.stall = Stall::Input;
+            return false;
+        }
+        let (start_time, old_stall) = (Instant::now(), self.stall);
+        let (old_length, old_sequence) = (reader.get_length(), session.replies.get_next_sequence());
+        let (backlog, replies) = (&mut self.backlog, &session.replies);
+        backlog.record_resumption(start_time);
+        backlog.is_store_overloaded = backlog.start_time.is_some()
+            && replies.get_running_cost().read_count > 0
+            && self.worker.server.engine.get_store().is_overloaded();
+        session.write_gate.begin_batch();
+        self.flow_control.begin_batch(start_time, backlog.start_time.is_none());
+        let ticket = *self.ticket.get_or_insert_with(|| self.worker.routes.get_ticket());
+        transport.prepare_batch(start_time);
+        let is_behind_write = session.write_gate.has_unanswered_write(&session.replies);
+        let old_reply_bytes = session.replies.get_reply_bytes();
+        session.replies.reserve_bytes(self.expected_reply_bytes, &self.worker.buffer_pool);
+        self.batch_start_time = start_time;
+        self.stall =
+            self.run_requests(context, session, reader, transport, ticket, get_budget(session));
+        let arrival_time = reader.get_latency_start_time();
+        let reply_bytes =
+            (session.replies.get_reply_bytes() - old_reply_bytes).min(REPLY_BYTES_PER_STEP);
+        self.expected_reply_bytes = reply_bytes.max(self.expected_reply_bytes * 7 / 8);
+        session.router.finish_batch();
+        if self.stall == Stall::Commands {
+            let is_held = session.router.is_blocked() || session.load_gate.is_waiting();
+            self.backlog.record_stall(start_time, is_held);
+        }
+        let has_entries = session.replies.get_next_sequence() > old_sequence;
+        if has_entries {
+            let has_reads = session.replies.finish_batch(arrival_time, ticket);
+            // A round of this node would start too early for the reads that it forwards to itself.
+            transport.record_batch(has_reads && session.proxy.is_none());
+            // A batch that continues a backlog belongs to the same pipeline as the write.
+            if has_reads && is_behind_write && old_stall == Stall::Input {
+                self.worker.metrics.lock().counters.read_batches_behind_writes_total += 1;
+            }
+            self.last_command_time = start_time;
+            if session.replies.is_waiting_for_commit() {
+                transport.allow_coalescing(start_time);
+            }
+        }
+        has_entries || reader.get_length() < old_length || self.stall != old_stall
+    }
+
+    #[inline]
+    fn run_requests(
+        &mut self,
+        context: &Context<'_>,
+        session: &mut Session,
+        reader: &mut Reader,
+        transport: &impl Transport,
+        ticket: RoundTicket,
+        Budget { limits, unsent_bytes }: Budget,
+    ) -> Stall {
+        let ((input, arrivals), start_time) = (reader.get_requests(), self.batch_start_time);
+        input.restart_prefetch();
+        let server = &self.worker.server;
+        let cache_guard = server.engine.get_row_cache().pin();
+        let routes = self.worker.routes.get_route_snapshot();
+        let prefetcher = CpuPrefetcher { server, cache_guard: &cache_guard, routes };
+        let max_reply_bytes = (limits.reply_bytes.saturating_sub(unsent_bytes))
+            .min(session.replies.get_reply_bytes() + REPLY_BYTES_PER_STEP);
+        let backlog = self.backlog;
+        let create_batch =
+            |arrival| RequestBatch::new(&server.config, start_time, arrival, backlog, ticket);
+        let is_reset = arrivals.get_peer_state() == PeerState::Reset;
+        arrivals.select_request(input.get_length() - 1);
+        let (mut batch, mut has_write) = (create_batch(arrivals.get_arrival()), false);
+        let mut has_read = false;
+        for command_count in 0.. {
+            match input.fill_window(session.is_authenticated(), server.key_hasher) {
+                Ok(true) => {}
+                Ok(false) => return Stall::Input,
+                Err(error) => {
+                    session.refuse_connection(error);
+                    return Stall::Input;
+                }
+            }
+            let write = input.peek_write();
+            let is_continuation = (write.and_then(|write| write.first_position))
+                .is_some_and(|position| session.write_gate.is_continuation(position));
+            let cost = session.replies.get_running_cost();
+            if is_continuation {
+                // A delay could let the deadline pass between an `HSET` and its `EXPIRE`.
+            } else if unsent_bytes >= limits.unsent_bytes {
+                return Stall::Output;
+            } else if command_count >= COMMANDS_PER_STEP
+                || session.replies.get_reply_bytes() >= max_reply_bytes
+                || session.replies.get_entry_count() >= limits.unanswered_command_count
+                || cost.request_bytes >= limits.request_bytes
+                || cost.read_count >= limits.read_count
+            {
+                break;
+            }
+            if let Some(write) = write {
+                if arrivals.select_request(write.following_bytes) || !has_write {
+                    if arrivals.needs_probe(start_time) {
+                        arrivals.record_probe(transport.probe_socket(), start_time);
+                    }
+                    (batch, has_write) = (create_batch(arrivals.get_arrival()), true);
+                }
+                let load_count = session.replies.get_loading_write_count();
+                let may_start = is_continuation
+                    || self.load_window.has_room(&server.load_limit, &batch, load_count)
+                        && self.flow_control.try_start_write(
+                            context,
+                            &batch,
+                            write.request_bytes,
+                            cost.request_bytes,
+                        );
+                if !may_start {
+                    break;
+                }
+            }
+            input.prefetch_if_due(&prefetcher);
+            match input.peek_request(&batch) {
+                Next::Request(ref request)
+                    if is_reset && request.command.kind == CommandKind::Read => {}
+                Next::Request(ref request) => {
+                    if !has_read && request.command.kind == CommandKind::Read {
+                        has_read = true;
+                        self.worker.write_scheduler.record_reads(start_time);
+                    }
+                    if let Flow::Blocked = session.start_command(request, &cache_guard) {
+                        self.ticket = None;
+                        return Stall::Commands;
+                    }
+                }
+                Next::Invalid(error) => session.refuse_command(CommandLabel::INVALID, error),
+                Next::Blank => {}
+            }
+            input.consume_request();
+            if session.is_closing || input.get_length() == 0 {
+                return Stall::Input;
+            }
+        }
+        Stall::Commands
+    }
+}

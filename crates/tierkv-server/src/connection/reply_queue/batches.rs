@@ -1,0 +1,104 @@
+//! The groups of commands that started together, and whose replies wait for each other.
+
+use std::collections::VecDeque;
+
+use tierkv_format::NamespaceId;
+use tokio::time::Instant;
+
+use crate::connection::confirmation_waits::FailedConfirmations;
+use crate::failure::Failure;
+
+pub(super) struct Batch {
+    /// The sequence number after its last entry.
+    pub end_sequence: u64,
+    pub start_time: Instant,
+    /// Counts its confirmation and its reads that load a row, so that its replies leave in one send.
+    unfinished_count: usize,
+    failed_confirmations: FailedConfirmations,
+}
+
+impl Batch {
+    #[inline]
+    pub fn is_confirmed(&self) -> bool {
+        self.failed_confirmations.is_empty()
+    }
+
+    pub fn find_failed_confirmation(&self, namespace: NamespaceId) -> Option<&Failure> {
+        let mut failures = self.failed_confirmations.iter();
+        failures.find(|(failed, _)| *failed == namespace).map(|(_, failure)| failure)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Batches {
+    batches: VecDeque<Batch>,
+    /// The reads of the open batch that load a row.
+    load_count: usize,
+}
+
+impl Batches {
+    /// Returns the sequence number after the last closed batch.
+    #[inline]
+    pub fn get_end_sequence(&self) -> Option<u64> {
+        self.batches.back().map(|batch| batch.end_sequence)
+    }
+
+    /// Makes the open batch wait for one more [`Self::finish_load`].
+    #[inline]
+    pub fn add_load(&mut self) {
+        self.load_count += 1;
+    }
+
+    /// Closes the open batch, and returns whether it waits.
+    #[inline]
+    pub fn close_batch(
+        &mut self,
+        end_sequence: u64,
+        start_time: Instant,
+        is_confirming: bool,
+    ) -> bool {
+        let unfinished_count = std::mem::take(&mut self.load_count) + usize::from(is_confirming);
+        let failed_confirmations = Vec::new();
+        self.batches.push_back(Batch {
+            end_sequence,
+            start_time,
+            unfinished_count,
+            failed_confirmations,
+        });
+        unfinished_count > 0
+    }
+
+    #[inline]
+    fn find_batch(&mut self, sequence: u64) -> &mut Batch {
+        let index = self.batches.partition_point(|batch| batch.end_sequence <= sequence);
+        &mut self.batches[index]
+    }
+
+    #[inline]
+    pub fn finish_load(&mut self, sequence: u64) {
+        self.find_batch(sequence).unfinished_count -= 1;
+    }
+
+    #[inline]
+    pub fn finish_confirmation(&mut self, sequence: u64, failures: FailedConfirmations) {
+        let batch = self.find_batch(sequence);
+        batch.unfinished_count -= 1;
+        batch.failed_confirmations = failures;
+    }
+
+    /// Returns the oldest batch, if its confirmation and its loads have ended.
+    #[inline]
+    pub fn get_finished(&self) -> Option<&Batch> {
+        self.batches.front().filter(|batch| batch.unfinished_count == 0)
+    }
+
+    #[inline]
+    pub fn remove_oldest(&mut self) {
+        self.batches.pop_front();
+    }
+
+    #[inline]
+    pub fn get_size_bytes(&self) -> usize {
+        self.batches.capacity() * size_of::<Batch>()
+    }
+}

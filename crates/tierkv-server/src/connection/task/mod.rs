@@ -1,0 +1,288 @@
+//! The task of one client connection, which alternates between its input, its commands and its output.
+
+mod timers;
+
+use std::future::poll_fn;
+use std::io;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use tierkv_runtime::Reservation;
+use tierkv_runtime::instrument::record_probe;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::{Instant, timeout};
+
+use self::timers::Timers;
+use super::batch_runner::{BatchRunner, Budget, Stall};
+use super::input::STREAMING_CAPACITY;
+use super::limits::{DEFAULT_LIMITS, RESTRICTED_LIMITS, select_limits};
+use super::output::Output;
+use super::reader::Reader;
+use super::{CONNECTION_OVERHEAD_BYTES, LoadGate, PeerState, Transport, resize_reservation};
+use crate::failure::Failure;
+use crate::handlers::Session;
+use crate::monitoring::{ClientLabel, CommandLabel};
+use crate::worker::{Port, Worker};
+
+/// The most batches between two polls of the other connections.
+const STEPS_PER_TURN: usize = 3;
+
+enum Turn {
+    Yield,
+    Close,
+}
+
+pub(crate) struct Connection<T> {
+    transport: T,
+    reader: Reader,
+    runner: BatchRunner,
+    session: Session,
+    output: Output,
+    /// Present once the client has closed the connection with an unanswered write.
+    abandonment_token: Option<Arc<()>>,
+    timers: Timers,
+    reservation: Reservation,
+}
+
+impl<T: Transport> Connection<T> {
+    /// `connect_time` is the end of the TCP handshake, which can be long before the accept.
+    pub fn new(
+        worker: Arc<Worker>,
+        port: Port,
+        transport: T,
+        peer_address: String,
+        connect_time: Instant,
+    ) -> Self {
+        let mut session = Session::new(worker.clone(), peer_address.into(), connect_time);
+        if port == Port::Proxy {
+            session.enable_proxy();
+        }
+        Self {
+            reader: Reader::new(&transport, connect_time),
+            transport,
+            output: Output::default(),
+            abandonment_token: None,
+            timers: Timers::new(&worker.server, session.write_gate.get_incarnation()),
+            reservation: worker.server.client_memory.force_reserve(0),
+            session,
+            runner: BatchRunner::new(worker),
+        }
+    }
+
+    pub async fn run(mut self) {
+        // Tokio's budget would suspend thousands of finished writes one by one, in quadratic time.
+        // A turn is bounded instead.
+        let result = tokio::task::coop::unconstrained(async {
+            while let Turn::Yield = poll_fn(|context| self.poll_turn(context)).await? {
+                tokio::task::yield_now().await;
+            }
+            io::Result::Ok(())
+        });
+        match result.await {
+            Ok(()) => self.close_gracefully().await,
+            Err(error) => {
+                tracing::debug!(peer_address = %self.session.peer_address, %error, "connection lost");
+            }
+        }
+    }
+
+    /// Closing a socket with unread input resets it, which can destroy replies that are in transit.
+    async fn close_gracefully(self) {
+        const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
+        const LINGER_IDLE_TIMEOUT: Duration = Duration::from_millis(200);
+        let Self { mut transport, session, reader, runner, .. } = self;
+        let client_timeout = session.worker.server.config.client_timeout;
+        drop((session, reader, runner));
+        let stream = transport.get_stream();
+        // The shutdown waits until the client has made room for the last send.
+        if !matches!(timeout(client_timeout, stream.shutdown()).await, Ok(Ok(()))) {
+            return;
+        }
+        let linger = async {
+            let mut buffer = vec![0; 16 * 1024];
+            while let Ok(Ok(1..)) = timeout(LINGER_IDLE_TIMEOUT, stream.read(&mut buffer)).await {}
+        };
+        let _ = timeout(LINGER_TIMEOUT, linger).await;
+    }
+
+    fn poll_turn(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Turn>> {
+        for _ in 0..STEPS_PER_TURN {
+            let mut has_progress = self.poll_input(context);
+            let is_check_postponed = self.session.write_gate.needs_close_check()
+                && (has_progress
+                    || !self.reader.try_check_for_close(&self.transport, &mut self.session));
+            has_progress |= self.start_commands(context);
+            has_progress |= self.session.write_gate.needs_close_check() && !is_check_postponed;
+            self.report_abandoned_write();
+            has_progress |= self.session.router.poll_wait(context);
+            if let Session { proxy: Some(proxy), replies, write_gate, .. } = &mut self.session {
+                has_progress |= proxy.dispatcher.poll_commands(
+                    context,
+                    replies,
+                    write_gate,
+                    self.reader.get_arrivals(),
+                )?;
+            }
+            has_progress |= self.session.load_gate.poll_wait(context);
+            has_progress |= self.runner.poll_waits(context, &mut self.session);
+            has_progress |= self.release_replies();
+            has_progress |= self.poll_output(context);
+            if has_progress {
+                continue;
+            }
+            let has_more_commands = !self.session.is_closing
+                && (!self.reader.is_end_of_input() || self.runner.get_stall() != Stall::Input);
+            let owes_replies = !self.reader.is_reset()
+                && (!self.session.replies.is_empty() || self.output.has_unsent_bytes());
+            let is_forwarding =
+                self.session.proxy.as_ref().is_some_and(|proxy| !proxy.dispatcher.is_idle());
+            if !has_more_commands && !owes_replies && !is_forwarding {
+                return Poll::Ready(Ok(Turn::Close));
+            }
+            if !self.poll_timers(context)? {
+                if !self.session.replies.is_waiting_for_commit() {
+                    self.transport.stop_coalescing();
+                }
+                self.shrink_buffers();
+                self.update_reservation();
+                return Poll::Pending;
+            }
+        }
+        self.update_reservation();
+        Poll::Ready(Ok(Turn::Yield))
+    }
+
+    #[inline]
+    fn start_commands(&mut self, context: &Context<'_>) -> bool {
+        let get_budget = |session: &Session| Budget {
+            limits: match session.is_authenticated() {
+                true => select_limits(&session.worker.server, self.reservation.get_byte_count()),
+                false => &RESTRICTED_LIMITS,
+            },
+            unsent_bytes: self.output.get_queue().get_length(),
+        };
+        self.runner.start_commands(
+            context,
+            &mut self.session,
+            &mut self.reader,
+            &self.transport,
+            get_budget,
+        )
+    }
+
+    /// Reads once, and returns whether anything happened.
+    #[inline]
+    fn poll_input(&mut self, context: &mut Context<'_>) -> bool {
+        let stall = self.runner.get_stall();
+        if self.session.is_closing {
+            self.reader.discard_input();
+        } else if stall == Stall::Commands
+            && self.reader.has_read_ahead(&self.session, self.is_memory_scarce())
+        {
+            self.reader.pause_reading(&self.transport, &self.session);
+            return false;
+        }
+        let Self { reader, transport, session, .. } = self;
+        if reader.is_end_of_input() {
+            return false;
+        }
+        let limits = if session.is_authenticated() { &DEFAULT_LIMITS } else { &RESTRICTED_LIMITS };
+        if !reader.make_space(limits, &mut self.reservation) {
+            if stall == Stall::Input {
+                record_probe("server.request_refused_for_memory");
+                session.replies.push_failure(CommandLabel::INVALID, Failure::ClientBuffersFull);
+                session.is_closing = true;
+                session.replies.finish_batch(Instant::now(), session.worker.routes.get_ticket());
+            }
+            reader.pause_reading(transport, session);
+            return session.is_closing;
+        }
+        let is_between_bursts = reader.get_length() == 0 && !reader.is_streaming();
+        if reader.poll_read(context, transport, session).is_pending() {
+            if stall == Stall::Input {
+                self.runner.end_backlog();
+                session.load_gate = LoadGate::default();
+                reader.record_drained_input(transport);
+            }
+            return false;
+        }
+        let ticket = transport.get_input_ticket();
+        self.runner.record_input(ticket.unwrap_or_else(|| session.worker.routes.get_ticket()));
+        if is_between_bursts {
+            session.router.close_moving_namespaces();
+        }
+        if !session.is_closing {
+            self.timers.record_input(reader.is_streaming());
+        }
+        true
+    }
+
+    #[inline]
+    fn report_abandoned_write(&mut self) {
+        let Session { replies, write_gate, .. } = &self.session;
+        if self.reader.get_arrivals().get_peer_state() != PeerState::Open
+            && self.abandonment_token.is_none()
+            && write_gate.has_unanswered_write(replies)
+        {
+            self.abandonment_token = Some(self.session.worker.server.abandonment_token.clone());
+            self.session.worker.record_abandoned_connection(&self.session.peer_address);
+        }
+    }
+
+    #[inline]
+    fn release_replies(&mut self) -> bool {
+        let Session { replies, router, worker, peer_address, user, .. } = &mut self.session;
+        let client = ClientLabel { peer_address, user: user.as_ref() };
+        let record_redirect = |slot, redirect: &_| router.record_redirect(slot, redirect);
+        let mut has_progress =
+            replies.release_replies(self.output.get_queue(), worker, client, record_redirect);
+        if replies.is_empty() && (self.runner.get_stall() != Stall::Commands || router.is_blocked())
+        {
+            // A command that waited for its guard to be released can now be routed.
+            has_progress |= router.release_guards() && router.is_blocked();
+        }
+        has_progress
+    }
+
+    /// Writes once, and returns whether the stream took any bytes.
+    #[inline]
+    fn poll_output(&mut self, context: &mut Context<'_>) -> bool {
+        if !self.reader.is_reset() {
+            match self.output.send_bytes(context, &mut self.transport) {
+                Ok(false) => return false,
+                Ok(true) => {
+                    self.timers.record_output();
+                    self.reader.record_reply();
+                    return true;
+                }
+                Err(error) => self.reader.record_reset(&self.session, &error),
+            }
+        }
+        self.output.discard_bytes()
+    }
+
+    #[inline]
+    fn is_memory_scarce(&self) -> bool {
+        let memory = &self.session.worker.server.client_memory;
+        memory.get_used_bytes() > memory.get_limit_bytes() / 2
+    }
+
+    /// Keeps warm buffers for the next pipeline while the node has memory to spare.
+    #[inline]
+    fn shrink_buffers(&mut self) {
+        let capacity = if self.is_memory_scarce() { 4 * 1024 } else { STREAMING_CAPACITY };
+        self.reader.shrink_to(capacity);
+        self.output.get_queue().release_buffer(&self.session.worker.buffer_pool);
+        self.session.replies.shrink_to(capacity, &self.session.worker.buffer_pool);
+    }
+
+    #[inline]
+    fn update_reservation(&mut self) {
+        let byte_count = CONNECTION_OVERHEAD_BYTES
+            + self.reader.get_size_bytes()
+            + self.output.get_queue().buffer.capacity()
+            + self.session.get_size_bytes();
+        resize_reservation(&mut self.reservation, byte_count);
+    }
+}
