@@ -10,6 +10,7 @@ use walkdir::WalkDir;
 
 use super::options::{Format, ImportOptions};
 use super::parquet_source::count_export_rows;
+use super::text::{Compression, open_decompressed};
 use crate::export_manifest::{ExportManifest, MANIFEST_NAME, compute_checksum};
 
 /// A column whose value is in a directory name of the form `name=value`.
@@ -24,6 +25,8 @@ pub struct InputFile {
     pub format: Format,
     pub partitions: Vec<Partition>,
     pub length: u64,
+    /// The length after decompression.
+    pub content_length: u64,
     pub checksum: String,
     /// 0 if unknown.
     pub source_time_ms: u64,
@@ -35,23 +38,35 @@ impl InputFile {
         let metadata = path.metadata()?;
         ensure!(
             metadata.is_file(),
-            "it is not a regular file, which resuming needs; save it first"
+            "it is not a regular file, which resuming needs; pass it on standard input, as the path -"
         );
-        let extension = path.extension().unwrap_or_default().to_string_lossy().to_lowercase();
+        let is_compressed = Compression::from_path(path).is_some()
+            && options.mapping.format != Some(Format::Parquet);
+        let content_path = if is_compressed { &path.with_extension("") } else { path };
+        let extension =
+            content_path.extension().unwrap_or_default().to_string_lossy().to_lowercase();
         ensure!(
-            !["gz", "bz2", "xz", "zst", "zip"].contains(&&*extension)
+            !["bz2", "xz", "zip"].contains(&&*extension)
                 || options.mapping.format == Some(Format::Parquet),
-            "it is compressed; decompress it first"
+            "it is compressed with neither gzip nor Zstandard; decompress it first"
         );
         let format = (options.mapping.format)
             .or_else(|| clap::ValueEnum::from_str(&extension, false).ok())
             .context("its name does not end in .parquet, .csv, .tsv or .jsonl; pass --format")?;
+        let mut content_length = metadata.len();
+        // The suffix of a Parquet file names the codec of its pages.
+        if is_compressed && format != Format::Parquet {
+            // The checksum of a compressed stream is at its end.
+            content_length = std::io::copy(&mut open_decompressed(path)?, &mut std::io::sink())
+                .context("it cannot be decompressed")?;
+        }
         let directories = path.strip_prefix(root)?.parent().into_iter().flatten();
         Ok(Self {
             path: path.into(),
             format,
             partitions: directories.filter_map(|name| parse_partition(name.to_str()?)).collect(),
             length: metadata.len(),
+            content_length,
             checksum: compute_checksum(path)?,
             source_time_ms: options.source_time_ms.unwrap_or(0),
             modification_time: metadata.modified()?,

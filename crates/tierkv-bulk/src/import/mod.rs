@@ -15,6 +15,7 @@ mod options;
 mod parquet_source;
 mod parquet_values;
 mod sender;
+mod staging;
 mod state;
 mod summary;
 mod text;
@@ -30,6 +31,7 @@ use self::inputs::{InputFile, open_inputs};
 pub use self::options::ImportOptions;
 use self::options::{Format, Mapping};
 use self::sender::Sender;
+pub use self::staging::StagedSources;
 use self::state::ImportState;
 pub use self::summary::ImportSummary;
 use crate::slot_owners::Connect;
@@ -50,11 +52,11 @@ pub fn import_files(
     address: &str,
     connect: &Connect<'_>,
 ) -> Result<ImportSummary> {
-    let mut sender = Sender::new(address, connect)?;
+    let mut sender = Sender::new(address, connect)?.with_max_rate(options.max_rate);
     let files = open_inputs(options, &sender.fetch_target()?.cluster_id)?;
     // Verifying the files can take hours, so the cluster's time is read afterwards.
     let mut state = ImportState::open(options, &files, sender.fetch_target()?)?;
-    let progress = ProgressBar::new(files.iter().map(|file| file.length).sum())
+    let progress = ProgressBar::new(files.iter().map(|file| file.content_length).sum())
         .with_style(ProgressStyle::with_template("{wide_bar} {percent}% {msg} ETA {eta}")?);
     let is_resumed = state.is_started;
     if is_resumed {
@@ -68,7 +70,7 @@ pub fn import_files(
         let files = &files;
         let reader = scope.spawn(move || {
             files.iter().enumerate().try_for_each(|(file_index, file)| {
-                mapper.chunks.start_file(file_index, file.length, file.source_time_ms);
+                mapper.chunks.start_file(file_index, file.content_length, file.source_time_ms);
                 read_file(file, &options.mapping, &mut mapper)
                     .with_context(|| format!("cannot import {}", file.path.display()))
             })?;

@@ -1,5 +1,6 @@
 //! The options of `tierkv import`.
 
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -60,7 +61,7 @@ pub struct Mapping {
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct ImportOptions {
-    /// Files, directories of files, or directories that `tierkv export` wrote
+    /// Files or directories, local or as s3://BUCKET/KEY, or - for standard input
     #[arg(required = true, value_name = "PATH")]
     pub(super) paths: Vec<PathBuf>,
     #[command(flatten)]
@@ -82,6 +83,9 @@ pub struct ImportOptions {
     /// Records the progress, so that the same command resumes an interrupted import
     #[arg(long, value_name = "FILE", default_value = "tierkv-import-state.json")]
     pub(super) state_file: PathBuf,
+    /// Send at most this many rows per second [default: as many as the cluster accepts]
+    #[arg(long, value_name = "ROWS")]
+    pub(super) max_rate: Option<NonZeroU32>,
     /// Stop after this many bad rows
     #[arg(long, value_name = "COUNT", default_value_t = 1000)]
     pub(super) max_bad_rows: u64,

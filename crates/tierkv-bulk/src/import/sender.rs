@@ -1,6 +1,7 @@
 //! Sending the transactions of a chunk to their owners, until each has applied exactly once.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -16,6 +17,8 @@ const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// The import stops after this long without one applied transaction.
 const STALL_TIMEOUT: Duration = Duration::from_secs(120);
+/// With a rate limit, one request holds the rows of this long, which exceeds a typical commit.
+const PACING_INTERVAL: Duration = Duration::from_millis(250);
 const RETRIED_CODES: [&str; 5] = ["MOVED", "TRYAGAIN", "OOM", "UNAVAILABLE", "INDETERMINATE"];
 
 enum Outcome {
@@ -31,6 +34,8 @@ pub struct Sender<'a> {
     /// The owner's address by first slot.
     owners: BTreeMap<u16, String>,
     may_have_written: bool,
+    /// Zero without a rate limit.
+    time_per_row: Duration,
 }
 
 impl<'a> Sender<'a> {
@@ -40,9 +45,15 @@ impl<'a> Sender<'a> {
             seed_address: address.into(),
             owners: BTreeMap::new(),
             may_have_written: false,
+            time_per_row: Duration::ZERO,
         };
         sender.owners = fetch_owners(connect, address)?;
         Ok(sender)
+    }
+
+    pub fn with_max_rate(self, rows_per_second: Option<NonZeroU32>) -> Self {
+        let time_per_row = rows_per_second.map(|rate| Duration::from_secs(1) / rate.get());
+        Self { time_per_row: time_per_row.unwrap_or_default(), ..self }
     }
 
     pub fn fetch_target(&self) -> Result<Target> {
@@ -65,8 +76,31 @@ impl<'a> Sender<'a> {
         chunk: &Chunk,
         summary: &mut ImportSummary,
     ) -> Result<Vec<BadRow>> {
-        let (mut remaining, mut refused_rows): (Vec<_>, _) =
-            (chunk.transactions.keys().copied().collect(), Vec::new());
+        // Each node owns ranges of slots, so this order spreads every group over all nodes.
+        let mut slots: Vec<_> = chunk.transactions.keys().copied().collect();
+        slots.sort_by_key(|slot| slot.reverse_bits());
+        let mut refused_rows = Vec::new();
+        while !slots.is_empty() {
+            let (start_time, mut group, mut duration) =
+                (Instant::now(), Vec::new(), Duration::ZERO);
+            while let Some(slot) = slots.pop_if(|_| duration < PACING_INTERVAL) {
+                duration += self.time_per_row * chunk.transactions[&slot].origins.len() as u32;
+                group.push(slot);
+            }
+            refused_rows.extend(self.send_slots(chunk, group, summary)?);
+            std::thread::sleep(duration.saturating_sub(start_time.elapsed()));
+        }
+        Ok(refused_rows)
+    }
+
+    /// Repeats the transactions of the `remaining` slots until each has applied.
+    fn send_slots(
+        &mut self,
+        chunk: &Chunk,
+        mut remaining: Vec<u16>,
+        summary: &mut ImportSummary,
+    ) -> Result<Vec<BadRow>> {
+        let mut refused_rows = Vec::new();
         let mut progress_time = Instant::now();
         loop {
             let mut last_error = None;

@@ -4,12 +4,12 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use tierkv_bulk::{ImportOptions, export_cluster, import_files, warm_prefix};
+use tierkv_bulk::{ImportOptions, StagedSources, export_cluster, import_files, warm_prefix};
 use tierkv_runtime::Env;
 
 use super::client::ClientOptions;
 use super::options::StoreOptions;
-use super::print_line;
+use super::{block_on, print_line};
 
 #[derive(clap::Args)]
 pub struct ImportArgs {
@@ -18,6 +18,9 @@ pub struct ImportArgs {
     address: String,
     #[command(flatten)]
     options: ImportOptions,
+    /// URL of the S3-compatible server with the s3:// sources [default: Amazon S3]
+    #[arg(long, value_name = "URL")]
+    source_endpoint: Option<String>,
     /// Afterwards, load all keys with --key-prefix into the SSD caches, as `tierkv warm` does
     #[arg(long)]
     warm: bool,
@@ -46,7 +49,13 @@ pub struct ExportArgs {
     output: PathBuf,
 }
 
-pub fn run_import(args: ImportArgs) -> Result<()> {
+pub fn run_import(mut args: ImportArgs) -> Result<()> {
+    let open_bucket = async |url: &str| {
+        let endpoint = args.source_endpoint.clone();
+        let location = StoreOptions { store: url.into(), endpoint, ..StoreOptions::default() };
+        location.open_store(&Env::for_current_runtime()).await
+    };
+    let _sources = block_on(StagedSources::create(&mut args.options, open_bucket))?;
     let prefix = args.options.get_key_prefix();
     ensure!(
         !args.warm || !prefix.is_empty(),

@@ -127,7 +127,7 @@ pub fn run_command(arguments: Vec<OsString>) -> Result<()> {
 }
 
 /// Runs `future` on the calling thread.
-fn block_on(future: impl Future<Output = Result<()>>) -> Result<()> {
+fn block_on<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     runtime.block_on(future)

@@ -73,6 +73,6 @@ fn url_is_never_taken_for_a_local_path() {
         let error = run_to_error(command.current_dir(&fixture.directory));
         assert!(error.contains("expected a local path"), "{error}");
     }
-    fixture.assert_import_fails("s3://bucket/snapshot", "s3:// URLs are not supported");
+    fixture.assert_import_fails("gs://bucket/snapshot", "gs:// URLs are not supported");
     assert_eq!(fixture.directory.path().read_dir().unwrap().count(), 0);
 }

@@ -3,6 +3,7 @@
 mod deletes;
 mod exports;
 mod parquet_files;
+mod sources;
 mod text_files;
 mod warming;
 

@@ -43,8 +43,8 @@ fn malformed_or_ambiguous_rows_are_reported_and_not_stored() {
         fixture.write_file("rows", text);
         fixture.assert_import_fails(&format!("rows --format {format}"), expected_message);
     }
-    fixture.write_file("rows.csv.gz", b"\x1f\x8b");
-    fixture.assert_import_fails("rows.csv.gz --format csv", "it is compressed");
+    fixture.write_file("rows.csv.bz2", b"BZh");
+    fixture.assert_import_fails("rows.csv.bz2 --format csv", "it is compressed");
     fixture.assert_import_fails("/dev/stdin --format csv", "not a regular file");
     assert_eq!(fixture.run_command("DBSIZE"), redis::Value::Int(0));
 }
