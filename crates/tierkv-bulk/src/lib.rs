@@ -14,6 +14,9 @@ mod warm;
 
 pub use export::export_cluster;
 pub use generate::{GenerateOptions, generate_runs};
-pub use import::{ImportOptions, ImportSummary, StagedSources, import_files};
+pub use import::{
+    Comparison, ImportOptions, ImportSummary, Migration, MigrationOptions, StagedSources,
+    import_files,
+};
 pub use sorter::{RecordSorter, SortedRecords};
 pub use warm::{WarmSummary, warm_prefix};

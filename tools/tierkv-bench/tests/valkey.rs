@@ -1,7 +1,5 @@
 //! The generator against real Valkey processes.
 
-use std::net::SocketAddr;
-use std::process::Command;
 use std::time::Duration;
 
 use clap::Parser;
@@ -9,47 +7,16 @@ use tierkv_bench::report::Report;
 use tierkv_bench::statistics::Summary;
 use tierkv_bench::topology::{SLOT_COUNT, get_tag_slot};
 use tierkv_bench::{Args, Generator, run_benchmark};
-use tierkv_testkit::client::{Client, Credentials, Reply};
-use tierkv_testkit::ports::{PortAllocator, get_peer_address};
-use tierkv_testkit::process::Process;
+use tierkv_testkit::client::Reply;
+use tierkv_testkit::valkey::Valkey;
 
-struct Valkey {
-    _process: Process,
-    _ports: PortAllocator,
-    address: SocketAddr,
-    bus_port: u16,
-    _directory: tempfile::TempDir,
+trait BenchmarkTarget {
+    fn parse_args(&self, options: &str) -> Args;
+    fn run_benchmark(&self, options: &str) -> anyhow::Result<Report>;
+    fn connect_generator(&self, args: &Args) -> Generator;
 }
 
-impl Valkey {
-    fn start(options: &[&str]) -> Self {
-        // A child that another test is spawning would hold the probed ports until it executes its program.
-        static START_LOCK: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
-        let _guard = START_LOCK.lock();
-        let (mut ports, directory) = (PortAllocator::new(None), tempfile::tempdir().unwrap());
-        let address = ports.allocate_address().unwrap();
-        let bus_port = get_peer_address(address).port();
-        let mut command = Command::new("valkey-server");
-        command
-            .args(["--bind", "127.0.0.1", "--save", "", "--port", &address.port().to_string()])
-            .args(["--cluster-port", &bus_port.to_string()])
-            .args(options)
-            .current_dir(&directory);
-        let process = Process::spawn_logged(command, &directory.path().join("valkey.log")).unwrap();
-        let server =
-            Self { _process: process, _ports: ports, address, bus_port, _directory: directory };
-        let connect = || Client::connect(address, &Credentials::default(), Duration::from_secs(10));
-        wait_until(|| connect().and_then(|mut client| client.execute(&["PING"])).is_ok());
-        server
-    }
-
-    fn execute(&self, command: &str) -> Reply {
-        let mut client =
-            Client::connect(self.address, &Credentials::default(), Duration::from_secs(10))
-                .unwrap();
-        client.execute(&command.split(' ').collect::<Vec<_>>()).unwrap()
-    }
-
+impl BenchmarkTarget for Valkey {
     fn parse_args(&self, options: &str) -> Args {
         #[derive(Parser)]
         struct Wrapper {
@@ -70,31 +37,6 @@ impl Valkey {
     fn connect_generator(&self, args: &Args) -> Generator {
         Generator::connect(&[self.address], args.data.clone(), args.generator.clone()).unwrap()
     }
-}
-
-fn wait_until(condition: impl Fn() -> bool) {
-    let is_met = tierkv_testkit::wait_until(Duration::from_secs(30), condition);
-    assert!(is_met, "condition is still false after 30 s");
-}
-
-fn start_cluster() -> [Valkey; 2] {
-    let nodes = [(); 2].map(|()| {
-        Valkey::start(&["--cluster-enabled", "yes", "--cluster-require-full-coverage", "no"])
-    });
-    nodes[0].execute("CLUSTER ADDSLOTSRANGE 0 8191");
-    nodes[1].execute("CLUSTER ADDSLOTSRANGE 8192 16383");
-    nodes[0].execute(&format!(
-        "CLUSTER MEET 127.0.0.1 {} {}",
-        nodes[1].address.port(),
-        nodes[1].bus_port
-    ));
-    for node in &nodes {
-        wait_until(|| {
-            let info = node.execute("CLUSTER INFO").as_text().unwrap().to_owned();
-            info.contains("cluster_state:ok") && info.contains("cluster_slots_ok:16384")
-        });
-    }
-    nodes
 }
 
 fn assert_clean_run(report: &Report) {
@@ -190,7 +132,7 @@ fn lost_foreign_damaged_and_stale_rows_are_wrong_answers() {
 #[test]
 #[ignore = "needs valkey-server on PATH"]
 fn redirect_is_followed() {
-    let nodes = start_cluster();
+    let nodes = Valkey::start_cluster();
     let args = nodes[0].parse_args("--absent-share 1 --write-rate 0");
     let generator = nodes[0].connect_generator(&args);
     let slot = usize::from(get_tag_slot(b"bench:a00000000"));
@@ -211,7 +153,7 @@ fn redirect_is_followed() {
 #[test]
 #[ignore = "needs valkey-server on PATH"]
 fn unresponsive_node_does_not_stall_the_others() {
-    let nodes = start_cluster();
+    let nodes = Valkey::start_cluster();
     assert_clean_run(&nodes[0].run_benchmark("").unwrap());
     let args = nodes[0].parse_args("--fetch-width 1 --skew 0 --read-rate 2000 --timeout 3s");
     let generator = nodes[0].connect_generator(&args);

@@ -9,6 +9,7 @@ pub mod launcher;
 pub mod ports;
 pub mod process;
 pub mod resp;
+pub mod valkey;
 
 use std::time::{Duration, Instant};
 

@@ -104,7 +104,7 @@ fn parse_ttl(text: &str) -> Result<Duration, &'static str> {
     ttl.ok_or("expected a duration from 1ms to 1000y, such as 30d")
 }
 
-fn parse_unix_ms(text: &str) -> Result<u64, &'static str> {
+pub(super) fn parse_unix_ms(text: &str) -> Result<u64, &'static str> {
     let time = chrono::DateTime::parse_from_rfc3339(text).ok();
     (time.and_then(|time| time.timestamp_millis().try_into().ok()))
         .ok_or("expected a time with its UTC offset, such as 2026-05-01T08:00:00Z")

@@ -14,6 +14,7 @@ use crate::slot_owners::{Connect, fetch_owners};
 
 const CONNECTIONS_PER_NODE: u16 = 4;
 const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
+const CLOCK_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// The import stops after this long without one applied transaction.
 const STALL_TIMEOUT: Duration = Duration::from_secs(120);
@@ -26,6 +27,24 @@ enum Outcome {
     Applied(Vec<Value>),
     Retry(anyhow::Error),
     Fatal(anyhow::Error),
+}
+
+/// The cluster's time, advanced by this machine's monotonic clock.
+#[derive(Clone, Copy)]
+pub struct ClusterClock {
+    unix_ms: u64,
+    reply_time: Instant,
+}
+
+impl ClusterClock {
+    fn fetch(connection: &mut redis::Connection) -> Result<Self> {
+        let (seconds, microseconds): (u64, u64) = redis::cmd("TIME").query(connection)?;
+        Ok(Self { unix_ms: seconds * 1000 + microseconds / 1000, reply_time: Instant::now() })
+    }
+
+    pub fn get_unix_ms(self) -> u64 {
+        self.unix_ms + self.reply_time.elapsed().as_millis() as u64
+    }
 }
 
 pub struct Sender<'a> {
@@ -62,8 +81,16 @@ impl<'a> Sender<'a> {
         let cluster_id = info
             .get("tierkv_cluster_id")
             .with_context(|| format!("{} does not run tierkv 0.2.0 or later", self.seed_address))?;
-        let (seconds, microseconds): (u64, u64) = redis::cmd("TIME").query(&mut connection)?;
-        Ok(Target { cluster_id, unix_ms: seconds * 1000 + microseconds / 1000 })
+        Ok(Target { cluster_id, unix_ms: ClusterClock::fetch(&mut connection)?.get_unix_ms() })
+    }
+
+    /// Returns the clock of the first node that answers.
+    pub fn fetch_clock(&self) -> Result<ClusterClock> {
+        let fetch =
+            |address: &str| ClusterClock::fetch(&mut (self.connect)(address, CLOCK_TIMEOUT)?);
+        let addresses: std::collections::BTreeSet<_> = self.owners.values().collect();
+        (addresses.into_iter().find_map(|address| fetch(address).ok()))
+            .map_or_else(|| fetch(&self.seed_address), Ok)
     }
 
     pub fn may_have_written(&self) -> bool {

@@ -26,6 +26,10 @@ pub struct ImportId {
 }
 
 impl ImportId {
+    pub fn new(start_ms: u64) -> Self {
+        Self { start_ms, random: Env::for_current_runtime().next_u64() }
+    }
+
     /// Returns a UUIDv7, so that the cluster drops its record after `request_id_retention`. Request
     /// IDs are scoped to a slot, so all transactions of a chunk share one.
     pub fn format_request_id(self, chunk_index: u32) -> String {
@@ -64,8 +68,7 @@ impl ImportState {
         let identity = (env!("CARGO_PKG_VERSION"), target.cluster_id, &options.mapping, inputs);
         let fingerprint = blake3::hash(format!("{identity:?}").as_bytes()).to_string();
         if !path.try_exists()? {
-            let env = Env::for_current_runtime();
-            let id = ImportId { start_ms: target.unix_ms, random: env.next_u64() };
+            let id = ImportId::new(target.unix_ms);
             let summary = ImportSummary::default();
             return Ok(Self {
                 id,

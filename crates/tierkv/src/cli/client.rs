@@ -45,11 +45,21 @@ fn convert_error(error: redis::RedisError) -> anyhow::Error {
     if error.is_timeout() { anyhow!("it did not answer in time") } else { anyhow!("{error}") }
 }
 
+pub fn parse_host_and_port(address: &str) -> Result<(String, u16)> {
+    let (host, port) = address.rsplit_once(':').context("expected HOST:PORT")?;
+    Ok((host.trim_matches(['[', ']']).to_owned(), port.parse().context("expected HOST:PORT")?))
+}
+
+pub fn open_connection(client: &Client, reply_timeout: Duration) -> Result<Connection> {
+    let connection = client.get_connection_with_timeout(CONNECT_TIMEOUT).map_err(convert_error)?;
+    connection.set_read_timeout(Some(reply_timeout))?;
+    connection.set_write_timeout(Some(reply_timeout))?;
+    Ok(connection)
+}
+
 impl ClientOptions {
     fn create_client(&self, address: &str) -> Result<Client> {
-        let (host, port) = address.rsplit_once(':').context("expected HOST:PORT")?;
-        let host = host.trim_matches(['[', ']']).to_owned();
-        let port: u16 = port.parse().context("expected HOST:PORT")?;
+        let (host, port) = parse_host_and_port(address)?;
         let password = match &self.password_file {
             Some(path) => Some(String::from_utf8(read_file(path)?)?),
             None => read_password_variable()?,
@@ -79,15 +89,9 @@ impl ClientOptions {
     }
 
     pub fn connect(&self, address: &str, reply_timeout: Duration) -> Result<Connection> {
-        let connect = || -> Result<Connection> {
-            let client = self.create_client(address)?;
-            let connection =
-                client.get_connection_with_timeout(CONNECT_TIMEOUT).map_err(convert_error)?;
-            connection.set_read_timeout(Some(reply_timeout))?;
-            connection.set_write_timeout(Some(reply_timeout))?;
-            Ok(connection)
-        };
-        connect().with_context(|| format!("cannot connect to {address}"))
+        self.create_client(address)
+            .and_then(|client| open_connection(&client, reply_timeout))
+            .with_context(|| format!("cannot connect to {address}"))
     }
 
     /// Returns the most used keys of the node, each with its share of the sampled commands.

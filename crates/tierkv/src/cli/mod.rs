@@ -9,6 +9,7 @@ mod generate;
 mod init;
 mod ledger_key;
 mod logging;
+mod migrate;
 mod node;
 mod options;
 mod paths;
@@ -58,6 +59,8 @@ enum Command {
     Repair(admin::RepairArgs),
     /// Load Parquet, CSV or JSON Lines files into hashes or strings
     Import(bulk::ImportArgs),
+    /// Copy a live Redis or Valkey, follow its changes, and compare the two sides
+    Migrate(migrate::MigrateArgs),
     /// Load the keys with a prefix into the SSD caches, as hot rows
     Warm(bulk::WarmArgs),
     /// Write a snapshot of each namespace to Parquet files
@@ -111,6 +114,7 @@ pub fn run_command(arguments: Vec<OsString>) -> Result<()> {
         Command::Inspect(args) => block_on(admin::run_inspect(args)),
         Command::Repair(args) => block_on(admin::run_repair(args)),
         Command::Import(args) => bulk::run_import(args),
+        Command::Migrate(args) => block_on(migrate::run_migrate(args)),
         Command::Warm(args) => bulk::run_warm(&args),
         Command::Export(args) => block_on(bulk::run_export(args)),
         Command::Bench(args) => tierkv_bench::run(*args),

@@ -2,6 +2,7 @@
 
 mod deletes;
 mod exports;
+mod migration;
 mod parquet_files;
 mod sources;
 mod text_files;

@@ -1,0 +1,129 @@
+//! Comparing every key of a migration's source and target.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use anyhow::{Result, ensure};
+use indicatif::{ProgressBar, ProgressStyle};
+
+use super::run_in_parallel;
+use super::server::{Content, KeyScan, PIPELINE_KEY_COUNT, Row, RowReader, Server};
+
+/// The error that a copy can add to a TTL.
+const TTL_TOLERANCE_MS: u64 = 1000;
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Verdict {
+    Equal,
+    Different,
+    Missing,
+    Extra,
+    Unsupported(String),
+}
+
+/// The number of keys with each verdict. A key that a scan repeats counts again.
+#[derive(Default)]
+pub struct Comparison(BTreeMap<Verdict, u64>);
+
+impl Comparison {
+    fn add_keys(&mut self, verdict: Verdict, count: u64) {
+        if count > 0 {
+            *self.0.entry(verdict).or_default() += count;
+        }
+    }
+
+    pub fn check_equality(&self) -> Result<()> {
+        ensure!(
+            self.0.keys().all(|verdict| *verdict == Verdict::Equal),
+            "the two sides differ; the causes can be writes since the copy, deletes in the cluster, \
+             unsupported types, and rows above the size limits"
+        );
+        Ok(())
+    }
+}
+
+impl fmt::Display for Comparison {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Equal keys: {}", self.0.get(&Verdict::Equal).unwrap_or(&0))?;
+        self.0.iter().try_for_each(|(verdict, count)| match verdict {
+            Verdict::Equal => Ok(()),
+            Verdict::Different => write!(formatter, "\nWith another value or TTL: {count}"),
+            Verdict::Missing => write!(formatter, "\nOnly in the source: {count}"),
+            Verdict::Extra => write!(formatter, "\nOnly in the cluster: {count}"),
+            Verdict::Unsupported(name) => {
+                write!(formatter, "\nOf the unsupported type {name:?}: {count}")
+            }
+        })
+    }
+}
+
+/// `actual` has just been read, after `expected`.
+fn compare_rows(expected: Row, actual: &Row) -> Verdict {
+    let tolerance_ms = TTL_TOLERANCE_MS + expected.request_time.elapsed().as_millis() as u64;
+    let is_expiring = |ttl_ms: Option<u64>| ttl_ms.is_some_and(|ttl_ms| ttl_ms <= tolerance_ms);
+    let are_close = |left: Option<u64>, right: Option<u64>| match (left, right) {
+        (Some(left), Some(right)) => left.abs_diff(right) <= tolerance_ms,
+        _ => left == right,
+    };
+    let is_equal = match (&expected.content, &actual.content) {
+        (Content::Unsupported(name), _) => return Verdict::Unsupported(name.clone()),
+        (Content::Absent, Content::Absent) => true,
+        (_, Content::Absent) if is_expiring(expected.ttl_ms) => true,
+        (_, Content::Absent) => return Verdict::Missing,
+        (Content::Absent, _) if is_expiring(actual.ttl_ms) => true,
+        (Content::Absent, _) => return Verdict::Extra,
+        _ if !are_close(expected.ttl_ms, actual.ttl_ms) => false,
+        (Content::Hash(left), Content::Hash(right)) => {
+            let left = BTreeMap::from_iter(left.iter().zip(expected.field_ttls_ms.iter().copied()));
+            let mut right =
+                BTreeMap::from_iter(right.iter().zip(actual.field_ttls_ms.iter().copied()));
+            left.into_iter().all(|(entry, ttl_ms)| {
+                right.remove(&entry).map_or(is_expiring(ttl_ms), |other| are_close(ttl_ms, other))
+            }) && right.into_values().all(is_expiring)
+        }
+        (left, right) => left == right,
+    };
+    if is_equal { Verdict::Equal } else { Verdict::Different }
+}
+
+pub fn compare_servers(
+    source: &Server<'_>,
+    target: &Server<'_>,
+    prefix: &str,
+) -> Result<Comparison> {
+    let progress = ProgressBar::no_length()
+        .with_style(ProgressStyle::with_template("{human_pos} keys compared")?);
+    let compare_node = |(node, is_source): (&str, bool)| {
+        let connection = if is_source { source.connect(node) } else { target.connect(node) };
+        let mut scan = KeyScan::new(connection?, prefix);
+        let (mut source_reader, mut target_reader) =
+            (RowReader::new(source), RowReader::new(target));
+        let mut comparison = Comparison::default();
+        while !scan.is_finished() {
+            let mut keys = scan.take_keys(PIPELINE_KEY_COUNT)?;
+            if !is_source {
+                keys = source_reader.select_absent_keys(keys)?;
+            }
+            let mut expected_rows = BTreeMap::new();
+            source_reader.read_rows(&keys, |key, row| {
+                expected_rows.insert(key.to_vec(), row);
+                Ok(())
+            })?;
+            target_reader.read_rows(&keys, |key, actual| {
+                let expected = expected_rows.remove(key).expect("both sides return each key once");
+                comparison.add_keys(compare_rows(expected, &actual), 1);
+                Ok(())
+            })?;
+            progress.inc(keys.len() as u64);
+        }
+        anyhow::Ok(comparison)
+    };
+    let source_nodes = source.list_nodes().into_iter().map(|node| (node, true));
+    let nodes = source_nodes.chain(target.list_nodes().into_iter().map(|node| (node, false)));
+    let mut total = Comparison::default();
+    for comparison in run_in_parallel(nodes, compare_node) {
+        comparison?.0.into_iter().for_each(|(verdict, count)| total.add_keys(verdict, count));
+    }
+    progress.finish_and_clear();
+    Ok(total)
+}

@@ -1,0 +1,249 @@
+//! Copying a live Redis or Valkey.
+//!
+//! One thread for each source node scans its keys and receives the names of those that change. It
+//! reads each such key and imports its whole current state, so no command is replayed. A write that
+//! races with a read is reported again, which makes the copy converge. See `journal/migration.md`.
+
+mod changes;
+mod comparison;
+mod server;
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::mpsc::{Receiver, SyncSender, TryRecvError, sync_channel};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use indicatif::{ProgressBar, ProgressStyle};
+use tierkv_format::hash::HashEntry;
+
+use self::changes::ChangeFeed;
+pub use self::comparison::Comparison;
+use self::server::{Content, KeyScan, Keys, Row, RowReader, Server};
+use super::chunk::{ChunkBuilder, WriteMode};
+use super::options::parse_unix_ms;
+use super::sender::Sender;
+use super::state::ImportId;
+use super::summary::ImportSummary;
+use crate::slot_owners::Connect;
+use crate::snapshot_file::SnapshotRow;
+
+/// The scanned keys of one round, which waits for one commit.
+const ROUND_KEY_COUNT: usize = 30_000;
+const CUTOVER_MESSAGE: &str =
+    "All keys are copied; following changes. To cut over, stop the writers and press Ctrl-C.";
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct MigrationOptions {
+    /// Migrate only the keys that start with this text
+    #[arg(long, default_value = "")]
+    prefix: String,
+    /// Continue although the cluster has such keys. Those that the source lacks are removed
+    #[arg(long)]
+    resume: bool,
+    /// Keys and fields that were deleted in the cluster since this time are not copied
+    /// [default: every delete applies]
+    #[arg(long = "source-time", value_name = "TIME", value_parser = parse_unix_ms)]
+    source_time_ms: Option<u64>,
+}
+
+pub struct Migration<'a> {
+    options: &'a MigrationOptions,
+    source: Server<'a>,
+    target: Server<'a>,
+}
+
+impl<'a> Migration<'a> {
+    /// `source` and `target` are the address of any node, and the way to connect.
+    pub fn connect(
+        options: &'a MigrationOptions,
+        source: (&str, &'a Connect<'a>),
+        target: (&str, &'a Connect<'a>),
+    ) -> Result<Self> {
+        Ok(Self {
+            options,
+            source: Server::discover(source.0, source.1).context("cannot use the source")?,
+            target: Server::discover(target.0, target.1)?,
+        })
+    }
+
+    /// Copies all keys, and then their changes until `is_stopping` is set. Every change that the
+    /// source acknowledged before that is copied.
+    pub fn copy_keys(&self, is_stopping: &AtomicBool) -> Result<()> {
+        let prefix = &self.options.prefix;
+        if !self.options.resume {
+            self.check_target_is_empty()?;
+        }
+        let (mut inputs, mut stale_key_senders) = (Vec::new(), BTreeMap::new());
+        for node in self.source.list_nodes() {
+            let (sender, stale_keys) = sync_channel(1);
+            stale_key_senders.insert(node, sender);
+            inputs.push((
+                node,
+                ChangeFeed::subscribe(self.source.connect(node)?, prefix)?,
+                stale_keys,
+            ));
+        }
+        let progress = ProgressBar::no_length()
+            .with_style(ProgressStyle::with_template("{human_pos} keys and changes copied")?);
+        let incomplete_count = AtomicUsize::new(inputs.len());
+        let copy_node =
+            |node: &str, mut feed: ChangeFeed, stale_keys: Receiver<Keys>| -> Result<()> {
+                let mut scan = KeyScan::new(self.source.connect(node)?, prefix);
+                let (mut reader, mut sender) =
+                    (RowReader::new(&self.source), self.target.create_sender()?);
+                let mut is_complete = false;
+                loop {
+                    let is_last_round = is_stopping.load(Ordering::SeqCst);
+                    ensure!(!is_last_round || is_complete, StoppedEarly);
+                    let mut keys = feed.take_changed_keys()?;
+                    keys.extend(scan.take_keys(ROUND_KEY_COUNT)?);
+                    let reception = stale_keys.try_recv().map(|stale_keys| keys.extend(stale_keys));
+                    self.import_keys(&keys, &mut reader, &mut sender)?;
+                    progress.inc(keys.len() as u64);
+                    // A failed search sets `is_stopping` before it disconnects.
+                    if !is_complete
+                        && scan.is_finished()
+                        && reception == Err(TryRecvError::Disconnected)
+                        && !is_stopping.load(Ordering::SeqCst)
+                    {
+                        is_complete = true;
+                        if incomplete_count.fetch_sub(1, Ordering::SeqCst) == 1 {
+                            progress.suspend(|| eprintln!("{CUTOVER_MESSAGE}"));
+                        }
+                    }
+                    if is_last_round {
+                        return Ok(());
+                    } else if keys.is_empty() {
+                        std::thread::sleep(POLL_INTERVAL);
+                    }
+                }
+            };
+        let stop_threads = |_: &anyhow::Error| is_stopping.store(true, Ordering::SeqCst);
+        let results = std::thread::scope(|scope| {
+            let search = scope
+                .spawn(move || self.find_stale_keys(&stale_key_senders).inspect_err(stop_threads));
+            let mut results = run_in_parallel(inputs, |(node, feed, stale_keys)| {
+                (copy_node(node, feed, stale_keys).inspect_err(stop_threads))
+                    .with_context(|| format!("cannot copy from {node}"))
+            });
+            results.push(search.join().expect("the search does not panic"));
+            results
+        });
+        progress.finish_and_clear();
+        // One failure stops the other threads, whose errors would hide it.
+        let error = results
+            .into_iter()
+            .filter_map(Result::err)
+            .min_by_key(|error| error.is::<StoppedEarly>());
+        error
+            .map_or(Ok(()), Err)
+            .context("the copy is incomplete; repeat the command with --resume")
+    }
+
+    /// Reads every key of both sides.
+    pub fn compare_keys(&self) -> Result<Comparison> {
+        comparison::compare_servers(&self.source, &self.target.rediscover()?, &self.options.prefix)
+    }
+
+    fn check_target_is_empty(&self) -> Result<()> {
+        for node in self.target.list_nodes() {
+            let mut scan = KeyScan::new(self.target.connect(node)?, &self.options.prefix);
+            while !scan.is_finished() {
+                ensure!(
+                    scan.take_keys(1)?.is_empty(),
+                    "the cluster already has keys that --prefix selects; pass --resume to replace them \
+                 by those of the source"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Finds the keys that the source has deleted since an earlier run. Each goes to the thread of
+    /// its source node, because two threads could write one key in the wrong order.
+    fn find_stale_keys(&self, senders: &BTreeMap<&str, SyncSender<Keys>>) -> Result<()> {
+        let search_node = |node: &str| {
+            let mut scan = KeyScan::new(self.target.connect(node)?, &self.options.prefix);
+            let mut reader = RowReader::new(&self.source);
+            while !scan.is_finished() {
+                let absent_keys = reader.select_absent_keys(scan.take_keys(ROUND_KEY_COUNT)?)?;
+                let keys_by_node = self.source.group_by_node(&absent_keys);
+                for (node, sender) in senders {
+                    let keys = keys_by_node.get(node).into_iter().flatten().map(|key| key.to_vec());
+                    sender.send(keys.collect()).map_err(|_| StoppedEarly)?;
+                }
+            }
+            Ok(())
+        };
+        let nodes = self.target.list_nodes().into_iter().filter(|_| self.options.resume);
+        run_in_parallel(nodes, search_node).into_iter().collect()
+    }
+
+    /// Gives `keys` their state in the source. The comparison reports the rows that are refused.
+    fn import_keys(
+        &self,
+        keys: &Keys,
+        reader: &mut RowReader<'_>,
+        sender: &mut Sender<'_>,
+    ) -> Result<()> {
+        if keys.is_empty() {
+            return Ok(());
+        }
+        let clock = sender.fetch_clock()?;
+        let (chunk_sender, chunks) = sync_channel(0);
+        let mut builder =
+            ChunkBuilder::new(ImportId::new(clock.get_unix_ms()), Vec::new(), chunk_sender);
+        builder.start_file(0, 0, self.options.source_time_ms.unwrap_or(0));
+        std::thread::scope(|scope| {
+            let reading = scope.spawn(move || {
+                reader.read_rows(keys, |key, row| {
+                    builder.add_row(
+                        0,
+                        &convert_row(key, &row, clock.get_unix_ms()),
+                        WriteMode::Replace,
+                    )
+                })?;
+                builder.finish_chunk()
+            });
+            for chunk in chunks {
+                sender.send_chunk(&chunk, &mut ImportSummary::default())?;
+            }
+            reading.join().expect("reading does not panic")
+        })
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("it was stopped before all keys were copied")]
+struct StoppedEarly;
+
+/// A key of an unsupported type becomes a removal, so that no older value remains.
+fn convert_row<'a>(key: &'a [u8], row: &'a Row, unix_ms: u64) -> SnapshotRow<'a> {
+    let get_expiry = |ttl_ms: Option<u64>| ttl_ms.map(|ttl_ms| unix_ms + ttl_ms);
+    let (value, fields, ttl_ms) = match &row.content {
+        Content::String(value) => (Some(&value[..]), Vec::new(), row.ttl_ms),
+        Content::Hash(fields) => {
+            let entries = fields.iter().zip(&row.field_ttls_ms).map(|((field, value), ttl_ms)| {
+                HashEntry { field, value, expiry_ms: get_expiry(*ttl_ms) }
+            });
+            (None, entries.collect(), row.ttl_ms)
+        }
+        Content::Absent | Content::Unsupported(_) => (None, Vec::new(), None),
+    };
+    SnapshotRow { key, value, fields, expiry_ms: get_expiry(ttl_ms) }
+}
+
+fn run_in_parallel<T: Send, R: Send>(
+    items: impl IntoIterator<Item = T>,
+    run: impl Fn(T) -> R + Sync,
+) -> Vec<R> {
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = items.into_iter().map(|item| scope.spawn(|| run(item))).collect();
+        threads
+            .into_iter()
+            .map(|thread| thread.join().expect("the thread does not panic"))
+            .collect()
+    })
+}

@@ -1,0 +1,242 @@
+//! Listing and reading the keys of a Redis-protocol server or cluster.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use redis::{Connection, InfoDict, Value, from_redis_value};
+use tierkv_format::get_slot;
+
+use crate::import::sender::Sender;
+use crate::slot_owners::{Connect, fetch_owners};
+
+const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
+pub const PIPELINE_KEY_COUNT: usize = 500;
+
+pub type Keys = BTreeSet<Vec<u8>>;
+
+pub struct Server<'a> {
+    connect: &'a Connect<'a>,
+    /// The owner's address by first slot.
+    owners: BTreeMap<u16, String>,
+    has_field_expiry: bool,
+}
+
+impl<'a> Server<'a> {
+    pub fn discover(address: &str, connect: &'a Connect<'a>) -> Result<Self> {
+        let mut connection = connect(address, REPLY_TIMEOUT)?;
+        let info: InfoDict = redis::cmd("INFO").arg("cluster").query(&mut connection)?;
+        let owners = match info.get("cluster_enabled") {
+            Some(1) => fetch_owners(connect, address)?,
+            _ => [(0, address.to_owned())].into(),
+        };
+        let commands: Vec<Value> =
+            redis::cmd("COMMAND").arg(&["INFO", "HPTTL"]).query(&mut connection)?;
+        Ok(Self { connect, owners, has_field_expiry: commands != [Value::Nil] })
+    }
+
+    /// Returns the current owners, from the first known node that answers.
+    pub fn rediscover(&self) -> Result<Self> {
+        let mut results =
+            self.list_nodes().into_iter().map(|node| Self::discover(node, self.connect));
+        results.find_map(Result::ok).context("no node answers")
+    }
+
+    pub fn list_nodes(&self) -> BTreeSet<&str> {
+        self.owners.values().map(String::as_str).collect()
+    }
+
+    pub fn group_by_node<'k>(&self, keys: &'k Keys) -> BTreeMap<&str, Vec<&'k [u8]>> {
+        let mut keys_by_node: BTreeMap<&str, Vec<&[u8]>> = BTreeMap::new();
+        for key in keys {
+            let owner = self.owners.range(..=get_slot(key)).next_back();
+            keys_by_node.entry(owner.expect("slot 0 has an owner").1).or_default().push(key);
+        }
+        keys_by_node
+    }
+
+    pub fn connect(&self, node: &str) -> Result<Connection> {
+        (self.connect)(node, REPLY_TIMEOUT)
+    }
+
+    pub fn create_sender(&self) -> Result<Sender<'a>> {
+        Sender::new(&self.owners[&0], self.connect)
+    }
+}
+
+/// A SCAN of one node. It can repeat keys.
+pub struct KeyScan {
+    connection: Connection,
+    pattern: Vec<u8>,
+    /// `None` once the scan has finished.
+    cursor: Option<u64>,
+}
+
+impl KeyScan {
+    pub fn new(connection: Connection, prefix: &str) -> Self {
+        let pattern = prefix.bytes().flat_map(|byte| [b'\\', byte]).chain([b'*']).collect();
+        Self { connection, pattern, cursor: Some(0) }
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.cursor.is_none()
+    }
+
+    /// Returns the matches among about `count` further keys, which may be none.
+    pub fn take_keys(&mut self, count: usize) -> Result<Keys> {
+        let mut keys = Keys::new();
+        for _ in 0..count.div_ceil(PIPELINE_KEY_COUNT) {
+            let Some(cursor) = self.cursor.filter(|_| keys.len() < count) else { break };
+            let (cursor, page): (u64, Vec<Vec<u8>>) = redis::cmd("SCAN")
+                .arg((cursor, "MATCH", &self.pattern, "COUNT", PIPELINE_KEY_COUNT))
+                .query(&mut self.connection)?;
+            self.cursor = (cursor != 0).then_some(cursor);
+            keys.extend(page);
+        }
+        Ok(keys)
+    }
+}
+
+#[derive(PartialEq)]
+pub enum Content {
+    Absent,
+    String(Vec<u8>),
+    Hash(BTreeMap<Vec<u8>, Vec<u8>>),
+    /// Holds the name of the type.
+    Unsupported(String),
+}
+
+/// TTLs are relative, so that the clocks of the two sides need not agree.
+pub struct Row {
+    pub content: Content,
+    pub ttl_ms: Option<u64>,
+    /// One for each field of a hash.
+    pub field_ttls_ms: Vec<Option<u64>>,
+    /// The TTLs were read after this time.
+    pub request_time: Instant,
+}
+
+fn parse_ttl(reply: Value) -> Result<Option<u64>> {
+    Ok(from_redis_value::<i64>(reply)?.try_into().ok())
+}
+
+pub struct RowReader<'a> {
+    server: &'a Server<'a>,
+    connections: BTreeMap<&'a str, Connection>,
+}
+
+impl<'a> RowReader<'a> {
+    pub fn new(server: &'a Server<'a>) -> Self {
+        Self { server, connections: BTreeMap::new() }
+    }
+
+    fn run_pipelines(
+        &mut self,
+        keys: &Keys,
+        mut run: impl FnMut(&mut Connection, &[&[u8]]) -> Result<()>,
+    ) -> Result<()> {
+        for (node, keys) in self.server.group_by_node(keys) {
+            let connection = match self.connections.entry(node) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => entry.insert(self.server.connect(node)?),
+            };
+            keys.chunks(PIPELINE_KEY_COUNT).try_for_each(|keys| run(connection, keys))?;
+        }
+        Ok(())
+    }
+
+    pub fn select_absent_keys(&mut self, keys: Keys) -> Result<Keys> {
+        let mut absent_keys = BTreeSet::new();
+        self.run_pipelines(&keys, |connection, keys| {
+            let mut pipeline = redis::pipe();
+            for key in keys {
+                pipeline.cmd("EXISTS").arg(key);
+            }
+            let replies = keys.iter().zip(pipeline.query::<Vec<bool>>(connection)?);
+            absent_keys.extend(replies.filter(|(_, exists)| !exists).map(|(key, _)| key.to_vec()));
+            Ok(())
+        })?;
+        Ok(absent_keys)
+    }
+
+    /// Calls `visit` for each key, in any order. A redirect is an error, as is any other refusal.
+    pub fn read_rows(
+        &mut self,
+        keys: &Keys,
+        mut visit: impl FnMut(&[u8], Row) -> Result<()>,
+    ) -> Result<()> {
+        let has_field_expiry = self.server.has_field_expiry;
+        self.run_pipelines(keys, |connection, keys| {
+            let mut rows = read_contents(connection, keys)?;
+            if has_field_expiry {
+                read_field_ttls(connection, keys, &mut rows)?;
+            }
+            keys.iter().zip(rows).try_for_each(|(key, row)| visit(key, row))
+        })
+    }
+}
+
+fn read_contents(connection: &mut Connection, keys: &[&[u8]]) -> Result<Vec<Row>> {
+    const COMMANDS: [&str; 4] = ["TYPE", "GET", "HGETALL", "PTTL"];
+    let (mut pipeline, request_time) = (redis::pipe(), Instant::now());
+    for key in keys {
+        pipeline.cmd("MULTI");
+        for command in COMMANDS {
+            pipeline.cmd(command).arg(key);
+        }
+        pipeline.cmd("EXEC");
+    }
+    connection.send_packed_command(&pipeline.get_packed_pipeline())?;
+    let receive_row = |_| {
+        for _ in 0..=COMMANDS.len() {
+            connection.recv_response()?.extract_error()?;
+        }
+        // The array holds WRONGTYPE for the command of the other type.
+        let replies = match connection.recv_response()? {
+            Value::Array(replies) => replies,
+            other => other.extract_error().map(|_| Vec::new())?,
+        };
+        let Ok([type_name, string, hash, ttl]) = <[Value; 4]>::try_from(replies) else {
+            bail!("EXEC did not return a reply for each command");
+        };
+        let content = match from_redis_value::<String>(type_name)?.as_str() {
+            "none" => Content::Absent,
+            "string" => Content::String(from_redis_value(string.extract_error()?)?),
+            "hash" => Content::Hash(from_redis_value(hash.extract_error()?)?),
+            name => Content::Unsupported(name.to_owned()),
+        };
+        let field_count = if let Content::Hash(fields) = &content { fields.len() } else { 0 };
+        Ok(Row {
+            content,
+            ttl_ms: parse_ttl(ttl)?,
+            field_ttls_ms: vec![None; field_count],
+            request_time,
+        })
+    };
+    keys.iter().map(receive_row).collect()
+}
+
+fn read_field_ttls(connection: &mut Connection, keys: &[&[u8]], rows: &mut [Row]) -> Result<()> {
+    const NO_SUCH_FIELD: i64 = -2;
+    let mut pipeline = redis::pipe();
+    for (key, row) in keys.iter().zip(&*rows) {
+        if let Content::Hash(fields) = &row.content
+            && !fields.is_empty()
+        {
+            pipeline.cmd("HPTTL").arg((key, "FIELDS", fields.len(), Vec::from_iter(fields.keys())));
+        }
+    }
+    if !pipeline.is_empty() {
+        connection.send_packed_command(&pipeline.get_packed_pipeline())?;
+    }
+    for row in rows.iter_mut().filter(|row| !row.field_ttls_ms.is_empty()) {
+        let mut replies: Vec<i64> = from_redis_value(connection.recv_response()?.extract_error()?)?;
+        replies.resize(row.field_ttls_ms.len(), NO_SUCH_FIELD);
+        // A field that has vanished since its value was read must not become permanent.
+        let convert_ttl =
+            |reply: i64| if reply == NO_SUCH_FIELD { Some(0) } else { reply.try_into().ok() };
+        row.field_ttls_ms = replies.into_iter().map(convert_ttl).collect();
+    }
+    Ok(())
+}

@@ -1,0 +1,74 @@
+//! `tierkv migrate`.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use anyhow::{Context, Result, bail};
+use redis::{Client, ConnectionAddr, IntoConnectionInfo};
+use tierkv_bulk::{Migration, MigrationOptions};
+
+use super::client::{ClientOptions, open_connection, parse_host_and_port};
+use super::print_line;
+use super::system::StopSignals;
+
+#[derive(clap::Args)]
+pub struct MigrateArgs {
+    /// A Redis or Valkey server, or any node of such a cluster: redis://[USER:PASSWORD@]HOST:PORT[/DATABASE],
+    /// or rediss:// for TLS. Pass a password in the variable, which other users cannot list
+    #[arg(long, value_name = "URL", env = "TIERKV_MIGRATE_FROM", hide_env_values = true)]
+    from: String,
+    /// Any node of the tierkv cluster
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7000")]
+    address: String,
+    #[command(flatten)]
+    options: MigrationOptions,
+    /// Only compare the two sides
+    #[arg(long)]
+    compare: bool,
+    #[command(flatten, next_help_heading = "Connection")]
+    client: ClientOptions,
+}
+
+pub async fn run_migrate(args: MigrateArgs) -> Result<()> {
+    // The message omits the URL, which may hold a password.
+    const INVALID_URL: &str = "--from: expected redis://HOST:PORT or rediss://HOST:PORT";
+    let source = args.from.as_str().into_connection_info().ok().context(INVALID_URL)?;
+    let (ConnectionAddr::Tcp(host, port) | ConnectionAddr::TcpTls { host, port, .. }) =
+        source.addr()
+    else {
+        bail!(INVALID_URL);
+    };
+    let connect_source = |address: &str, timeout| {
+        let mut node = source.addr().clone();
+        if let ConnectionAddr::Tcp(host, port) | ConnectionAddr::TcpTls { host, port, .. } =
+            &mut node
+        {
+            (*host, *port) = parse_host_and_port(address)?;
+        }
+        open_connection(&Client::open(source.clone().set_addr(node))?, timeout)
+            .with_context(|| format!("cannot connect to {address}"))
+    };
+    let connect_target = |address: &str, timeout| args.client.connect(address, timeout);
+    let migration = Migration::connect(
+        &args.options,
+        (&format!("{host}:{port}"), &connect_source),
+        (&args.address, &connect_target),
+    )?;
+    if !args.compare {
+        let (mut signals, is_stopping) =
+            (StopSignals::install()?, Arc::new(AtomicBool::new(false)));
+        let stop_flag = is_stopping.clone();
+        tokio::spawn(async move {
+            signals.wait().await;
+            stop_flag.store(true, Ordering::SeqCst);
+            signals.wait().await;
+            eprintln!("error: interrupted; check the copy with --compare");
+            std::process::exit(1)
+        });
+        migration.copy_keys(&is_stopping)?;
+        print_line("The last changes are copied. Comparing the two sides.")?;
+    }
+    let comparison = migration.compare_keys().context("cannot compare; repeat with --compare")?;
+    print_line(&comparison)?;
+    comparison.check_equality()
+}

@@ -1,0 +1,112 @@
+//! `tierkv migrate` from real Valkey servers.
+
+use std::path::Path;
+use std::process::Command;
+
+use tierkv_testkit::client::Reply as ValkeyReply;
+use tierkv_testkit::valkey::Valkey;
+
+use crate::harness::{
+    Client, Cluster, Process, Reply, WAIT_TIMEOUT, create_command, run_to_error, wait_until,
+};
+
+const KEY_COUNT: usize = 3000;
+
+fn create_migrate_command(source: &Valkey, target: &Cluster, flags: &[&str]) -> Command {
+    let mut command = create_command();
+    command.args(["migrate", "--from", &format!("redis://{}", source.address)]);
+    command.args(["--address", &target.get_address(0)]).args(flags);
+    command
+}
+
+/// Returns once the first copy is complete.
+fn start_migration(command: Command, log_file: &Path) -> Process {
+    let mut process = Process::spawn_logged(command, log_file).unwrap();
+    wait_until("all keys are copied", || {
+        process.check_running().unwrap();
+        std::fs::read_to_string(log_file).unwrap().contains("All keys are copied")
+    });
+    process
+}
+
+/// Deletes a third of the keys, and sets the others.
+fn write_round(client: &mut Client, keys: &[String], round: usize) {
+    let create_write = |(index, key): (usize, &String)| match (index + round) % 3 {
+        0 => vec!["DEL".into(), key.clone()],
+        _ => vec!["SET".into(), key.clone(), format!("{key} in round {round}")],
+    };
+    client.run_commands(&Vec::from_iter(keys.iter().enumerate().map(create_write)));
+}
+
+#[test]
+#[ignore = "needs valkey-server on PATH"]
+fn live_cluster_is_copied_through_kills_of_the_tool_and_of_a_node() {
+    let (sources, directory) = (Valkey::start_cluster(), tempfile::tempdir().unwrap());
+    let mut writer = Client::new(&sources.each_ref().map(|source| source.address));
+    let mut target = Cluster::start(3, 6, "");
+    let keys: Vec<_> = (0..KEY_COUNT).map(|index| format!("key:{index}")).collect();
+    write_round(&mut writer, &keys, 0);
+    let first_run = std::thread::scope(|scope| {
+        scope.spawn(|| (1..10).for_each(|round| write_round(&mut writer, &keys, round)));
+        start_migration(
+            create_migrate_command(&sources[0], &target, &[]),
+            &directory.path().join("first"),
+        )
+    });
+    drop(first_run);
+    write_round(&mut writer, &keys, 10);
+    let error = run_to_error(&mut create_migrate_command(&sources[0], &target, &[]));
+    assert!(error.contains("pass --resume"), "{error}");
+
+    let log_file = directory.path().join("second");
+    let second_run =
+        start_migration(create_migrate_command(&sources[1], &target, &["--resume"]), &log_file);
+    assert_eq!(target.create_client().read_keys(&keys), writer.read_keys(&keys));
+    target.kill_node(0);
+    write_round(&mut writer, &keys, 11);
+    let is_successful = second_run.terminate(WAIT_TIMEOUT);
+    let log = std::fs::read_to_string(log_file).unwrap();
+    assert!(is_successful && log.ends_with("Equal keys: 2000\n"), "{log}");
+    assert_eq!(target.create_client().read_keys(&keys), writer.read_keys(&keys));
+}
+
+#[test]
+#[ignore = "needs valkey-server on PATH"]
+fn ttls_are_kept_erased_keys_stay_absent_and_differences_are_counted() {
+    let (source, directory) = (Valkey::start(&[]), tempfile::tempdir().unwrap());
+    let target = Cluster::start(1, 3, "");
+    let mut client = target.create_client();
+    for command in [
+        "SET a*string v EX 1000",
+        "HSET a*hash f 1 g 2",
+        "HEXPIRE a*hash 500 FIELDS 1 g",
+        "SET a*erased SECRET",
+        "RPUSH a*list v",
+        "SET another v",
+    ] {
+        assert!(!matches!(source.execute(command), ValkeyReply::Error(_)), "{command}");
+    }
+    client.run_command(&["ERASE", "a*erased"]);
+    client.run_command(&["SET", "unrelated", "v"]);
+    let log_file = directory.path().join("log");
+    let migration =
+        start_migration(create_migrate_command(&source, &target, &["--prefix", "a*"]), &log_file);
+    assert!(!migration.terminate(WAIT_TIMEOUT));
+    let log = std::fs::read_to_string(log_file).unwrap();
+    assert!(
+        log.contains("Equal keys: 2\nOnly in the source: 1\nOf the unsupported type \"list\": 1\n"),
+        "{log}"
+    );
+    assert!(matches!(client.run_command(&["TTL", "a*string"]), Reply::Integer(700..=1001)));
+    for (key, expected_count) in [("a*erased", 0), ("another", 0), ("unrelated", 1)] {
+        assert_eq!(client.run_command(&["EXISTS", key]), Reply::Integer(expected_count), "{key}");
+    }
+
+    source.execute("HPERSIST a*hash FIELDS 1 g");
+    source.execute("DEL a*string");
+    let output = create_migrate_command(&source, &target, &["--prefix", "a*", "--compare"])
+        .output()
+        .unwrap();
+    let expected = "Equal keys: 0\nWith another value or TTL: 1\nOnly in the source: 1\nOnly in the cluster: 1\n";
+    assert!(String::from_utf8_lossy(&output.stdout).starts_with(expected), "{output:?}");
+}

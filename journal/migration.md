@@ -1,0 +1,32 @@
+# Migrating from a live Redis or Valkey
+
+## Problem
+
+The only way in was an import of source files, with deletes and updates replayed by the application. Counters have no source files.
+
+## How to follow the source
+
+The first three options were argued, not built.
+
+| Option | Why not |
+|---|---|
+| Act as a replica: parse an RDB file, then replay the command stream | Managed services refuse `PSYNC`. The RDB format differs between Redis and Valkey, and by version. A replayed `INCR` must apply exactly once, and a replayed `HSET` would rebuild part of an erased row |
+| An existing tool such as RedisShake | It writes plain commands, which the deletion ledger does not filter |
+| Keyspace notifications | They need `CONFIG SET` on the source |
+| **`CLIENT TRACKING ... BCAST`, and a new read of each changed key** | Chosen |
+
+Each change costs a read and an import of the whole row, so a wide hash that changes often is expensive. In return the tool keeps no state:
+`--resume` copies everything again, and removes the keys that the source lacks. Repeated changes of a key within one round cost one copy.
+A removal is an `IMPORT` without fields, so it adds no ledger entry, and a key that the source deletes and writes again is copied.
+
+## What was wrong in the first design
+
+- The search for stale keys ran before the copy, while nobody read the subscription. A busy source would have closed it.
+- Running that search beside the copy lets two threads write one key, so a removal could follow a newer value. The search now only
+  names keys, and the thread of their source node reads and writes them.
+
+## Sources of `import`
+
+Standard input and S3 objects are copied to a local directory first, because an import verifies all input before it writes, and Parquet needs
+random access. Each range and listing is read until two replies agree. That doubles the download, but a foreign object may have no checksum,
+and under SSE-KMS or after a multipart upload its ETag is no MD5.
