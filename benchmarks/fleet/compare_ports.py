@@ -1,0 +1,246 @@
+#!/usr/bin/env python3
+"""Compares tierkv's two ports with a Valkey cluster on the same machines. See journal/endpoint.md.
+
+Run each command on every machine of the zones at once, except `report`. Each such machine must also be
+a generator host. Its generator uses the next node of its zone as the entry node.
+"""
+
+import argparse
+import json
+import os
+import signal
+import socket
+import subprocess
+import time
+from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from itertools import product
+from pathlib import Path
+from statistics import median
+from typing import Any
+
+from host import Host
+from inventory import Inventory
+from packet_sampler import sample_sent_packets
+
+Json = dict[str, Any]
+PORT_OFFSETS = {"valkey": 100, "cluster": 0, "endpoint": 3000}
+VALKEY_BUS_PORT_OFFSET = 101
+SLOT_COUNT = 16384
+FETCH_WIDTH = 20
+WRITES_PER_READ = 0.15
+# A step has these periods in turn. The generators run during the first three.
+WARM_UP_S, MEASUREMENT_S, COOL_DOWN_S, PAUSE_S = 4, 8, 1, 4
+RESTART_S = 12
+
+
+def sleep_until(unix_s: float) -> None:
+    time.sleep(max(0, unix_s - time.time()))
+
+
+def read_cpu_seconds(pid: int | None) -> float:
+    if pid is None:
+        return 0
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+class ValkeyNode:
+    """A primary without replicas or persistence. Needs valkey-server and valkey-cli on PATH."""
+
+    def __init__(self, host: Host) -> None:
+        self._host = host
+        self._port = host.inventory.first_port + PORT_OFFSETS["valkey"]
+        self._bus_port = host.inventory.first_port + VALKEY_BUS_PORT_OFFSET
+        self._pid_file = host.directory / "valkey.pid"
+
+    def get_pid(self) -> int:
+        return int(self._pid_file.read_text())
+
+    def start_server(self) -> None:
+        (self._host.directory / "nodes.conf").unlink(missing_ok=True)
+        settings = {
+            "bind": socket.gethostbyname(self._host.name),
+            "port": self._port,
+            "cluster-enabled": "yes",
+            "cluster-port": self._bus_port,
+            "requirepass": os.environ["TIERKV_PASSWORD"],
+            "dir": self._host.directory,
+            "pidfile": self._pid_file,
+            "save": "",
+            "daemonize": "yes",
+        }
+        text = "".join(f"{name} {json.dumps(str(value))}\n" for name, value in settings.items())
+        subprocess.run(["valkey-server", "-"], input=text, text=True, check=True)
+
+    def join_cluster(self) -> None:
+        hosts = self._host.inventory.generator_hosts
+        index = hosts.index(self._host.name)
+        first_slot, end_slot = (SLOT_COUNT * bound // len(hosts) for bound in (index, index + 1))
+        self.execute_command("CLUSTER", "ADDSLOTSRANGE", first_slot, end_slot - 1)
+        for address in map(socket.gethostbyname, hosts[:index]):
+            self.execute_command("CLUSTER", "MEET", address, self._port, self._bus_port)
+
+    def execute_command(self, *arguments: object) -> None:
+        command = ["valkey-cli", "-e", "-h", self._host.name, "-p", self._port, *arguments]
+        environment = {**os.environ, "REDISCLI_AUTH": os.environ["TIERKV_PASSWORD"]}
+        subprocess.run(
+            list(map(str, command)), env=environment, stdout=subprocess.DEVNULL, check=True
+        )
+
+
+class Comparison:
+    """One machine's part of the steps. All machines follow the same schedule on the wall clock."""
+
+    def __init__(self, host: Host, options: argparse.Namespace) -> None:
+        self._host, self._inventory, self._options = host, host.inventory, options
+        zone_hosts = host.inventory.zones[host.nodes[0].zone]
+        self._remote_hosts = sorted(set(host.inventory.generator_hosts) - set(zone_hosts))
+        later_hosts = (zone_hosts * 2)[zone_hosts.index(host.name) + 1 :]
+        self._entry_host = next(name for name in later_hosts if name != options.kill)
+
+    def start_generator(self, target: str, run_id: int, *flags: str) -> "subprocess.Popen[bytes]":
+        inventory = self._inventory
+        command = [
+            *(inventory.binary, "bench", "--json", "--quiet", f"--run-id={run_id}"),
+            f"--address={self._entry_host}:{inventory.first_port + PORT_OFFSETS[target]}",
+            f"--generator-index={inventory.generator_hosts.index(self._host.name)}",
+            f"--generator-count={len(inventory.generator_hosts)}",
+        ]
+        return subprocess.Popen(
+            [*command, *inventory.bench_options, *flags], stdout=subprocess.PIPE
+        )
+
+    def load_rows(self) -> None:
+        for target in ("valkey", "cluster"):
+            flags = ("--phases=load", "--load-concurrency=500")
+            generator = self.start_generator(target, self._options.run * 1000, *flags)
+            generator.communicate()
+            assert generator.returncode == 0, f"the load of {target} failed"
+
+    def run_steps(self) -> None:
+        options = self._options
+        step_s = WARM_UP_S + MEASUREMENT_S + COOL_DOWN_S + PAUSE_S
+        step_s += RESTART_S if options.kill else 0
+        steps = product(options.read_rates, range(options.repeats), options.targets)
+        for index, (read_rate, _, target) in enumerate(steps):
+            run_id, start_s = options.run * 1000 + index, options.at + index * step_s
+            result = self.measure_step(target, read_rate, run_id, start_s)
+            content = json.dumps({"step": [index, target, read_rate], **result})
+            self._inventory.upload_result(f"{run_id}/ports/{self._host.name}", content.encode())
+            self._host.start_nodes()
+
+    def measure_step(self, target: str, read_rate: int, run_id: int, start_s: float) -> Json:
+        host, own_rate = self._host, read_rate // len(self._inventory.generator_hosts)
+        sleep_until(start_s)
+        generator = self.start_generator(
+            target,
+            run_id,
+            *("--phases=run", f"--duration={WARM_UP_S + MEASUREMENT_S + COOL_DOWN_S}s"),
+            *(f"--read-rate={own_rate}", f"--write-rate={round(own_rate * WRITES_PER_READ)}"),
+            f"--interval={1 if self._options.kill else WARM_UP_S}s",
+        )
+        sleep_until(start_s + WARM_UP_S)
+        if self._options.kill == host.name:
+            host.stop_nodes(signal.SIGKILL)
+        node_pid = host.find_process(host.nodes[0].name)
+        pids = [ValkeyNode(host).get_pid() if target == "valkey" else node_pid, generator.pid]
+        earlier_cpu_s = list(map(read_cpu_seconds, pids))
+        packet_count, byte_count = sample_sent_packets(
+            self._options.interface, self._remote_hosts, MEASUREMENT_S
+        )
+        totals = {
+            "server_cpu_us": (read_cpu_seconds(pids[0]) - earlier_cpu_s[0]) * 1e6,
+            "client_cpu_us": (read_cpu_seconds(pids[1]) - earlier_cpu_s[1]) * 1e6,
+            "cross_zone_packets": packet_count,
+            "cross_zone_bytes": byte_count,
+        }
+        fetch_count = read_rate * MEASUREMENT_S / FETCH_WIDTH
+        return {
+            "per_fetch": {name: total / fetch_count for name, total in totals.items()},
+            "run": json.loads(generator.communicate()[0])["run"],
+        }
+
+
+def summarize_step(results: list[Json], has_series: bool) -> Json:
+    """Percentiles of several generators cannot be pooled, so these are the median interval's."""
+    runs = [result["run"] for result in results]
+    intervals = [
+        interval
+        for run in runs
+        for interval in run["intervals"]
+        if 0 <= round(interval["start_s"]) - WARM_UP_S < MEASUREMENT_S
+    ]
+
+    def get_median_ms(selection: list[Json], kind: str, percentile: str) -> float:
+        return round(float(median(interval[kind][percentile] for interval in selection)), 1)
+
+    summary = {
+        **dict(zip(("step", "target", "reads_per_s"), results[0]["step"], strict=True)),
+        "generators": len(results),
+        "p50_ms": get_median_ms(intervals, "fetch_latency", "p50_ms"),
+        "p99_ms": get_median_ms(intervals, "fetch_latency", "p99_ms"),
+        "write_p99_ms": get_median_ms(intervals, "write_latency", "p99_ms"),
+        "slowest_fetch_ms": round(max(run["total"]["slowest_fetch_ms"] for run in runs)),
+        "failed_fetches": sum(run["total"]["failed_fetches"] for run in runs),
+        "failed_writes": sum(sum(run["total"]["write_errors"].values()) for run in runs),
+        "wrong_answers": sum(run["total"]["wrong_answers"] for run in runs),
+        **{
+            name: round(sum(result["per_fetch"][name] for result in results))
+            for name in results[0]["per_fetch"]
+        },
+    }
+    if has_series:
+        seconds = defaultdict(list)
+        for run in runs:
+            for interval in run["intervals"][:-1]:
+                seconds[round(run["start_unix_s"] + interval["start_s"])].append(interval)
+        summary["p99_ms_by_second"] = ",".join(
+            str(round(get_median_ms(seconds[unix_s], "fetch_latency", "p99_ms")))
+            for unix_s in sorted(seconds)
+        )
+    return summary
+
+
+def print_report(inventory: Inventory, run: int, has_series: bool) -> None:
+    """Costs are per fetch, and include the writes and the background work that accompany it."""
+    prefixes = [f"{run * 1000 + index}/ports/" for index in range(100)]
+    with ThreadPoolExecutor(16) as pool:
+        steps = filter(None, pool.map(inventory.download_results, prefixes))
+        rows = [summarize_step(results, has_series) for results in steps]
+    if not rows:
+        raise SystemExit(f"run {run} has no results")
+    print(*rows[0])
+    for row in rows:
+        print(*row.values())
+    if any(row["wrong_answers"] for row in rows):
+        raise SystemExit("some answers were wrong")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("inventory", type=Inventory.read_file)
+    parser.add_argument("host", help="this machine's name in the inventory")
+    command_names = ["start-valkey", "join-valkey", "load", "measure", "report", "stop-valkey"]
+    parser.add_argument("command", choices=command_names)
+    parser.add_argument("--run", type=int, default=1, help="new for each load and measurement")
+    parser.add_argument("--at", type=float, default=time.time(), help="Unix time of the first step")
+    parser.add_argument("--read-rates", type=int, nargs="+", default=[400_000])
+    parser.add_argument("--targets", nargs="+", choices=PORT_OFFSETS, default=list(PORT_OFFSETS))
+    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--interface", default="eth0", help="carries the traffic between zones")
+    parser.add_argument("--kill", metavar="HOST", help="kills this tierkv node in each step")
+    options = parser.parse_args()
+    host = Host(options.inventory, options.host, [])
+    {
+        "start-valkey": lambda: ValkeyNode(host).start_server(),
+        "join-valkey": lambda: ValkeyNode(host).join_cluster(),
+        "load": lambda: Comparison(host, options).load_rows(),
+        "measure": lambda: Comparison(host, options).run_steps(),
+        "report": lambda: print_report(options.inventory, options.run, bool(options.kill)),
+        "stop-valkey": lambda: os.kill(ValkeyNode(host).get_pid(), signal.SIGTERM),
+    }[options.command]()
+
+
+if __name__ == "__main__":
+    main()
