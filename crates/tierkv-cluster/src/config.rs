@@ -23,6 +23,8 @@ pub struct ClusterConfig {
     pub zone: String,
     /// The `host:port` that clients use. The node ID is bound to it.
     pub address: String,
+    /// The port of `address`'s host that clients are given as this node's replica.
+    pub replica_port: Option<u16>,
     /// The address at which other nodes reach this node's peer socket.
     pub peer_address: SocketAddr,
     /// Identifies the cache directory's path and mount point; 0 if they are unknown. When it differs
@@ -70,6 +72,7 @@ impl ClusterConfig {
             node_id: node_id.into(),
             zone: String::new(),
             address: address.into(),
+            replica_port: None,
             peer_address,
             cache_location: 0,
             heartbeat_interval: Duration::from_millis(100).into(),

@@ -31,6 +31,9 @@ pub enum Port {
     Cluster,
     /// The non-cluster endpoint, which forwards each command to its owner.
     Proxy,
+    /// Like `Cluster`, but only for reads. Clients take it for a replica, and so give their reads a
+    /// connection on which no write is waiting for its commit.
+    Replica,
 }
 
 /// Only one thread writes to a worker's locks and reference counts, apart from a metrics scrape.

@@ -49,6 +49,7 @@ pub(crate) async fn register_process(
         node_id: node_id.clone(),
         zone: config.zone.clone(),
         address: config.address.clone(),
+        replica_port: config.replica_port,
         peer_address: config.peer_address,
         process_id: env.next_u64().max(1),
         disk_id: directory.get_disk_id(),

@@ -301,6 +301,8 @@ pub(crate) struct MemberRecord {
     pub message_version: i32,
     #[prost(message, optional, tag = "36")]
     pub details: Option<RegistrationDetails>,
+    #[prost(uint32, optional, tag = "37")]
+    pub replica_port: Option<u32>,
 }
 
 /// The part of a registration that is not gossiped.

@@ -138,6 +138,7 @@ fn largest_messages_fit_one_datagram() {
         has_abandoned_cache: true,
         message_version: VERSION.into(),
         details: None,
+        replica_port: Some(u16::MAX.into()),
     };
     for body in [
         Body::Confirm(Confirm { entries: vec![entry; MAX_ROUND_NAMESPACES], lease_ms: maximum }),

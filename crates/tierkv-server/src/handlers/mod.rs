@@ -75,6 +75,8 @@ pub(crate) struct Session {
     pub write_gate: WriteGate,
     /// Present on the non-cluster endpoint.
     pub proxy: Option<Box<Proxy>>,
+    /// The connection belongs to the replica port.
+    pub is_read_only: bool,
     pub load_gate: LoadGate,
     /// No further command starts; the connection closes once the earlier ones are answered.
     pub is_closing: bool,
@@ -127,6 +129,7 @@ impl Session {
             peer_address,
             replies: ReplyQueue::default(),
             proxy: None,
+            is_read_only: false,
             load_gate: LoadGate::default(),
             is_closing: false,
             authentication_deadline: None,
@@ -215,6 +218,10 @@ impl Session {
         match &self.user {
             Some(user) if user.is_revoked() => {
                 Err(Refusal::Fixed("NOAUTH This user was changed or removed."))
+            }
+            // After `MOVED` or `READONLY`, a client would resend the write behind its later ones.
+            Some(_) if role > UserRole::Read && self.is_read_only => {
+                Err(Refusal::Fixed("UNAVAILABLE replica_listen serves only reads"))
             }
             Some(user) if user.role >= role => Ok(()),
             Some(User { name, .. }) => Err(Refusal::Formatted(format!(

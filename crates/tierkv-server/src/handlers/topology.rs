@@ -1,4 +1,4 @@
-//! The `CLUSTER` command. Every node is a primary without replicas.
+//! The `CLUSTER` command. Every node is a primary, and its replica port is listed as its replica.
 
 use std::fmt::Write;
 
@@ -87,6 +87,28 @@ fn get_protocol_id(node_id: &str) -> String {
     blake3::hash(node_id.as_bytes()).to_hex()[..40].to_owned()
 }
 
+/// What clients take for a node.
+struct Listener {
+    id: String,
+    port: u16,
+    is_replica: bool,
+}
+
+/// Returns the primary first.
+fn list_listeners(node: &NodeInfo) -> Vec<Listener> {
+    let primary =
+        Listener { id: get_protocol_id(&node.node_id), port: node.port, is_replica: false };
+    let create_replica = |port| {
+        // No node ID has a slash.
+        Listener {
+            id: get_protocol_id(&format!("{}/replica", node.node_id)),
+            port,
+            is_replica: true,
+        }
+    };
+    std::iter::once(primary).chain(node.replica_port.map(create_replica)).collect()
+}
+
 /// Returns the nodes with their slots. Dead nodes are left out, because clients connect to all.
 fn list_reachable_nodes(topology: &Topology) -> Vec<(&NodeInfo, Vec<&SlotRange>)> {
     let mut nodes: Vec<_> = topology.nodes.iter().map(|node| (node, Vec::new())).collect();
@@ -99,13 +121,16 @@ fn write_slots(topology: &Topology, writer: &mut ReplyWriter<'_>) {
     writer.write_array_header(topology.ranges.len());
     for range in &topology.ranges {
         let node = &topology.nodes[range.node_index];
-        writer.write_array_header(3);
+        let listeners = list_listeners(node);
+        writer.write_array_header(2 + listeners.len());
         write_range_bounds(range, writer);
-        writer.write_array_header(4);
-        writer.write_bulk(node.host.as_bytes());
-        writer.write_integer(node.port.into());
-        writer.write_bulk(get_protocol_id(&node.node_id).as_bytes());
-        writer.write_map_header(0);
+        for Listener { id, port, .. } in listeners {
+            writer.write_array_header(4);
+            writer.write_bulk(node.host.as_bytes());
+            writer.write_integer(port.into());
+            writer.write_bulk(id.as_bytes());
+            writer.write_map_header(0);
+        }
     }
 }
 
@@ -127,18 +152,21 @@ fn write_shards(topology: &Topology, health: SlotHealth, writer: &mut ReplyWrite
         writer.write_array_header(2 * ranges.len());
         ranges.iter().for_each(|range| write_range_bounds(range, writer));
         writer.write_bulk(b"nodes");
-        writer.write_array_header(1);
-        writer.write_map_header(7);
-        let id = get_protocol_id(&node.node_id);
-        for text in ["id", &id, "ip", &node.host, "endpoint", &node.host, "role", "master"] {
-            writer.write_bulk(text.as_bytes());
+        let listeners = list_listeners(node);
+        writer.write_array_header(listeners.len());
+        for Listener { id, port, is_replica } in listeners {
+            writer.write_map_header(7);
+            let role = if is_replica { "replica" } else { "master" };
+            for text in ["id", &id, "ip", &node.host, "endpoint", &node.host, "role", role] {
+                writer.write_bulk(text.as_bytes());
+            }
+            for (name, number) in [("port", port.into()), ("replication-offset", 0)] {
+                writer.write_bulk(name.as_bytes());
+                writer.write_integer(number);
+            }
+            writer.write_bulk(b"health");
+            writer.write_bulk(if is_suspected(node, health) { b"fail" } else { b"online" });
         }
-        for (name, number) in [("port", node.port.into()), ("replication-offset", 0)] {
-            writer.write_bulk(name.as_bytes());
-            writer.write_integer(number);
-        }
-        writer.write_bulk(b"health");
-        writer.write_bulk(if is_suspected(node, health) { b"fail" } else { b"online" });
     }
 }
 
@@ -163,6 +191,10 @@ fn describe_nodes(topology: &Topology, health: SlotHealth) -> String {
             }
         }
         text.push('\n');
+        for Listener { id: replica_id, port, .. } in &list_listeners(node)[1..] {
+            let address = format!("{}:{port}@{peer_port}", node.host);
+            let _ = writeln!(text, "{replica_id} {address} slave {id} 0 0 0 {link_state}");
+        }
     }
     text
 }

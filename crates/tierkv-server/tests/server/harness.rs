@@ -39,6 +39,7 @@ pub struct Deployment {
     pub tree_config: TreeConfig,
     pub row_cache_bytes: usize,
     pub disk_cache_bytes: u64,
+    pub replica_port: Option<u16>,
     /// Shared by all nodes. Otherwise each uses its element of `node_envs`.
     pub env: Option<Env>,
     /// Created with the store, so that their clocks agree with it.
@@ -57,6 +58,7 @@ impl Default for Deployment {
             tree_config: TreeConfig::default(),
             row_cache_bytes: 64 << 20,
             disk_cache_bytes: 0,
+            replica_port: None,
             env: None,
             node_envs: (0..16).map(Env::for_test).collect(),
         }
@@ -91,6 +93,7 @@ impl Deployment {
         let address = format!("127.0.0.1:{}", 7000 + index);
         let peer_address = SocketAddr::from(([127, 0, 0, 1], 8000 + index));
         let config = ClusterConfig::new(format!("node-{index}"), &address, peer_address);
+        let config = ClusterConfig { replica_port: self.replica_port, ..config };
         let network = self.network.create_endpoint(peer_address);
         let context = ClusterContext { engine: engine.clone(), network, directory };
         let cluster = Cluster::start(context, config).await.unwrap();

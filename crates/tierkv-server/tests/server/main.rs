@@ -23,6 +23,7 @@ mod monitoring;
 mod network;
 mod pipelines;
 mod proxy;
+mod replica_port;
 mod security;
 mod sockets;
 mod ssd_reads;

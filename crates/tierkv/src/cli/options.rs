@@ -137,6 +137,9 @@ pub struct ServeOptions {
     /// Address for non-cluster clients, which serves all keys [default: --listen, port + 3000]
     #[arg(long, help_heading = "Network", value_name = "HOST:PORT", value_parser = resolve_address)]
     pub proxy_listen: Option<SocketAddr>,
+    /// Second address for reads, which cluster clients see as this node's replica [default: none]
+    #[arg(long, help_heading = "Network", value_name = "HOST:PORT", value_parser = resolve_address)]
+    pub replica_listen: Option<SocketAddr>,
     /// UDP and TCP address for other nodes [default: --listen, port + 1000]
     #[arg(long, help_heading = "Network", value_name = "HOST:PORT", value_parser = resolve_address)]
     pub peer_listen: Option<SocketAddr>,

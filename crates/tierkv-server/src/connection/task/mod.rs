@@ -55,8 +55,10 @@ impl<T: Transport> Connection<T> {
         connect_time: Instant,
     ) -> Self {
         let mut session = Session::new(worker.clone(), peer_address.into(), connect_time);
-        if port == Port::Proxy {
-            session.enable_proxy();
+        match port {
+            Port::Cluster => {}
+            Port::Proxy => session.enable_proxy(),
+            Port::Replica => session.is_read_only = true,
         }
         Self {
             reader: Reader::new(&transport, connect_time),

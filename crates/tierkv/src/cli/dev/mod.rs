@@ -117,9 +117,15 @@ impl DevArgs {
             command.env_remove(name);
         }
         command.env("AWS_ACCESS_KEY_ID", CREDENTIAL).env("AWS_SECRET_ACCESS_KEY", CREDENTIAL);
-        for key in
-            ["config", "advertise", "peer_listen", "peer_advertise", "http_listen", "proxy_listen"]
-        {
+        for key in [
+            "config",
+            "advertise",
+            "peer_listen",
+            "peer_advertise",
+            "http_listen",
+            "proxy_listen",
+            "replica_listen",
+        ] {
             command.env_remove(get_variable_name(key));
         }
         let node_count = usize::from(self.nodes);

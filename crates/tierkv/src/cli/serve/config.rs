@@ -57,6 +57,7 @@ impl ServeOptions {
         Ok(NetworkConfig {
             listen: self.listen,
             proxy_listen: self.proxy_listen.map_or_else(get_default_proxy_address, Ok)?,
+            replica_listen: self.replica_listen,
             http_listen: self.http_listen.map_or_else(get_default_http_address, Ok)?,
             thread_count: self.threads.unwrap_or_else(get_core_count),
             io_backend: match self.network_io {
@@ -90,7 +91,10 @@ impl ServeOptions {
                 peer_address.ip()
             );
         }
+        let replica_port = self.replica_listen.map(|address| address.port());
+        ensure!(replica_port != Some(0), "replica_listen needs a port other than 0");
         Ok(ClusterConfig {
+            replica_port,
             zone: self.zone.clone().unwrap_or_default(),
             cache_location: identify_location(&self.cache_dir).context("invalid cache_dir")?,
             heartbeat_interval: self.heartbeat_interval.into(),
