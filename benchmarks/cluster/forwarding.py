@@ -19,6 +19,7 @@ from tools.launcher import HOST, Json, format_flags
 
 FETCH_WIDTH = 20
 WARM_UP_S = 4
+FLUSH_WAIT_S = 15
 
 
 def read_counters(deployment: Deployment) -> dict[str, float]:
@@ -86,7 +87,7 @@ def measure_port(deployment: Deployment, ports: list[int], idle_rates: dict[str,
             for name in ("p50_ms", "p99_ms")
         },
         "max_sockets_per_node": socket_count,
-        "failed_fetches": sum(run["total"]["failed_fetches"] for run in runs),
+        "failed_fetches": sum(run["failed_fetches"] for run in runs),
     }
 
 
@@ -95,7 +96,7 @@ def measure_cluster(options: argparse.Namespace, node_count: int) -> None:
         deployment.start_all_nodes()
         command = create_bench_command(options, deployment.ports[0], phases="load,warm")
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
-        time.sleep(WARM_UP_S)
+        time.sleep(FLUSH_WAIT_S)
         idle_rates = measure_rates(deployment, WARM_UP_S)
         node_rates = {name: round(rate / node_count, 1) for name, rate in idle_rates.items()}
         print(json.dumps({"nodes": node_count, "idle_per_node_and_second": node_rates}), flush=True)
@@ -107,7 +108,7 @@ def measure_cluster(options: argparse.Namespace, node_count: int) -> None:
 
 def main() -> None:
     parser = create_parser(__doc__)
-    parser.add_argument("--nodes", type=int, nargs="+", default=[10, 40, 200])
+    parser.add_argument("--nodes", type=int, nargs="+", default=[3, 10, 40])
     port_names = ["cluster", "endpoint"]
     parser.add_argument("--ports", nargs="+", choices=port_names, default=port_names)
     parser.add_argument("--fetch-rate", type=int, default=1000, help="of all generators together")

@@ -2,7 +2,7 @@
 """Compares tierkv's two ports with a Valkey cluster on the same machines. See journal/endpoint.md.
 
 Run each command on every machine of the zones at once, except `report`. Each such machine must also be
-a generator host. Its generator uses the next node of its zone as the entry node.
+a generator host. It runs a generator for each of its nodes, whose entry node is on the zone's next machine.
 """
 
 import argparse
@@ -38,11 +38,13 @@ def sleep_until(unix_s: float) -> None:
     time.sleep(max(0, unix_s - time.time()))
 
 
-def read_cpu_seconds(pid: int | None) -> float:
-    if pid is None:
-        return 0
-    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+def read_cpu_seconds(pids: list[int]) -> float:
+    rows = [Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split() for pid in pids]
+    return sum(int(fields[11]) + int(fields[12]) for fields in rows) / os.sysconf("SC_CLK_TCK")
+
+
+def count_sockets(pid: int) -> int:
+    return sum(descriptor.is_socket() for descriptor in Path(f"/proc/{pid}/fd").iterdir())
 
 
 class ValkeyNode:
@@ -59,8 +61,10 @@ class ValkeyNode:
 
     def start_server(self) -> None:
         (self._host.directory / "nodes.conf").unlink(missing_ok=True)
+        address = socket.gethostbyname(self._host.name)
         settings = {
-            "bind": socket.gethostbyname(self._host.name),
+            "bind": address,
+            "cluster-announce-ip": address,
             "port": self._port,
             "cluster-enabled": "yes",
             "cluster-port": self._bus_port,
@@ -99,24 +103,31 @@ class Comparison:
         later_hosts = (zone_hosts * 2)[zone_hosts.index(host.name) + 1 :]
         self._entry_host = next(name for name in later_hosts if name != options.kill)
 
-    def start_generator(self, target: str, run_id: int, *flags: str) -> "subprocess.Popen[bytes]":
-        inventory = self._inventory
-        command = [
-            *(inventory.binary, "bench", "--json", "--quiet", f"--run-id={run_id}"),
-            f"--address={self._entry_host}:{inventory.first_port + PORT_OFFSETS[target]}",
-            f"--generator-index={inventory.generator_hosts.index(self._host.name)}",
-            f"--generator-count={len(inventory.generator_hosts)}",
-        ]
-        return subprocess.Popen(
-            [*command, *inventory.bench_options, *flags], stdout=subprocess.PIPE
-        )
+    def start_generators(
+        self, target: str, run_id: int, *flags: str
+    ) -> list[subprocess.Popen[bytes]]:
+        inventory, generators = self._inventory, []
+        for node in self._host.nodes:
+            port = (inventory.first_port if target == "valkey" else node.port) + PORT_OFFSETS[
+                target
+            ]
+            command = [
+                *(inventory.binary, "bench", "--json", "--quiet", f"--run-id={run_id}"),
+                f"--address={self._entry_host}:{port}",
+                f"--generator-index={inventory.list_nodes().index(node)}",
+                f"--generator-count={len(inventory.list_nodes())}",
+                *inventory.bench_options,
+                *flags,
+            ]
+            generators.append(subprocess.Popen(command, stdout=subprocess.PIPE))
+        return generators
 
     def load_rows(self) -> None:
-        for target in ("valkey", "cluster"):
+        for target in self._options.targets:
             flags = ("--phases=load", "--load-concurrency=500")
-            generator = self.start_generator(target, self._options.run * 1000, *flags)
-            generator.communicate()
-            assert generator.returncode == 0, f"the load of {target} failed"
+            for generator in self.start_generators(target, self._options.run * 1000, *flags):
+                generator.communicate()
+                assert generator.returncode == 0, f"the load of {target} failed"
 
     def run_steps(self) -> None:
         options = self._options
@@ -131,9 +142,9 @@ class Comparison:
             self._host.start_nodes()
 
     def measure_step(self, target: str, read_rate: int, run_id: int, start_s: float) -> Json:
-        host, own_rate = self._host, read_rate // len(self._inventory.generator_hosts)
+        host, own_rate = self._host, read_rate // len(self._inventory.list_nodes())
         sleep_until(start_s)
-        generator = self.start_generator(
+        generators = self.start_generators(
             target,
             run_id,
             *("--phases=run", f"--duration={WARM_UP_S + MEASUREMENT_S + COOL_DOWN_S}s"),
@@ -143,28 +154,34 @@ class Comparison:
         sleep_until(start_s + WARM_UP_S)
         if self._options.kill == host.name:
             host.stop_nodes(signal.SIGKILL)
-        node_pid = host.find_process(host.nodes[0].name)
-        pids = [ValkeyNode(host).get_pid() if target == "valkey" else node_pid, generator.pid]
-        earlier_cpu_s = list(map(read_cpu_seconds, pids))
-        packet_count, byte_count = sample_sent_packets(
-            self._options.interface, self._remote_hosts, MEASUREMENT_S
+        server_pids = [pid for node in host.nodes if (pid := host.find_process(node.name))]
+        server_pids = [ValkeyNode(host).get_pid()] if target == "valkey" else server_pids
+        client_pids = [generator.pid for generator in generators]
+        server_cpu_s, client_cpu_s = read_cpu_seconds(server_pids), read_cpu_seconds(client_pids)
+        packet_counts, byte_counts = sample_sent_packets(
+            self._options.interface, self._inventory.generator_hosts, MEASUREMENT_S
         )
         totals = {
-            "server_cpu_us": (read_cpu_seconds(pids[0]) - earlier_cpu_s[0]) * 1e6,
-            "client_cpu_us": (read_cpu_seconds(pids[1]) - earlier_cpu_s[1]) * 1e6,
-            "cross_zone_packets": packet_count,
-            "cross_zone_bytes": byte_count,
+            "server_cpu_us": (read_cpu_seconds(server_pids) - server_cpu_s) * 1e6,
+            "client_cpu_us": (read_cpu_seconds(client_pids) - client_cpu_s) * 1e6,
+            "packets": packet_counts.total(),
+            "cross_zone_packets": sum(packet_counts[name] for name in self._remote_hosts),
+            "cross_zone_bytes": sum(byte_counts[name] for name in self._remote_hosts),
         }
         fetch_count = read_rate * MEASUREMENT_S / FETCH_WIDTH
         return {
             "per_fetch": {name: total / fetch_count for name, total in totals.items()},
-            "run": json.loads(generator.communicate()[0])["run"],
+            "maxima": {
+                "max_node_sockets": max(map(count_sockets, server_pids), default=0),
+                "max_machine_packets_per_s": packet_counts.total() // MEASUREMENT_S,
+            },
+            "runs": [json.loads(generator.communicate()[0])["run"] for generator in generators],
         }
 
 
 def summarize_step(results: list[Json], has_series: bool) -> Json:
     """Percentiles of several generators cannot be pooled, so these are the median interval's."""
-    runs = [result["run"] for result in results]
+    runs = [run for result in results for run in result["runs"]]
     intervals = [
         interval
         for run in runs
@@ -181,13 +198,16 @@ def summarize_step(results: list[Json], has_series: bool) -> Json:
         "p50_ms": get_median_ms(intervals, "fetch_latency", "p50_ms"),
         "p99_ms": get_median_ms(intervals, "fetch_latency", "p99_ms"),
         "write_p99_ms": get_median_ms(intervals, "write_latency", "p99_ms"),
-        "slowest_fetch_ms": round(max(run["total"]["slowest_fetch_ms"] for run in runs)),
-        "failed_fetches": sum(run["total"]["failed_fetches"] for run in runs),
-        "failed_writes": sum(sum(run["total"]["write_errors"].values()) for run in runs),
-        "wrong_answers": sum(run["total"]["wrong_answers"] for run in runs),
+        "slowest_fetch_ms": round(max(run["slowest_fetch_ms"] for run in runs)),
+        "failed_fetches": sum(run["failed_fetches"] for run in runs),
+        "failed_writes": sum(sum(run["write_errors"].values()) for run in runs),
+        "wrong_answers": sum(run["wrong_answers"] for run in runs),
         **{
             name: round(sum(result["per_fetch"][name] for result in results))
             for name in results[0]["per_fetch"]
+        },
+        **{
+            name: max(result["maxima"][name] for result in results) for name in results[0]["maxima"]
         },
     }
     if has_series:

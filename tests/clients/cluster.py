@@ -26,8 +26,13 @@ MINIO_VARIABLES = {
 
 
 class Cluster(LocalCluster):
-    def __init__(self, directory: Path, flags: Sequence[str]) -> None:
-        super().__init__(TIERKV, directory, CLUSTER_SIZE)
+    def __init__(
+        self, directory: Path, flags: Sequence[str], node_count: int = CLUSTER_SIZE
+    ) -> None:
+        super().__init__(TIERKV, directory, node_count)
+        self.node_settings: list[dict[str, Any]] = [
+            {"threads": 2, "memory_limit": "1GiB", "disk_cache": "256MiB"} for _ in self.ports
+        ]
         self._flags = flags
         self.url = f"redis://{HOST}:{self.ports[0]}"
 
@@ -72,7 +77,21 @@ class Cluster(LocalCluster):
         return sum(status["server"]["errors_total_by_code"][code] for status in statuses)
 
     def start_node(self, index: int) -> None:
-        self.spawn_node(index, self._flags, threads=2, memory_limit="1GiB", disk_cache="256MiB")
+        self.spawn_node(index, self._flags, **self.node_settings[index])
+
+    def enable_replica_ports(self) -> None:
+        for settings in self.node_settings:
+            settings["replica_listen"] = f"{HOST}:{self.reserve_port()}"
+
+    def start_cluster(self, store: str = "s3sim") -> None:
+        if store == "minio":
+            self.start_minio()
+        else:
+            self.start_stand_in()
+        self.initialize_store(NAMESPACE_COUNT)
+        for index in range(CLUSTER_SIZE):
+            self.start_node(index)
+        self.wait_until_converged()
 
     @contextmanager
     def pause_node(self, index: int) -> Iterator[None]:
@@ -106,12 +125,5 @@ def run_cluster(
     directory: Path, store: str = "s3sim", flags: Sequence[str] = ()
 ) -> Iterator[Cluster]:
     with Cluster(directory, flags) as cluster:
-        if store == "minio":
-            cluster.start_minio()
-        else:
-            cluster.start_stand_in()
-        cluster.initialize_store(NAMESPACE_COUNT)
-        for index in range(CLUSTER_SIZE):
-            cluster.start_node(index)
-        cluster.wait_until_converged()
+        cluster.start_cluster(store)
         yield cluster

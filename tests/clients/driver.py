@@ -4,12 +4,17 @@ A driver takes the library's name and the nodes' ports as arguments. It answers 
 `[mode, commands]` with a line `{"reply": ...}` or `{"error": text}`, in JSON. The modes
 `command`, `pipeline` and `multi` use the stock client. `once` uses the library's example in
 examples/once or the Python package, which also provides `batch` and `transaction`.
+
+All but the Rust driver also have `fetch`, which reads any slots at once; `scan`, whose one command is
+a pattern; and `background`, which does not wait for the reply. A name can have these suffixes:
+`/standalone` for a non-cluster client, `/replicas` to read from replicas, and `/default-timeout` (GLIDE).
 """
 
 import json
 import os
 import subprocess
 import sys
+import tempfile
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
@@ -31,6 +36,12 @@ _PROGRAMS = {
     "redis-crate-async": _RUST,
 }
 LIBRARIES = list(_PROGRAMS)
+GO_DRIVER = TOOLS / "go/go-redis-driver"
+"""Built by scripts/install-go-driver."""
+_PARTIAL_PROGRAMS = {
+    "feast": [sys.executable, str(Path(__file__).parent / "drivers/feast_driver.py")],
+    "go-redis": [str(GO_DRIVER)],
+}
 STANDALONE_LIBRARIES = [f"{name}/standalone" for name in LIBRARIES if _PROGRAMS[name] != _RUST]
 """Non-cluster clients. They have the modes `command` and `pipeline`."""
 
@@ -57,13 +68,18 @@ class Driver:
 @contextmanager
 def start_driver(library: str, ports: Sequence[int]) -> Iterator[Driver]:
     import_paths = [REPOSITORY / "examples/once"]
-    name = library.removesuffix("/standalone")
+    name = library.partition("/")[0]
     if name == "redis-py-8":
         # Feast requires redis-py 7, so version 8 is installed outside the virtual environment.
         import_paths.append(TOOLS / "redis-py-8")
+    directory = tempfile.TemporaryDirectory()
     process = subprocess.Popen(
-        [*_PROGRAMS[name], library, *map(str, ports)],
-        env={**os.environ, "PYTHONPATH": os.pathsep.join(map(str, import_paths))},
+        [*(_PROGRAMS | _PARTIAL_PROGRAMS)[name], library, *map(str, ports)],
+        env={
+            **os.environ,
+            "PYTHONPATH": os.pathsep.join(map(str, import_paths)),
+            "TMPDIR": directory.name,
+        },
         stdin=subprocess.PIPE,
         stdout=subprocess.PIPE,
         text=True,
@@ -73,3 +89,4 @@ def start_driver(library: str, ports: Sequence[int]) -> Iterator[Driver]:
     finally:
         process.kill()
         process.wait()
+        directory.cleanup()

@@ -2,6 +2,7 @@
 
 import json
 import sys
+import threading
 from collections.abc import Callable
 from typing import Any
 
@@ -26,6 +27,7 @@ def create_redis_py_modes(client: Any) -> Modes:
     return {
         "command": lambda commands: client.execute_command(*commands[0]),
         "pipeline": send_pipeline,
+        "scan": lambda commands: list(client.scan_iter(commands[0][0])),
     }
 
 
@@ -42,9 +44,9 @@ def connect_redis_py(port: int, is_standalone: bool) -> Modes:
     }
 
 
-def connect_standalone_glide(port: int) -> Modes:
+def connect_standalone_glide(port: int, timeout_ms: int | None) -> Modes:
     configuration = glide_sync.GlideClientConfiguration(
-        [glide_sync.NodeAddress("127.0.0.1", port)], request_timeout=GLIDE_TIMEOUT_MS
+        [glide_sync.NodeAddress("127.0.0.1", port)], request_timeout=timeout_ms
     )
     client = glide_sync.GlideClient.create(configuration)
 
@@ -54,15 +56,24 @@ def connect_standalone_glide(port: int) -> Modes:
             batch.custom_command(command)
         return client.exec(batch, raise_on_error=True)
 
+    def scan_keys(commands: list[list[Any]]) -> object:
+        pages: list[Any] = [client.scan("0", commands[0][0])]
+        while pages[-1][0] != b"0":
+            pages.append(client.scan(pages[-1][0], commands[0][0]))
+        return [key for _, keys in pages for key in keys]
+
     return {
         "command": lambda commands: client.custom_command(commands[0]),
         "pipeline": send_pipeline,
+        "scan": scan_keys,
     }
 
 
-def connect_glide(port: int) -> Modes:
+def connect_glide(port: int, timeout_ms: int | None, uses_replicas: bool) -> Modes:
     configuration = glide_sync.GlideClusterClientConfiguration(
-        [glide_sync.NodeAddress("127.0.0.1", port)], request_timeout=GLIDE_TIMEOUT_MS
+        [glide_sync.NodeAddress("127.0.0.1", port)],
+        request_timeout=timeout_ms,
+        read_from=glide_sync.ReadFrom["PREFER_REPLICA" if uses_replicas else "PRIMARY"],
     )
     client = glide_sync.GlideClusterClient.create(configuration)
     once_client = glide_once.connect("127.0.0.1", port)
@@ -73,8 +84,15 @@ def connect_glide(port: int) -> Modes:
             batch.custom_command(command)
         return client.exec(batch, raise_on_error=True)
 
+    def scan_keys(commands: list[list[Any]]) -> object:
+        pages: list[Any] = [(glide_sync.ClusterScanCursor(), [])]
+        while not pages[-1][0].is_finished():
+            pages.append(client.scan(pages[-1][0], commands[0][0]))
+        return [key for _, keys in pages for key in keys]
+
     return {
         "command": lambda commands: client.custom_command(commands[0]),
+        "scan": scan_keys,
         "pipeline": lambda commands: send_batch(commands, is_atomic=False),
         "multi": lambda commands: send_batch(commands, is_atomic=True),
         "once": lambda commands: glide_once.execute_once(once_client, commands[0]),
@@ -92,16 +110,7 @@ def convert_reply(reply: object) -> object:
     return "OK" if reply is True else reply
 
 
-def main() -> None:
-    library, port = sys.argv[1].removesuffix("/standalone"), int(sys.argv[2])
-    is_standalone = library != sys.argv[1]
-    if library == "glide":
-        # GLIDE logs to standard output, which carries the responses.
-        glide_sync.Logger.set_logger_config(glide_sync.LogLevel.OFF)
-        modes = connect_standalone_glide(port) if is_standalone else connect_glide(port)
-    else:
-        assert library == f"redis-py-{redis.VERSION[0]}", f"imported redis-py {redis.__version__}"
-        modes = connect_redis_py(port, is_standalone)
+def serve_requests(modes: Modes) -> None:
     for line in sys.stdin:
         mode, commands = json.loads(line)
         try:
@@ -109,6 +118,26 @@ def main() -> None:
         except Exception as error:
             response = {"error": f"{type(error).__name__}: {error}"}
         print(json.dumps(response), flush=True)
+
+
+def main() -> None:
+    (library, *options), port = sys.argv[1].split("/"), int(sys.argv[2])
+    if library == "glide":
+        # GLIDE logs to standard output, which carries the responses.
+        glide_sync.Logger.set_logger_config(glide_sync.LogLevel.OFF)
+        timeout_ms = None if "default-timeout" in options else GLIDE_TIMEOUT_MS
+        if "standalone" in options:
+            modes = connect_standalone_glide(port, timeout_ms)
+        else:
+            modes = connect_glide(port, timeout_ms, "replicas" in options)
+    else:
+        assert library == f"redis-py-{redis.VERSION[0]}", f"imported redis-py {redis.__version__}"
+        modes = connect_redis_py(port, "standalone" in options)
+
+    def start_command(commands: list[list[Any]]) -> None:
+        threading.Thread(target=modes["command"], args=[commands]).start()
+
+    serve_requests({**modes, "fetch": modes["pipeline"], "background": start_command})
 
 
 if __name__ == "__main__":
