@@ -27,6 +27,9 @@ use crate::transport::{
 const TIMER_PERIOD: Duration = Duration::from_millis(2);
 /// After this time the reads are repeated, and their owner confirms them.
 const ROUND_TIMEOUT: Duration = Duration::from_millis(50);
+/// A witness that missed a round is avoided for this many rounds and queries. With no limit, every
+/// witness would soon have a miss, and this node's zone would no longer be preferred.
+const MISS_RETENTION_COUNT: u64 = 10_000;
 
 /// The witnesses of a namespace, as its owner sends them.
 #[derive(Clone, prost::Message)]
@@ -145,7 +148,14 @@ impl EntryRounds {
         }
         // A successor takes a recorded stop as this process's revocation.
         let can_vote = asked == 0 || !ownership.membership.is_stopped();
-        async move { can_vote && futures::future::try_join_all(results).await.is_ok() }
+        async move {
+            for result in results {
+                if result.await.is_err() {
+                    return false;
+                }
+            }
+            can_vote
+        }
     }
 }
 
@@ -199,7 +209,9 @@ async fn run_rounds(ownership: Arc<Ownership>, mut receiver: mpsc::UnboundedRece
             (length, address) = poll_fn(|context| socket.poll_receive(context, &mut buffer)) => {
                 driver.handle_datagram(address, &buffer[..length]);
             }
-            _ = timer.tick(), if !driver.rounds.is_empty() => driver.advance_old_rounds(),
+            _ = timer.tick(), if !driver.rounds.is_empty() => {
+                timer.reset_at(driver.advance_old_rounds());
+            }
         }
     }
 }
@@ -303,10 +315,12 @@ impl RoundDriver {
         Some(())
     }
 
-    fn advance_old_rounds(&mut self) {
+    /// Returns the time of the next call.
+    fn advance_old_rounds(&mut self) -> Instant {
         let (now, hedge_delay) = (Instant::now(), self.round_trip.get_hedge_delay());
         self.rounds.retain(|_, round| now < round.start_time + ROUND_TIMEOUT);
         self.sent_queries.retain(|_, query| now < query.send_time + ROUND_TIMEOUT);
+        self.missed_rounds.retain(|_, number| self.last_number - *number < MISS_RETENTION_COUNT);
         let mut late_numbers = Vec::new();
         let is_late = |(_, round): &(_, &Round)| now >= round.start_time + hedge_delay;
         for (number, round) in self.rounds.iter().take_while(is_late) {
@@ -318,5 +332,7 @@ impl RoundDriver {
             late_numbers.push(*number);
         }
         late_numbers.into_iter().for_each(|number| self.ask_witnesses(number, u8::MAX));
+        let oldest_start_time = self.rounds.values().next().map_or(now, |round| round.start_time);
+        (oldest_start_time + hedge_delay).max(now + TIMER_PERIOD)
     }
 }

@@ -44,7 +44,7 @@ use tierkv_runtime::Reservation;
 pub(crate) use self::commit_waits::Commit;
 pub(crate) use self::flow_control::{WriteDelay, create_commit_window};
 pub(crate) use self::forwarding::{
-    Dispatcher, Executor, Forward, Merge, RemoteWatch, SlotReservations, WitnessCache,
+    Dispatcher, Executor, Forward, Merge, RemoteWatch, SessionPool, SlotReservations, WitnessCache,
 };
 pub(crate) use self::input::Request;
 pub(crate) use self::load_gate::{LoadDecision, LoadGate};

@@ -37,8 +37,8 @@ impl LinkWatches {
 
 impl Session {
     /// Creates a session that is no client. The entry node has checked the role of its commands.
-    pub fn for_link(worker: Arc<Worker>, peer_address: Arc<str>) -> Self {
-        let mut session = Self::with_client_id(worker, peer_address, Instant::now(), 0);
+    pub fn for_link(worker: Arc<Worker>) -> Self {
+        let mut session = Self::with_client_id(worker, "link".into(), Instant::now(), 0);
         session.user = Users::default().get_initial_user();
         session
     }

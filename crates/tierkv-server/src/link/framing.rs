@@ -1,10 +1,12 @@
 //! Length-prefixed Protocol Buffers frames on an encrypted stream.
 
 use std::io;
+use std::pin::pin;
 use std::time::Duration;
 
 use bytes::{BufMut, BytesMut};
 use futures::StreamExt;
+use futures::future::poll_immediate;
 use tierkv_cluster::PeerStream;
 use tokio::io::{AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::time::timeout;
@@ -58,11 +60,14 @@ impl FrameWriter {
 
     pub async fn send_frames(&mut self) -> io::Result<()> {
         for chunk in self.buffer.chunks(BUFFER_BYTES) {
-            let send = async {
+            let mut send = pin!(async {
                 self.stream.write_all(chunk).await?;
                 self.stream.flush().await
-            };
-            timeout(SEND_TIMEOUT, send).await??;
+            });
+            match poll_immediate(&mut send).await {
+                Some(result) => result?,
+                None => timeout(SEND_TIMEOUT, send).await??,
+            }
         }
         self.buffer.clear();
         self.buffer.shrink_to(BUFFER_BYTES);

@@ -1,7 +1,11 @@
 //! The owner's end of a link.
 
+use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::io;
+use std::pin::pin;
 use std::sync::{Arc, Weak};
+use std::task::Poll;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -11,12 +15,13 @@ use tierkv_cluster::{Network, PeerStream};
 use tierkv_runtime::instrument::record_probe;
 use tierkv_runtime::{Reservation, TaskClass};
 use tokio::io::AsyncReadExt;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::clock::encode_time;
 use super::framing::{FrameReader, FrameWriter, split_stream};
 use super::message::{Hello, Message, Response};
+use super::timer::create_link_timer;
 use crate::connection::Executor;
 use crate::server::Server;
 use crate::worker::Worker;
@@ -28,6 +33,9 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Applies while a message is arriving or running.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 pub(super) const IDLE_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The reservations bound it: few messages run while the client buffers are full.
+type ResponseQueue = Mutex<VecDeque<(Response, Reservation)>>;
 
 /// Serves this thread's share of the node's inbound links.
 pub(crate) async fn accept_links(worker: Weak<Worker>, network: Arc<dyn Network>) {
@@ -85,13 +93,16 @@ async fn serve_link(
     let fence = Arc::new(Mutex::new(true));
     server.links.inbound_fences.lock().insert(hello.link_id, fence.clone());
     let executor = Executor::new(worker.clone(), peer_address.into(), fence);
-    // The reservations bound this channel: few messages run while the client buffers are full.
-    let (sender, receiver) = mpsc::unbounded_channel();
-    let result = tokio::select! {
-        biased;
-        result = send_responses(server, writer, receiver) => result,
-        result = execute_messages(server, &hello, reader, &executor, sender) => result,
-    };
+    let responses = ResponseQueue::default();
+    let mut sending = pin!(send_responses(server, writer, &responses));
+    let mut execution = pin!(execute_messages(server, &hello, reader, &executor, &responses));
+    let result = poll_fn(|context| {
+        // Continuous input can use up Tokio's budget, so earlier responses are sent first.
+        let _ = sending.as_mut().poll(context)?;
+        let _ = execution.as_mut().poll(context)?;
+        sending.as_mut().poll(context)
+    })
+    .await;
     server.links.fence_link(hello.link_id);
     result
 }
@@ -101,7 +112,7 @@ async fn execute_messages(
     hello: &Hello,
     mut reader: FrameReader,
     executor: &Executor,
-    responses: mpsc::UnboundedSender<(Response, Reservation)>,
+    responses: &ResponseQueue,
 ) -> io::Result<()> {
     let incarnation = server.cluster.get_incarnation();
     let check_incarnations = || {
@@ -113,17 +124,18 @@ async fn execute_messages(
     };
     let queue_response = |response: Response| {
         let reply_bytes = response.results.iter().map(|result| result.reply.len()).sum();
-        let _ = responses.send((response, server.client_memory.force_reserve(reply_bytes)));
+        responses.lock().push_back((response, server.client_memory.force_reserve(reply_bytes)));
     };
-    let (mut running, mut ticks) = (FuturesUnordered::new(), interval(HEARTBEAT_INTERVAL));
-    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut running = FuturesUnordered::new();
+    let mut ticks = create_link_timer(server.start_time, hello.link_id, HEARTBEAT_INTERVAL);
     let mut heartbeat_time = Instant::now();
     queue_response(Response::default());
     loop {
         tokio::select! {
             biased;
-            now = ticks.tick() => {
+            _ = ticks.tick() => {
                 check_incarnations()?;
+                let now = Instant::now();
                 let is_busy = !running.is_empty() || reader.get_partial_bytes() > 0;
                 if is_busy || now >= heartbeat_time + IDLE_HEARTBEAT_INTERVAL {
                     heartbeat_time = now;
@@ -149,18 +161,20 @@ async fn execute_messages(
     }
 }
 
+/// A new element of `responses` does not wake it, so the caller polls it after adding one.
 async fn send_responses(
     server: &Server,
     mut writer: FrameWriter,
-    mut receiver: mpsc::UnboundedReceiver<(Response, Reservation)>,
+    responses: &ResponseQueue,
 ) -> io::Result<()> {
-    while let Some((mut response, _reservation)) = receiver.recv().await {
+    loop {
+        let (mut response, _reservation) =
+            poll_fn(|_| responses.lock().pop_front().map_or(Poll::Pending, Poll::Ready)).await;
         response.time_ns = encode_time(server.start_time, Instant::now());
         writer.add_frame(&response);
         drop(response);
-        if receiver.is_empty() || writer.is_full() {
+        if responses.lock().is_empty() || writer.is_full() {
             writer.send_frames().await?;
         }
     }
-    Ok(())
 }

@@ -9,6 +9,7 @@ mod inbound;
 mod message;
 mod outbound;
 mod table;
+mod timer;
 mod tls;
 
 use std::collections::BTreeMap;

@@ -5,20 +5,21 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tierkv_cluster::LinkPeer;
 use tierkv_runtime::TaskClass;
 use tierkv_runtime::instrument::record_probe;
 use tokio::io::AsyncWriteExt;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
+use tokio::time::{Instant, Interval, timeout};
 
 use super::clock::{OffsetEstimator, encode_time};
 use super::framing::{FrameReader, FrameWriter, split_stream};
 use super::inbound::IDLE_HEARTBEAT_INTERVAL;
 use super::message::{Hello, Message, Outcome, Response};
+use super::timer::create_link_timer;
 use crate::connection::{Executor, WitnessCache};
 use crate::server::Server;
 use crate::worker::Worker;
@@ -117,28 +118,7 @@ async fn run_local_link(worker: Arc<Worker>, mut receiver: MessageReceiver) {
 }
 
 async fn run_link(server: Arc<Server>, id: u64, peer: LinkPeer, mut receiver: MessageReceiver) {
-    let exchange_frames = async {
-        let (reader, writer, clock) =
-            timeout(CONNECT_TIMEOUT, connect_link(&server, id, peer)).await??;
-        let state = Mutex::new(OutboundState { clock, unanswered: BTreeMap::new() });
-        tokio::select! {
-            biased;
-            result = receive_responses(&server, reader, &state) => result,
-            result = send_messages(&server, writer, &state, &mut receiver) => result,
-        }
-    };
-    let watch_peer = async {
-        while server.cluster.get_link_support().is_current(peer.identity) {
-            sleep(CHECK_INTERVAL).await;
-        }
-        Err(io::Error::other("the peer has failed or restarted"))
-    };
-    let result = tokio::select! {
-        biased;
-        result = exchange_frames => result,
-        result = watch_peer => result,
-    };
-    if let Err(error) = result {
+    if let Err(error) = exchange_frames(&server, id, peer, &mut receiver).await {
         record_probe("server.link_failed");
         tracing::debug!(address = %peer.address, %error, "outbound peer link closed");
     }
@@ -147,6 +127,38 @@ async fn run_link(server: Arc<Server>, id: u64, peer: LinkPeer, mut receiver: Me
         if let Some(sender) = sender {
             let _ = sender.send(Err(LinkError::NotSent));
         }
+    }
+}
+
+async fn exchange_frames(
+    server: &Server,
+    id: u64,
+    peer: LinkPeer,
+    receiver: &mut MessageReceiver,
+) -> io::Result<()> {
+    let mut checks = create_link_timer(server.start_time, id, CHECK_INTERVAL);
+    let mut connection = Box::pin(timeout(CONNECT_TIMEOUT, connect_link(server, id, peer)));
+    let (reader, writer, clock) = loop {
+        tokio::select! {
+            biased;
+            result = &mut connection => break result??,
+            _ = checks.tick() => check_peer(server, peer)?,
+        }
+    };
+    drop(connection);
+    let state = Mutex::new(OutboundState { clock, unanswered: BTreeMap::new() });
+    // Unlike `select!`, this polls only the direction that was woken.
+    let mut directions = FuturesUnordered::from_iter([
+        receive_responses(server, peer, reader, checks, &state).left_future(),
+        send_messages(server, writer, &state, receiver).right_future(),
+    ]);
+    directions.next().await.expect("the set is not empty")
+}
+
+fn check_peer(server: &Server, peer: LinkPeer) -> io::Result<()> {
+    match server.cluster.get_link_support().is_current(peer.identity) {
+        true => Ok(()),
+        false => Err(io::Error::other("the peer has failed or restarted")),
     }
 }
 
@@ -212,12 +224,12 @@ async fn send_messages(
 
 async fn receive_responses(
     server: &Server,
+    peer: LinkPeer,
     mut reader: FrameReader,
+    mut checks: Interval,
     state: &Mutex<OutboundState>,
 ) -> io::Result<()> {
-    let mut checks = interval(CHECK_INTERVAL);
-    // A pause of this process must not count as silence of the peer.
-    checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    // Checks are counted, because a pause of this process is no silence of the peer.
     let (mut silent_count, mut idle_count, mut partial_bytes) = (0, 0, 0);
     loop {
         tokio::select! {
@@ -227,6 +239,7 @@ async fn receive_responses(
                 state.lock().deliver_response(response?, read_clock(server))?;
             }
             _ = checks.tick() => {
+                check_peer(server, peer)?;
                 let previous_bytes = std::mem::replace(&mut partial_bytes, reader.get_partial_bytes());
                 let is_silent = previous_bytes == partial_bytes && !state.lock().unanswered.is_empty();
                 silent_count = if is_silent { silent_count + 1 } else { 0 };

@@ -38,9 +38,25 @@ use crate::worker::Worker;
 
 /// No further command of a message starts once its replies have this size.
 const MAX_RESPONSE_BYTES: usize = 1 << 20;
-/// Also limits the running messages of a link while the client buffers are exhausted.
-const MAX_IDLE_SESSION_COUNT: usize = 16;
+/// Limits the running messages of a link while the client buffers are exhausted.
+const MAX_RUNNING_COUNT: usize = 16;
+/// One commit ends many messages at once.
+const MAX_IDLE_SESSION_COUNT: usize = 128;
 const IDLE_BUFFER_BYTES: usize = 4 * 1024;
+
+/// All links of a thread share one, so that the sessions in use stay in the CPU's caches.
+#[derive(Default)]
+#[expect(clippy::vec_box, reason = "each message moves an element out and back")]
+pub(crate) struct SessionPool(Mutex<Vec<Box<PooledSession>>>);
+
+/// What messages reuse, so that a small one allocates only its response.
+struct PooledSession {
+    session: Session,
+    parser: RequestParser,
+    starts: Vec<Start>,
+    input: Vec<u8>,
+    output: ByteQueue,
+}
 
 pub(crate) struct Executor {
     worker: Arc<Worker>,
@@ -48,13 +64,14 @@ pub(crate) struct Executor {
     fence: LinkFence,
     /// Each running message holds a clone.
     running_token: Arc<()>,
-    idle_sessions: Mutex<Vec<Session>>,
+    idle_sessions: Arc<SessionPool>,
     watches: Mutex<LinkWatches>,
 }
 
 impl Executor {
     pub fn new(worker: Arc<Worker>, peer_address: Arc<str>, fence: LinkFence) -> Self {
-        let (running_token, idle_sessions, watches) = Default::default();
+        let (running_token, watches) = Default::default();
+        let idle_sessions = worker.links.lock().get_session_pool();
         Self { worker, peer_address, fence, running_token, idle_sessions, watches }
     }
 
@@ -65,31 +82,31 @@ impl Executor {
             self.watches.lock().release_watch(watch_id);
         }
         let running_token = self.running_token.clone();
-        let is_overloaded = Arc::strong_count(&running_token) > MAX_IDLE_SESSION_COUNT
+        let is_overloaded = Arc::strong_count(&running_token) > MAX_RUNNING_COUNT
             && server.is_client_memory_exhausted();
         if is_overloaded || command_count == 0 {
             response.results = vec![Outcome::Refused.into(); command_count];
             return response;
         }
-        let session = self.idle_sessions.lock().pop();
-        let mut session = session
-            .unwrap_or_else(|| Session::for_link(self.worker.clone(), self.peer_address.clone()));
+        let mut pooled = self.take_session();
+        let PooledSession { session, parser, starts, input, output } = &mut *pooled;
         // The named epoch takes the role that a connection's age has on the cluster port.
         session.write_gate =
             WriteGate::new(message.client_id, Instant::now(), server.cluster.get_incarnation());
+        let request_bytes = message.commands.iter().map(|command| command.request.len()).sum();
         let mut run = MessageRun {
             executor: self,
             message: &message,
-            session: &mut session,
-            starts: Vec::with_capacity(command_count),
+            session,
+            starts,
             refused_slots: BTreeMap::new(),
             load_window: LoadWindow::default(),
-            parser: RequestParser::new(RequestLimits::DEFAULT),
-            input: Vec::new(),
+            parser,
+            input,
             input_offset: 0,
             reply_count: 0,
-            output: ByteQueue::default(),
-            request_bytes: message.commands.iter().map(|command| command.request.len()).sum(),
+            output,
+            request_bytes,
             reservation: server.client_memory.force_reserve(0),
         };
         // Tokio's budget would suspend finished commands one by one. A poll is bounded instead.
@@ -112,11 +129,30 @@ impl Executor {
         session.router.end_pipeline();
         session.load_gate = LoadGate::default();
         session.replies.shrink_to(IDLE_BUFFER_BYTES, &session.worker.buffer_pool);
-        let mut idle_sessions = self.idle_sessions.lock();
+        input.clear();
+        input.shrink_to(IDLE_BUFFER_BYTES);
+        starts.shrink_to(IDLE_BUFFER_BYTES / size_of::<Start>());
+        if request_bytes > IDLE_BUFFER_BYTES {
+            *parser = RequestParser::new(RequestLimits::DEFAULT);
+        }
+        let mut idle_sessions = self.idle_sessions.0.lock();
         if idle_sessions.len() < MAX_IDLE_SESSION_COUNT {
-            idle_sessions.push(session);
+            idle_sessions.push(pooled);
         }
         response
+    }
+
+    fn take_session(&self) -> Box<PooledSession> {
+        let pooled = self.idle_sessions.0.lock().pop();
+        pooled.unwrap_or_else(|| {
+            Box::new(PooledSession {
+                session: Session::for_link(self.worker.clone()),
+                parser: RequestParser::new(RequestLimits::DEFAULT),
+                starts: Vec::new(),
+                input: Vec::new(),
+                output: ByteQueue::default(),
+            })
+        })
     }
 }
 
@@ -131,15 +167,15 @@ struct MessageRun<'a> {
     executor: &'a Executor,
     message: &'a Message,
     session: &'a mut Session,
-    starts: Vec<Start>,
+    starts: &'a mut Vec<Start>,
     refused_slots: BTreeMap<u32, CommandResult>,
     load_window: LoadWindow,
-    parser: RequestParser,
+    parser: &'a mut RequestParser,
     /// A copy of the current command's requests, of which `reply_count` precede `input_offset`.
-    input: Vec<u8>,
+    input: &'a mut Vec<u8>,
     input_offset: usize,
     reply_count: usize,
-    output: ByteQueue,
+    output: &'a mut ByteQueue,
     request_bytes: usize,
     reservation: Reservation,
 }
@@ -150,14 +186,13 @@ impl MessageRun<'_> {
         loop {
             let mut has_progress = self.start_commands(step_end_index);
             has_progress |= self.session.load_gate.poll_wait(context);
-            let Session { replies, router, worker, peer_address, .. } = &mut *self.session;
+            let Session { replies, router, worker, .. } = &mut *self.session;
             has_progress |= replies.poll_waits(context, worker, router, None);
             self.load_window.record_load_count(replies.get_loading_write_count());
             replies.stop_withholding();
             let record_redirect = |slot, redirect: &_| router.record_redirect(slot, redirect);
-            let client = ClientLabel { peer_address, user: None };
-            has_progress |=
-                replies.release_replies(&mut self.output, worker, client, record_redirect);
+            let client = ClientLabel { peer_address: &self.executor.peer_address, user: None };
+            has_progress |= replies.release_replies(self.output, worker, client, record_redirect);
             if replies.is_empty() && self.starts.len() == self.message.commands.len() {
                 return Poll::Ready(());
             } else if !has_progress {
@@ -292,7 +327,7 @@ impl MessageRun<'_> {
             });
             let Some((frame, request)) = frame.zip(request) else {
                 session.refuse_command(CommandLabel::INVALID, "ERR invalid forwarded request");
-                self.parser = RequestParser::new(RequestLimits::DEFAULT);
+                *self.parser = RequestParser::new(RequestLimits::DEFAULT);
                 self.reply_count += 1;
                 break;
             };
@@ -325,7 +360,11 @@ impl MessageRun<'_> {
 
     fn collect_results(self) -> Vec<CommandResult> {
         let start_offset = self.output.buffer.len() - self.output.get_length();
-        let output = Bytes::from(self.output.buffer);
+        let output = match self.output.buffer.capacity() <= IDLE_BUFFER_BYTES {
+            true => Bytes::copy_from_slice(&self.output.buffer),
+            false => Bytes::from(std::mem::take(self.output).buffer),
+        };
+        self.output.consume(self.output.get_length());
         let mut replies = &output[start_offset..];
         let collect_result = |Start { reply_count, mut refusal }| {
             let mut reply = &[][..];
@@ -340,7 +379,7 @@ impl MessageRun<'_> {
                 ..Outcome::Answered.into()
             })
         };
-        self.starts.into_iter().map(collect_result).collect()
+        self.starts.drain(..).map(collect_result).collect()
     }
 }
 
