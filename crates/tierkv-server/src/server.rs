@@ -225,8 +225,16 @@ impl Server {
                 true => "slower than its neighbors, or unable to flush",
                 false => "joining or leaving the cluster",
             })
+        } else if self.is_partitioned() {
+            Err("reaches no other node, and owns no slot")
         } else {
             Ok(())
         }
+    }
+
+    /// Returns whether this node can neither serve nor forward any command.
+    pub(crate) fn is_partitioned(&self) -> bool {
+        let health = self.cluster.get_client_support().get_slot_health();
+        health.is_isolated && health.served_count == 0
     }
 }

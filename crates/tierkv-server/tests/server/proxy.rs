@@ -7,7 +7,7 @@ use tierkv_cluster::NetworkFaults;
 use tierkv_server::{Port, ServerConfig, Users};
 use tokio::time::{Instant, sleep};
 
-use crate::client::Client;
+use crate::client::{CLOSED, Client};
 use crate::harness::{Deployment, Node};
 
 async fn start_cluster(server_config: ServerConfig) -> ([Node; 3], Client) {
@@ -233,4 +233,31 @@ async fn read_timeout_bounds_the_wait_for_a_stalled_link() {
         .check_pipeline(&[(&reads[0], "$null"), (&reads[1], "-UNAVAILABLE"), (&reads[2], "$null")])
         .await;
     assert!(start_time.elapsed() <= Duration::from_millis(30));
+}
+
+#[tokio::test(start_paused = true)]
+async fn partitioned_entry_node_becomes_unready_and_closes_its_connections() {
+    let deployment = Deployment::default();
+    let nodes: [Node; 3] = deployment.start_nodes().await;
+    let is_ready = async |node: &Node| {
+        let status = node.connect().call("TIERKV STATUS").await;
+        serde_json::from_str::<serde_json::Value>(&status[1..]).unwrap()["server"]["is_ready"]
+            == true
+    };
+    let (mut client, command) =
+        (nodes[0].connect_to_port(Port::Proxy), format!("GET {}", nodes[1].find_owned_key()));
+    assert_eq!(client.call(&command).await, "$null");
+
+    let addresses = nodes.each_ref().map(|node| node.peer_address);
+    deployment.network.partition(&addresses[..1], &addresses[1..]);
+    sleep(Duration::from_secs(5)).await;
+    assert!(!is_ready(&nodes[0]).await && is_ready(&nodes[1]).await);
+    let mut client = nodes[0].connect_to_port(Port::Proxy);
+    assert!(client.call(&command).await.starts_with("-UNAVAILABLE"));
+    assert_eq!(client.receive_replies(1).await, [CLOSED]);
+
+    deployment.network.heal();
+    sleep(Duration::from_secs(5)).await;
+    assert!(is_ready(&nodes[0]).await);
+    assert_eq!(nodes[0].connect_to_port(Port::Proxy).call(&command).await, "$null");
 }

@@ -141,6 +141,10 @@ impl Dispatcher {
         self.queues.is_empty()
     }
 
+    pub fn has_hold_timed_out(&self) -> bool {
+        self.has_hold_timed_out
+    }
+
     pub fn get_size_bytes(&self) -> usize {
         self.size_bytes
     }

@@ -106,6 +106,7 @@ impl<T: Transport> Connection<T> {
             || session.write_gate.is_closed()
             || session.authentication_deadline.is_some()
             || self.has_refusals()
+            || self.has_found_no_owner()
             || self.get_write_resume_time().is_some()
             || self.is_waiting_for_client();
         if has_deadline { self.poll_deadlines(context) } else { Ok(false) }
@@ -125,6 +126,10 @@ impl<T: Transport> Connection<T> {
         self.session.router.has_refusals() || self.session.replies.is_withholding()
     }
 
+    fn has_found_no_owner(&self) -> bool {
+        self.session.proxy.as_ref().is_some_and(|proxy| proxy.dispatcher.has_hold_timed_out())
+    }
+
     fn is_waiting_for_client(&self) -> bool {
         let has_partial_request =
             self.runner.get_stall() == Stall::Input && self.reader.get_length() > 0;
@@ -139,6 +144,7 @@ impl<T: Transport> Connection<T> {
         if self.check_pipeline_end(&mut schedule)
             || self.check_drain(&mut schedule)
             || self.check_write_gate(&mut schedule)
+            || self.check_partition()
             || resume_time.is_some_and(|time| schedule.check_deadline(time))
         {
             return Ok(true);
@@ -223,6 +229,17 @@ impl<T: Transport> Connection<T> {
         let is_idle = self.reader.get_length() == 0 && self.session.replies.is_empty();
         self.session.is_closing = is_idle
             || (self.runner.get_stall() == Stall::Input && schedule.check_deadline(deadline));
+        self.session.is_closing
+    }
+
+    /// Closes a connection to the endpoint of a partitioned node once its commands are answered, so that
+    /// a load balancer can give the client another node.
+    fn check_partition(&mut self) -> bool {
+        let is_idle = self.reader.get_length() == 0 && self.session.replies.is_empty();
+        if self.session.is_closing || !is_idle || !self.has_found_no_owner() {
+            return false;
+        }
+        self.session.is_closing = self.session.worker.server.is_partitioned();
         self.session.is_closing
     }
 
