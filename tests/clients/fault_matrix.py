@@ -9,8 +9,8 @@ It fails if the endpoint breaks a promise of docs/guide/clients.md. A partition 
 import argparse
 import math
 import os
+import shutil
 import signal
-import socket
 import subprocess
 import sys
 import tempfile
@@ -25,7 +25,7 @@ from checked_workloads import SCANNED_KEYS, LibraryChecker, Observations
 from cluster import CLUSTER_SIZE, Cluster
 from driver import GO_DRIVER
 from load import HASH_TAGS, run_load
-from tools.launcher import HOST
+from tools.launcher import HOST, wait_until
 
 LIBRARIES = ["redis-py-7", "redis-py-8", "feast", "ioredis", "node-redis", "glide"]
 ENTRY_INDEX, OTHER_INDEX, ADDED_INDEX = 0, 1, CLUSTER_SIZE
@@ -48,11 +48,20 @@ rule delete preference 0
 RESEND_EFFECTS = {"repeated increment", "DEL found no key"}
 
 
+def can_create_partitions() -> bool:
+    command = [*UNSHARE_COMMAND, "ip", "-batch", "-"]
+    return (
+        bool(shutil.which("unshare"))
+        and subprocess.run(command, input=NETWORK_SETUP, text=True).returncode == 0
+    )
+
+
 class FaultyCluster(Cluster):
     """Each fault lasts for its context."""
 
     def separate_peer_addresses(self) -> None:
-        assert len(socket.if_nameindex()) == 1, "this is not a new network namespace"
+        active_links = subprocess.check_output(["ip", "link", "show", "up"])
+        assert not active_links, "this is not a new network namespace"
         subprocess.run(["ip", "-batch", "-"], input=NETWORK_SETUP, text=True, check=True)
         for index, settings in enumerate(self.node_settings):
             settings["peer_listen"] = f"{PEER_NETWORK_PREFIX}{index + 1}:8000"
@@ -81,10 +90,16 @@ class FaultyCluster(Cluster):
             rules = "".join(f"rule {action} preference 1 {text} lookup 100\n" for text in selectors)
             subprocess.run(["ip", "-batch", "-"], input=rules, text=True, check=True)
 
+        def is_node_missing() -> bool:
+            statistics = self.fetch_status(CLUSTER_SIZE - 1)["cluster"]["statistics"]
+            return bool(statistics["live_nodes"] < len(self.nodes))
+
         change_rules("add")
+        wait_until(is_node_missing, "the detection of the partition")
+        wait_until(
+            lambda: not self.fetch_status(index)["server"]["is_ready"], "the node to be unready"
+        )
         yield
-        statistics = self.fetch_status(CLUSTER_SIZE - 1)["cluster"]["statistics"]
-        assert statistics["live_nodes"] < len(self.nodes), "the partition had no effect"
         change_rules("delete")
 
     @contextmanager
@@ -130,10 +145,11 @@ def run_faults(cluster: FaultyCluster, options: argparse.Namespace) -> Results:
                 if is_endpoint and not fault.startswith("entry-"):
                     load.wait_for_rounds(len(HASH_TAGS) + 1)
             load.wait_for_rounds(len(HASH_TAGS) + 1)
-    for library, workload in steps:
-        load.check_workload(library, workload)
     for checker in checkers.values():
         checker.check_deleted_keys(client)
+    print_results(results, options.verbose)
+    for library, workload in steps:
+        load.check_workload(library, workload)
     return results
 
 
@@ -164,7 +180,7 @@ def print_results(results: Results, is_verbose: bool) -> None:
         )
         for counts in errors if is_verbose else ():
             for error, count in counts.most_common(2):
-                print(f"    {count} {error[:120]}")
+                print(f"    {count} {error[-120:]!r}")
 
 
 def main() -> None:
@@ -193,7 +209,6 @@ def main() -> None:
             cluster.enable_replica_ports()
         cluster.start_cluster()
         results = run_faults(cluster, options)
-    print_results(results, options.verbose)
     violations = {
         key: violations
         for key, observations in results.items()

@@ -63,7 +63,7 @@ class Load:
                     lambda: load.failure or load.round_count >= target,  # noqa: B023
                     f"round {target} of {load.name}",
                 )
-            except AssertionError as error:
+            except TimeoutError as error:
                 load.failure = error
 
     def check_workload(self, library: str, name: str) -> None:

@@ -24,7 +24,7 @@ def send_until_acknowledged(driver: Driver, command: list[str]) -> object:
 
     try:
         wait_until(try_send, "the client to recover", timeout=60)
-    except AssertionError as error:
+    except TimeoutError as error:
         raise error from errors[-1]
     return replies[0]
 
