@@ -42,6 +42,7 @@ const MAX_RESPONSE_BYTES: usize = 1 << 20;
 const MAX_RUNNING_COUNT: usize = 16;
 /// One commit ends many messages at once.
 const MAX_IDLE_SESSION_COUNT: usize = 128;
+const INITIAL_REPLY_BYTES: usize = 1024;
 const IDLE_BUFFER_BYTES: usize = 4 * 1024;
 
 /// All links of a thread share one, so that the sessions in use stay in the CPU's caches.
@@ -55,7 +56,6 @@ struct PooledSession {
     parser: RequestParser,
     starts: Vec<Start>,
     input: Vec<u8>,
-    output: ByteQueue,
 }
 
 pub(crate) struct Executor {
@@ -89,7 +89,8 @@ impl Executor {
             return response;
         }
         let mut pooled = self.take_session();
-        let PooledSession { session, parser, starts, input, output } = &mut *pooled;
+        let PooledSession { session, parser, starts, input } = &mut *pooled;
+        session.replies.reserve_bytes(INITIAL_REPLY_BYTES, &self.worker.buffer_pool);
         // The named epoch takes the role that a connection's age has on the cluster port.
         session.write_gate =
             WriteGate::new(message.client_id, Instant::now(), server.cluster.get_incarnation());
@@ -105,7 +106,7 @@ impl Executor {
             input,
             input_offset: 0,
             reply_count: 0,
-            output,
+            output: ByteQueue::default(),
             request_bytes,
             reservation: server.client_memory.force_reserve(0),
         };
@@ -150,7 +151,6 @@ impl Executor {
                 parser: RequestParser::new(RequestLimits::DEFAULT),
                 starts: Vec::new(),
                 input: Vec::new(),
-                output: ByteQueue::default(),
             })
         })
     }
@@ -175,7 +175,7 @@ struct MessageRun<'a> {
     input: &'a mut Vec<u8>,
     input_offset: usize,
     reply_count: usize,
-    output: &'a mut ByteQueue,
+    output: ByteQueue,
     request_bytes: usize,
     reservation: Reservation,
 }
@@ -192,7 +192,8 @@ impl MessageRun<'_> {
             replies.stop_withholding();
             let record_redirect = |slot, redirect: &_| router.record_redirect(slot, redirect);
             let client = ClientLabel { peer_address: &self.executor.peer_address, user: None };
-            has_progress |= replies.release_replies(self.output, worker, client, record_redirect);
+            has_progress |=
+                replies.release_replies(&mut self.output, worker, client, record_redirect);
             if replies.is_empty() && self.starts.len() == self.message.commands.len() {
                 return Poll::Ready(());
             } else if !has_progress {
@@ -358,13 +359,13 @@ impl MessageRun<'_> {
         Poll::Ready(is_expired.then_some(Outcome::Expired))
     }
 
-    fn collect_results(self) -> Vec<CommandResult> {
+    fn collect_results(mut self) -> Vec<CommandResult> {
         let start_offset = self.output.buffer.len() - self.output.get_length();
         let output = match self.output.buffer.capacity() <= IDLE_BUFFER_BYTES {
             true => Bytes::copy_from_slice(&self.output.buffer),
-            false => Bytes::from(std::mem::take(self.output).buffer),
+            false => Bytes::from(std::mem::take(&mut self.output.buffer)),
         };
-        self.output.consume(self.output.get_length());
+        self.executor.worker.buffer_pool.release_buffer(&mut self.output.buffer);
         let mut replies = &output[start_offset..];
         let collect_result = |Start { reply_count, mut refusal }| {
             let mut reply = &[][..];
