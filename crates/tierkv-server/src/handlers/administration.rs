@@ -22,7 +22,7 @@ const COMPATIBILITY_SETTINGS: [(&str, &str); 5] = [
 ];
 
 impl Session {
-    pub(super) fn start_config_command(&mut self, request: Request<'_>) -> HandlerResult {
+    pub(super) fn start_config_command(&mut self, request: &Request<'_>) -> HandlerResult {
         match (&*get_keyword(request.arguments, 1), request.arguments.len()) {
             ("get", 3..) => {
                 self.run_config_get(request.arguments)?;
@@ -33,7 +33,7 @@ impl Session {
         }
     }
 
-    fn start_config_set(&mut self, request: Request<'_>) -> HandlerResult {
+    fn start_config_set(&mut self, request: &Request<'_>) -> HandlerResult {
         const MAX_ARGUMENT_COUNT: usize = 128;
         const MAX_ARGUMENT_BYTES: usize = 64;
         self.require_role(UserRole::Admin, "config|set")?;
@@ -122,7 +122,7 @@ impl Session {
     }
 
     /// The reply is the number of sampled commands, and then each key followed by its count.
-    fn start_hot_key_search(&mut self, request: Request<'_>) -> HandlerResult {
+    fn start_hot_key_search(&mut self, request: &Request<'_>) -> HandlerResult {
         self.require_role(UserRole::Admin, "tierkv|hotkeys")?;
         Ok(self.start_behind_barrier(request, |worker, protocol| async move {
             let result = worker.server.key_sampler.find_hot_keys().await;
@@ -141,7 +141,7 @@ impl Session {
         }))
     }
 
-    pub(super) fn start_tierkv_command(&mut self, request: Request<'_>) -> HandlerResult {
+    pub(super) fn start_tierkv_command(&mut self, request: &Request<'_>) -> HandlerResult {
         match (&*get_keyword(request.arguments, 1), request.arguments.len()) {
             ("status", 2) => {
                 Ok(self.start_behind_barrier(request, |worker, protocol| async move {

@@ -19,7 +19,7 @@ const WARM_TIMEOUT: Duration = Duration::from_secs(120);
 
 impl Session {
     /// `PREFETCH key [key ...]`. The reply says nothing about the data, so it needs no confirmation.
-    pub(super) fn start_prefetch(&mut self, request: Request<'_>) -> HandlerResult {
+    pub(super) fn start_prefetch(&mut self, request: &Request<'_>) -> HandlerResult {
         let slot = get_common_slot(request)?;
         let namespace = match route_read(&mut self.router, &mut self.replies, request, slot) {
             Ok(held) => held.guard.get_namespace(),
@@ -41,7 +41,7 @@ impl Session {
     }
 
     /// `TIERKV WARM cursor prefix`. Replies with the next cursor, or 0, and the rows and bytes loaded.
-    pub(super) fn start_prefix_warming(&mut self, request: Request<'_>) -> HandlerResult {
+    pub(super) fn start_prefix_warming(&mut self, request: &Request<'_>) -> HandlerResult {
         self.require_role(UserRole::Write, "tierkv|warm")?;
         let cursor: Position = (str::from_utf8(request.arguments.get(2)).ok())
             .and_then(|text| text.parse().ok())

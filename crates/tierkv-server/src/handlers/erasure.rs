@@ -40,7 +40,7 @@ fn get_erasure_reply(state: ErasureState) -> &'static str {
 
 impl Session {
     /// `ERASURE key receipt`.
-    pub(super) fn start_erasure_query(&mut self, request: Request<'_>) -> HandlerResult {
+    pub(super) fn start_erasure_query(&mut self, request: &Request<'_>) -> HandlerResult {
         let slot = get_common_slot(request)?;
         // The answer must reflect this connection's earlier writes to the key.
         if request

@@ -50,7 +50,7 @@ impl Session {
     /// Starts `request`, which is one of those in `command`.
     pub fn start_forwarded_request(
         &mut self,
-        request: Request<'_>,
+        request: &Request<'_>,
         command: &ForwardedCommand,
         watches: &Mutex<LinkWatches>,
         cache_guard: &Guard,
@@ -60,7 +60,7 @@ impl Session {
                 self.start_namespace_command(request, command.slot as u16)
             }
             (CommandId::Watch, Some(watch_id)) => {
-                let flow = self.start_command(&request, cache_guard);
+                let flow = self.start_command(request, cache_guard);
                 let (added, mut watches) = (std::mem::take(&mut self.watched_keys), watches.lock());
                 let stored = watches.0.entry(watch_id).or_insert_with(|| StoredWatch {
                     watches: Vec::new(),
@@ -86,9 +86,9 @@ impl Session {
                         return self.finish_immediate(request);
                     }
                 }
-                self.start_command(&request, cache_guard)
+                self.start_command(request, cache_guard)
             }
-            _ => self.start_command(&request, cache_guard),
+            _ => self.start_command(request, cache_guard),
         }
     }
 

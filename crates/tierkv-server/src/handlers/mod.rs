@@ -167,17 +167,17 @@ impl Session {
         }
         self.is_behind_barrier = false;
         if self.write_gate.is_fenced() {
-            let label = CommandLabel::new(*request, request.first_key.map(|key| key.get_slot()));
+            let label = CommandLabel::new(request, request.first_key.map(|key| key.get_slot()));
             self.replies.push_failure(label, Failure::StaleConnection);
             return Flow::Started;
         }
-        let result = match self.check_permission(*request) {
+        let result = match self.check_permission(request) {
             Err(refusal) => {
                 self.is_closing |= self.user.as_ref().is_some_and(User::is_revoked);
                 Err(refusal)
             }
-            Ok(()) if self.transaction.is_some() => self.start_in_transaction(*request),
-            Ok(()) if self.proxy.is_some() => self.start_proxied_command(*request),
+            Ok(()) if self.transaction.is_some() => self.start_in_transaction(request),
+            Ok(()) if self.proxy.is_some() => self.start_proxied_command(request),
             Ok(()) if request.command.kind == CommandKind::Read => {
                 self.start_read(request, cache_guard)
             }
@@ -186,10 +186,10 @@ impl Session {
                     && request.command.role == Role::Write
                     && request.key_count > 0 =>
             {
-                self.start_order_checked_write(*request)
+                self.start_order_checked_write(request)
             }
             Ok(()) if request.command.is_write() => self.start_write(request),
-            Ok(()) => self.start_other_command(*request),
+            Ok(()) => self.start_other_command(request),
         };
         if self.worker.server.key_sampler.is_active()
             && let (Ok(Flow::Started), Some(key), None) = (&result, request.first_key, &self.proxy)
@@ -197,13 +197,13 @@ impl Session {
             self.worker.server.key_sampler.record_key(key.bytes);
         }
         result.unwrap_or_else(|refusal| {
-            self.refuse_command(CommandLabel::new(*request, None), refusal);
+            self.refuse_command(CommandLabel::new(request, None), refusal);
             Flow::Started
         })
     }
 
     #[inline]
-    fn check_permission(&self, request: Request<'_>) -> HandlerResult<()> {
+    fn check_permission(&self, request: &Request<'_>) -> HandlerResult<()> {
         let required_role = match request.command.role {
             Role::Anonymous => return Ok(()),
             Role::Connection | Role::Read => UserRole::Read,
@@ -232,9 +232,9 @@ impl Session {
     }
 
     #[inline(never)]
-    fn start_other_command(&mut self, request: Request<'_>) -> HandlerResult {
+    fn start_other_command(&mut self, request: &Request<'_>) -> HandlerResult {
         match request.command.id {
-            _ if request.command.is_write() => self.start_write(&request),
+            _ if request.command.is_write() => self.start_write(request),
             CommandId::Once => self.start_once(request),
             CommandId::Erasure => self.start_erasure_query(request),
             CommandId::Prefetch => self.start_prefetch(request),
@@ -258,7 +258,7 @@ impl Session {
     }
 
     /// Renders the reply of a command that needs no data. A refusal renders nothing.
-    fn run_immediate_command(&mut self, request: Request<'_>) -> HandlerResult<()> {
+    fn run_immediate_command(&mut self, request: &Request<'_>) -> HandlerResult<()> {
         let arguments = request.arguments;
         match request.command.id {
             CommandId::Hello => self.run_hello(arguments)?,
@@ -304,7 +304,7 @@ impl Session {
         self.replies.get_writer(self.protocol)
     }
 
-    fn finish_immediate(&mut self, request: Request<'_>) -> Flow {
+    fn finish_immediate(&mut self, request: &Request<'_>) -> Flow {
         self.replies.push_rendered(CommandLabel::new(request, None), ReleaseCondition::Immediate);
         Flow::Started
     }
@@ -330,7 +330,7 @@ impl Session {
 fn route_request<'a>(
     router: &'a mut Router,
     replies: &mut ReplyQueue,
-    request: Request<'_>,
+    request: &Request<'_>,
     slot: u16,
 ) -> Result<&'a mut HeldNamespace, Flow> {
     resolve_routing(router.route_command(request.batch, slot), replies, request, slot)
@@ -341,7 +341,7 @@ fn route_request<'a>(
 fn route_read<'a>(
     router: &'a mut Router,
     replies: &mut ReplyQueue,
-    request: Request<'_>,
+    request: &Request<'_>,
     slot: u16,
 ) -> Result<&'a mut HeldNamespace, Flow> {
     resolve_routing(router.route_read(request.batch, slot), replies, request, slot)
@@ -351,7 +351,7 @@ fn route_read<'a>(
 fn resolve_routing<'a>(
     routing: Routing<'a>,
     replies: &mut ReplyQueue,
-    request: Request<'_>,
+    request: &Request<'_>,
     slot: u16,
 ) -> Result<&'a mut HeldNamespace, Flow> {
     match routing {
@@ -366,7 +366,7 @@ fn resolve_routing<'a>(
 
 /// Returns the slot that all keys of `request` share.
 #[inline(always)]
-fn get_common_slot(request: Request<'_>) -> HandlerResult<u16> {
+fn get_common_slot(request: &Request<'_>) -> HandlerResult<u16> {
     let slot = request.first_key.ok_or(CommandError::Syntax)?.get_slot();
     let mut other_keys = request.command.get_keys(request.arguments).skip(1);
     if request.key_count > 1 && other_keys.any(|key| get_slot(key) != slot) {

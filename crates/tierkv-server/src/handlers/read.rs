@@ -53,8 +53,8 @@ impl Session {
         request: &Request<'_>,
         cache_guard: &Guard,
     ) -> HandlerResult {
-        let slot = get_common_slot(*request)?;
-        let held = match route_read(&mut self.router, &mut self.replies, *request, slot) {
+        let slot = get_common_slot(request)?;
+        let held = match route_read(&mut self.router, &mut self.replies, request, slot) {
             Ok(held) => held,
             Err(flow) => return Ok(flow),
         };
@@ -66,26 +66,26 @@ impl Session {
             if let Some(record) = namespace.read_cached(cache_guard, key, now_ms) {
                 let mut writer = self.replies.get_writer(self.protocol);
                 execute_read(request.command, request.arguments, &[record], now_ms, &mut writer);
-                self.replies.push_read(CommandLabel::new(*request, Some(slot)), &held.guard);
+                self.replies.push_read(CommandLabel::new(request, Some(slot)), &held.guard);
                 return Ok(Flow::Started);
             }
         }
-        self.start_snapshot_read(*request, slot, cache_guard)
+        self.start_snapshot_read(request, slot, cache_guard)
     }
 
     #[inline(never)]
     fn start_snapshot_read(
         &mut self,
-        request: Request<'_>,
+        request: &Request<'_>,
         slot: u16,
         cache_guard: &Guard,
     ) -> HandlerResult {
-        let Request { command, arguments, .. } = request;
+        let Request { command, arguments, .. } = *request;
         let keys: SmallVec<[Key<'_>; 4]> =
             request.hash_keys(self.worker.server.key_hasher).collect();
         match keys.iter().map(|key| self.replies.writes.get_key_use(key.position)).max() {
             // The write queue orders it after this connection's earlier write.
-            Some(KeyUse::Written) => return self.start_write(&request),
+            Some(KeyUse::Written) => return self.start_write(request),
             // Queueing it too would keep the reads of a hot key in the write queue for good.
             Some(KeyUse::Read) => return Ok(Flow::Blocked),
             _ => {}
@@ -174,7 +174,7 @@ impl Session {
     /// `render` writes the reply. It also runs to find out whether the reply depends on an uncertain expiry.
     pub(super) fn queue_read_reply(
         &mut self,
-        request: Request<'_>,
+        request: &Request<'_>,
         slot: u16,
         read: StartedRead,
         cost: Cost,

@@ -21,7 +21,7 @@ impl Session {
     /// Takes `script` unless routing blocks it.
     pub(super) fn start_read_transaction(
         &mut self,
-        request: Request<'_>,
+        request: &Request<'_>,
         slot: u16,
         script: &mut Script,
     ) -> Flow {

@@ -17,7 +17,7 @@ const UNORDERED_WRITE_ERROR: &str = "writes to this key were sent to different n
 impl Session {
     /// Starts a write outside a transaction. After a crash, it refuses one that would be out of order.
     #[inline(never)]
-    pub(super) fn start_order_checked_write(&mut self, request: Request<'_>) -> HandlerResult {
+    pub(super) fn start_order_checked_write(&mut self, request: &Request<'_>) -> HandlerResult {
         let (worker, slot) = (self.worker.clone(), get_common_slot(request)?);
         let namespace = worker.server.slot_map.get_namespace(slot);
         let support = worker.server.cluster.get_client_support();
@@ -49,7 +49,7 @@ impl Session {
     }
 }
 
-fn summarize_write(server: &Server, request: Request<'_>) -> WriteSummary {
+fn summarize_write(server: &Server, request: &Request<'_>) -> WriteSummary {
     let mut hasher = blake3::Hasher::new_derive_key("tierkv redirected write digest");
     hasher.update(&server.engine.get_cluster_record().secret);
     for argument in request.arguments.iter() {

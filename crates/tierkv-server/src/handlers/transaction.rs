@@ -42,7 +42,7 @@ pub(super) struct WatchedKeys {
 }
 
 impl Session {
-    pub(super) fn open_transaction(&mut self, request: Request<'_>) -> HandlerResult {
+    pub(super) fn open_transaction(&mut self, request: &Request<'_>) -> HandlerResult {
         let mut transaction = Box::<OpenTransaction>::default();
         transaction.script.is_transaction = true;
         self.transaction = Some(transaction);
@@ -57,7 +57,7 @@ impl Session {
     }
 
     #[inline(never)]
-    pub(super) fn start_in_transaction(&mut self, request: Request<'_>) -> HandlerResult {
+    pub(super) fn start_in_transaction(&mut self, request: &Request<'_>) -> HandlerResult {
         let command = request.command;
         match command.id {
             CommandId::Exec => self.execute_transaction(request),
@@ -79,7 +79,7 @@ impl Session {
         }
     }
 
-    fn queue_command(&mut self, request: Request<'_>) -> HandlerResult {
+    fn queue_command(&mut self, request: &Request<'_>) -> HandlerResult {
         let slot = request.first_key.map(|_| self.find_single_slot(request)).transpose()?;
         let (slot, is_cross_slot) = (slot.flatten(), slot == Some(None));
         // A client follows a redirect without its `WATCH`, so a watched transaction is routed at `EXEC`.
@@ -114,7 +114,7 @@ impl Session {
         Ok(self.finish_immediate(request))
     }
 
-    fn execute_transaction(&mut self, request: Request<'_>) -> HandlerResult {
+    fn execute_transaction(&mut self, request: &Request<'_>) -> HandlerResult {
         if self.is_write_window_full(request) {
             return Ok(Flow::Blocked);
         }
@@ -172,7 +172,7 @@ impl Session {
         std::mem::take(&mut self.watched_keys).watches
     }
 
-    pub(super) fn watch_keys(&mut self, request: Request<'_>) -> HandlerResult {
+    pub(super) fn watch_keys(&mut self, request: &Request<'_>) -> HandlerResult {
         let slot = get_common_slot(request)?;
         let server = &self.worker.server;
         let keys: Vec<_> = request.hash_keys(server.key_hasher).collect();

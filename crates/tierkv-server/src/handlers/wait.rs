@@ -14,7 +14,7 @@ fn parse_nonnegative(argument: &[u8]) -> HandlerResult<i64> {
 impl Session {
     /// Replies with the requested replica count, or with 0 if a write since the previous `WAIT` got
     /// `INDETERMINATE`. The timeout argument has no effect: the earlier replies must leave first.
-    pub(super) fn start_wait(&mut self, request: Request<'_>) -> HandlerResult {
+    pub(super) fn start_wait(&mut self, request: &Request<'_>) -> HandlerResult {
         let numbers = request.arguments.skip(1).iter().map(parse_nonnegative);
         let numbers = numbers.collect::<HandlerResult<Vec<_>>>()?;
         if !self.replies.is_empty() {

@@ -55,7 +55,7 @@ impl CommandLabel {
     pub const INVALID: Self = Self { command_index: COMMANDS.len() as u16, slot: None };
 
     #[inline]
-    pub fn new(request: Request<'_>, slot: Option<u16>) -> Self {
+    pub fn new(request: &Request<'_>, slot: Option<u16>) -> Self {
         Self { command_index: request.command.id as u16, slot }
     }
 }

@@ -158,7 +158,7 @@ impl Dispatcher {
     pub fn add_command(
         &mut self,
         replies: &mut ReplyQueue,
-        request: Request<'_>,
+        request: &Request<'_>,
         (protocol, read_timeout): (Protocol, Option<Duration>),
         Forward { parts, merge, is_write, watch }: Forward,
     ) {

@@ -337,7 +337,7 @@ impl MessageRun<'_> {
             }
             let watches = &self.executor.watches;
             session.write_gate.begin_batch();
-            match session.start_forwarded_request(request, command, watches, cache_guard) {
+            match session.start_forwarded_request(&request, command, watches, cache_guard) {
                 Flow::Started => {}
                 Flow::Blocked if session.write_gate.needs_close_check() => {
                     session.write_gate.finish_close_check();

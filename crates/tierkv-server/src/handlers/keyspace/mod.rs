@@ -40,7 +40,7 @@ impl Session {
     /// Starts `create_operation` once the earlier commands are answered.
     pub(super) fn start_behind_barrier<F: Future<Output = OperationResult> + Send + 'static>(
         &mut self,
-        request: Request<'_>,
+        request: &Request<'_>,
         create_operation: impl FnOnce(Arc<Worker>, Protocol) -> F,
     ) -> Flow {
         if !self.replies.is_empty() {
@@ -118,7 +118,7 @@ impl Session {
         }
     }
 
-    pub(super) fn start_scan(&mut self, request: Request<'_>) -> HandlerResult {
+    pub(super) fn start_scan(&mut self, request: &Request<'_>) -> HandlerResult {
         let options = ScanOptions::parse(request.arguments)?;
         let cursor = if options.cursor == 0 {
             self.update_client_map()?;
@@ -132,13 +132,13 @@ impl Session {
         }))
     }
 
-    pub(super) fn start_key_count(&mut self, request: Request<'_>) -> HandlerResult {
+    pub(super) fn start_key_count(&mut self, request: &Request<'_>) -> HandlerResult {
         self.update_client_map()?;
         let client_map = self.get_client_map();
         Ok(self.start_behind_barrier(request, |worker, _| count::count_keys(worker, client_map)))
     }
 
-    pub(super) fn start_flush(&mut self, request: Request<'_>) -> HandlerResult {
+    pub(super) fn start_flush(&mut self, request: &Request<'_>) -> HandlerResult {
         let mode = get_keyword(request.arguments, 1);
         if !matches!((request.arguments.len(), &*mode), (1, _) | (2, "sync" | "async")) {
             return Err(CommandError::Syntax.into());

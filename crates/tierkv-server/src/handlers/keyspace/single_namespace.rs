@@ -38,7 +38,7 @@ pub(in crate::handlers) fn parse_scan_start(
 impl Session {
     pub(in crate::handlers) fn start_namespace_command(
         &mut self,
-        request: Request<'_>,
+        request: &Request<'_>,
         slot: u16,
     ) -> Flow {
         let guard = match route_request(&mut self.router, &mut self.replies, request, slot) {

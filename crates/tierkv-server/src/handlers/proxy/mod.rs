@@ -50,8 +50,8 @@ impl Session {
 
     /// Starts a command outside a transaction.
     #[inline(never)]
-    pub(super) fn start_proxied_command(&mut self, request: Request<'_>) -> HandlerResult {
-        let Request { command, arguments, .. } = request;
+    pub(super) fn start_proxied_command(&mut self, request: &Request<'_>) -> HandlerResult {
+        let Request { command, arguments, .. } = *request;
         let server = &self.worker.server;
         let (parts, merge) = match command.id {
             CommandId::Cluster if get_keyword(arguments, 1) != "keyslot" => {
@@ -97,8 +97,8 @@ impl Session {
     }
 
     /// Returns the slot of all keys of `request`, or `None` if this session divides the command.
-    pub(super) fn find_single_slot(&self, request: Request<'_>) -> HandlerResult<Option<u16>> {
-        let Request { command, arguments, .. } = request;
+    pub(super) fn find_single_slot(&self, request: &Request<'_>) -> HandlerResult<Option<u16>> {
+        let Request { command, arguments, .. } = *request;
         match get_common_slot(request) {
             Err(Refusal::CrossSlot) if self.proxy.is_some() => {
                 if command.keys == KeyRange::Pairs && arguments.len() % 2 == 0 {
@@ -115,12 +115,12 @@ impl Session {
         own_setting.unwrap_or(self.worker.server.config.split_transactions)
     }
 
-    pub(super) fn is_write_window_full(&self, request: Request<'_>) -> bool {
+    pub(super) fn is_write_window_full(&self, request: &Request<'_>) -> bool {
         (self.proxy.as_ref())
             .is_some_and(|proxy| proxy.dispatcher.is_write_window_full(request.batch.start_time))
     }
 
-    fn forward_command(&mut self, request: Request<'_>, forward: Forward) -> Flow {
+    fn forward_command(&mut self, request: &Request<'_>, forward: Forward) -> Flow {
         let Self { worker, replies, write_gate, router, protocol, proxy, .. } = self;
         if forward.is_write
             && let Err(failure) = write_gate.admit_forwarded_write(request.batch, replies)
@@ -135,7 +135,7 @@ impl Session {
         Flow::Started
     }
 
-    fn forward_watch(&mut self, request: Request<'_>) -> HandlerResult {
+    fn forward_watch(&mut self, request: &Request<'_>) -> HandlerResult {
         let (slot, server) = (get_common_slot(request)?, self.worker.server.clone());
         let watch = &mut self.get_proxy().watch;
         let size_bytes = watch.as_ref().map_or(0, |watch| watch.size_bytes)
@@ -165,7 +165,7 @@ impl Session {
     /// Starts the `EXEC` of a valid transaction. Returns `None` if it names no key.
     pub(super) fn forward_transaction(
         &mut self,
-        request: Request<'_>,
+        request: &Request<'_>,
         transaction: &mut OpenTransaction,
         watch: Option<ProxyWatch>,
     ) -> HandlerResult<Option<Flow>> {

@@ -24,15 +24,15 @@ impl Session {
     /// Starts a write, or a read that follows a write to its key. If its rows are in memory, it is
     /// evaluated from the input buffer into the reply buffer.
     pub(super) fn start_write(&mut self, request: &Request<'_>) -> HandlerResult {
-        let slot = get_common_slot(*request)?;
-        let guard = match route_request(&mut self.router, &mut self.replies, *request, slot) {
+        let slot = get_common_slot(request)?;
+        let guard = match route_request(&mut self.router, &mut self.replies, request, slot) {
             Ok(held) => &held.guard,
             Err(flow) => return Ok(flow),
         };
         let (server, replies) = (&*self.worker.server, &mut self.replies);
         let Request { command, arguments, first_key: known_key, batch, .. } = *request;
         let (hasher, is_write) = (server.key_hasher, command.role == Role::Write);
-        let label = CommandLabel::new(*request, Some(slot));
+        let label = CommandLabel::new(request, Some(slot));
         let mut positions = SmallVec::<[_; 4]>::new();
         request.hash_keys(hasher).for_each(|key| positions.push((key.position, is_write)));
         let mut permit = None;
@@ -72,7 +72,7 @@ impl Session {
             }
             None => {
                 let mut script = Script::default();
-                script.add_command(*request, hasher)?;
+                script.add_command(request, hasher)?;
                 submitter.submit_script(slot, script, permit);
             }
         }
@@ -80,14 +80,14 @@ impl Session {
     }
 
     /// `ONCE key request-id COMMAND [ARG ...]`.
-    pub(super) fn start_once(&mut self, request: Request<'_>) -> HandlerResult {
+    pub(super) fn start_once(&mut self, request: &Request<'_>) -> HandlerResult {
         let hasher = self.worker.server.key_hasher;
         if request.arguments.len() == 3 {
             return Err(Refusal::Fixed(
                 "ERR ONCE needs a command, unless it directly follows MULTI",
             ));
         }
-        let inner = Request::resolve(request.arguments.skip(3), hasher, request.batch)?;
+        let inner = &Request::resolve(request.arguments.skip(3), hasher, request.batch)?;
         if !inner.command.is_write() {
             let name = inner.command.name;
             return Err(Refusal::Formatted(format!("ERR ONCE needs a write, not '{name}'")));
@@ -106,7 +106,7 @@ impl Session {
     /// Takes `script` unless the request is blocked.
     pub(super) fn submit_script(
         &mut self,
-        request: Request<'_>,
+        request: &Request<'_>,
         slot: u16,
         script: &mut Script,
     ) -> Flow {
@@ -135,8 +135,8 @@ impl Session {
     /// Runs `start`, which deletes every key of the node, unless the request is too old.
     pub(super) fn start_node_wide_write(
         &mut self,
-        request: Request<'_>,
-        start: fn(&mut Self, Request<'_>) -> HandlerResult,
+        request: &Request<'_>,
+        start: fn(&mut Self, &Request<'_>) -> HandlerResult,
     ) -> HandlerResult {
         let batch = request.batch;
         if let Err(failure) = self.write_gate.check_age(batch.start_time, batch.deadline) {

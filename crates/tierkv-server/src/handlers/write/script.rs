@@ -58,8 +58,8 @@ impl Script {
         self.steps.iter().map(|step| (step.command, step.arguments.view()))
     }
 
-    pub fn add_command(&mut self, request: Request<'_>, hasher: KeyHasher) -> HandlerResult<()> {
-        let Request { command, arguments, .. } = request;
+    pub fn add_command(&mut self, request: &Request<'_>, hasher: KeyHasher) -> HandlerResult<()> {
+        let Request { command, arguments, .. } = *request;
         let (is_write, is_storable) = (command.is_write(), command.is_reply_storable(arguments));
         if self.once.is_some() && !is_storable {
             return Err(Refusal::Formatted(format!(
@@ -88,7 +88,7 @@ impl Script {
     }
 
     /// Takes the key and the ID from `ONCE key request-id`, before any command is added.
-    pub fn set_request_id(&mut self, request: Request<'_>) -> HandlerResult<()> {
+    pub fn set_request_id(&mut self, request: &Request<'_>) -> HandlerResult<()> {
         let (key, id) = (request.first_key.ok_or(CommandError::Syntax)?, request.arguments.get(2));
         if id.is_empty() || id.len() > MAX_REQUEST_ID_BYTES {
             return Err(Refusal::Formatted(format!(
