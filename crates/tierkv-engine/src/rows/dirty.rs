@@ -1,15 +1,14 @@
 //! The positions that the published, unflushed batches wrote. Flushes and scans merge them into
 //! record order, which the row index does not keep.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
-use std::collections::binary_heap::PeekMut;
 use std::sync::Arc;
 
 use tierkv_cache::LockedIndex;
 use tierkv_format::Position;
 use tierkv_format::key::is_request;
 use tierkv_runtime::{MemoryPool, Reservation};
+
+use super::merged_positions::MergedPositions;
 
 struct DirtyBatch {
     number: u64,
@@ -121,43 +120,6 @@ impl DirtyBatches {
     /// Returns the positions from `first_position` on that the batches through `last_batch` wrote.
     pub fn merge_positions(&self, first_position: Position, last_batch: u64) -> MergedPositions {
         let batches = self.batches.iter().take_while(|batch| batch.number <= last_batch);
-        let lists: Vec<_> = (batches.map(|batch| batch.positions.clone()))
-            .map(|list| (list.partition_point(|position| *position < first_position), list))
-            .collect();
-        let heads = (lists.iter().enumerate())
-            .filter_map(|(list_index, (start, list))| {
-                Some(Reverse((*list.get(*start)?, list_index)))
-            })
-            .collect();
-        MergedPositions { lists, heads, last_position: None }
-    }
-}
-
-/// Yields distinct positions in order.
-pub(super) struct MergedPositions {
-    /// Each with the index of its element in `heads`.
-    lists: Vec<(usize, Arc<[Position]>)>,
-    heads: BinaryHeap<Reverse<(Position, usize)>>,
-    last_position: Option<Position>,
-}
-
-impl Iterator for MergedPositions {
-    type Item = Position;
-
-    #[inline]
-    fn next(&mut self) -> Option<Position> {
-        loop {
-            let mut head = self.heads.peek_mut()?;
-            let Reverse((position, list_index)) = *head;
-            let (index, list) = &mut self.lists[list_index];
-            *index += 1;
-            match list.get(*index) {
-                Some(next_position) => head.0.0 = *next_position,
-                None => drop(PeekMut::pop(head)),
-            }
-            if self.last_position.replace(position) != Some(position) {
-                return Some(position);
-            }
-        }
+        MergedPositions::new(batches.map(|batch| batch.positions.clone()), first_position)
     }
 }

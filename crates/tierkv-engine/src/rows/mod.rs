@@ -6,6 +6,7 @@
 mod dirty;
 mod flush_input;
 mod loader;
+mod merged_positions;
 mod view;
 
 use std::sync::Arc;
