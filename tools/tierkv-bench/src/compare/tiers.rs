@@ -24,6 +24,8 @@ const BACKFILL_PIPELINE_LENGTH: usize = 100;
 /// The requests that a backfill keeps in flight for each node.
 const BACKFILL_PENDING_COUNT: usize = 8192;
 
+const FAILOVER_PHASE: &str = "failover";
+
 type Fault = fn(&mut Deployment) -> anyhow::Result<()>;
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
@@ -114,7 +116,7 @@ struct PhaseResult {
     /// `store_reads_per_present_row` as a multiple of the ideal cache's, unless that misses nothing.
     ideal_miss_ratio: Option<f64>,
     ssd_written_bytes_per_node_and_day: f64,
-    /// After a fault: all downloads since the nodes started, as a multiple of the stored tables.
+    /// After a restart: all downloads since then, as a multiple of the stored tables.
     download_ratio: Option<f64>,
     trial: Trial,
 }
@@ -167,7 +169,7 @@ impl TierArgs {
         let faults: [(_, _, Fault); 3] = [
             (self.restart, "restart", |deployment| deployment.restart_servers(true)),
             (self.cold_start, "cold", |deployment| deployment.restart_servers(false)),
-            (self.failover, "lost", Deployment::remove_node),
+            (self.failover, FAILOVER_PHASE, Deployment::remove_node),
         ];
         faults
             .into_iter()
@@ -292,7 +294,8 @@ impl TierArgs {
             for number in 1..=self.steady_phases {
                 let result = measure_phase(experiment, format!("{name}-{number}"), 0.0)?;
                 let download_ratio =
-                    compute_download_ratio(&experiment.deployment.fetch_statuses());
+                    compute_download_ratio(&experiment.deployment.fetch_statuses())
+                        .filter(|_| name != FAILOVER_PHASE);
                 report.phases.push(PhaseResult { download_ratio, ..result });
             }
         }
@@ -337,7 +340,7 @@ impl fmt::Display for TierReport {
             let total = &result.trial.run.total;
             writeln!(
                 output,
-                "{:12} {:9} {:8} {:9.3}% {:14.3}% {:15.4}% {:>9} {:13.2} {:7} {:11.0} {:>10}",
+                "{:12} {:10} {:7} {:9.3}% {:14.3}% {:15.4}% {:>9} {:13.2} {:7} {:11.0} {:>10}",
                 result.system,
                 result.phase,
                 total.counts.fetches,
