@@ -33,3 +33,12 @@ One node with three cores, one run each. A preloaded library or `strace` delayed
 | Writes share 20 MB/s | 25,000 writes/s of 1 KB for 15 s | 0 | Writes 680 ms |
 | Writes hang | 4,000 reads/s and 600 writes/s for 8 s | 0 | Writes 218 ms, fetches 5.8 ms |
 | Reads take 300 ms | 1,000 reads/s for 8 s | 0 | Fetches 443 ms, with the onset; p50 68 ms |
+
+## A saturated CPU is no slow disk
+
+The buffer called the disk slow when it completed few operations. During a load that saturated the core, that happened with the disk 10% busy, because each operation
+waited for its turn on the event loop. The cluster then compared read latencies, declared the node slow and moved its 160 namespaces, and
+`tierkv bench tiers --value-size 200 --skew 0`, which follows no redirect, ended with 60 s of `MOVED`. The disk must now have been busy for 80% of the interval.
+Otherwise unread rows only stop waiting.
+
+With writes limited to 2 MB/s each for 25 s and then hung for 25 s, three nodes under the reference load sent none of 24,000 fetches to the store, and failed no request.

@@ -153,3 +153,48 @@ first read. A generation now grows with the first reads in it. With 25% new keys
 
 The last case first missed 2.4% of its reads, which no simulated trace showed. We had removed the flush's check of the row cache, thinking that eviction's check was enough.
 But a row that is read only while unflushed has left RAM by the time eviction asks. The two middle rows were measured before that fix.
+
+## Hot rows that real nodes lost
+
+Some runs of `tierkv bench tiers` sent 1% to 2% of the hot reads to the store. We suspected a slow disk. The disk was 10% busy; a time series of the bytes by level showed two faults.
+
+| Case | Cause | Store reads per 100 fetches: before | After |
+|---|---|---|---|
+| `--row-type hash --value-size 200 --skew 1.2` | The standby's limit left 3% for unread rows, but they held 17%. So standby rows evicted cold ones, which raised the limit, until the standby had 61% of the SSD. The limit now uses the real generation size, and fetched rows also end a generation | 283 to 327 | At most 0.023 |
+| `--row-type hash --nodes 1 --namespaces 12` | During a burst of misses, merges of logs kept the appender busy, and it dropped 23,000 fetched rows. Appends now interrupt the merges, and a small cache may have 131,072 log entries, or 2 MB of index | 18 to 214 | 0 |
+
+The remaining store reads, about one for 6,000 fetches, are false positives of the 18-bit filter of the oldest run. The larger log limit also flatters the SSD writes of
+caches under 4 GB: at full size, a miss still costs up to 16 KiB of merging.
+
+## Key turnover
+
+With 1% new keys, 0.004% of the reads missed. We guessed that rows aged too soon after their first read, and changed three constants of the aging without any gain.
+Counting the misses by the row's earlier reads showed that 917 of 919 were first reads. A compaction's output admitted unread rows only while *all* its admitted rows were under 2% of the cache.
+Counting only the unread ones gave under 0.0001%.
+
+The guess was right for faster turnover. A row-level model of the policy, not kept in the repository, gave:
+
+| Change | 5% new keys | 10% | 25% | Zipf 0.99, times the ideal |
+|---|---|---|---|---|
+| None | 0.012% | 0.10% | 1.26% | 1.156 |
+| The first read of an unread row gives level 6, by itself | 0.0012% | 0.036% | 0.98% | 1.158 |
+| A generation ends after first reads of 20% of the cache, by itself | 0.009% | 0.075% | 1.42% | 1.156 |
+| **Both** | 0.0008% | 0.016% | 1.11% | 1.158 |
+
+The real cache gained less: the first change alone took 5% new keys from 0.067% to 0.048% in 48 MiB.
+
+## Distance from the ideal cache
+
+The earlier 1.35 at Zipf 1.2 was measured after 24 reads per row, when a row at the cache's boundary has been read about once. It is 1.23 after 100.
+The same model, with 95.5% of the space usable as for 1 KiB rows, and 87.5% as for 200 bytes:
+
+| Policy | 1 KiB: Zipf 0.99, 1.2, slowly moving | 200 bytes | Cost |
+|---|---|---|---|
+| **As built** | 1.16, 1.18, 1.21 | 1.23, 1.27, 1.27 | |
+| 3% cold rows instead of 8% | 1.13, 1.16, 1.24 | 1.20, 1.23, 1.32 | |
+| Levels of four bits | 1.14, 1.17, 1.27 | 1.21, 1.24, 1.33 | Many times the misses under key turnover |
+| Counters of recent misses: the third admits a row as read | 1.12, 1.15, 1.19 | 1.20, 1.24, 1.25 | Exact counters; a sketch of a byte per cached row takes 3 to 12 GB |
+| An exact, decaying count for every row, cached or not | 1.15, 1.14, 1.16 | 1.21, 1.22, 1.21 | Bytes for each of 7 to 29 billion rows |
+
+No policy reaches 1.15 on both a fixed and a moving hot set, so none was built. With 200-byte rows the real cache gives 1.28 at Zipf 0.99 and 1.26 moving
+(`--value-bytes 200 --disk-mib 128 --phase-count 2 --reads-per-row 11`). In 32 MiB it gives 1.32 and 1.29, and 1.38 at Zipf 1.2.
