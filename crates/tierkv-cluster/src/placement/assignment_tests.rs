@@ -36,10 +36,12 @@ fn loads_differ_by_at_most_one_except_on_standbys_of_many_namespaces() {
                 .map(|node| targets.iter().filter(|&&target| target == node).count())
                 .collect();
             let (max_load, share) = (*loads.iter().max().unwrap(), namespace_count / loads.len());
+            let min_load = *loads.iter().min().unwrap();
             if failed_nodes.is_empty() || share < 8 {
-                assert!(max_load - loads.iter().min().unwrap() <= 1, "{loads:?}");
+                assert!(max_load - min_load <= 1, "{loads:?}");
             }
             assert!(max_load <= share + share / 8 + 1, "{loads:?}");
+            assert!(min_load >= namespace_count / node_count, "{loads:?}");
         }
     }
 }

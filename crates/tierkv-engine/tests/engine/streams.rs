@@ -283,17 +283,22 @@ async fn stream_logs_are_erased_while_every_listing_fails() {
 /// The store applies the first request of an upload long after the deadline.
 #[tokio::test(start_paused = true)]
 async fn late_upload_creates_no_object_after_an_erasure() {
+    check_late_upload(Duration::from_secs(640), Duration::ZERO).await;
+    // These listings exceed their timeout, and deleting logs by number must spare the fence.
+    check_late_upload(Duration::from_secs(64), Duration::from_secs(3)).await;
+}
+
+async fn check_late_upload(erasure_deadline: Duration, listing_latency: Duration) {
     for (is_stream_log, bug) in
         [false, true].into_iter().flat_map(|flag| [(flag, None), (flag, Some("no_upload_fence"))])
     {
         plant_bug(bug);
         let mut cluster = Cluster::create_with_namespaces(11, NAMESPACE_COUNT).await;
-        cluster.config.default_settings.erasure_deadline = Duration::from_secs(64);
+        cluster.config.default_settings.erasure_deadline = erasure_deadline;
         let nodes = start_attached_process(&cluster).await;
         let rule = FaultRule::new(Fault::DelayedApply(Duration::from_secs(900)));
         let pattern = if is_stream_log { "/log/" } else { "/table/" };
-        // These listings exceed their timeout, and deleting logs by number must spare the fence.
-        let slow_listings = FaultRule::new(Fault::Latency(Duration::from_secs(3)));
+        let slow_listings = FaultRule::new(Fault::Latency(listing_latency));
         cluster.backend.set_faults([
             rule.with_method(Method::Put).with_key(pattern).with_count(1),
             slow_listings.with_method(Method::List),

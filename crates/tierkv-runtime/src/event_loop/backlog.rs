@@ -76,13 +76,16 @@ mod tests {
     #[test]
     fn share_grows_until_the_last_report_ends() {
         let backlog = Arc::default();
-        let (first, second) = (BacklogReport::new(&backlog), BacklogReport::new(&backlog));
-        let start_time = backlog.lock().last_change.unwrap().0;
-        let get_share = |age| backlog.lock().compute_background_share(start_time + age);
-        assert!(get_share(Duration::ZERO) < get_share(MAX_SHARE_AGE));
+        let first = BacklogReport::new(&backlog);
+        let get_share = |age| {
+            let backlog = backlog.lock();
+            backlog.compute_background_share(backlog.last_change.unwrap().0 + age)
+        };
+        assert_eq!(get_share(Duration::ZERO), MIN_SHARE);
+        let second = BacklogReport::new(&backlog);
         drop(first);
         assert_eq!(get_share(MAX_SHARE_AGE * 2), MAX_SHARE);
         drop(second);
-        assert_eq!(get_share(DECAY_DURATION * 10), MIN_SHARE);
+        assert_eq!(get_share(DECAY_DURATION), MIN_SHARE);
     }
 }
