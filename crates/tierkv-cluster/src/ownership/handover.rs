@@ -29,6 +29,8 @@ const EVACUATION_SETTLE_TIME: Duration = Duration::from_millis(100);
 const MAX_THROTTLING_POSTPONEMENT: Duration = Duration::from_secs(300);
 /// A leaving node has little time, and its successors are standbys.
 const EVACUATION_WARM_UP_TIMEOUT: Duration = Duration::from_secs(2);
+/// A slow owner delays more requests than the rows that its standby lacks would.
+const SLOW_OWNER_WARM_UP_TIMEOUT: Duration = Duration::from_millis(300);
 /// A move waits for coverage at most `warm_up_timeout`, plus the time to download the tree at this rate.
 const MIN_WARM_UP_BYTES_PER_SECOND: f64 = 4e6;
 /// Coverage suffices once the changes since the previous round load this fast, or after this many rounds.
@@ -100,9 +102,11 @@ pub(super) async fn request_handover(
         }
         let permit = ownership.incoming_moves.acquire(get_move_limit(ownership)).await;
         if is_evacuation() {
-            let _ =
-                timeout(EVACUATION_WARM_UP_TIMEOUT, wait_for_coverage(ownership, namespace, cache))
-                    .await;
+            let warm_up_timeout = match get_owner().map(|owner| owner.state) {
+                Some(NodeState::Slow) => SLOW_OWNER_WARM_UP_TIMEOUT,
+                _ => EVACUATION_WARM_UP_TIMEOUT,
+            };
+            let _ = timeout(warm_up_timeout, wait_for_coverage(ownership, namespace, cache)).await;
         }
         permit
     };
