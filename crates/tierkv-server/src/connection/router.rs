@@ -7,6 +7,7 @@
 //! - After a redirect, later commands on that slot are redirected until the pipeline ends.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -60,6 +61,11 @@ pub(crate) struct Router {
     late_namespaces: BTreeSet<NamespaceId>,
     /// It yields no route after `read_timeout`.
     wait: Option<BoxFuture<'static, (NamespaceId, Option<Route>)>>,
+    /// When the timeout of `wait` began, unless it waits for a planned move.
+    hold_start_time: Option<Instant>,
+    /// The latest consecutive waits for takeovers, if they were long. Reads that arrived before their
+    /// end share one timeout with them.
+    long_hold: Option<Range<Instant>>,
     is_blocked: bool,
     /// The client gets no `TRYAGAIN`, so its commands are held twice as long.
     pub has_extended_hold: bool,
@@ -81,6 +87,8 @@ impl Router {
             wait_results: BTreeMap::new(),
             has_wait_timed_out: false,
             wait: None,
+            hold_start_time: None,
+            long_hold: None,
             is_blocked: false,
             has_extended_hold: false,
             read_timeout: None,
@@ -115,8 +123,10 @@ impl Router {
         }
         match self.hold_namespace(namespace, is_read) {
             Ok(index) => {
+                if self.wait.is_some() {
+                    self.end_wait();
+                }
                 let held = &mut self.held[index];
-                self.wait = None;
                 held.is_closed |= !is_read && held.guard.is_read_only();
                 self.is_blocked = held.is_closed || !held.guard.get_namespace().is_serving();
                 if self.is_blocked { Routing::Blocked } else { Routing::Local(held) }
@@ -190,7 +200,7 @@ impl Router {
                 Failure::unavailable(CLIENT_TIMEOUT_REASON)
             }
             (_, None) => {
-                self.start_wait(batch, namespace, read_deadline);
+                self.start_wait(batch, namespace, is_read);
                 return Routing::Blocked;
             }
         };
@@ -201,12 +211,7 @@ impl Router {
         Routing::Refused(failure)
     }
 
-    fn start_wait(
-        &mut self,
-        batch: &RequestBatch,
-        namespace: NamespaceId,
-        read_deadline: Option<Instant>,
-    ) {
+    fn start_wait(&mut self, batch: &RequestBatch, namespace: NamespaceId, is_read: bool) {
         self.is_blocked = true;
         if self.wait.is_none() {
             record_probe("server.request_held");
@@ -221,6 +226,13 @@ impl Router {
                 }
                 false => worker.server.config.hold_timeout.get(),
             };
+            let start_time = match &self.long_hold {
+                Some(hold) if is_read && batch.arrival.time < hold.end => {
+                    batch.arrival.time.max(hold.start)
+                }
+                _ => now,
+            };
+            self.hold_start_time = (!is_planned_move).then_some(start_time);
             // With an overloaded store, takeovers and loads take seconds. A request must then not wait
             // for several takeovers in turn, and needs time for its load.
             let short_deadline = batch.backlog.start_time.unwrap_or(now)
@@ -228,7 +240,8 @@ impl Router {
             let wait = async move {
                 let is_overloaded =
                     || !is_planned_move && worker.server.engine.get_store().is_overloaded();
-                let mut wait = Box::pin(worker.wait_for_route(namespace, now + hold_timeout));
+                let mut wait =
+                    Box::pin(worker.wait_for_route(namespace, start_time + hold_timeout));
                 match timeout_at(short_deadline, &mut wait).await {
                     Ok(route) => route,
                     Err(_) if is_overloaded() => {
@@ -239,7 +252,7 @@ impl Router {
                     Err(_) => wait.await,
                 }
             };
-            self.wait = Some(match read_deadline {
+            self.wait = Some(match self.get_read_deadline(batch).filter(|_| is_read) {
                 Some(deadline) => {
                     timeout_at(deadline, wait).map(move |route| (namespace, route.ok())).boxed()
                 }
@@ -248,12 +261,22 @@ impl Router {
         }
     }
 
+    #[cold]
+    fn end_wait(&mut self) {
+        self.wait = None;
+        let (now, hold_timeout) = (Instant::now(), self.worker.server.config.hold_timeout.get());
+        if let Some(start_time) = self.hold_start_time.filter(|time| now > *time + hold_timeout / 8)
+        {
+            self.long_hold = Some(start_time..now);
+        }
+    }
+
     /// Returns whether a held command can now be routed.
     #[inline]
     pub(super) fn poll_wait(&mut self, context: &mut Context<'_>) -> bool {
         let Some(wait) = &mut self.wait else { return false };
         let Poll::Ready((namespace, route)) = wait.poll_unpin(context) else { return false };
-        self.wait = None;
+        self.end_wait();
         let Some(route) = route else {
             self.late_namespaces.insert(namespace);
             return true;

@@ -124,6 +124,20 @@ async fn request_is_held_until_its_namespace_has_an_owner() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn reads_share_one_hold_timeout_across_consecutive_takeovers() {
+    let hold_timeout = Duration::from_secs(3);
+    let config = ServerConfig { hold_timeout: hold_timeout.into(), ..ServerConfig::default() };
+    let node = start_single_node(config).await;
+    assert_ne!(get_namespace("a"), get_namespace("b"));
+    let manifest_prefix = format!("n{:05}/manifest/", get_namespace("b"));
+    node.backend.set_faults([FaultRule::new(Fault::Timeout).with_key(&manifest_prefix)]);
+    node.cluster.list_owned_namespaces().iter().for_each(|namespace| namespace.fence());
+    let (mut client, start_time) = (node.connect(), Instant::now());
+    client.check_pipeline(&[("EXISTS a", ":0"), ("EXISTS b", "-TRYAGAIN")]).await;
+    assert!(start_time.elapsed() < hold_timeout * 11 / 10, "{:?}", start_time.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
 async fn refusal_repeats_until_the_pipeline_ends() {
     let hold_timeout = Duration::ZERO;
     let node = start_single_node(ServerConfig {

@@ -111,7 +111,7 @@ async fn planned_move_waits_for_the_hot_rows_however_long_they_take() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn planned_move_holds_reads_for_one_store_request() {
+async fn planned_move_holds_reads_for_no_store_request() {
     let [owner, successor] = Deployment::default().start_nodes().await;
     let (key, acknowledged_count) = (owner.find_owned_key(), Cell::new(1));
     owner.connect().call(&format!("INCR {key}")).await;
@@ -129,7 +129,7 @@ async fn planned_move_holds_reads_for_one_store_request() {
         loop {
             let (start_time, min_count) = (Instant::now(), acknowledged_count.get());
             let reply = client.call(&format!("GET {key}")).await;
-            assert!(start_time.elapsed() < 2 * STORE_LATENCY, "{:?}", start_time.elapsed());
+            assert!(start_time.elapsed() < STORE_LATENCY, "{:?}", start_time.elapsed());
             let Some(count) = reply.strip_prefix('$') else { return reply };
             assert!(count.parse::<u64>().unwrap() >= min_count);
             // A client that loads the successor's slot map must not be sent there yet.
