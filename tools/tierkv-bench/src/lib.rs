@@ -76,6 +76,9 @@ pub struct Args {
     /// URL of the S3 stand-in, to report object-store requests
     #[arg(long, value_name = "URL")]
     pub store_endpoint: Option<String>,
+    /// Do not wait for the writes of earlier runs, which takes minutes with 1,000 nodes. Safe if those had no errors
+    #[arg(long)]
+    pub skip_write_barrier: bool,
     /// Print the report, with its time series, as JSON
     #[arg(long)]
     pub json: bool,
@@ -138,7 +141,9 @@ pub fn run_benchmark(args: &Args) -> anyhow::Result<Report> {
         .collect::<Result<Vec<_>, _>>()?;
     let generator = Generator::connect(&seeds, args.data.clone(), args.generator.clone())?;
     let initial_nodes = generator.topology.get_topology().nodes.clone();
-    earlier_writes::wait_for_earlier_writes(&initial_nodes, &args.generator.credentials);
+    if !args.skip_write_barrier {
+        earlier_writes::wait_for_earlier_writes(&initial_nodes, &args.generator.credentials);
+    }
     let create_observer = |name: &'static str| {
         move |interval: &Summary| {
             if !args.quiet {

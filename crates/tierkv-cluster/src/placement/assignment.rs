@@ -115,7 +115,7 @@ pub(crate) struct PlacementNodes {
     existing_nodes: Vec<usize>,
     /// The argument of [`Self::compute_targets`].
     primaries: Vec<usize>,
-    standbys: OnceLock<Vec<Option<usize>>>,
+    standbys: Arc<OnceLock<Vec<Option<usize>>>>,
 }
 
 impl PlacementNodes {
@@ -130,10 +130,21 @@ impl PlacementNodes {
                 .filter(|&node| members[node].state != NodeState::Forgotten)
                 .collect(),
             primaries: Vec::new(),
-            standbys: OnceLock::new(),
+            standbys: Arc::default(),
             eligible_nodes: (0..members.len())
                 .filter(|&node| members[node].is_eligible())
                 .collect(),
+        }
+    }
+
+    /// Keeps the standbys of `previous` if they are still valid. They take milliseconds to compute for
+    /// 1,000 nodes, and do not depend on failures.
+    pub fn reuse_standbys(&mut self, previous: &Self) {
+        if (&self.keys, &self.zones, &self.existing_nodes)
+            == (&previous.keys, &previous.zones, &previous.existing_nodes)
+        {
+            (self.primaries, self.standbys) =
+                (previous.primaries.clone(), previous.standbys.clone());
         }
     }
 
@@ -143,7 +154,9 @@ impl PlacementNodes {
 
     /// Returns each namespace's target, or `None` if no node is eligible.
     pub fn compute_targets(&mut self, primaries: &[usize]) -> Option<Vec<usize>> {
-        (self.primaries, self.standbys) = (primaries.to_vec(), OnceLock::new());
+        if self.primaries != primaries {
+            (self.primaries, self.standbys) = (primaries.to_vec(), Arc::default());
+        }
         self.reassign(primaries, &self.eligible_nodes)
     }
 

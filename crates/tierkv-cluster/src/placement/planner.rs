@@ -38,6 +38,9 @@ impl Planner {
         let node = &self.node;
         let members: Vec<_> = membership.lock_view().list_members().cloned().collect();
         let mut nodes = PlacementNodes::new(&members);
+        if let Some((_, layout)) = &self.latest {
+            nodes.reuse_standbys(&layout.nodes);
+        }
         let primaries = self.primaries.apply_join_order(nodes.get_keys());
         let ring: Vec<_> = members.iter().filter(|member| member.is_eligible()).cloned().collect();
         let live_peers = members.iter().filter(|member| member.is_live() && member.key != node.key);

@@ -95,6 +95,23 @@ async fn general_slowness_and_single_pauses_eject_nobody() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn outlier_is_ejected_only_after_a_general_lack_of_cpu_time_ends() {
+    let cluster = TestCluster::start(1, 5).await;
+    cluster.network.set_sender_faults(
+        get_peer_address(1),
+        NetworkFaults { latency: Duration::from_millis(90), ..create_delay() },
+    );
+    for _ in 0..200 {
+        (0..5).for_each(|index| cluster.pause_node(index));
+        sleep(Duration::from_millis(20 + cluster.env.next_u64() % 40)).await;
+        (0..5).for_each(|index| cluster.resume_node(index));
+        sleep(Duration::from_millis(20)).await;
+        assert_eq!(count_slow_nodes(&cluster), 0);
+    }
+    wait_until("the ejection", || count_slow_nodes(&cluster) == 1).await;
+}
+
 /// Sends a request for each namespace that `is_requested(owner index, position among its namespaces)`.
 async fn send_requests(
     cluster: &TestCluster,

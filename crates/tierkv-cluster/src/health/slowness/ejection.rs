@@ -48,7 +48,7 @@ impl Classification {
                 .zip(limits)
                 .any(|(value, limit)| value > limit * scale)
         };
-        if exceeds_limit(window.get_lasting(), 1.0) {
+        if !window.are_neighbors_overloaded() && exceeds_limit(window.get_lasting(), 1.0) {
             Self::Outlier
         } else if exceeds_limit(window.get_mean(), 0.5) {
             Self::Undecided

@@ -62,7 +62,8 @@ pub(crate) async fn watch_slowness(context: Arc<HealthContext>) {
         let is_supported =
             context.node.engine.get_features() != FeatureSet::EMPTY && peers.len() >= 2;
         let neighbors = if is_supported { list_neighbors(&local, peers) } else { Vec::new() };
-        let interval = sampler.sample_interval(&neighbors).await;
+        let interval =
+            sampler.sample_interval(&neighbors, !window.are_neighbors_overloaded()).await;
 
         let (traffic, now) = (sample_traffic(&context), Instant::now());
         let disk_cache = &context.node.engine.get_tree_context().disk_cache;

@@ -50,10 +50,15 @@ impl<'a> Sampler<'a> {
         }
     }
 
-    pub async fn sample_interval(&mut self, neighbors: &[Arc<Member>]) -> Interval {
+    pub async fn sample_interval(
+        &mut self,
+        neighbors: &[Arc<Member>],
+        allows_bursts: bool,
+    ) -> Interval {
         let (mut interval, mut tick_time) = (Interval::default(), Instant::now());
         while interval.get_duration() < INTERVAL_DURATION {
-            let is_burst = tick_time < self.tick_burst_end.max(self.ping_burst_end);
+            let is_burst =
+                allows_bursts && tick_time < self.tick_burst_end.max(self.ping_burst_end);
             let delay = if is_burst { BURST_TICK_INTERVAL } else { IDLE_TICK_INTERVAL };
             tokio::select! {
                 biased;

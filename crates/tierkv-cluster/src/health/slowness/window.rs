@@ -10,6 +10,7 @@ pub(super) const WINDOW_INTERVAL_COUNT: usize = 6;
 /// A metric lasts if it shows in this many intervals of the window.
 const LASTING_INTERVAL_COUNT: usize = 5;
 const MAX_TIMER_DELAY: Duration = Duration::from_millis(8);
+const OVERLOAD_STALL_RATIO: f32 = 0.05;
 
 impl SlownessMetrics {
     pub(super) fn to_array(self) -> [f32; 6] {
@@ -149,6 +150,14 @@ impl Window {
             lasting.packet_loss_ratio = self.get_mean().packet_loss_ratio;
         }
         lasting
+    }
+
+    /// Returns whether most neighbors lack CPU time. Every metric is then noisy, and moves or frequent
+    /// pings would only add load.
+    pub fn are_neighbors_overloaded(&self) -> bool {
+        let reports = self.latest.neighbors.values().filter_map(|samples| samples.slowness_metrics);
+        let overloaded = reports.clone().filter(|report| report.stall_ratio > OVERLOAD_STALL_RATIO);
+        2 * overloaded.count() > reports.count()
     }
 
     /// Returns the upper median of the neighbors' means, unless fewer than two have reported theirs.
