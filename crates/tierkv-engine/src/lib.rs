@@ -62,7 +62,7 @@ pub use log_replay::{LogReread, read_logs, reread_source_logs};
 pub use maintenance::PeerPurger;
 pub use manifest::{
     Head, ManifestObject, PairedManifest, initialize_cluster, read_cluster_record, read_head,
-    read_manifest_object, read_pair_head, update_cluster_record,
+    read_manifest_object, read_pair_head, read_required_cluster_record, update_cluster_record,
 };
 pub use namespace::Namespace;
 pub use read::Read;

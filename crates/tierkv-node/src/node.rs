@@ -8,7 +8,7 @@ use tierkv_cache::{
     CacheDirectory, DirectoryInUse, Disk, DiskCache, DiskCacheConfig, MetadataCache, RowCache,
 };
 use tierkv_cluster::{Cluster, ClusterConfig, ClusterContext, ClusterError, Network};
-use tierkv_engine::{Engine, EngineConfig, EngineError, read_cluster_record};
+use tierkv_engine::{Engine, EngineConfig, EngineError, read_required_cluster_record};
 use tierkv_runtime::{Env, MemoryPool};
 use tierkv_server::{Server, ServerConfig};
 use tierkv_store::{Backend, Store, StoreConfig, StoreError};
@@ -138,7 +138,7 @@ impl Node {
         let directory = CacheDirectory::open(&env, disk).await?;
         let store = Store::new(env.clone(), backend, config.store);
         let record = retry_until(&env, deadline, EngineError::may_be_transient, || {
-            read_cluster_record(&store)
+            read_required_cluster_record(&store)
         })
         .await?;
         config.engine.check_ledger_key(&record)?;

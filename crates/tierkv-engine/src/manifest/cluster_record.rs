@@ -6,7 +6,7 @@ use std::time::Duration;
 use tierkv_format::ClusterRecord;
 use tierkv_format::id::{CLUSTER_RECORD_COPY_KEY, CLUSTER_RECORD_KEY};
 use tierkv_runtime::Env;
-use tierkv_store::{Condition, Store, StoreError};
+use tierkv_store::{Condition, Priority, Store, StoreError};
 
 use super::head::read_enveloped;
 use crate::backoff::Backoff;
@@ -33,6 +33,19 @@ pub async fn read_cluster_record(store: &Store) -> Result<ClusterRecord, EngineE
         (record, _) => record,
     };
     record.ok_or(EngineError::NotInitialized)
+}
+
+/// Like [`read_cluster_record`], but a 404 for a record that a listing shows is a transient error.
+pub async fn read_required_cluster_record(store: &Store) -> Result<ClusterRecord, EngineError> {
+    let result = read_cluster_record(store).await;
+    if matches!(result, Err(EngineError::NotInitialized)) {
+        let entries = store.list_all(CLUSTER_RECORD_KEY, Priority::Commit).await?;
+        if entries.iter().any(|entry| entry.key == CLUSTER_RECORD_KEY) {
+            let cause = "GET returned 404, but a listing has the object".into();
+            return Err(StoreError::Unavailable { key: CLUSTER_RECORD_KEY.into(), cause }.into());
+        }
+    }
+    result
 }
 
 /// Applies `change`, which must be idempotent, and returns once both objects hold the result.

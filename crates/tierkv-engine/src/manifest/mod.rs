@@ -6,7 +6,9 @@ mod init;
 mod paired;
 mod swap;
 
-pub use cluster_record::{read_cluster_record, update_cluster_record};
+pub use cluster_record::{
+    read_cluster_record, read_required_cluster_record, update_cluster_record,
+};
 pub use head::{Head, ManifestObject, read_head, read_manifest_object, read_pair_head};
 pub(crate) use init::create_enveloped;
 pub use init::initialize_cluster;

@@ -8,7 +8,7 @@ use tierkv_server::{Port, ServerConfig, Users};
 use tokio::time::{Instant, sleep};
 
 use crate::client::{CLOSED, Client};
-use crate::harness::{Deployment, Node};
+use crate::harness::{Deployment, Node, wait_until};
 
 async fn start_cluster(server_config: ServerConfig) -> ([Node; 3], Client) {
     let deployment = Deployment { server_config, ..Deployment::default() };
@@ -260,4 +260,22 @@ async fn partitioned_entry_node_becomes_unready_and_closes_its_connections() {
     sleep(Duration::from_secs(5)).await;
     assert!(is_ready(&nodes[0]).await);
     assert_eq!(nodes[0].connect_to_port(Port::Proxy).call(&command).await, "$null");
+}
+
+#[tokio::test(start_paused = true)]
+async fn cached_read_passes_writes_that_exhaust_the_client_buffers_in_an_outage() {
+    const LIMIT_BYTES: usize = 1 << 20;
+    let config = ServerConfig { client_buffer_bytes: LIMIT_BYTES, ..ServerConfig::default() };
+    let (nodes, mut reader) = start_cluster(config).await;
+    let key = nodes[1].find_owned_key();
+    assert_eq!(reader.call(&format!("SET {key} 1")).await, "+OK");
+    nodes.iter().for_each(Node::cut_off_store);
+    let mut writers = Vec::new();
+    for index in 0..64 {
+        let mut writer = nodes[2 * (index % 2)].connect_to_port(Port::Proxy);
+        writer.send(&[format!("SET {key}{index} {}", "v".repeat(20_000))]).await;
+        writers.push(writer);
+    }
+    wait_until(|| nodes[1].server.get_statistics().client_buffer_bytes >= LIMIT_BYTES).await;
+    assert_eq!(reader.call(&format!("GET {key}")).await, "$1");
 }

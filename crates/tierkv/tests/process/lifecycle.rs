@@ -49,6 +49,20 @@ fn serve_refuses_conflicts_with_a_running_node() {
 }
 
 #[test]
+fn node_starts_after_wrong_404s_for_the_cluster_record() {
+    let mut cluster = Cluster::start_on(StoreKind::StandIn, 1, 1, "");
+    cluster.kill_node(0);
+    cluster.store.set_faults(json!([{"fault": "not_found", "key_contains": "/cluster"}]));
+    cluster.start_node(0);
+    wait_until("the node retries", || {
+        cluster.nodes[0].as_mut().unwrap().check_running().unwrap();
+        cluster.read_log(0).contains("cannot start yet")
+    });
+    cluster.store.set_faults(json!([]));
+    cluster.wait_until_converged();
+}
+
+#[test]
 fn sigterm_and_drain_hand_over_without_a_failover() {
     let mut cluster = Cluster::start(3, 6, "");
     let (mut model, mut client) = (Model::new(500), cluster.create_client());

@@ -38,7 +38,8 @@ use crate::worker::Worker;
 
 /// No further command of a message starts once its replies have this size.
 const MAX_RESPONSE_BYTES: usize = 1 << 20;
-/// Limits the running messages of a link while the client buffers are exhausted.
+/// Limits the running messages of a link while the client buffers are exhausted. Reads and writes
+/// count separately, so that writes which wait for the store exclude no cached read.
 const MAX_RUNNING_COUNT: usize = 16;
 /// One commit ends many messages at once.
 const MAX_IDLE_SESSION_COUNT: usize = 128;
@@ -62,17 +63,17 @@ pub(crate) struct Executor {
     worker: Arc<Worker>,
     peer_address: Arc<str>,
     fence: LinkFence,
-    /// Each running message holds a clone.
-    running_token: Arc<()>,
+    /// For reads and for writes. Each running message holds a clone of one.
+    running_tokens: [Arc<()>; 2],
     idle_sessions: Arc<SessionPool>,
     watches: Mutex<LinkWatches>,
 }
 
 impl Executor {
     pub fn new(worker: Arc<Worker>, peer_address: Arc<str>, fence: LinkFence) -> Self {
-        let (running_token, watches) = Default::default();
+        let (running_tokens, watches) = Default::default();
         let idle_sessions = worker.links.lock().get_session_pool();
-        Self { worker, peer_address, fence, running_token, idle_sessions, watches }
+        Self { worker, peer_address, fence, running_tokens, idle_sessions, watches }
     }
 
     pub async fn execute_message(&self, message: Message) -> Response {
@@ -81,7 +82,8 @@ impl Executor {
         if let Some(watch_id) = message.released_watch_id {
             self.watches.lock().release_watch(watch_id);
         }
-        let running_token = self.running_token.clone();
+        let has_write = message.commands.first().is_some_and(|command| command.arrival.is_some());
+        let running_token = self.running_tokens[usize::from(has_write)].clone();
         let is_overloaded = Arc::strong_count(&running_token) > MAX_RUNNING_COUNT
             && server.is_client_memory_exhausted();
         if is_overloaded || command_count == 0 {
@@ -113,14 +115,13 @@ impl Executor {
         // Tokio's budget would suspend finished commands one by one. A poll is bounded instead.
         tokio::task::coop::unconstrained(poll_fn(|context| run.poll_commands(context))).await;
         response.results = run.collect_results();
-        response.has_backlog =
-            message.commands[0].arrival.is_some() && server.engine.find_backlog().is_some();
+        response.has_backlog = has_write && server.engine.find_backlog().is_some();
         match message.witness_digest {
             Some(digest) => {
                 response.is_delegation_refused = !is_bug_planted("no_delegation_check")
                     && !session.router.list_guards().all(|guard| guard.check_delegation(digest));
             }
-            None if message.commands[0].arrival.is_none() => {
+            None if !has_write => {
                 response.witnesses =
                     session.router.list_guards().next().and_then(|guard| guard.list_witnesses());
             }
