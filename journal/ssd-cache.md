@@ -7,7 +7,7 @@ cache, index 2 TB in 4 GB of RAM, restart in seconds and delete a segment's byte
 or more for each of 2 to 7 billion rows, which is 32 GB or more.
 
 "Ideal" needed a definition. LRU is too easy and Belady's bound is out of reach, so we used an oracle that knows each row's
-current popularity. All figures come from `experiments/cache-policies` of commit 242c769; those of the real cache are in `docs/performance/components.md`.
+current popularity. All figures come from `experiments/cache-policies` of commit 242c769; those of the real cache are in `benchmarks/README.md`.
 
 ## Options
 

@@ -1,4 +1,4 @@
-//! The cluster record. See `docs/reference/formats/manifest.md`.
+//! The cluster record. See `crates/tierkv-format/formats/manifest.md`.
 
 use bytes::Bytes;
 

@@ -1,4 +1,4 @@
-//! Log records that hold only what changed in a long row. See `docs/reference/formats/record.md`.
+//! Log records that hold only what changed in a long row. See `crates/tierkv-format/formats/record.md`.
 //!
 //! The base of an edit is in an earlier log that is flushed together with it. So a replay reads no
 //! table, and needs no clock.

@@ -1,4 +1,4 @@
-//! The required features of format version 2. See `docs/reference/formats/manifest.md`.
+//! The required features of format version 2. See `crates/tierkv-format/formats/manifest.md`.
 
 use crate::envelope::Envelope;
 use crate::error::FormatError;

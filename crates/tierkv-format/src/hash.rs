@@ -1,4 +1,4 @@
-//! The encoding of a hash value. See `docs/reference/formats/hash.md`.
+//! The encoding of a hash value. See `crates/tierkv-format/formats/hash.md`.
 //!
 //! Invariants: fields are unique; a hash has at least one field; the indexed layout is sorted by
 //! (field hash, field). [`HashView::parse`] takes constant time and checks only the header, so each

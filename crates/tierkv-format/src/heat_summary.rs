@@ -1,5 +1,5 @@
 //! Which positions were cached and read, as a hint for warming an empty cache. See
-//! `docs/reference/formats/run-index.md`.
+//! `crates/tierkv-format/formats/run-index.md`.
 
 use std::ops::RangeInclusive;
 

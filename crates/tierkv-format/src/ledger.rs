@@ -1,4 +1,4 @@
-//! The deletion ledger: keyed digests of deleted keys and fields. See `docs/reference/formats/ledger.md`.
+//! The deletion ledger: keyed digests of deleted keys and fields. See `crates/tierkv-format/formats/ledger.md`.
 //!
 //! An entry is a record at a request position, so FLUSHALL keeps it, and scans and key counts omit it.
 

@@ -1,4 +1,4 @@
-//! The manifest of a namespace. See `docs/reference/formats/manifest.md`.
+//! The manifest of a namespace. See `crates/tierkv-format/formats/manifest.md`.
 
 use bytes::Bytes;
 use serde::Serialize;

@@ -1,4 +1,4 @@
-//! The reply of ERASE: its time, and one authentication tag for each key. See `docs/reference/formats/ledger.md`.
+//! The reply of ERASE: its time, and one authentication tag for each key. See `crates/tierkv-format/formats/ledger.md`.
 
 use crate::ledger::LedgerKey;
 use crate::request::compute_digest;

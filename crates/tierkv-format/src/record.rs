@@ -1,4 +1,4 @@
-//! One version of one key. See `docs/reference/formats/record.md`.
+//! One version of one key. See `crates/tierkv-format/formats/record.md`.
 
 use std::fmt;
 

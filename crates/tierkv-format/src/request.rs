@@ -1,4 +1,4 @@
-//! Request IDs and the records that store their outcomes. See `docs/reference/formats/record.md`.
+//! Request IDs and the records that store their outcomes. See `crates/tierkv-format/formats/record.md`.
 
 use bytes::{Buf, BufMut};
 

@@ -1,4 +1,4 @@
-//! Immutable objects that list the segments of a sorted run. See `docs/reference/formats/run-index.md`.
+//! Immutable objects that list the segments of a sorted run. See `crates/tierkv-format/formats/run-index.md`.
 
 use bytes::Bytes;
 use serde::Serialize;

@@ -1,4 +1,4 @@
-//! The commit stream that the namespaces of one process share. See `docs/reference/formats/stream.md`.
+//! The commit stream that the namespaces of one process share. See `crates/tierkv-format/formats/stream.md`.
 
 use std::ops::Range;
 

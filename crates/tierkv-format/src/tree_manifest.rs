@@ -1,4 +1,4 @@
-//! The sorted runs of a namespace, as its manifest holds them. See `docs/reference/formats/run-index.md`.
+//! The sorted runs of a namespace, as its manifest holds them. See `crates/tierkv-format/formats/run-index.md`.
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;

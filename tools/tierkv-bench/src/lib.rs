@@ -1,6 +1,6 @@
 //! `tierkv bench`: the fraud-scoring job against any Redis-protocol server or cluster, with every answer checked.
 //!
-//! The crate shares no code with the server. `docs/design/benchmarking.md` describes the workload and the checks.
+//! The crate shares no code with the server. `tools/tierkv-bench/README.md` describes the workload and the checks.
 
 mod arrivals;
 mod compare;

@@ -1,6 +1,6 @@
 //! An S3 stand-in: path-style S3 over HTTP on real files, with latency and fault injection.
 //!
-//! It shares no code with the crates that it tests. `docs/design/s3sim.md` is the manual.
+//! It shares no code with the crates that it tests. `tools/tierkv-s3sim/README.md` is the manual.
 
 #![forbid(unsafe_code)]
 

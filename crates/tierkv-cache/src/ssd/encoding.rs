@@ -1,4 +1,4 @@
-//! The byte layout of a cache file. See `docs/reference/formats/disk-cache.md`.
+//! The byte layout of a cache file. See `crates/tierkv-cache/formats/disk-cache.md`.
 
 use bytes::{Buf, BufMut, Bytes};
 use prost::encoding::{decode_varint, encode_varint};

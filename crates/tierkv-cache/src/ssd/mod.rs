@@ -1,4 +1,4 @@
-//! The SSD tier: a row-granular cache with one file per segment. See `docs/reference/formats/disk-cache.md`.
+//! The SSD tier: a row-granular cache with one file per segment. See `crates/tierkv-cache/formats/disk-cache.md`.
 //!
 //! It stores only facts about immutable segments, so nothing in it can be stale. Every byte that it
 //! returns has passed a checksum bound to the cluster, the store, the segment and the file offset.

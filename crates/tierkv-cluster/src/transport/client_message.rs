@@ -1,4 +1,4 @@
-//! The peer messages that serve clients' commands. See `docs/reference/formats/peer-messages.md`.
+//! The peer messages that serve clients' commands. See `crates/tierkv-cluster/formats/peer-messages.md`.
 
 use tierkv_format::Position;
 

@@ -1,4 +1,4 @@
-//! Peer messages and their authenticated encoding. See `docs/reference/formats/peer-messages.md`.
+//! Peer messages and their authenticated encoding. See `crates/tierkv-cluster/formats/peer-messages.md`.
 
 use std::sync::OnceLock;
 

@@ -1,4 +1,4 @@
-//! Immutable files of sorted records: log and table segments. See `docs/reference/formats/segment.md`.
+//! Immutable files of sorted records: log and table segments. See `crates/tierkv-format/formats/segment.md`.
 //!
 //! A segment is a sequence of checksummed frames: the data blocks, one frame for each partition,
 //! the filter pages, and a footer. All records of one position are in one block.

@@ -1,4 +1,4 @@
-//! The frames of a peer link. See `docs/reference/formats/peer-link.md`.
+//! The frames of a peer link. See `crates/tierkv-server/formats/peer-link.md`.
 
 use bytes::Bytes;
 use tierkv_cluster::{LinkIdentity, WitnessList};

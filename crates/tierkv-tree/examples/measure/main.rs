@@ -1,4 +1,4 @@
-//! Measures the tree and its formats. `docs/performance/components.md` has the results.
+//! Measures the tree and its formats. `benchmarks/README.md` has the results.
 
 mod blocks;
 mod compaction;
