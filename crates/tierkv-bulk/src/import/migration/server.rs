@@ -218,7 +218,6 @@ fn read_contents(connection: &mut Connection, keys: &[&[u8]]) -> Result<Vec<Row>
 }
 
 fn read_field_ttls(connection: &mut Connection, keys: &[&[u8]], rows: &mut [Row]) -> Result<()> {
-    const NO_SUCH_FIELD: i64 = -2;
     let mut pipeline = redis::pipe();
     for (key, row) in keys.iter().zip(&*rows) {
         if let Content::Hash(fields) = &row.content
@@ -231,12 +230,34 @@ fn read_field_ttls(connection: &mut Connection, keys: &[&[u8]], rows: &mut [Row]
         connection.send_packed_command(&pipeline.get_packed_pipeline())?;
     }
     for row in rows.iter_mut().filter(|row| !row.field_ttls_ms.is_empty()) {
-        let mut replies: Vec<i64> = from_redis_value(connection.recv_response()?.extract_error()?)?;
-        replies.resize(row.field_ttls_ms.len(), NO_SUCH_FIELD);
-        // A field that has vanished since its value was read must not become permanent.
-        let convert_ttl =
-            |reply: i64| if reply == NO_SUCH_FIELD { Some(0) } else { reply.try_into().ok() };
-        row.field_ttls_ms = replies.into_iter().map(convert_ttl).collect();
+        row.field_ttls_ms = parse_field_ttls(connection.recv_response()?, row.field_ttls_ms.len())?;
     }
     Ok(())
+}
+
+/// A field that has vanished since its value was read gets a TTL of 0, and so does not become permanent.
+fn parse_field_ttls(reply: Value, field_count: usize) -> Result<Vec<Option<u64>>> {
+    const NO_SUCH_FIELD: i64 = -2;
+    let mut replies: Vec<i64> = match reply.extract_error() {
+        Err(error) if error.code() == Some("WRONGTYPE") => Vec::new(),
+        reply => from_redis_value(reply?)?,
+    };
+    replies.resize(field_count, NO_SUCH_FIELD);
+    let convert_ttl =
+        |reply: i64| if reply == NO_SUCH_FIELD { Some(0) } else { reply.try_into().ok() };
+    Ok(replies.into_iter().map(convert_ttl).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fields_of_a_hash_that_became_a_string_have_vanished() {
+        let parse =
+            |reply: &[u8]| parse_field_ttls(redis::parse_redis_value(reply).unwrap(), 2).ok();
+        assert_eq!(parse(b"*2\r\n:-1\r\n:5\r\n"), Some(vec![None, Some(5)]));
+        assert_eq!(parse(b"-WRONGTYPE wrong kind of value\r\n"), Some(vec![Some(0); 2]));
+        assert_eq!(parse(b"-MOVED 1 host:1\r\n"), None);
+    }
 }
