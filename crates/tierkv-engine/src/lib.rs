@@ -23,6 +23,7 @@ mod expiring_keys;
 mod expiry;
 mod following_logs;
 mod foreign_cache;
+mod ingest;
 mod ledger;
 mod log;
 mod log_reader;
@@ -56,6 +57,10 @@ pub use error::{EngineError, ReadError, TreeError, WriteError};
 pub use expiry::TransactionTime;
 pub use following_logs::{FollowingLogs, has_following_logs, list_following_logs};
 pub use foreign_cache::ForeignCache;
+pub use ingest::{
+    BuildSummary, CommitProgress, CommitRequest, IngestBuilder, IngestError, IngestState,
+    IngestTarget,
+};
 pub use ledger::{ErasureState, Source, SourceError};
 pub use log_reader::LogReader;
 pub use log_replay::{LogReread, read_logs, reread_source_logs};

@@ -20,6 +20,7 @@ use crate::commit::{Change, ChangeRequest, CommitState};
 use crate::engine::Engine;
 use crate::error::{EngineError, ReadError};
 use crate::expiry::ExpiryIndex;
+use crate::ingest::Ingests;
 use crate::ledger::Ledger;
 use crate::maintenance::Collector;
 use crate::manifest::Head;
@@ -46,6 +47,7 @@ pub struct Namespace {
     pub(crate) expiry_index: Arc<ExpiryIndex>,
     pub(crate) ledger: Arc<Ledger>,
     pub(crate) collector: Collector,
+    pub(crate) ingests: Ingests,
     pub(crate) swap_requests: SwapRequests,
     pub(crate) commit_state: CommitState,
     pub(crate) commit_wakeup: Arc<Notify>,
@@ -91,6 +93,7 @@ impl Namespace {
             ledger,
             progress,
             collector: Collector::new(tree),
+            ingests: Ingests::default(),
             published,
             swap_requests: SwapRequests::new(),
             commit_state: CommitState::default(),

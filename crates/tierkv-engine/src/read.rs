@@ -70,7 +70,7 @@ impl Namespace {
         let snapshot = self.index.read(guard);
         let records: Option<_> =
             keys.map(|key| self.find_live_record(snapshot, key, now_ms)).collect();
-        records.filter(|_| self.is_serving())
+        records.filter(|_| snapshot.has_current_generation() && self.is_serving())
     }
 
     #[inline]

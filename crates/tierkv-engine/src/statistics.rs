@@ -38,6 +38,8 @@ define_statistics! {
         unreadable_logs_total,
         /// Flushes published.
         flushes_total,
+        /// Rows that bulk ingests have published.
+        ingested_rows_total,
         /// Compaction steps published.
         compaction_steps_total,
         /// Table objects that a published manifest stopped naming.

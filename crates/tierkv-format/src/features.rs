@@ -17,6 +17,8 @@ pub enum Feature {
     LoggedEdits = 3,
     /// Deletes add ledger records, and the manifest holds the ledger's floor.
     DeletionLedger = 4,
+    /// The manifest can hold an open ingest, and runs can name the objects of ingests.
+    BulkIngest = 5,
 }
 
 impl Feature {
@@ -29,7 +31,7 @@ impl Feature {
         Self::DeletionLedger,
     ];
     /// The features that this release reads, but that only tests enable.
-    pub const UNSTABLE: &[Self] = &[];
+    pub const UNSTABLE: &[Self] = &[Self::BulkIngest];
 }
 
 /// The empty set is format version 1, and any other set is version 2.

@@ -18,6 +18,7 @@ const TABLE_PREFIX_COUNT: u64 = 16;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, prost::Message)]
 pub struct SegmentId {
     /// The ownership epoch of the writer. For a stream log and its segments, the [`StreamId`].
+    /// For the objects of a bulk ingest, its ID.
     #[prost(uint64, tag = "1")]
     pub epoch: u64,
     #[prost(fixed64, tag = "2")]

@@ -11,6 +11,7 @@ pub mod features;
 pub mod hash;
 pub mod heat_summary;
 pub mod id;
+pub mod ingest;
 pub mod key;
 pub mod ledger;
 pub mod manifest;
@@ -27,6 +28,7 @@ pub use cluster_record::{ClusterRecord, StoredSettings};
 pub use error::FormatError;
 pub use features::{Feature, FeatureSet};
 pub use id::{SegmentId, SegmentKind, StreamId};
+pub use ingest::IngestInfo;
 pub use key::{
     Key, KeyHasher, NamespaceId, OwnedKey, Position, SLOT_COUNT, SlotMap, get_position_slot,
     get_slot,

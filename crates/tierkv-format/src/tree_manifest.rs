@@ -7,6 +7,7 @@ use serde::Serialize;
 
 use crate::heat_summary::HeatInfo;
 use crate::id::{SegmentId, SegmentKind};
+use crate::ingest::IngestInfo;
 use crate::key::Position;
 use crate::manifest::LogEntry;
 use crate::run_index::ObjectInfo;
@@ -23,6 +24,11 @@ pub struct TreeManifest {
     /// In position order, without overlap.
     #[prost(message, repeated, tag = "3")]
     pub heat_summaries: Vec<HeatInfo>,
+    #[prost(message, optional, tag = "4")]
+    pub ingest: Option<IngestInfo>,
+    /// The jobs of the latest committed ingests, newest first.
+    #[prost(fixed64, repeated, tag = "5")]
+    pub committed_job_ids: Vec<u64>,
 }
 
 impl TreeManifest {

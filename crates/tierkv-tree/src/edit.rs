@@ -9,6 +9,7 @@ use tierkv_format::{DamageInfo, Position, SegmentId};
 
 use crate::error::EditConflict;
 use crate::heat::HeatPurge;
+use crate::ingest::IngestChange;
 use crate::probe::find_latest_request_id_ms;
 use crate::run::Run;
 use crate::tree::Tree;
@@ -32,6 +33,7 @@ pub(crate) enum Change {
         removed_ids: Vec<SegmentId>,
     },
     PurgeHeat(HeatPurge),
+    Ingest(IngestChange),
     /// Changes nothing. It shows [`Tree::wait_for_steps`] that the step is not published yet.
     StepToken(#[expect(dead_code)] Arc<RangeInclusive<Position>>),
 }
@@ -99,10 +101,12 @@ impl Tree {
                     Arc::make_mut(&mut tree.heat).replace(info, *purge_count, removed_ids)
                 }
                 Change::PurgeHeat(purge) => Arc::make_mut(&mut tree.heat).apply_purge(purge),
+                Change::Ingest(change) => tree.apply_ingest_change(change)?,
                 Change::StepToken(_) => {}
                 Change::Clear { through_batch } => {
                     tree.cleared_through_batch =
                         tree.cleared_through_batch.max(Some(*through_batch));
+                    tree.remove_cleared_ingest();
                 }
             }
         }

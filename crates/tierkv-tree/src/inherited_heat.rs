@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tierkv_cache::{COLD_HEAT, DEAD_HEAT, UNREAD_HEAT, UNUSED_HEAT};
-use tierkv_format::{Position, Record, SegmentId};
+use tierkv_format::{Position, Record, RecordRef, SegmentId};
 use tierkv_runtime::instrument::record_probe;
 use tierkv_runtime::{Reservation, TaskClass, yield_if_due};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -59,6 +59,10 @@ struct Search {
 }
 
 impl Search {
+    fn new(position: Position) -> Self {
+        Self { position, newest: Newest::Unwritten, old_heat: None, has_failed: false }
+    }
+
     /// Before a flush, all but the first older version are dead or are the work of a deferred search.
     fn is_active(&self) -> bool {
         !self.has_failed && (self.newest != Newest::Unwritten || self.old_heat.is_none())
@@ -81,6 +85,10 @@ impl Search {
 }
 
 type Batch = (Vec<Search>, Reservation);
+
+/// The searches for the cached rows that an ingest will replace.
+#[derive(Default)]
+pub(crate) struct ReplacedRows(Vec<Batch>);
 
 /// The searches that flushes have deferred.
 #[derive(Default)]
@@ -110,16 +118,11 @@ impl Tree {
             // Only a retry reads a request record.
             heats.push(if position & 1 == 1 { UNUSED_HEAT } else { UNREAD_HEAT });
             if position & 1 == 0 {
-                searches.push(Search {
-                    position,
-                    newest: Newest::Unwritten,
-                    old_heat: None,
-                    has_failed: false,
-                });
+                searches.push(Search::new(position));
             }
             yield_if_due(0).await;
         }
-        self.search_older_versions(&mut searches, deadline).await;
+        self.search_older_versions(&mut searches, deadline, Search::visit_version).await;
 
         let mut failed_searches = Vec::new();
         let mut searches = searches.into_iter();
@@ -154,6 +157,59 @@ impl Tree {
         heats
     }
 
+    /// Returns the heat of each of `records` of an ingest. Their previous versions are read until its
+    /// commit, so they keep their heat, and are added to `replaced` as far as memory allows.
+    pub(crate) async fn copy_heat(
+        &self,
+        records: &[RecordRef<'_>],
+        replaced: &mut ReplacedRows,
+    ) -> Vec<u8> {
+        let context = &self.source.context;
+        if !context.has_disk_cache() {
+            return vec![UNUSED_HEAT; records.len()];
+        }
+        let mut heats = Vec::with_capacity(records.len());
+        for records in records.chunks(BATCH_ROW_COUNT) {
+            let mut searches =
+                Vec::from_iter(records.iter().map(|record| Search::new(record.get_position())));
+            let read_heat = |search: &mut Search, _, heat| {
+                search.old_heat = Some(heat);
+                None
+            };
+            self.search_older_versions(&mut searches, Instant::now() + BATCH_TIMEOUT, read_heat)
+                .await;
+            for searches in searches.chunks(PROBE_BATCH_COUNT) {
+                context
+                    .disk_cache
+                    .prefetch_ram_heats(searches.iter().map(|search| search.position));
+                heats.extend(searches.iter().map(|search| {
+                    let default_heat = if search.has_failed { COLD_HEAT } else { UNUSED_HEAT };
+                    match search.old_heat.unwrap_or(default_heat).max(UNUSED_HEAT) {
+                        heat @ ..=COLD_HEAT => {
+                            context.disk_cache.apply_ram_heat(search.position, heat)
+                        }
+                        heat => heat,
+                    }
+                }));
+                yield_if_due(BATCH_WORK_BYTES).await;
+            }
+            // An unused row is evicted as early as a dead one.
+            searches.retain(|search| search.has_failed || search.old_heat > Some(UNUSED_HEAT));
+            searches.shrink_to_fit();
+            let memory = context.deferred_heat_memory.try_reserve(size_of_val(&searches[..]));
+            replaced
+                .0
+                .extend(memory.filter(|_| !searches.is_empty()).map(|memory| (searches, memory)));
+        }
+        heats
+    }
+
+    /// Marks `replaced` as dead in the background. This version must have the ingested run.
+    pub(crate) fn mark_replaced_rows(&self, replaced: ReplacedRows) {
+        self.source.deferred_heat.lock().queue.extend(replaced.0);
+        self.continue_inheritance(false);
+    }
+
     /// Without memory, the old versions keep their heat until a compaction passes it on.
     fn defer_searches(&self, searches: Vec<Search>) {
         let byte_count = searches.capacity() * size_of::<Search>();
@@ -184,7 +240,12 @@ impl Tree {
         }
     }
 
-    async fn search_older_versions(&self, searches: &mut [Search], deadline: Instant) {
+    async fn search_older_versions(
+        &self,
+        searches: &mut [Search],
+        deadline: Instant,
+        choose_mark: fn(&mut Search, Version, u8) -> Option<Mark>,
+    ) {
         for run in self.runs.iter().take_while(|run| !self.is_cleared(run)) {
             let mut candidates = Vec::new();
             for searches in searches.chunks_mut(PROBE_BATCH_COUNT) {
@@ -197,7 +258,7 @@ impl Tree {
                 }));
                 yield_if_due(BATCH_WORK_BYTES).await;
             }
-            self.mark_versions(candidates, deadline, Search::visit_version).await;
+            self.mark_versions(candidates, deadline, choose_mark).await;
         }
     }
 
@@ -207,7 +268,7 @@ impl Tree {
         for search in searches.iter_mut() {
             (search.newest, search.has_failed) = (Newest::NotFound, false);
         }
-        self.search_older_versions(searches, deadline).await;
+        self.search_older_versions(searches, deadline, Search::visit_version).await;
         let mut candidates = Vec::new();
         for search in searches {
             if let (Newest::Found(version), false) = (search.newest, search.has_failed) {

@@ -20,6 +20,7 @@ mod edit;
 mod error;
 mod filters;
 mod heat;
+mod ingest;
 mod inherited_heat;
 mod lookup;
 mod merge;
@@ -46,6 +47,7 @@ pub use context::{SegmentAllocator, TreeConfig, TreeContext};
 
 pub use edit::TreeEdit;
 pub use error::{EditConflict, ReadError};
+pub use ingest::{DeletedData, IngestVerifier, VerifiedRun, VerifyError};
 pub use lookup::StartedLookup;
 pub use provisional::{LogContent, ProvisionalRun, merge_intact_logs};
 pub use run_builder::{BuildError, RunBuilder, RunRange};

@@ -29,8 +29,23 @@ pub(crate) async fn verify_segment(
     bytes: &Bytes,
     expected: RecordDigest,
 ) -> Result<Vec<Bytes>, FormatError> {
+    let mut digest = RecordDigest::default();
+    let blocks =
+        decode_reachable_blocks(segment, bytes, |record| digest.add_record(record)).await?;
+    if digest != expected || digest.record_count != segment.summary.record_count {
+        return Err(FormatError::ChecksumMismatch("the record set"));
+    }
+    Ok(blocks)
+}
+
+/// Decodes all blocks, passes each record to `visit`, and checks that a lookup would find it.
+pub(crate) async fn decode_reachable_blocks(
+    segment: &SegmentInfo,
+    bytes: &Bytes,
+    mut visit: impl FnMut(RecordRef<'_>),
+) -> Result<Vec<Bytes>, FormatError> {
     tierkv_format::run_index::validate_segments(std::slice::from_ref(segment))?;
-    let (mut blocks, mut digest) = (Vec::new(), RecordDigest::default());
+    let mut blocks = Vec::new();
     let mut filter_check = FilterCheck::new(segment, bytes);
     for partition_index in 0..segment.partitions.len() {
         let offset = segment.get_metadata_range(partition_index).start;
@@ -45,14 +60,11 @@ pub(crate) async fn verify_segment(
                     return Err(FormatError::Malformed("the filter or index"));
                 }
                 filter_check.iter_mut().for_each(|check| check.add_position(position));
-                digest.add_record(record);
+                visit(record);
             }
             yield_if_due(block.len()).await;
             blocks.push(block);
         }
-    }
-    if digest != expected || digest.record_count != segment.summary.record_count {
-        return Err(FormatError::ChecksumMismatch("the record set"));
     }
     while filter_check.as_mut().map_or(Ok(false), FilterCheck::check_page)? {
         yield_if_due(8 << 10).await;

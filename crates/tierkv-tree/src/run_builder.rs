@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use tierkv_format::{Key, NamespaceId, Position, RecordRef, RunPart};
+use tierkv_format::{Key, NamespaceId, ObjectInfo, Position, RecordRef, RunIndex, RunPart};
 
 use crate::context::{SegmentAllocator, TreeContext};
 use crate::error::ReadError;
@@ -72,6 +72,12 @@ impl RunBuilder {
         self.last_position = Some(key.position);
         key.bytes.clone_into(&mut self.last_key);
         Ok(self.writer.add(record, 0).await?)
+    }
+
+    /// Uploads one run index that lists all segments, for an owner to verify.
+    pub async fn finish_as_index(self) -> Result<ObjectInfo, BuildError> {
+        let segments = self.writer.finish().await?.into_iter().map(Arc::unwrap_or_clone).collect();
+        Ok(self.uploader.upload_object(RunIndex { segments }.to_bytes()).await?)
     }
 
     /// Returns this range's parts. Those of all ranges, in position order, are the run.

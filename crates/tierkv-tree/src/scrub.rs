@@ -46,7 +46,7 @@ pub struct ScrubStep {
     pub damage: Option<DamagedObject>,
 }
 
-async fn has_checksum(object: &ObjectInfo, bytes: Bytes) -> bool {
+pub(crate) async fn has_checksum(object: &ObjectInfo, bytes: Bytes) -> bool {
     let mut checksum = Checksum::new(object.id, 0);
     for chunk in bytes.chunks(64 << 10) {
         checksum.update(chunk);

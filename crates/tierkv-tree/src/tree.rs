@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tierkv_format::{
-    DamageInfo, NamespaceId, ObjectInfo, Retention, SegmentId, SegmentInfo, TreeManifest,
+    DamageInfo, IngestInfo, NamespaceId, ObjectInfo, Retention, SegmentId, SegmentInfo,
+    TreeManifest,
 };
 
 use crate::context::TreeContext;
@@ -29,6 +30,8 @@ pub struct Tree {
     pub(crate) cleared_through_batch: Option<u64>,
     pub(crate) latest_request_id_ms: Option<u64>,
     pub(crate) heat: Arc<HeatSummaries>,
+    pub(crate) ingest: Option<IngestInfo>,
+    pub(crate) committed_job_ids: Vec<u64>,
 }
 
 impl Tree {
@@ -46,6 +49,8 @@ impl Tree {
             probe_table: ProbeTable::default(),
             cleared_through_batch: manifest.cleared_through_batch,
             heat: Arc::new(HeatSummaries::new(manifest.heat_summaries)),
+            ingest: manifest.ingest,
+            committed_job_ids: manifest.committed_job_ids,
         })
     }
 
@@ -83,6 +88,8 @@ impl Tree {
             runs: self.runs.iter().map(|run| run.to_info()).collect(),
             cleared_through_batch: self.cleared_through_batch,
             heat_summaries: self.heat.infos.clone(),
+            ingest: self.ingest,
+            committed_job_ids: self.committed_job_ids.clone(),
         }
     }
 

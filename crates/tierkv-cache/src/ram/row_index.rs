@@ -46,6 +46,7 @@ impl<T> Lookup<T> {
 pub struct FillVersion {
     flushed_batch: u64,
     cleared_batch: u64,
+    generation: u64,
 }
 
 #[derive(Default)]
@@ -84,6 +85,8 @@ struct Header {
     flushed_batch: AtomicU64,
     /// The batch of the last published FLUSHALL.
     cleared_batch: AtomicU64,
+    /// Advances around each change of the runs that no batch describes. Odd while fills are suspended.
+    generation: AtomicU64,
     is_complete: AtomicBool,
 }
 
@@ -120,6 +123,7 @@ impl RowIndex {
         let header = Header {
             flushed_batch: flushed_batch.into(),
             cleared_batch: 0.into(),
+            generation: 0.into(),
             is_complete: is_complete.into(),
         };
         Self { table: VersionTable::new(reclaimer, flushed_batch, header, state) }
@@ -132,6 +136,7 @@ impl RowIndex {
     /// Returns the published state as of this call. It takes no lock and writes no shared memory.
     #[inline]
     pub fn read<'a>(&'a self, guard: &'a Guard<'a>) -> RowSnapshot<'a> {
+        let generation = self.table.header.generation.load(SeqCst);
         // A FLUSHALL is stored before its batch is published, so it is loaded afterwards.
         let versions = self.table.read(guard);
         RowSnapshot {
@@ -139,6 +144,7 @@ impl RowIndex {
             guard,
             versions,
             cleared_batch: self.table.header.cleared_batch.load(SeqCst),
+            generation,
         }
     }
 
@@ -188,6 +194,28 @@ impl RowIndex {
         })
     }
 
+    /// Refuses loaded rows until [`Self::resume_fills`], because the runs are about to gain rows.
+    pub fn suspend_fills(&self) {
+        self.update(|_| {
+            self.table.header.is_complete.store(false, SeqCst);
+            let generation = self.table.header.generation.fetch_add(1, SeqCst);
+            assert!(generation.is_multiple_of(2), "fills are already suspended");
+        });
+    }
+
+    /// Call it while the runs are replaced, before a reader can obtain the new ones.
+    pub fn record_run_change(&self) {
+        if !self.table.header.generation.load(SeqCst).is_multiple_of(2) {
+            self.table.header.generation.fetch_add(2, SeqCst);
+        }
+    }
+
+    /// Accepts the rows of loads that start from now on.
+    pub fn resume_fills(&self) {
+        let generation = self.table.header.generation.fetch_add(1, SeqCst);
+        assert!(!generation.is_multiple_of(2), "fills are not suspended");
+    }
+
     /// Hands some removed and replaced rows to the reclaimer. Returns false once none can follow.
     pub(super) fn retire_rows(&self) -> bool {
         let is_released = self.table.update(|table, state| {
@@ -221,6 +249,7 @@ pub struct RowSnapshot<'a> {
     guard: &'a Guard<'a>,
     versions: TableSnapshot<'a>,
     cleared_batch: u64,
+    generation: u64,
 }
 
 impl<'a> RowSnapshot<'a> {
@@ -255,8 +284,16 @@ impl<'a> RowSnapshot<'a> {
     #[inline]
     pub fn validate_runs(&self, flushed_batch: u64) -> Option<FillVersion> {
         let cleared_batch = self.index.table.header.cleared_batch.load(SeqCst);
-        (flushed_batch <= self.versions.get_batch() && cleared_batch == self.cleared_batch)
-            .then_some(FillVersion { flushed_batch, cleared_batch })
+        (flushed_batch <= self.versions.get_batch()
+            && cleared_batch == self.cleared_batch
+            && self.has_current_generation())
+        .then_some(FillVersion { flushed_batch, cleared_batch, generation: self.generation })
+    }
+
+    /// Returns false if an ingest may have replaced rows since this snapshot was taken.
+    #[inline]
+    pub fn has_current_generation(&self) -> bool {
+        self.index.table.header.generation.load(SeqCst) == self.generation
     }
 
     /// Calls `visit` for each row at `position`, with its access frequency. It counts no access.
@@ -484,8 +521,10 @@ impl LockedIndex<'_, '_> {
     pub(super) fn fill(&mut self, row: OwnedRow, version: FillVersion) -> bool {
         let flushed_batch = self.index.table.header.flushed_batch.load(SeqCst);
         let cleared_batch = self.index.table.header.cleared_batch.load(SeqCst);
+        let generation = self.index.table.header.generation.load(SeqCst);
         // A later write is still dirty, and so in the table, unless it was flushed or cleared.
-        let is_current = version == FillVersion { flushed_batch, cleared_batch };
+        let is_current = version == FillVersion { flushed_batch, cleared_batch, generation }
+            && (generation.is_multiple_of(2) || is_bug_planted("fill_during_ingest"));
         let is_unchecked = is_bug_planted("stale_cache_fill");
         let key = row.get_record().get_key();
         if self.state.is_closed || !(is_current || is_unchecked) {

@@ -29,6 +29,8 @@ struct NamespaceState {
     owned_epoch: Option<u64>,
     /// A planned move to this node waits for its hot rows.
     is_incoming: bool,
+    /// The ingests whose segments were verified in `owned_epoch`, and count as its own.
+    ingest_ids: BTreeSet<u64>,
     /// If set, only these segments and those of `owned_epoch` are admitted.
     live: Option<BTreeSet<SegmentId>>,
 }
@@ -45,6 +47,7 @@ impl State {
     fn is_admitted(&self, key: SegmentKey) -> bool {
         let is_live = |namespace: &NamespaceState| {
             namespace.owned_epoch == Some(key.id.epoch)
+                || namespace.ingest_ids.contains(&key.id.epoch)
                 || namespace.live.as_ref().is_none_or(|live| live.contains(&key.id))
         };
         !self.removed.contains(&key) && self.namespaces.get(&key.namespace).is_none_or(is_live)
@@ -210,8 +213,15 @@ impl Catalog {
     pub fn set_owned_epoch(&self, namespace: NamespaceId, epoch: Option<u64>) {
         self.update_namespace(namespace, |namespace| {
             namespace.owned_epoch = epoch;
+            namespace.ingest_ids.clear();
             // The new owner's manifest may name segments that were written after the last purge.
             namespace.live.take_if(|_| epoch.is_some());
+        });
+    }
+
+    pub fn admit_ingest(&self, namespace: NamespaceId, ingest_id: u64) {
+        self.update_namespace(namespace, |namespace| {
+            namespace.ingest_ids.extend(namespace.owned_epoch.and(Some(ingest_id)));
         });
     }
 

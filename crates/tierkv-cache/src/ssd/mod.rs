@@ -630,6 +630,13 @@ impl DiskCache {
         }
     }
 
+    /// Admits the segments of `ingest_id` like those of the owned epoch, until that epoch ends.
+    pub fn admit_ingest(&self, namespace: NamespaceId, ingest_id: u64) {
+        if let Some(storage) = self.get_storage() {
+            storage.catalog.admit_ingest(namespace, ingest_id);
+        }
+    }
+
     /// Gives a namespace that this node is about to own the space of an owned one.
     pub fn set_incoming(&self, namespace: NamespaceId, is_incoming: bool) {
         if let Some(storage) = self.get_storage() {

@@ -5,10 +5,12 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::{join_all, try_join};
 use tierkv_format::manifest::ErasureProgress;
-use tierkv_format::{Attachment, LogEntry, Manifest, NamedProcess, SegmentId, StreamId};
+use tierkv_format::{
+    Attachment, IngestInfo, LogEntry, Manifest, NamedProcess, SegmentId, StreamId,
+};
 use tierkv_runtime::TaskClass;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
-use tierkv_tree::{Tree, TreeEdit};
+use tierkv_tree::{EditConflict, Tree, TreeEdit};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
@@ -29,6 +31,11 @@ pub(crate) enum Change {
         uploads: Arc<UploadScope>,
         /// Must be visible.
         flushed_through_batch: Option<u64>,
+    },
+    /// The swap sets the barrier and the start time. It conflicts after another FLUSHALL.
+    BeginIngest {
+        ingest: IngestInfo,
+        cleared_through_batch: Option<u64>,
     },
     Witnesses(Vec<NamedProcess>),
     ErasureProgress(ErasureProgress),
@@ -163,6 +170,9 @@ impl Committer {
         if let Some(clearing_batch) = clearing_batch {
             tree = tree.apply(&TreeEdit::clear(clearing_batch - 1))?;
         }
+        // No log shows a takeover that an ingest began or ended.
+        needs_both_objects |= tree.get_open_ingest() != proposal.tree.ingest
+            && !is_bug_planted("ingest_in_one_manifest");
         proposal.tree = tree.get_manifest();
         for log in &logs {
             assert_eq!(proposal.get_open_attachment(), None, "{proposal:?} commits a batch itself");
@@ -276,6 +286,17 @@ fn apply_change(
                 update.removed_logs.extend(flushed_logs.map(|log| log.segment.id));
                 proposal.advance_to_stream_batch(flushed_batch);
             }
+        }
+        Change::BeginIngest { ingest, cleared_through_batch } => {
+            if *cleared_through_batch != proposal.tree.cleared_through_batch {
+                return Err(EditConflict.into());
+            }
+            let (barrier_batch, start_ms) = (proposal.get_flushed_batch(), proposal.clock_ms);
+            *tree = tree.apply(&TreeEdit::begin_ingest(IngestInfo {
+                barrier_batch,
+                start_ms,
+                ..*ingest
+            }))?;
         }
         Change::Witnesses(witnesses) => proposal.set_witnesses(witnesses.clone()),
         Change::ErasureProgress(progress) => proposal.erasure_progress = Some(*progress),

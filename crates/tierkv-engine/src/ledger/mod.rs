@@ -7,7 +7,7 @@ mod evidence;
 mod timeline;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 pub use evidence::ErasureState;
 use parking_lot::Mutex;
@@ -27,6 +27,8 @@ pub(crate) struct Ledger {
     key: LedgerKey,
     /// False until both manifest objects require [`Feature::DeletionLedger`].
     is_recording: AtomicBool,
+    /// The number of ingests that are open or about to be.
+    barrier_count: AtomicUsize,
     timeline: Mutex<Timeline>,
 }
 
@@ -74,7 +76,14 @@ impl Ledger {
     pub fn new(engine: Arc<Engine>, manifest: &Manifest, now_ms: Option<u64>) -> Arc<Self> {
         let key = engine.get_ledger_key();
         let timeline = Timeline::new(manifest, key.get_fingerprint(), now_ms).into();
-        Arc::new(Self { engine, key, is_recording: manifest.ledger.is_some().into(), timeline })
+        let barrier_count = usize::from(manifest.tree.ingest.is_some()).into();
+        Arc::new(Self {
+            engine,
+            key,
+            barrier_count,
+            is_recording: manifest.ledger.is_some().into(),
+            timeline,
+        })
     }
 
     /// Returns `None` while the namespace's format has no ledger.
@@ -99,6 +108,26 @@ impl Ledger {
     /// the entries, because compaction drops those below the floor.
     pub fn get_cutoff_ms(&self, source: Source, now_ms: u64) -> Result<u64, SourceError> {
         self.timeline.lock().get_cutoff_ms(source, now_ms, self.get_max_skew_ms())
+    }
+
+    /// Returns whether every deletion that became visible from `cutoff_ms` on has an entry.
+    pub fn is_complete_since(&self, cutoff_ms: u64) -> bool {
+        let source = Source { time_ms: cutoff_ms, ..Source::default() };
+        self.timeline.lock().get_cutoff_ms(source, u64::MAX, 0).is_ok()
+    }
+
+    /// Returns whether each deletion must write its key's record, so that it wins over an ingest.
+    pub fn has_barrier(&self) -> bool {
+        self.barrier_count.load(Ordering::SeqCst) > 0
+    }
+
+    /// Call it before the flush that precedes the barrier.
+    pub fn add_barrier(&self) {
+        self.barrier_count.fetch_add(1, Ordering::SeqCst);
+    }
+
+    pub fn remove_barrier(&self) {
+        assert!(self.barrier_count.fetch_sub(1, Ordering::SeqCst) > 0, "no barrier is open");
     }
 
     pub fn is_cleared_since(&self, cutoff_ms: u64) -> bool {
@@ -137,7 +166,9 @@ impl Ledger {
         let mut timeline = self.timeline.lock();
         let first_batch = proposal.logs.first().map_or(proposal.last_batch + 1, |log| log.batch);
         let commit_times = timeline.list_commit_times(first_batch);
-        let info = timeline.prepare_info(proposal.clock_ms.saturating_sub(retention_ms));
+        let max_floor_ms = proposal.tree.ingest.map_or(u64::MAX, |ingest| ingest.cutoff_ms);
+        let info =
+            timeline.prepare_info(proposal.clock_ms.saturating_sub(retention_ms).min(max_floor_ms));
         proposal.ledger = info.map(|info| LedgerInfo { commit_times, ..info });
     }
 

@@ -44,6 +44,10 @@ impl Collector {
         }
     }
 
+    pub fn request_orphan_scan(&self) {
+        self.upload_abandoned.notify_one();
+    }
+
     pub fn get_retired_object_count(&self) -> usize {
         self.planner.lock().get_retired_object_count()
     }
@@ -272,7 +276,11 @@ impl Namespace {
         while let Some(entries) = listings.next().await {
             for entry in entries? {
                 let id = SegmentId::parse_object_key(&entry.key);
-                let id = id.filter(|id| id.epoch <= self.epoch || is_bug_planted("gc_later_epoch"));
+                let id = id.filter(|id| {
+                    id.epoch <= self.epoch
+                        || id.get_ingest_id().is_some()
+                        || is_bug_planted("gc_later_epoch")
+                });
                 candidates.extend(id.map(|id| (id, entry.key)));
             }
         }
@@ -287,6 +295,9 @@ impl Namespace {
         }
         known.append(&mut tree.list_objects().await?);
         self.ensure_no_damage(&tree)?;
+        if let Some(ingest) = tree.get_open_ingest().filter(|_| !is_bug_planted("gc_open_ingest")) {
+            candidates.retain(|(id, _)| id.get_ingest_id() != Some(ingest.id));
+        }
         drop(tree);
         let (cached_ids, object_keys): (Vec<_>, Vec<_>) =
             candidates.into_iter().filter(|(id, _)| !known.contains(id)).unzip();

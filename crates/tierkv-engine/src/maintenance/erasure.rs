@@ -108,6 +108,8 @@ impl Namespace {
     ) -> Result<ErasureProgress, EngineError> {
         self.publish_barrier().await?;
         let retention = self.get_retention();
+        // A later ingest has every version that this cycle discards below its barrier.
+        self.wait_for_earlier_ingests().await?;
         let withdrawal_count = self.get_tree()?.get_withdrawal_count();
         self.flush_memtable().await?;
         let flushed_batch = self.get_published().get_flushed_batch();

@@ -2,7 +2,7 @@
 //!
 //! Invariant: from the allocation of its ID, an object that any manifest can name is in an upload
 //! scope, in the published state, or in the retired queue, and it moves between them under one lock.
-//! Any other object of this or an earlier epoch is an orphan.
+//! Any other object of this or an earlier epoch, or of an ingest that is not open, is an orphan.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, Weak};

@@ -44,6 +44,7 @@ impl Namespace {
         self.spawn_task(TaskClass::Control, self.clone().run_erasure_confirmations(purger));
         self.spawn_task(TaskClass::Control, self.clone().start_ledger().map(drop));
         self.start_periodic_tasks();
+        self.resume_ingest();
         if self.id == 0 {
             self.spawn_task(TaskClass::Control, self.clone().run_stream_scans());
         }
@@ -61,7 +62,7 @@ impl Namespace {
         }
     }
 
-    async fn publish_edit(
+    pub(crate) async fn publish_edit(
         &self,
         edit: TreeEdit,
         uploads: Arc<UploadScope>,

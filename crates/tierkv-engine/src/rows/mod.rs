@@ -144,6 +144,7 @@ impl RowState {
         let mut guard = self.base.write();
         let base = guard.as_mut()?;
         let old_tree = std::mem::replace(&mut base.tree, tree);
+        self.index.record_run_change();
         if is_flushed {
             base.flushed_batch = dirty.finish_flush();
             self.index.update(|index| {
@@ -184,7 +185,8 @@ impl RowState {
         self.cache.free_removed_rows().await;
     }
 
-    async fn remove_rows(&self, is_removed: impl Fn(tierkv_cache::Row<'_>) -> bool) {
+    /// Frees the clean rows that satisfy `is_removed`.
+    pub async fn remove_rows(&self, is_removed: impl Fn(tierkv_cache::Row<'_>) -> bool) {
         for () in self.index.remove_rows(is_removed) {
             yield_if_due(RowIndex::STEP_COST_BYTES).await;
         }

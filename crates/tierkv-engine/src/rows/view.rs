@@ -87,15 +87,19 @@ impl RowState {
         keys: &[Key<'_>],
         prune: impl Fn(RecordRef<'_>) -> Result<Option<Record>, ReadError>,
     ) -> Result<View, ReadError> {
-        let convert_row = |row: Row<'_>| {
+        let convert_row = |snapshot: RowSnapshot<'_>, row: Row<'_>| {
             let Some(record) = prune(row.get_record())? else { return Ok(row.to_record()) };
             let pruned_row = OwnedRow::from_record(record.view());
-            self.index.update(|index| index.prune(pruned_row, row.get_batch()));
+            self.index.update(|index| {
+                if snapshot.has_current_generation() {
+                    index.prune(pruned_row, row.get_batch());
+                }
+            });
             Ok(record)
         };
         let (mut sources, runs): (SmallVec<[Source; 1]>, _) = self.read_snapshot(|snapshot| {
             let look_up = |key: &Key<'_>| match snapshot.get(*key) {
-                Lookup::Found(row) => convert_row(row).map(Source::Ram),
+                Lookup::Found(row) => convert_row(snapshot, row).map(Source::Ram),
                 Lookup::Absent => Ok(Source::Ram(Record::new_tombstone(*key))),
                 Lookup::Missing => Ok(Source::Tree(key.to_owned_key())),
             };

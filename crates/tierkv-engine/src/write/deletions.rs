@@ -144,14 +144,23 @@ impl Transaction<'_> {
         self.deletions.has_key_entry |= self.add_entry(key, Deletion::Key);
     }
 
+    /// An ingest's builder has not seen this deletion, so a record of `key` must hide the ingested row.
+    fn write_above_barrier(&mut self, key: Key<'_>) {
+        if self.deletions.ledger.has_barrier() && !is_bug_planted("no_record_above_barrier") {
+            self.rewrite_record(key);
+        }
+    }
+
     /// Records the deletion of a key that is already absent.
     pub fn record_key_deletion(&mut self, key: Key<'_>) {
+        self.write_above_barrier(key);
         if !is_bug_planted("absent_delete_has_no_entry") {
             self.deletions.has_key_entry |= self.add_entry(key, Deletion::Key);
         }
     }
 
     pub fn record_field_deletion(&mut self, key: Key<'_>, field: &[u8]) {
+        self.write_above_barrier(key);
         self.deletions.field_entry_count += 1;
         if self.deletions.field_entry_count > MAX_FIELD_ENTRY_COUNT {
             self.add_entry(key, Deletion::Key);

@@ -237,9 +237,20 @@ impl Writer {
         }
     }
 
+    /// Discards every loaded record, and submits the waiting requests again in their order.
+    pub(super) fn restart_all_loads(self: &Arc<Self>, state: &mut WriteState) {
+        let queues = std::mem::take(&mut state.slot_queues).into_values();
+        for waiting in queues.flat_map(|queue| queue.requests) {
+            let WaitingRequest { request, admission, sender, reservation } = waiting;
+            self.add_waiting_request(state, request, admission, sender, reservation);
+        }
+    }
+
     /// Evaluates the requests of `slot` up to the first that still lacks a record.
     fn evaluate_loaded_requests(self: &Arc<Self>, state: &mut WriteState, slot: u16) {
-        while let Some(slot_queue) = state.slot_queues.get(&slot) {
+        while !state.is_paused
+            && let Some(slot_queue) = state.slot_queues.get(&slot)
+        {
             let Some(waiting) = slot_queue.requests.front() else {
                 state.slot_queues.remove(&slot);
                 return;

@@ -254,6 +254,15 @@ impl<'a> Transaction<'a> {
         self.try_find_version(key).is_some()
     }
 
+    /// Writes the record that the transaction read of `key`, unless it has written another.
+    pub(super) fn rewrite_record(&mut self, key: Key<'_>) {
+        if let Some(version) = self.find_version(key).map(|index| &self.versions[index])
+            && !version.is_written
+        {
+            self.add_write(version.content.view().to_record());
+        }
+    }
+
     /// Keeps the written record of `key`, if there is one, out of the batch.
     pub(super) fn cancel_write(&mut self, key: Key<'_>) {
         if let Some(index) = self.try_find_version(key) {

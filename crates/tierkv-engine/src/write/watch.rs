@@ -102,6 +102,12 @@ impl WatchRegistry {
         }
     }
 
+    pub fn mark_all_changed(&mut self) {
+        for flag in std::mem::take(&mut self.flags).values().filter_map(Weak::upgrade) {
+            flag.store(true, Ordering::Relaxed);
+        }
+    }
+
     pub fn watch_clear(&self) -> Arc<ClearWatch> {
         Arc::new(ClearWatch { is_cleared: self.is_cleared.clone(), is_key_absent: false.into() })
     }

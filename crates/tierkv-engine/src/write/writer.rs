@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use tierkv_format::Key;
+use tierkv_runtime::instrument::is_bug_planted;
 use tierkv_runtime::{Reservation, TaskClass};
 use tokio::sync::{Notify, oneshot};
 
@@ -54,6 +55,8 @@ pub(crate) struct WriteContext {
 pub(super) struct WriteState {
     pub queue: Queue,
     is_accepting: bool,
+    /// An ingest is committing, so every request waits in `slot_queues`.
+    pub is_paused: bool,
     /// The requests that wait for a read, or for an earlier request of their slot.
     pub slot_queues: BTreeMap<u16, SlotQueue>,
     pub inputs: InputReader,
@@ -78,6 +81,7 @@ impl Writer {
         let state = WriteState {
             queue: Queue::new(pool.clone(), config.batch_bytes, next_batch),
             is_accepting: true,
+            is_paused: false,
             slot_queues: BTreeMap::new(),
             inputs: InputReader::new(context.rows.clone()),
             next_load_id: 0,
@@ -161,7 +165,7 @@ impl Writer {
         let state = &mut *state.unwrap_or_else(|| self.lock_in_order());
         if !state.is_accepting {
             return Stage::Evaluated(WriteError::NotOwner.into());
-        } else if state.slot_queues.contains_key(&request.slot) {
+        } else if state.is_paused || state.slot_queues.contains_key(&request.slot) {
             return self.enqueue_request(state, request, admission);
         }
         let request_id = request.request_id.as_ref();
@@ -184,7 +188,7 @@ impl Writer {
         evaluate: impl FnOnce(&mut Transaction) -> Vec<u8>,
     ) -> Option<Evaluation> {
         let mut state = self.try_lock_in_order()?;
-        if !state.is_accepting || state.slot_queues.contains_key(&slot) {
+        if !state.is_accepting || state.is_paused || state.slot_queues.contains_key(&slot) {
             return None;
         }
         let inputs = &mut Inputs::new();
@@ -284,6 +288,24 @@ impl Writer {
     /// Starts a flush, and returns its last batch. That is sent, but may be unpublished.
     pub fn begin_flush(&self) -> u64 {
         self.state.lock().queue.choose_flush_cut(|min_cut| self.context.rows.begin_flush(min_cut))
+    }
+
+    /// Evaluates no request until [`Self::resume_evaluation`].
+    pub fn pause_evaluation(&self) {
+        self.state.lock().is_paused = !is_bug_planted("writes_run_during_ingest_commit");
+    }
+
+    /// Fails every watch, and evaluates the waiting requests against the current runs.
+    pub fn resume_evaluation(self: &Arc<Self>) {
+        let mut state = self.lock_in_order();
+        state.is_paused = false;
+        if !is_bug_planted("ingest_keeps_watches") {
+            state.watches.mark_all_changed();
+        }
+        match is_bug_planted("ingest_keeps_loaded_rows") {
+            true => self.finish_all_loads(&mut state),
+            false => self.restart_all_loads(&mut state),
+        }
     }
 
     pub fn is_accepting(&self) -> bool {

@@ -74,7 +74,7 @@ fn lower_time(time_ms: &mut Option<u64>, other_ms: Option<u64>) {
 
 impl RecordSummary {
     #[inline]
-    pub(super) fn add_record(&mut self, record: RecordRef<'_>) {
+    pub fn add_record(&mut self, record: RecordRef<'_>) {
         self.record_count += 1;
         self.record_bytes += record.as_bytes().len() as u64;
         lower_time(&mut self.earliest_expiry_ms, record.get_expiry().get_earliest_ms());

@@ -8,6 +8,7 @@ mod cold_rows;
 mod erasure;
 mod forwarded;
 mod import;
+mod ingest;
 mod keyspace;
 mod library;
 mod proxy;

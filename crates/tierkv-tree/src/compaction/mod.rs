@@ -128,7 +128,10 @@ impl Tree {
         let free_group_count = groups.iter().filter(|group| !group.iter().any(is_busy)).count();
         let run_count = free_group_count + busy.len().min(busy_count);
 
-        for groups in groups.chunk_by(|left, right| is_free(left) && is_free(right)) {
+        let can_merge = |newer: &&[Arc<Run>], older: &&[Arc<Run>]| {
+            is_free(newer) && is_free(older) && self.are_on_one_side(&newer[0], &older[0])
+        };
+        for groups in groups.chunk_by(can_merge) {
             if is_free(&groups[0]) {
                 let runs = groups.concat();
                 if let Some(inputs) = self.choose_inputs(&runs, run_count) {
@@ -211,9 +214,11 @@ impl Tree {
 
     /// Returns a merge of all runs, which discards everything that [`Self::needs_erasure`] names in
     /// them. It is never a resumed one. No other compaction may be running when it is planned.
+    /// While an ingest is open, it omits the runs above the barrier.
     pub fn plan_full_compaction(&self) -> Option<Compaction> {
-        (!self.runs.is_empty() && self.list_provisional_runs().is_empty())
-            .then(|| self.create_compaction(&self.runs))
+        let runs = self.get_runs_below_barrier();
+        (!runs.is_empty() && self.list_provisional_runs().is_empty())
+            .then(|| self.create_compaction(runs))
     }
 
     /// Like [`Self::plan_full_compaction`], for an erasure of what died before `erasure_ms`, but

@@ -50,12 +50,15 @@ pub(super) async fn run_step(
     let last = choose_last_position(source, &inputs, first).await?;
     let token = source.warm_up.lock().register_compaction_step(first..=last);
     let older_runs = tree.runs.iter().skip_while(|run| run.id != oldest.id).skip(1);
+    // The run of the open ingest will be older.
+    let is_above_barrier =
+        tree.is_above_barrier(oldest) && !is_bug_planted("barrier_drops_tombstones");
     let merge = RangeMerge {
         uploader: &uploader,
         inputs: inputs.iter().map(|run| (run.clone(), tree.is_cleared(run))).collect(),
         positions: first..=last,
         retention,
-        has_older_runs: older_runs.clone().next().is_some()
+        has_older_runs: (older_runs.clone().next().is_some() || is_above_barrier)
             && !is_bug_planted("drop_any_tombstone"),
         damage_policy: if is_bug_planted("merge_past_unreadable") {
             DamagePolicy::Accept

@@ -57,6 +57,9 @@ impl Session {
             CommandId::Cluster if get_keyword(arguments, 1) != "keyslot" => {
                 return Err(Refusal::Fixed(NO_CLUSTER_ERROR));
             }
+            CommandId::Tierkv if get_keyword(arguments, 1) == "ingest" => {
+                return Err(Refusal::Fixed("ERR TIERKV INGEST needs the cluster port"));
+            }
             CommandId::Tierkv if get_keyword(arguments, 1) == "warm" => {
                 return Err(Refusal::Fixed("ERR TIERKV WARM needs the cluster port"));
             }

@@ -1,0 +1,166 @@
+//! Uploads the run of an open ingest, without the data that the ledger drops. It runs outside the
+//! nodes and uses only the store, so any source of sorted records can supply it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tierkv_format::hash::{HashEditor, HashView};
+use tierkv_format::ledger::LedgerKey;
+use tierkv_format::segment::BlockRecords;
+use tierkv_format::{
+    ClusterRecord, Expiry, FormatError, NamespaceId, Record, RecordKind, RecordRef, TreeManifest,
+};
+use tierkv_runtime::instrument::record_probe;
+use tierkv_tree::{DeletedData, RunBuilder, RunRange, Tree, TreeContext, VerifyError};
+
+use super::{CommitRequest, IngestError};
+use crate::backoff::Backoff;
+use crate::manifest::read_head;
+use crate::recovery::EpochAllocator;
+
+/// The owner's compactions can delete the objects that a read of the ledger needs.
+const MAX_LEDGER_READ_COUNT: usize = 8;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct BuildSummary {
+    pub row_count: u64,
+    pub deleted_row_count: u64,
+    pub deleted_field_count: u64,
+}
+
+/// An ingest for which [`crate::Namespace::begin_ingest`] has returned [`super::IngestState::Open`].
+#[derive(Clone, Copy, Debug)]
+pub struct IngestTarget {
+    pub namespace: NamespaceId,
+    pub job_id: u64,
+    pub ingest_id: u64,
+}
+
+impl IngestTarget {
+    /// Returns the published tree, in which the ingest is open.
+    async fn read_tree(self, context: &TreeContext) -> Result<TreeManifest, IngestError> {
+        let tree = read_head(&context.store, self.namespace).await?.manifest.tree.clone();
+        match tree.ingest {
+            Some(ingest) if ingest.id == self.ingest_id => Ok(tree),
+            _ if tree.committed_job_ids.contains(&self.job_id) => {
+                Err(IngestError::AlreadyCommitted)
+            }
+            _ => Err(IngestError::Closed),
+        }
+    }
+}
+
+/// Holds about five segments in memory. After an error it must be discarded.
+pub struct IngestBuilder {
+    context: Arc<TreeContext>,
+    target: IngestTarget,
+    ledger_key: LedgerKey,
+    tree: Arc<Tree>,
+    run: RunBuilder,
+    /// The records that are not checked against the ledger yet.
+    buffer: Vec<u8>,
+    summary: BuildSummary,
+}
+
+impl IngestBuilder {
+    /// `run_bytes` estimates the size of all records, which selects the codec and the filter width.
+    pub async fn open(
+        context: Arc<TreeContext>,
+        cluster: &ClusterRecord,
+        ledger_key: LedgerKey,
+        target: IngestTarget,
+        run_bytes: u64,
+    ) -> Result<Self, IngestError> {
+        let (namespace, manifest) = (target.namespace, target.read_tree(&context).await?);
+        let parts = manifest.runs.iter().flat_map(|run| &run.parts);
+        let older_bytes = parts.map(|part| part.summary.record_bytes).sum();
+        let positions = cluster.get_slot_map().get_positions(namespace);
+        let range = RunRange { namespace, positions, run_bytes, older_bytes };
+        let allocator =
+            Arc::new(EpochAllocator { env: context.env.clone(), epoch: target.ingest_id });
+        context.enable_paged_filters();
+        let tree = Tree::open(context.clone(), namespace, manifest);
+        tree.mark_as_unpinned();
+        let (run, summary) =
+            (RunBuilder::new(context.clone(), allocator, range), BuildSummary::default());
+        Ok(Self { context, target, ledger_key, tree, run, buffer: Vec::new(), summary })
+    }
+
+    /// Adds a value, or a tombstone that removes its key. Keys must ascend in record order.
+    pub async fn add_record(&mut self, record: RecordRef<'_>) -> Result<(), IngestError> {
+        self.buffer.extend_from_slice(record.as_bytes());
+        if self.buffer.len() >= self.context.config.segment_bytes {
+            // This also stops the uploads of an ingest that has ended.
+            self.reload_tree().await?;
+            self.write_buffer().await?;
+        }
+        Ok(())
+    }
+
+    async fn reload_tree(&mut self) -> Result<(), IngestError> {
+        self.tree = self.tree.open_version(self.target.read_tree(&self.context).await?);
+        Ok(())
+    }
+
+    async fn find_deleted_data<'a>(
+        &mut self,
+        records: &[RecordRef<'a>],
+    ) -> Result<Vec<(usize, DeletedData<'a>)>, IngestError> {
+        let cutoff_ms = self.tree.get_open_ingest().ok_or(IngestError::Closed)?.cutoff_ms;
+        let (mut backoff, mut read_count) = (Backoff::new(Duration::from_secs(5)), 1);
+        loop {
+            match self.tree.find_deleted_data(&self.ledger_key, cutoff_ms, records).await {
+                Err(VerifyError::Read(_)) if read_count < MAX_LEDGER_READ_COUNT => read_count += 1,
+                result => return Ok(result?),
+            }
+            backoff.wait(&self.context.env).await;
+            self.reload_tree().await?;
+        }
+    }
+
+    async fn write_buffer(&mut self) -> Result<(), IngestError> {
+        let blocks = [Bytes::from(std::mem::take(&mut self.buffer))];
+        let records = Vec::from_iter(BlockRecords::new(&blocks));
+        let mut deleted = self.find_deleted_data(&records).await?.into_iter().peekable();
+        for (index, record) in records.into_iter().enumerate() {
+            let Some((_, data)) = deleted.next_if(|(deleted_index, _)| *deleted_index == index)
+            else {
+                self.summary.row_count += 1;
+                self.run.add_record(record).await?;
+                continue;
+            };
+            record_probe("engine.ingested_data_dropped");
+            if let DeletedData::Fields(fields) = data
+                && let Some(record) = remove_fields(record, &fields).map_err(VerifyError::from)?
+            {
+                self.summary.row_count += 1;
+                self.summary.deleted_field_count += fields.len() as u64;
+                self.run.add_record(record.view()).await?;
+            } else {
+                self.summary.deleted_row_count += 1;
+            }
+        }
+        Ok(())
+    }
+
+    /// Uploads the list of all segments, and returns the request that commits them.
+    pub async fn finish(mut self) -> Result<(CommitRequest, BuildSummary), IngestError> {
+        self.write_buffer().await?;
+        let index = self.run.finish_as_index().await?;
+        Ok((CommitRequest { job_id: self.target.job_id, index }, self.summary))
+    }
+}
+
+/// Returns the hash `record` without `fields`, or `None` if no field remains.
+fn remove_fields(record: RecordRef<'_>, fields: &[&[u8]]) -> Result<Option<Record>, FormatError> {
+    let mut editor = HashEditor::new(HashView::parse(record.get_value())?, fields.len());
+    for field in fields {
+        editor.update_field(field, |_| None)?;
+    }
+    Ok(editor.finish()?.map(|hash| {
+        let expiry =
+            Expiry { key_ms: record.get_expiry_ms(), earliest_field_ms: hash.earliest_field_ms };
+        Record::new(record.get_key(), RecordKind::Hash, expiry, &hash.bytes)
+    }))
+}

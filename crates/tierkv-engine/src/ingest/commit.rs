@@ -1,0 +1,185 @@
+//! Verifies the run of an ingest, and makes it visible at one point in the order of writes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tierkv_format::{IngestInfo, ObjectInfo};
+use tierkv_runtime::TaskClass;
+use tierkv_runtime::instrument::{is_bug_planted, record_probe};
+use tierkv_tree::{IngestVerifier, VerifiedRun, VerifyError};
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+use super::{IngestError, IngestState};
+use crate::backoff::Backoff;
+use crate::error::{EngineError, TreeError};
+use crate::ledger::SourceError;
+use crate::maintenance::UploadScope;
+use crate::namespace::Namespace;
+
+/// How often a segment is read in an outage before the commit fails and loses its progress.
+const MAX_ATTEMPT_COUNT: usize = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CommitRequest {
+    pub job_id: u64,
+    /// The result of [`super::IngestBuilder::finish`]. Its ID names the ingest.
+    pub index: ObjectInfo,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CommitProgress {
+    Verifying { verified_segment_count: u64 },
+    Committed,
+}
+
+type Status = Result<CommitProgress, IngestError>;
+
+fn is_running(status: &Status) -> bool {
+    matches!(status, Ok(CommitProgress::Verifying { .. }))
+}
+
+#[derive(Clone)]
+pub(super) struct CommitTask {
+    request: CommitRequest,
+    status: watch::Receiver<Status>,
+}
+
+impl Namespace {
+    /// Starts the commit of `request` unless one is running, and waits up to `max_wait` for its end.
+    /// The commit continues without the caller, who repeats the call until it has the result.
+    pub async fn commit_ingest(
+        self: &Arc<Self>,
+        request: CommitRequest,
+        max_wait: Duration,
+    ) -> Status {
+        let mut task = {
+            let mut latest = self.ingests.commit.lock();
+            latest.take_if(|task| task.request != request && !is_running(&task.status.borrow()));
+            latest.get_or_insert_with(|| self.start_commit(request)).clone()
+        };
+        let end = async { task.status.wait_for(|status| !is_running(status)).await.is_ok() };
+        if timeout(max_wait, end).await == Ok(false) {
+            return Err(EngineError::Fenced.into());
+        } else if task.request != request {
+            return Ok(CommitProgress::Verifying { verified_segment_count: 0 });
+        }
+        let status = task.status.borrow().clone();
+        if !is_running(&status) {
+            self.ingests.commit.lock().take_if(|latest| latest.status.same_channel(&task.status));
+        }
+        status
+    }
+
+    fn start_commit(self: &Arc<Self>, request: CommitRequest) -> CommitTask {
+        let (sender, status) =
+            watch::channel(Ok(CommitProgress::Verifying { verified_segment_count: 0 }));
+        let namespace = self.clone();
+        self.spawn_task(TaskClass::Control, async move {
+            let mut result = namespace.run_commit(request, &sender).await;
+            if namespace.get_ingest_state(request.job_id) == Some(IngestState::Committed) {
+                result = Ok(());
+            } else if let Err(error) = namespace.confirm_by_store(0).await {
+                // A successor may have opened or committed the ingest, and deleted its objects.
+                result = Err(error.into());
+            }
+            let _ = sender.send(result.map(|()| CommitProgress::Committed));
+        });
+        CommitTask { request, status }
+    }
+
+    async fn run_commit(
+        self: &Arc<Self>,
+        CommitRequest { job_id, index }: CommitRequest,
+        status: &watch::Sender<Status>,
+    ) -> Result<(), IngestError> {
+        let ingest = self.find_open_ingest(index.id.epoch).filter(|ingest| ingest.job_id == job_id);
+        let ingest = ingest.ok_or(IngestError::Closed)?;
+        let verification = self.clone().verify_segments(ingest, index, status.clone());
+        let verifier = tokio::select! {
+            biased;
+            _ = self.wait_for_ingest_end(ingest.id) => return Err(IngestError::Closed),
+            verifier = self.engine.env.spawn(TaskClass::Background, verification) => verifier?,
+        };
+        // A repair or a change of the ledger key since the BEGIN has raised the floor.
+        if !ingest.accepts_lost_deletes && !self.ledger.is_complete_since(ingest.cutoff_ms) {
+            return Err(SourceError::NoFloor.into());
+        }
+        let uploads = self.create_upload_scope();
+        let run = verifier.finish(&*self.get_tree()?, uploads.clone()).await?;
+        let result = match run.get_record_count() {
+            0 => self.publish_edit(run.edit, uploads).await,
+            _ => self.publish_run(run, uploads).await,
+        };
+        result.map_err(|error| match error {
+            EngineError::Conflict(_) => IngestError::Closed,
+            error => error.into(),
+        })
+    }
+
+    async fn verify_segments(
+        self: Arc<Self>,
+        ingest: IngestInfo,
+        index: ObjectInfo,
+        status: watch::Sender<Status>,
+    ) -> Result<IngestVerifier, IngestError> {
+        let engine = &self.engine;
+        let (cluster, ledger_key) = (engine.get_cluster_record(), engine.get_ledger_key());
+        let mut verifier =
+            IngestVerifier::open(&*self.get_tree()?, cluster, ledger_key, ingest, index).await?;
+        for verified_segment_count in 1..=verifier.count_remaining_segments() as u64 {
+            let mut backoff = Backoff::new(Duration::from_secs(5));
+            for attempt_count in 1.. {
+                let permit = engine.compaction_permits.acquire().await;
+                match verifier.verify_next_segment(&*self.get_tree()?).await {
+                    Ok(()) => break,
+                    Err(VerifyError::Read(TreeError::Unavailable(_)))
+                        if attempt_count < MAX_ATTEMPT_COUNT =>
+                    {
+                        drop(permit)
+                    }
+                    Err(error) => return Err(error.into()),
+                }
+                backoff.wait(&engine.env).await;
+            }
+            // The commit may have ended while this task was running on another thread.
+            status.send_modify(|status| {
+                if is_running(status) {
+                    *status = Ok(CommitProgress::Verifying { verified_segment_count });
+                }
+            });
+        }
+        Ok(verifier)
+    }
+
+    /// Only fencing may cancel the call.
+    async fn publish_run(
+        &self,
+        run: VerifiedRun,
+        uploads: Arc<UploadScope>,
+    ) -> Result<(), EngineError> {
+        // From here on, the row index gains only written rows, and those win over the run.
+        self.index.suspend_fills();
+        let rows = self.rows.clone();
+        let removal = self.engine.env.spawn(TaskClass::Background, async move {
+            if !is_bug_planted("ingest_keeps_cached_rows") {
+                rows.remove_rows(|row| run.may_contain(row.get_record().get_key())).await;
+            }
+            run
+        });
+        let run = removal.await;
+        // Each write that read an older row must be visible before the run, and no other may read one.
+        self.writer.pause_evaluation();
+        if !is_bug_planted("ingest_overtakes_queued_writes") {
+            self.wait_for_queued_writes().await?;
+        }
+        let result = self.publish_edit(run.edit.clone(), uploads).await;
+        self.index.resume_fills();
+        self.writer.resume_evaluation();
+        result?;
+        record_probe("engine.ingest_committed");
+        self.engine.counters.ingested_rows_total.inc_by(run.get_record_count());
+        run.release_replaced_rows(&*self.get_tree()?);
+        Ok(())
+    }
+}

@@ -1,0 +1,164 @@
+//! Opens an ingest, and ends it by an abort or by expiry.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use tierkv_format::{Feature, IngestInfo};
+use tierkv_runtime::TaskClass;
+use tierkv_runtime::instrument::{is_bug_planted, record_probe};
+use tierkv_tree::TreeEdit;
+use tokio::sync::oneshot;
+use tokio::time::timeout;
+
+use super::IngestError;
+use crate::commit::Change;
+use crate::error::EngineError;
+use crate::ledger::Source;
+use crate::namespace::Namespace;
+
+/// The namespace clock and `erasure_deadline` can change, so the expiry is computed again this often.
+const MAX_EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The state of one job in one namespace.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IngestState {
+    /// The builder must start no upload after `remaining_time`.
+    Open {
+        ingest_id: u64,
+        remaining_time: Duration,
+    },
+    /// The ingest of another job is open.
+    Busy {
+        ingest_id: u64,
+    },
+    Committed,
+}
+
+impl Namespace {
+    /// Opens an ingest of `source` for `job_id`, unless that job or another already has one. Every
+    /// write that starts after the call has returned wins over the ingested rows.
+    pub async fn begin_ingest(
+        self: &Arc<Self>,
+        job_id: u64,
+        source: Source,
+    ) -> Result<IngestState, IngestError> {
+        if !self.has_feature(Feature::BulkIngest) {
+            return Err(IngestError::Disabled);
+        }
+        let begin_guard = self.ingests.begin_lock.clone().lock_owned().await;
+        if let Some(state) = self.get_ingest_state(job_id) {
+            return Ok(state);
+        }
+        // The swap cannot be cancelled, so the steps around it must not be either.
+        let (namespace, (sender, receiver)) = (self.clone(), oneshot::channel());
+        self.spawn_task(TaskClass::Control, async move {
+            namespace.ledger.add_barrier();
+            let ingest_id = IngestInfo::create_id(namespace.engine.env.next_u64());
+            let _ = sender.send(namespace.publish_ingest(ingest_id, job_id, source).await);
+            drop(begin_guard);
+            let _ = namespace.supervise_ingest(ingest_id).await;
+        });
+        receiver.await.map_err(|_| EngineError::Fenced)??;
+        self.get_ingest_state(job_id).ok_or(IngestError::Closed)
+    }
+
+    pub(super) fn get_ingest_state(&self, job_id: u64) -> Option<IngestState> {
+        let manifest = self.get_published();
+        if manifest.tree.committed_job_ids.contains(&job_id) {
+            return Some(IngestState::Committed);
+        }
+        let ingest = manifest.tree.ingest?;
+        Some(match ingest.job_id == job_id {
+            true => IngestState::Open {
+                ingest_id: ingest.id,
+                remaining_time: self.get_remaining_time(ingest),
+            },
+            false => IngestState::Busy { ingest_id: ingest.id },
+        })
+    }
+
+    pub(super) fn find_open_ingest(&self, ingest_id: u64) -> Option<IngestInfo> {
+        self.get_published().tree.ingest.filter(|ingest| ingest.id == ingest_id)
+    }
+
+    fn get_remaining_time(&self, ingest: IngestInfo) -> Duration {
+        let age = Duration::from_millis(self.get_time_ms().saturating_sub(ingest.start_ms));
+        (self.engine.get_settings().erasure_deadline / 16).saturating_sub(age)
+    }
+
+    async fn publish_ingest(
+        &self,
+        id: u64,
+        job_id: u64,
+        source: Source,
+    ) -> Result<(), IngestError> {
+        let cutoff_ms = self.ledger.get_cutoff_ms(source, self.get_time().latest_ms)?;
+        // The swap fails if this differs by then, so the check below covers every earlier FLUSHALL.
+        let cleared_through_batch = self.get_published().tree.cleared_through_batch;
+        if !source.ignores_flushall && self.ledger.is_cleared_since(cutoff_ms) {
+            return Err(IngestError::Cleared);
+        }
+        if !is_bug_planted("ingest_begins_without_flush") {
+            self.flush_memtable().await?;
+        }
+        let ingest = IngestInfo {
+            id,
+            job_id,
+            barrier_batch: 0,
+            start_ms: 0,
+            cutoff_ms,
+            accepts_lost_deletes: source.accepts_lost_deletes,
+        };
+        Ok(self.publish_change(Change::BeginIngest { ingest, cleared_through_batch }).await?)
+    }
+
+    /// Continues the ingest that a former owner opened.
+    pub(crate) fn resume_ingest(self: &Arc<Self>) {
+        if let Some(ingest) = self.get_published().tree.ingest {
+            record_probe("engine.ingest_inherited");
+            self.spawn_task(TaskClass::Control, self.clone().supervise_ingest(ingest.id).map(drop));
+        }
+    }
+
+    /// Aborts the ingest once it has expired. Removes its barrier from the ledger however it ends.
+    async fn supervise_ingest(self: Arc<Self>, ingest_id: u64) -> Result<(), EngineError> {
+        while let Some(ingest) = self.find_open_ingest(ingest_id) {
+            let interval = self.get_remaining_time(ingest).min(MAX_EXPIRY_CHECK_INTERVAL);
+            if interval.is_zero() {
+                record_probe("engine.ingest_expired");
+                tracing::warn!(namespace = self.id, ingest_id, "a bulk ingest has expired");
+                self.abort_ingest(ingest_id).await?;
+            } else if let Ok(result) = timeout(interval, self.wait_for_ingest_end(ingest_id)).await
+            {
+                result?;
+            }
+        }
+        self.ledger.remove_barrier();
+        Ok(())
+    }
+
+    /// Ends the ingest, if it is open. Its objects become orphans.
+    pub async fn abort_ingest(self: &Arc<Self>, ingest_id: u64) -> Result<(), EngineError> {
+        self.publish_edit(TreeEdit::abort_ingest(ingest_id), self.create_upload_scope()).await?;
+        self.collector.request_orphan_scan();
+        Ok(())
+    }
+
+    pub(super) async fn wait_for_ingest_end(&self, ingest_id: u64) -> Result<(), EngineError> {
+        self.wait_until_published(|published| {
+            published.manifest.tree.ingest.is_none_or(|ingest| ingest.id != ingest_id)
+        })
+        .await
+    }
+
+    /// Waits for the end of every ingest whose objects may hold a key that is deleted by now.
+    pub(crate) async fn wait_for_earlier_ingests(&self) -> Result<(), EngineError> {
+        drop(self.ingests.begin_lock.lock().await);
+        let ingest = self.get_published().tree.ingest;
+        match ingest.filter(|_| !is_bug_planted("erasure_ignores_ingest")) {
+            Some(ingest) => self.wait_for_ingest_end(ingest.id).await,
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! `TIERKV INGEST`. See `docs/design/ingest.md`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tierkv_commands::{Arguments, ReplyWriter};
+use tierkv_engine::{
+    CommitProgress, CommitRequest, EngineError, IngestError, IngestState, Namespace, Source,
+    SourceError,
+};
+use tierkv_format::{NamespaceId, ObjectInfo, SegmentId};
+use tokio::time::timeout;
+
+use super::{Flow, HandlerResult, Refusal, Session, get_keyword, route_request};
+use crate::connection::{Cost, ReleaseCondition, Request};
+use crate::failure::Failure;
+use crate::monitoring::CommandLabel;
+use crate::security::UserRole;
+
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(20);
+/// A COMMIT that is still running replies with its progress after this time.
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
+const SYNTAX_ERROR: Refusal = Refusal::Fixed(
+    "ERR expected TIERKV INGEST BEGIN namespace job-id source-time-ms [ACCEPTLOST] [IGNOREFLUSH], \
+     COMMIT namespace job-id ingest-id object-id length checksum, or ABORT namespace ingest-id",
+);
+
+enum Step {
+    Begin { job_id: u64, source: Source },
+    Commit(CommitRequest),
+    Abort { ingest_id: u64 },
+}
+
+fn parse_step(arguments: Arguments<'_>) -> Option<(NamespaceId, Step)> {
+    let parse_number = |index| str::from_utf8(arguments.get(index)).ok()?.parse::<u64>().ok();
+    let step = match (&*get_keyword(arguments, 2), arguments.len()) {
+        ("begin", count @ 6..=8) => {
+            let mut source = Source { time_ms: parse_number(5)?, ..Source::default() };
+            for index in 6..count {
+                match &*get_keyword(arguments, index) {
+                    "acceptlost" => source.accepts_lost_deletes = true,
+                    "ignoreflush" => source.ignores_flushall = true,
+                    _ => return None,
+                }
+            }
+            Step::Begin { job_id: parse_number(4)?, source }
+        }
+        ("commit", 9) => {
+            let id = SegmentId { epoch: parse_number(5)?, random: parse_number(6)? };
+            let index = ObjectInfo { id, length: parse_number(7)?, checksum: parse_number(8)? };
+            Step::Commit(CommitRequest { job_id: parse_number(4)?, index })
+        }
+        ("abort", 5) => Step::Abort { ingest_id: parse_number(4)? },
+        _ => return None,
+    };
+    Some((parse_number(3)?.try_into().ok()?, step))
+}
+
+/// Returns the name of the resulting state, and its two numbers.
+async fn run_step(
+    namespace: &Arc<Namespace>,
+    step: Step,
+) -> Result<(&'static str, [u64; 2]), IngestError> {
+    Ok(match step {
+        Step::Begin { job_id, source } => match namespace.begin_ingest(job_id, source).await? {
+            IngestState::Open { ingest_id, remaining_time } => {
+                ("open", [ingest_id, remaining_time.as_millis() as u64])
+            }
+            IngestState::Busy { ingest_id } => ("busy", [ingest_id, 0]),
+            IngestState::Committed => ("committed", [0, 0]),
+        },
+        Step::Commit(request) => match namespace.commit_ingest(request, PROGRESS_INTERVAL).await? {
+            CommitProgress::Verifying { verified_segment_count } => {
+                ("verifying", [verified_segment_count, 0])
+            }
+            CommitProgress::Committed => ("committed", [0, 0]),
+        },
+        Step::Abort { ingest_id } => {
+            namespace.abort_ingest(ingest_id).await?;
+            ("closed", [0, 0])
+        }
+    })
+}
+
+impl Session {
+    pub(super) fn start_ingest_step(&mut self, request: Request<'_>) -> HandlerResult {
+        self.require_role(UserRole::Write, "tierkv|ingest")?;
+        let (id, step) = parse_step(request.arguments).ok_or(SYNTAX_ERROR)?;
+        let slot_map = self.worker.server.slot_map;
+        if id >= slot_map.get_namespace_count() {
+            return Err(Refusal::Fixed("ERR the namespace does not exist"));
+        } else if !self.replies.is_empty() {
+            return Ok(Flow::Blocked);
+        }
+        let slot = *slot_map.get_slots(id).start();
+        let namespace = match route_request(&mut self.router, &mut self.replies, request, slot) {
+            Ok(held) => held.guard.get_namespace().clone(),
+            Err(flow) => return Ok(flow),
+        };
+        let (worker, protocol) = (self.worker.clone(), self.protocol);
+        let operation = async move {
+            let result = timeout(COMMAND_TIMEOUT, run_step(&namespace, step)).await;
+            let (state, numbers) =
+                match result.unwrap_or(Err(EngineError::Timeout("TIERKV INGEST").into())) {
+                    Ok(reply) => reply,
+                    Err(_) if !namespace.is_serving() => {
+                        return Err(Failure::Redirect(worker.find_redirect(id).await));
+                    }
+                    Err(IngestError::Engine(error)) => {
+                        return Err(Failure::unavailable(&error.to_string()));
+                    }
+                    Err(IngestError::Source(error)) if error != SourceError::FutureTime => {
+                        return Err(Failure::LostDeletes(error.to_string()));
+                    }
+                    Err(error) => return Err(Failure::Invalid(error.to_string())),
+                };
+            let mut reply = Vec::new();
+            let mut writer = ReplyWriter::new(&mut reply, protocol);
+            writer.write_array_header(3);
+            writer.write_bulk(state.as_bytes());
+            numbers.iter().for_each(|number| writer.write_integer(*number as i64));
+            Ok(reply)
+        };
+        let (label, cost) =
+            (CommandLabel::new(request, Some(slot)), Cost { request_bytes: 0, read_count: 0 });
+        self.replies.push_operation_with_condition(
+            label,
+            ReleaseCondition::Immediate,
+            cost,
+            operation,
+        );
+        Ok(Flow::Started)
+    }
+}

@@ -1,0 +1,239 @@
+//! Checks many rows at once against the ledger entries below the barrier. It reads each filter and
+//! each block that may hold an entry once for all rows, and fills no cache.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tierkv_format::hash::HashView;
+use tierkv_format::ledger::{Deletion, EntryKey, LedgerEntry, LedgerKey};
+use tierkv_format::segment::{
+    BlockRecords, FilterInfo, FilterPage, are_frames_intact, decode_block, is_frame_intact,
+};
+use tierkv_format::{OwnedKey, Position, RecordKind, RecordRef, SegmentInfo, get_position_slot};
+use tierkv_runtime::instrument::is_bug_planted;
+use tierkv_runtime::yield_if_due;
+
+use super::VerifyError;
+use crate::error::ReadError;
+use crate::run::{Run, intersect};
+use crate::source::{Access, Source};
+use crate::tree::Tree;
+
+const ACCESS: Access = Access::WARM_UP;
+const CONCURRENT_SEGMENT_COUNT: usize = 4;
+const CONCURRENT_BLOCK_COUNT: usize = 8;
+/// The work of one digest, and of one filter probe, as byte counts for [`yield_if_due`].
+const DIGEST_COST_BYTES: usize = 512;
+const PROBE_COST_BYTES: usize = 16;
+const PROBES_PER_YIELD: usize = 512;
+/// A bitmap with this many bits for each filter entry answers most probes without a search.
+const BITMAP_BITS_PER_CODE: usize = 32;
+
+/// What the ledger drops from a row.
+#[derive(Debug, PartialEq, Eq)]
+pub enum DeletedData<'a> {
+    Row,
+    Fields(Vec<&'a [u8]>),
+}
+
+impl Tree {
+    /// Returns the index of each of `records` with data whose deletion became visible at or after
+    /// `cutoff_ms`, and that data, in index order. `records` are in record order.
+    pub async fn find_deleted_data<'a>(
+        &self,
+        ledger_key: &LedgerKey,
+        cutoff_ms: u64,
+        records: &[RecordRef<'a>],
+    ) -> Result<Vec<(usize, DeletedData<'a>)>, VerifyError> {
+        if self.list_ledger_runs().next().is_none() || is_bug_planted("ingest_ignores_ledger") {
+            return Ok(Vec::new());
+        }
+        let mut positions = Vec::with_capacity(records.len());
+        for record in records {
+            positions
+                .push(get_position(ledger_key.compute_entry_key(record.get_key(), Deletion::Key)));
+            yield_if_due(DIGEST_COST_BYTES).await;
+        }
+        let entries = self.load_entries(&positions, cutoff_ms).await?;
+        let entry_positions = BTreeSet::from_iter(entries.iter().map(|entry| entry.position));
+        let (mut deleted, mut fields) = (Vec::new(), Vec::new());
+        for (index, record) in records.iter().enumerate().take_while(|_| !entries.is_empty()) {
+            yield_if_due(PROBE_COST_BYTES).await;
+            if !entry_positions.contains(&positions[index]) {
+                continue;
+            }
+            let [is_deleted, is_erased, has_deleted_field] = (ledger_key
+                .compute_row_keys(record.get_key()))
+            .map(|entry_key| entries.contains(&entry_key.view().to_owned_key()));
+            if is_deleted || is_erased {
+                deleted.push((index, DeletedData::Row));
+            } else if has_deleted_field && record.get_kind() == RecordKind::Hash {
+                for entry in HashView::parse(record.get_value())?.iter() {
+                    let field = entry?.field;
+                    let entry_key =
+                        ledger_key.compute_entry_key(record.get_key(), Deletion::Field(field));
+                    fields.push((index, field, entry_key));
+                    yield_if_due(DIGEST_COST_BYTES).await;
+                }
+            }
+        }
+        let positions =
+            Vec::from_iter(fields.iter().map(|(.., entry_key)| get_position(*entry_key)));
+        let entries = self.load_entries(&positions, cutoff_ms).await?;
+        fields.retain(|(.., entry_key)| entries.contains(&entry_key.view().to_owned_key()));
+        deleted.extend(fields.chunk_by(|left, right| left.0 == right.0).map(|fields| {
+            (fields[0].0, DeletedData::Fields(fields.iter().map(|(_, field, _)| *field).collect()))
+        }));
+        deleted.sort_by_key(|(index, _)| *index);
+        Ok(deleted)
+    }
+
+    fn list_ledger_runs(&self) -> impl Iterator<Item = &Arc<Run>> {
+        let runs = self.get_runs_below_barrier().iter();
+        runs.filter(|run| run.get_summary().request_count > 0 || !run.damage.is_empty())
+    }
+
+    /// Returns the keys of the entries from `cutoff_ms` on at `positions`, whose slots ascend.
+    async fn load_entries(
+        &self,
+        positions: &[Position],
+        cutoff_ms: u64,
+    ) -> Result<BTreeSet<OwnedKey>, ReadError> {
+        let (source, mut searches) = (&*self.source, Vec::new());
+        for run in Vec::from_iter(self.list_ledger_runs()) {
+            for range in &run.damage {
+                range.load_filter(source, ACCESS).await?;
+                if !range.info.is_dropped && positions.iter().any(|each| range.affects(*each)) {
+                    return Err(range.create_error(source));
+                }
+            }
+            let select_positions = |range| {
+                let range = intersect(&range, &run.get_positions());
+                let [first, last] = [*range.start(), *range.end()].map(get_position_slot);
+                let start = positions.partition_point(|each| get_position_slot(*each) < first);
+                let end = positions.partition_point(|each| get_position_slot(*each) <= last);
+                (start < end && !range.is_empty()).then(|| &positions[start..end])
+            };
+            for part in &run.parts {
+                if part.info.summary.request_count == 0
+                    || select_positions(part.get_positions()).is_none()
+                {
+                    continue;
+                }
+                for segment in part.load_segments(source, ACCESS).await? {
+                    if let Some(positions) = select_positions(segment.get_positions())
+                        && segment.summary.request_count > 0
+                    {
+                        searches.push(source.search_segment(segment, positions, cutoff_ms));
+                    }
+                }
+            }
+        }
+        let entries =
+            stream::iter(searches).buffer_unordered(CONCURRENT_SEGMENT_COUNT).try_concat();
+        Ok(BTreeSet::from_iter(entries.await?))
+    }
+}
+
+fn get_position(entry_key: EntryKey) -> Position {
+    entry_key.view().position
+}
+
+/// An entry without a time counts as recent, so that the builder and every owner agree on it. So
+/// does a record that is malformed or marked as damaged.
+fn is_recent_entry(record: RecordRef<'_>, cutoff_ms: u64) -> bool {
+    match LedgerEntry::from_record(record) {
+        Ok(Some(entry)) => entry.visible_ms.is_none_or(|visible_ms| visible_ms >= cutoff_ms),
+        Ok(None) => record.get_kind() == RecordKind::Damaged,
+        Err(_) => true,
+    }
+}
+
+impl Source {
+    async fn search_segment(
+        &self,
+        segment: &SegmentInfo,
+        positions: &[Position],
+        cutoff_ms: u64,
+    ) -> Result<Vec<OwnedKey>, ReadError> {
+        let mut candidates = match &segment.request_filter {
+            Some(filter) => self.apply_filter(segment, filter, positions).await?,
+            None => positions.to_vec(),
+        };
+        candidates.retain(|position| segment.get_positions().contains(position));
+        candidates.sort_unstable();
+        let mut ranges = Vec::new();
+        let is_same_partition = |left: &Position, right: &Position| {
+            segment.find_partition(*left) == segment.find_partition(*right)
+        };
+        for group in Vec::from_iter(candidates.chunk_by(is_same_partition)) {
+            let partition =
+                self.load_partition(segment, segment.find_partition(group[0]), ACCESS).await?;
+            let group = group.iter().filter(|position| partition.may_contain(**position));
+            let indexes = group.map(|position| partition.find_block(*position));
+            ranges.extend(indexes.map(|index| partition.get_extent(index..index + 1).bytes));
+        }
+        ranges.dedup();
+        let (id, candidates, mut reads) = (segment.id, &candidates, Vec::new());
+        for range in ranges {
+            reads.push(async move {
+                let verify = |bytes: &[u8]| is_frame_intact(id, range.start, bytes);
+                let frame = self.fetch(id, range.clone(), ACCESS, verify).await?;
+                let block = decode_block(id, range.start, &frame);
+                let blocks = [block.map_err(|error| self.convert_error(id, error))?];
+                yield_if_due(blocks[0].len()).await;
+                let entries = BlockRecords::new(&blocks).filter(|record| {
+                    is_recent_entry(*record, cutoff_ms)
+                        && candidates.binary_search(&record.get_position()).is_ok()
+                });
+                Ok(Vec::from_iter(entries.map(|record| record.get_key().to_owned_key())))
+            });
+        }
+        stream::iter(reads).buffer_unordered(CONCURRENT_BLOCK_COUNT).try_concat().await
+    }
+
+    /// Returns those of `positions` that `filter` lists.
+    async fn apply_filter(
+        &self,
+        segment: &SegmentInfo,
+        filter: &FilterInfo,
+        positions: &[Position],
+    ) -> Result<Vec<Position>, ReadError> {
+        let verify = |bytes: &[u8]| {
+            bytes.len() == filter.get_length()
+                && are_frames_intact(segment.id, filter.offset, bytes)
+        };
+        let pages = self.load_metadata(segment.id, filter.get_range(), ACCESS, verify).await?;
+        let (code_space, mut codes) = (filter.get_code_space(&pages), Vec::new());
+        let bit_count = (segment.summary.request_count as usize * BITMAP_BITS_PER_CODE)
+            .max(64)
+            .next_power_of_two();
+        let mut bitmap = vec![0_u64; bit_count / 64];
+        let get_word_index = |code: u64| (code as usize & (bit_count - 1)) / 64;
+        for page_index in 0..filter.page_count as usize {
+            let page = FilterPage::decode_from_pages(segment.id, filter, page_index, &pages);
+            let start = codes.len();
+            page.map_err(|error| self.convert_error(segment.id, error))?.visit_codes(
+                code_space,
+                |code| {
+                    bitmap[get_word_index(code)] |= 1 << (code % 64);
+                    codes.push(code);
+                },
+            );
+            // The codes of a page follow those of the previous one.
+            codes[start..].sort_unstable();
+            yield_if_due((codes.len() - start) * PROBE_COST_BYTES).await;
+        }
+        let mut candidates = Vec::new();
+        for positions in positions.chunks(PROBES_PER_YIELD) {
+            candidates.extend(positions.iter().filter(|position| {
+                let code = code_space.compute_code(**position);
+                bitmap[get_word_index(code)] >> (code % 64) & 1 == 1
+                    && codes.binary_search(&code).is_ok()
+            }));
+            yield_if_due(PROBES_PER_YIELD * PROBE_COST_BYTES).await;
+        }
+        Ok(candidates)
+    }
+}
