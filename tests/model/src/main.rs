@@ -16,6 +16,7 @@ mod entry_reads;
 mod following_logs;
 mod forwarding;
 mod identity;
+mod ingest;
 mod init;
 mod ledger;
 mod ownership;

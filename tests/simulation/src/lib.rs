@@ -10,6 +10,7 @@ pub mod erasure;
 mod expiry;
 pub mod failure;
 pub mod import;
+mod ingest;
 pub mod keyspace;
 mod memory;
 pub mod monitor;
@@ -143,6 +144,8 @@ pub async fn run_random_scenario(world: Arc<World>) {
         .then(|| world.spawn(MarkerClient::new(&world).run_until_stopped(stop.clone())));
     let import_client = (parameters.has_markers)
         .then(|| world.spawn(import::ImportClient::new(&world).run_until_stopped(stop.clone())));
+    let ingest_client = (parameters.has_ingests)
+        .then(|| world.spawn(ingest::IngestClient::new(&world).run_until_stopped(stop.clone())));
     let copy_bucket = async {
         if parameters.epilogue != Epilogue::RestoreBucket {
             return Vec::new();
@@ -157,6 +160,7 @@ pub async fn run_random_scenario(world: Arc<World>) {
     join_all(clients).await;
     let markers = futures::future::OptionFuture::from(marker_client).await;
     futures::future::OptionFuture::from(import_client).await;
+    futures::future::OptionFuture::from(ingest_client).await;
     memory::check_queues_drain(&world).await;
     match (parameters.epilogue, markers) {
         (Epilogue::WipeAll, _) => {

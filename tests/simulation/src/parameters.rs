@@ -66,6 +66,7 @@ pub struct Parameters {
     pub max_think_time: Duration,
     /// Whether a client deletes marker values and searches for them.
     pub has_markers: bool,
+    pub has_ingests: bool,
 
     pub fault_kinds: Vec<FaultKind>,
     pub fault_duration: Duration,
@@ -116,6 +117,7 @@ impl Parameters {
             max_padding_bytes: 0,
             max_think_time: Duration::from_millis(100),
             has_markers: false,
+            has_ingests: false,
             fault_kinds: Vec::new(),
             fault_duration: Duration::ZERO,
             mean_fault_interval: Duration::from_secs(1),
@@ -197,6 +199,7 @@ impl Parameters {
             max_padding_bytes: random.choose(&[0, 0, 100, 600, 5000]),
             max_think_time: random.draw_duration(40, 400) / if is_busy { 20 } else { 1 },
             has_markers,
+            has_ingests: seed % 5 == 3,
             fault_kinds,
             fault_duration: Duration::from_millis(random.draw(1500..4000) * scale as u64),
             mean_fault_interval: random.draw_duration(150, 1000),

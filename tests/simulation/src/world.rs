@@ -96,7 +96,7 @@ impl World {
             &true_time,
             &store,
             parameters.namespace_count,
-            tierkv_format::FeatureSet::STABLE,
+            tierkv_format::FeatureSet::SUPPORTED,
         )
         .await;
         backend.set_latency(parameters.store_latency);
