@@ -7,6 +7,8 @@ mod export;
 mod export_manifest;
 mod generate;
 mod import;
+mod ingest;
+mod progress;
 mod slot_owners;
 mod snapshot_file;
 mod sorter;
@@ -15,8 +17,8 @@ mod warm;
 pub use export::export_cluster;
 pub use generate::{GenerateOptions, generate_runs};
 pub use import::{
-    Comparison, ImportOptions, ImportSummary, Migration, MigrationOptions, StagedSources,
-    import_files,
+    BulkOptions, Comparison, ImportOptions, ImportSummary, Migration, MigrationOptions,
+    StagedSources, import_files, ingest_files,
 };
 pub use sorter::{RecordSorter, SortedRecords};
 pub use warm::{WarmSummary, warm_prefix};

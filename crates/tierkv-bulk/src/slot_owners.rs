@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use redis::{Connection, Value};
+use redis::{Connection, RedisError, Value};
 
+const RETRIED_CODES: [&str; 3] = ["MOVED", "TRYAGAIN", "UNAVAILABLE"];
 const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Opens a connection to an address, with a reply timeout.
@@ -28,4 +29,11 @@ pub fn fetch_owners(connect: &Connect<'_>, address: &str) -> Result<BTreeMap<u16
     owners
         .filter(|owners| owners.contains_key(&0))
         .context("the reply to CLUSTER SLOTS is malformed")
+}
+
+/// Returns whether a command that failed with `error` may succeed on the current owner.
+pub fn is_transient(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<RedisError>().is_some_and(|error| {
+        error.is_io_error() || error.code().is_some_and(|code| RETRIED_CODES.contains(&code))
+    })
 }

@@ -172,7 +172,6 @@ impl Eq for Cursor {}
 
 pub struct SortedRecords {
     cursors: BinaryHeap<Cursor>,
-    /// Empty before the first record.
     current: Vec<u8>,
 }
 
@@ -189,23 +188,27 @@ impl SortedRecords {
         Ok(Self { cursors, current: Vec::new() })
     }
 
+    /// Returns the position of the record that [`Self::read_record`] returns next.
+    pub fn get_next_position(&self) -> Option<Position> {
+        self.cursors.peek().map(|cursor| RecordRef::from_encoded(&cursor.record).get_position())
+    }
+
     pub fn read_record(&mut self) -> io::Result<Option<RecordRef<'_>>> {
+        self.current.clear();
         while let Some(mut cursor) = self.cursors.peek_mut() {
             let Cursor { record, input, .. } = &mut *cursor;
-            let is_new_key = self.current.is_empty()
-                || RecordRef::from_encoded(&self.current).get_key()
-                    != RecordRef::from_encoded(record).get_key();
-            if is_new_key {
+            if self.current.is_empty() {
                 std::mem::swap(&mut self.current, record);
+            } else if RecordRef::from_encoded(&self.current).get_key()
+                != RecordRef::from_encoded(record).get_key()
+            {
+                break;
             }
             if !input.read_record(record)? {
                 PeekMut::pop(cursor);
             }
-            if is_new_key {
-                return Ok(Some(RecordRef::from_encoded(&self.current)));
-            }
         }
-        Ok(None)
+        Ok((!self.current.is_empty()).then(|| RecordRef::from_encoded(&self.current)))
     }
 }
 

@@ -8,11 +8,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressStyle};
-use redis::{Connection, RedisError};
+use redis::Connection;
 use tierkv_format::Position;
 use tierkv_format::key::{SLOT_COUNT, get_position_slot, get_slot_positions};
 
-use crate::slot_owners::{Connect, fetch_owners};
+use crate::slot_owners::{Connect, fetch_owners, is_transient};
 
 const CONNECTIONS_PER_NODE: usize = 4;
 /// Exceeds the node's own limit for one call.
@@ -20,7 +20,6 @@ const REPLY_TIMEOUT: Duration = Duration::from_secs(130);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// The command stops after one cursor has failed for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(300);
-const RETRIED_CODES: [&str; 3] = ["MOVED", "TRYAGAIN", "UNAVAILABLE"];
 
 #[derive(Debug)]
 pub struct WarmSummary {
@@ -147,10 +146,4 @@ impl Warmer<'_> {
             eprintln!("{tenths}0%: {row_count} rows");
         }
     }
-}
-
-fn is_transient(error: &anyhow::Error) -> bool {
-    error.downcast_ref::<RedisError>().is_some_and(|error| {
-        error.is_io_error() || error.code().is_some_and(|code| RETRIED_CODES.contains(&code))
-    })
 }

@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use tierkv_engine::{EpochAllocator, MAX_CLOCK_LEAD_MS, read_logs};
 use tierkv_format::{Manifest, NamespaceId, Retention};
 use tierkv_store::Priority;
+use tierkv_tree::TreeEdit;
 
 use crate::Admin;
 
@@ -57,6 +58,10 @@ impl Admin {
         };
         let allocator = Arc::new(EpochAllocator { env: self.env.clone(), epoch: manifest.epoch });
         let mut tree = self.open_tree(namespace, manifest);
+        // Its barrier would keep the merge from including all runs.
+        if let Some(ingest) = tree.get_open_ingest() {
+            tree = tree.apply(&TreeEdit::abort_ingest(ingest.id))?;
+        }
         if !manifest.logs.is_empty() {
             let logs = std::mem::take(&mut manifest.logs);
             let logs = read_logs(&self.store, namespace, &logs, Priority::Compaction).await?;

@@ -8,11 +8,13 @@ use tierkv_commands::{Protocol, ReplyWriter};
 use tierkv_format::get_slot;
 use tierkv_format::record::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 
+use super::ingest::{EncodedRows, RowEncoder};
 use super::state::ImportId;
 use crate::snapshot_file::SnapshotRow;
 
 const CHUNK_ROW_COUNT: u64 = 1 << 18;
 const CHUNK_BYTES: usize = 96 << 20;
+const ENCODED_CHUNK_BYTES: usize = 1 << 20;
 const TRANSACTION_COMMAND_COUNT: usize = 4096;
 const TRANSACTION_BYTES: usize = 4 << 20;
 const FIELDS_PER_COMMAND: usize = 100_000;
@@ -114,6 +116,8 @@ struct Filter {
 #[derive(Default)]
 pub struct Chunk {
     pub transactions: BTreeMap<u16, Transaction>,
+    /// Replaces `transactions` in a bulk import.
+    pub encoded_rows: EncodedRows,
     row_count: u64,
     pub bad_rows: Vec<BadRow>,
     /// The input that has been read, over all files.
@@ -124,6 +128,7 @@ pub struct Chunk {
 pub struct ChunkBuilder {
     id: ImportId,
     filter: Filter,
+    encoder: Option<RowEncoder>,
     sender: SyncSender<Chunk>,
     chunk: Chunk,
     chunk_index: u32,
@@ -134,11 +139,17 @@ pub struct ChunkBuilder {
 }
 
 impl ChunkBuilder {
-    pub fn new(id: ImportId, keywords: Vec<&'static [u8]>, sender: SyncSender<Chunk>) -> Self {
+    pub fn new(
+        id: ImportId,
+        keywords: Vec<&'static [u8]>,
+        encoder: Option<RowEncoder>,
+        sender: SyncSender<Chunk>,
+    ) -> Self {
         let request_id = id.format_request_id(0);
         Self {
             id,
             filter: Filter { source_time_ms: String::new(), keywords },
+            encoder,
             sender,
             chunk: Chunk::default(),
             chunk_index: 0,
@@ -180,6 +191,15 @@ impl ChunkBuilder {
                 line,
                 format!("the key exceeds {MAX_KEY_BYTES} bytes, or the row {MAX_VALUE_BYTES}"),
             );
+        }
+        if let Some(encoder) = &self.encoder {
+            return match encoder.encode_row(row, mode, &mut self.chunk.encoded_rows)? {
+                Some(cause) => self.add_bad_row(line, cause),
+                None if self.chunk.encoded_rows.get_length() >= ENCODED_CHUNK_BYTES => {
+                    self.finish_chunk()
+                }
+                None => Ok(()),
+            };
         }
         let (key, origin) = (row.key, Origin { file_index: self.file_index, line });
         let transaction = self.chunk.transactions.entry(get_slot(key)).or_default();

@@ -8,6 +8,7 @@ mod cell;
 mod chunk;
 mod columns;
 mod csv_source;
+mod ingest;
 mod inputs;
 mod json_source;
 mod key;
@@ -26,15 +27,17 @@ use std::sync::mpsc::sync_channel;
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 
-use self::chunk::{BadRow, ChunkBuilder};
+use self::chunk::{BadRow, Chunk, ChunkBuilder};
 use self::columns::RowMapper;
+use self::ingest::RowEncoder;
+pub use self::ingest::{BulkOptions, ingest_files};
 use self::inputs::{InputFile, open_inputs};
 pub use self::migration::{Comparison, Migration, MigrationOptions};
 pub use self::options::ImportOptions;
 use self::options::{Format, Mapping};
 use self::sender::Sender;
 pub use self::staging::StagedSources;
-use self::state::ImportState;
+use self::state::{ImportId, ImportState};
 pub use self::summary::ImportSummary;
 use crate::slot_owners::Connect;
 
@@ -48,6 +51,47 @@ fn read_file(file: &InputFile, mapping: &Mapping, mapper: &mut RowMapper<'_>) ->
     file.check_unchanged()
 }
 
+/// Parses `files` on another thread, and passes each chunk to `use_chunk`. With an `encoder`, the
+/// chunks hold records instead of commands.
+fn read_chunks(
+    options: &ImportOptions,
+    files: &[InputFile],
+    id: ImportId,
+    encoder: Option<RowEncoder>,
+    use_chunk: impl FnMut(Chunk) -> Result<()>,
+) -> Result<()> {
+    let (chunk_sender, chunks) = sync_channel(0);
+    let builder = ChunkBuilder::new(id, options.list_filter_keywords(), encoder, chunk_sender);
+    let mut mapper = RowMapper::new(builder, &options.mapping, id.start_ms);
+    std::thread::scope(|scope| {
+        let reader = scope.spawn(move || {
+            files.iter().enumerate().try_for_each(|(file_index, file)| {
+                mapper.chunks.start_file(file_index, file.content_length, file.source_time_ms);
+                read_file(file, &options.mapping, &mut mapper)
+                    .with_context(|| format!("cannot import {}", file.path.display()))
+            })?;
+            mapper.chunks.finish_chunk()
+        });
+        chunks.into_iter().try_for_each(use_chunk)?;
+        reader.join().map_err(|_| anyhow::anyhow!("the file reader failed on malformed input"))?
+    })
+}
+
+fn print_bad_rows(
+    bad_rows: &mut [BadRow],
+    options: &ImportOptions,
+    files: &[InputFile],
+    progress: &ProgressBar,
+) {
+    bad_rows.sort();
+    for BadRow { origin, cause } in
+        bad_rows.iter().take((options.max_bad_rows as usize).saturating_add(1))
+    {
+        let path = files[origin.file_index].path.display();
+        progress.suspend(|| eprintln!("{path}:{}: {cause}", origin.line));
+    }
+}
+
 /// Imports the files, or resumes their import. Bad rows are reported on standard error and skipped.
 pub fn import_files(
     options: &ImportOptions,
@@ -57,7 +101,7 @@ pub fn import_files(
     let mut sender = Sender::new(address, connect)?.with_max_rate(options.max_rate);
     let files = open_inputs(options, &sender.fetch_target()?.cluster_id)?;
     // Verifying the files can take hours, so the cluster's time is read afterwards.
-    let mut state = ImportState::open(options, &files, sender.fetch_target()?)?;
+    let mut state = ImportState::open(options, &files, sender.fetch_target()?, None)?;
     let progress = ProgressBar::new(files.iter().map(|file| file.content_length).sum())
         .with_style(ProgressStyle::with_template("{wide_bar} {percent}% {msg} ETA {eta}")?);
     let is_resumed = state.is_started;
@@ -65,51 +109,27 @@ pub fn import_files(
         progress.suspend(|| eprintln!("Resuming after {} rows.", state.summary.row_count));
     }
 
-    let (chunk_sender, chunks) = sync_channel(0);
-    let builder = ChunkBuilder::new(state.id, options.list_filter_keywords(), chunk_sender);
-    let mut mapper = RowMapper::new(builder, &options.mapping, state.id.start_ms);
-    let result = std::thread::scope(|scope| {
-        let files = &files;
-        let reader = scope.spawn(move || {
-            files.iter().enumerate().try_for_each(|(file_index, file)| {
-                mapper.chunks.start_file(file_index, file.content_length, file.source_time_ms);
-                read_file(file, &options.mapping, &mut mapper)
-                    .with_context(|| format!("cannot import {}", file.path.display()))
-            })?;
-            mapper.chunks.finish_chunk()
-        });
-        for mut chunk in chunks.into_iter().skip(state.chunk_count as usize) {
-            let mut bad_rows = std::mem::take(&mut chunk.bad_rows);
-            let is_within_limit =
-                state.summary.bad_row_count + bad_rows.len() as u64 <= options.max_bad_rows;
-            if is_within_limit {
-                state.save_progress()?;
-                let mut refused_rows = sender.send_chunk(&chunk, &mut state.summary)?;
-                bad_rows.append(&mut refused_rows);
-            }
-            bad_rows.sort();
-            for BadRow { origin, cause } in
-                bad_rows.iter().take((options.max_bad_rows as usize).saturating_add(1))
-            {
-                progress.suspend(|| {
-                    eprintln!(
-                        "{}:{}: {cause}",
-                        files[origin.file_index].path.display(),
-                        origin.line
-                    )
-                });
-            }
-            ensure!(
-                is_within_limit,
-                "more than --max-bad-rows {} rows are bad",
-                options.max_bad_rows
-            );
-            state.summary.bad_row_count += bad_rows.len() as u64;
-            state.chunk_count += 1;
-            progress.set_position(chunk.input_offset);
-            progress.set_message(format!("{} rows", state.summary.row_count));
+    let mut skipped_count = state.chunk_count;
+    let result = read_chunks(options, &files, state.id, None, |mut chunk| {
+        if let Some(count) = skipped_count.checked_sub(1) {
+            skipped_count = count;
+            return Ok(());
         }
-        reader.join().map_err(|_| anyhow::anyhow!("the file reader failed on malformed input"))?
+        let mut bad_rows = std::mem::take(&mut chunk.bad_rows);
+        let is_within_limit =
+            state.summary.bad_row_count + bad_rows.len() as u64 <= options.max_bad_rows;
+        if is_within_limit {
+            state.save_progress()?;
+            let mut refused_rows = sender.send_chunk(&chunk, &mut state.summary)?;
+            bad_rows.append(&mut refused_rows);
+        }
+        print_bad_rows(&mut bad_rows, options, &files, &progress);
+        ensure!(is_within_limit, "more than --max-bad-rows {} rows are bad", options.max_bad_rows);
+        state.summary.bad_row_count += bad_rows.len() as u64;
+        state.chunk_count += 1;
+        progress.set_position(chunk.input_offset);
+        progress.set_message(format!("{} rows", state.summary.row_count));
+        Ok(())
     });
     progress.finish_and_clear();
     // An import that wrote nothing leaves no state, which would refuse the corrected command.

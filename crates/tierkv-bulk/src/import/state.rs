@@ -1,5 +1,6 @@
 //! The file that lets an interrupted import resume.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -30,6 +31,10 @@ impl ImportId {
         Self { start_ms, random: Env::for_current_runtime().next_u64() }
     }
 
+    pub fn get_job_id(self) -> u64 {
+        self.random
+    }
+
     /// Returns a UUIDv7, so that the cluster drops its record after `request_id_retention`. Request
     /// IDs are scoped to a slot, so all transactions of a chunk share one.
     pub fn format_request_id(self, chunk_index: u32) -> String {
@@ -50,6 +55,9 @@ pub struct ImportState {
     /// The number of chunks that are known to be applied.
     pub chunk_count: u32,
     pub summary: ImportSummary,
+    /// The counts of each namespace that a bulk import has built.
+    #[serde(default)]
+    pub namespace_summaries: BTreeMap<u16, ImportSummary>,
     /// A digest of the cluster ID, inputs and options. A resumed import must cut the same chunks.
     fingerprint: String,
     /// Whether the state file exists.
@@ -60,12 +68,19 @@ pub struct ImportState {
 }
 
 impl ImportState {
-    pub fn open(options: &ImportOptions, files: &[InputFile], target: Target) -> Result<Self> {
+    /// `shard` is the index and the count of a bulk import.
+    pub fn open(
+        options: &ImportOptions,
+        files: &[InputFile],
+        target: Target,
+        shard: Option<(u16, u16)>,
+    ) -> Result<Self> {
         let path = &options.state_file;
         let inputs: Vec<_> = (files.iter())
             .map(|file| (&file.checksum, file.format, &file.partitions, file.source_time_ms))
             .collect();
-        let identity = (env!("CARGO_PKG_VERSION"), target.cluster_id, &options.mapping, inputs);
+        let identity =
+            (env!("CARGO_PKG_VERSION"), target.cluster_id, &options.mapping, inputs, shard);
         let fingerprint = blake3::hash(format!("{identity:?}").as_bytes()).to_string();
         if !path.try_exists()? {
             let id = ImportId::new(target.unix_ms);
@@ -74,6 +89,7 @@ impl ImportState {
                 id,
                 chunk_count: 0,
                 summary,
+                namespace_summaries: BTreeMap::new(),
                 fingerprint,
                 is_started: false,
                 path: path.into(),

@@ -1,6 +1,7 @@
 //! The counts that an import reports.
 
 use anyhow::{Result, ensure};
+use tierkv_engine::BuildSummary;
 
 #[derive(Clone, Copy)]
 pub enum RowOutcome {
@@ -40,7 +41,25 @@ pub struct ImportSummary {
     deleted_field_count: u64,
 }
 
+impl From<BuildSummary> for ImportSummary {
+    fn from(
+        BuildSummary { row_count, deleted_row_count, deleted_field_count }: BuildSummary,
+    ) -> Self {
+        Self { row_count, deleted_row_count, deleted_field_count, ..Self::default() }
+    }
+}
+
 impl ImportSummary {
+    pub(super) fn add_counts(&mut self, other: Self) {
+        self.row_count += other.row_count;
+        self.bad_row_count += other.bad_row_count;
+        self.deleted_row_count += other.deleted_row_count;
+        self.flushed_row_count += other.flushed_row_count;
+        self.expired_row_count += other.expired_row_count;
+        self.unknown_row_count += other.unknown_row_count;
+        self.deleted_field_count += other.deleted_field_count;
+    }
+
     pub(super) fn count_row(&mut self, outcome: RowOutcome) {
         match outcome {
             RowOutcome::Written { dropped_field_count } => {

@@ -156,7 +156,7 @@ impl Namespace {
     pub(crate) async fn wait_for_earlier_ingests(&self) -> Result<(), EngineError> {
         drop(self.ingests.begin_lock.lock().await);
         let ingest = self.get_published().tree.ingest;
-        match ingest.filter(|_| !is_bug_planted("erasure_ignores_ingest")) {
+        match ingest {
             Some(ingest) => self.wait_for_ingest_end(ingest.id).await,
             None => Ok(()),
         }

@@ -4,10 +4,14 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use tierkv_bulk::{ImportOptions, StagedSources, export_cluster, import_files, warm_prefix};
+use tierkv_bulk::{
+    BulkOptions, ImportOptions, StagedSources, export_cluster, import_files, ingest_files,
+    warm_prefix,
+};
 use tierkv_runtime::Env;
 
 use super::client::ClientOptions;
+use super::ledger_key::read_ledger_key;
 use super::options::StoreOptions;
 use super::{block_on, print_line};
 
@@ -24,8 +28,34 @@ pub struct ImportArgs {
     /// Afterwards, load all keys with --key-prefix into the SSD caches, as `tierkv warm` does
     #[arg(long)]
     warm: bool,
+    #[command(flatten, next_help_heading = "Bulk import")]
+    bulk: BulkArgs,
     #[command(flatten, next_help_heading = "Connection")]
     client: ClientOptions,
+}
+
+#[derive(clap::Args)]
+struct BulkArgs {
+    /// Upload finished segments to --store instead of sending rows to the nodes. Hashes need --replace
+    #[arg(long, requires = "store")]
+    bulk: bool,
+    /// Location of the cluster. Credentials come from the standard AWS_* variables
+    #[arg(long, value_name = "s3://BUCKET/PREFIX", requires = "bulk")]
+    store: Option<String>,
+    /// URL of an S3-compatible server [default: Amazon S3]
+    #[arg(long, value_name = "URL")]
+    endpoint: Option<String>,
+    /// Region of the bucket [default: AWS_REGION]
+    #[arg(long)]
+    region: Option<String>,
+    /// Encrypt uploads with this SSE-KMS key [default: the bucket's encryption]
+    #[arg(long, value_name = "KEY")]
+    kms_key_id: Option<String>,
+    /// The ledger key, if the cluster keeps it outside the bucket
+    #[arg(long, value_name = "FILE")]
+    ledger_key_file: Option<PathBuf>,
+    #[command(flatten)]
+    options: BulkOptions,
 }
 
 #[derive(clap::Args)]
@@ -62,7 +92,25 @@ pub fn run_import(mut args: ImportArgs) -> Result<()> {
         "--warm needs --key-prefix; otherwise import first, and then run `tierkv warm --prefix PREFIX`"
     );
     let connect = |address: &str, timeout| args.client.connect(address, timeout);
-    let summary = import_files(&args.options, &args.address, &connect)?;
+    let summary = match args.bulk {
+        BulkArgs {
+            bulk: true,
+            store: Some(store),
+            endpoint,
+            region,
+            kms_key_id,
+            ledger_key_file,
+            options,
+        } => {
+            let ledger_key = ledger_key_file.as_deref().map(read_ledger_key).transpose()?;
+            let location = StoreOptions { config: None, store, endpoint, region, kms_key_id };
+            let runtime = tokio::runtime::Runtime::new()?;
+            let _context = runtime.enter();
+            let store = runtime.block_on(location.open_store(&Env::for_current_runtime()))?;
+            ingest_files(&args.options, &options, store, ledger_key, &args.address, &connect)?
+        }
+        _ => import_files(&args.options, &args.address, &connect)?,
+    };
     print_line(summary)?;
     if args.warm {
         run_warm(&WarmArgs { address: args.address, prefix: prefix.into(), client: args.client })

@@ -58,7 +58,7 @@ enum Command {
     /// Plan and apply the repair of lost or damaged objects
     Repair(admin::RepairArgs),
     /// Load Parquet, CSV or JSON Lines files into hashes or strings
-    Import(bulk::ImportArgs),
+    Import(Box<bulk::ImportArgs>),
     /// Copy a live Redis or Valkey, follow its changes, and compare the two sides
     Migrate(migrate::MigrateArgs),
     /// Load the keys with a prefix into the SSD caches, as hot rows
@@ -113,7 +113,7 @@ pub fn run_command(arguments: Vec<OsString>) -> Result<()> {
         Command::Verify(args) => block_on(admin::run_verify(args)),
         Command::Inspect(args) => block_on(admin::run_inspect(args)),
         Command::Repair(args) => block_on(admin::run_repair(args)),
-        Command::Import(args) => bulk::run_import(args),
+        Command::Import(args) => bulk::run_import(*args),
         Command::Migrate(args) => block_on(migrate::run_migrate(args)),
         Command::Warm(args) => bulk::run_warm(&args),
         Command::Export(args) => block_on(bulk::run_export(args)),

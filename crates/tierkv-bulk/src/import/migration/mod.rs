@@ -194,7 +194,7 @@ impl<'a> Migration<'a> {
         let clock = sender.fetch_clock()?;
         let (chunk_sender, chunks) = sync_channel(0);
         let mut builder =
-            ChunkBuilder::new(ImportId::new(clock.get_unix_ms()), Vec::new(), chunk_sender);
+            ChunkBuilder::new(ImportId::new(clock.get_unix_ms()), Vec::new(), None, chunk_sender);
         builder.start_file(0, 0, self.options.source_time_ms.unwrap_or(0));
         std::thread::scope(|scope| {
             let reading = scope.spawn(move || {

@@ -1,0 +1,163 @@
+//! `tierkv import --bulk`: sorts the rows, and uploads one run for each namespace, which its owner
+//! verifies and publishes. See `docs/design/ingest.md`.
+//!
+//! All ingests begin before the first row is read, and none commits before the last is. So every
+//! write during the import wins, and damaged input changes nothing.
+
+mod encoder;
+mod options;
+
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+
+use anyhow::{Context, Result, bail, ensure};
+use indicatif::ProgressBar;
+use tierkv_engine::{BuildSummary, EngineConfig, Source, read_cluster_record};
+use tierkv_format::NamespaceId;
+use tierkv_format::ledger::LedgerKey;
+use tierkv_runtime::Env;
+use tierkv_store::Store;
+use tokio::runtime::Handle;
+
+pub(super) use self::encoder::{EncodedRows, RowEncoder};
+pub use self::options::BulkOptions;
+use super::inputs::{InputFile, open_inputs};
+use super::options::ImportOptions;
+use super::sender::Sender;
+use super::state::ImportState;
+use super::summary::ImportSummary;
+use super::{print_bad_rows, read_chunks};
+use crate::ingest::{IngestJob, OwnerClient, RecordSink, StallError};
+use crate::progress::Progress;
+use crate::slot_owners::Connect;
+
+/// Imports the files, or resumes their import. It blocks, and needs the context of a Tokio runtime.
+pub fn ingest_files(
+    options: &ImportOptions,
+    bulk: &BulkOptions,
+    store: Store,
+    ledger_key: Option<LedgerKey>,
+    address: &str,
+    connect: &Connect<'_>,
+) -> Result<ImportSummary> {
+    ensure!(
+        options.max_rate.is_none(),
+        "--max-rate does not apply to --bulk, which sends no rows; lower --threads instead"
+    );
+    let (runtime, sender) = (Handle::current(), Sender::new(address, connect)?);
+    let cluster = runtime.block_on(read_cluster_record(&store))?;
+    let namespaces = bulk.list_namespaces(cluster.namespace_count)?;
+    let cluster_id = sender.fetch_target()?.cluster_id;
+    ensure!(
+        format!("{:016x}", cluster.cluster_id) == cluster_id,
+        "--store and --address belong to different clusters"
+    );
+    EngineConfig { ledger_key, ..EngineConfig::default() }.check_ledger_key(&cluster)?;
+    let temporary_directory = bulk.get_temporary_directory()?;
+    let files = open_inputs(options, &cluster_id)?;
+    let source = get_common_source(options, &files)?;
+    let mut state =
+        ImportState::open(options, &files, sender.fetch_target()?, Some(bulk.get_shard()))?;
+    let is_resumed = state.is_started;
+    state.save_progress()?;
+
+    let job = IngestJob {
+        id: state.id.get_job_id(),
+        env: Env::for_current_runtime(),
+        runtime,
+        store,
+        owners: OwnerClient::new(connect, address, cluster.get_slot_map())?,
+        ledger_key: ledger_key.unwrap_or_else(|| LedgerKey::from_secret(&cluster.secret)),
+        cluster,
+        thread_count: bulk.get_thread_count(),
+        sort_memory_bytes: bulk.sort_memory.as_u64() as usize,
+        temporary_directory,
+    };
+    let (import_id, state, mut ingests) = (state.id, Mutex::new(state), BTreeMap::new());
+    let save_summary = |namespace: NamespaceId, summary: BuildSummary| {
+        let mut state = state.lock().expect("no thread panics");
+        state.namespace_summaries.insert(namespace, summary.into());
+        state.save_progress()
+    };
+    let mut summary = ImportSummary::default();
+    let result = job
+        .begin_ingests(&namespaces, source, bulk.abort_other_import, &mut ingests)
+        .and_then(|()| {
+            if is_resumed {
+                eprintln!(
+                    "Resuming after {} of {} namespaces.",
+                    namespaces.len() - ingests.len(),
+                    namespaces.len()
+                );
+            }
+            let encoder =
+                RowEncoder::new(&job.cluster, &namespaces, sender.fetch_target()?.unix_ms);
+            let read_records = |sink: &mut RecordSink| {
+                let progress =
+                    Progress::new("Sorting", files.iter().map(|file| file.content_length).sum());
+                read_chunks(options, &files, import_id, Some(encoder), |mut chunk| {
+                    summary.add_counts(chunk.encoded_rows.summary);
+                    count_bad_rows(
+                        &mut chunk.bad_rows,
+                        options,
+                        &files,
+                        progress.get_bar(),
+                        &mut summary,
+                    )?;
+                    progress.set_position(chunk.input_offset);
+                    chunk.encoded_rows.list_records().try_for_each(|record| sink.add_record(record))
+                })
+            };
+            job.ingest_records(&ingests, read_records, &save_summary)
+        });
+
+    let state = state.into_inner().expect("no thread panics");
+    match result {
+        Ok(()) => {}
+        // The ingests stay open, so that writes until the next attempt still win.
+        Err(error)
+            if is_resumed || !state.namespace_summaries.is_empty() || error.is::<StallError>() =>
+        {
+            bail!("{error:#}; run the same command again to resume the import")
+        }
+        Err(error) => {
+            job.abort_ingests(&ingests)
+                .with_context(|| format!("{error:#}; the abort failed too"))?;
+            state.remove_file()?;
+            return Err(error);
+        }
+    }
+    state.remove_file()?;
+    state.namespace_summaries.values().for_each(|counts| summary.add_counts(*counts));
+    Ok(summary)
+}
+
+fn get_common_source(options: &ImportOptions, files: &[InputFile]) -> Result<Source> {
+    let time_ms = files[0].source_time_ms;
+    ensure!(
+        files.iter().all(|file| file.source_time_ms == time_ms),
+        "--bulk needs one source time for all files; import each export by itself"
+    );
+    Ok(Source {
+        time_ms,
+        accepts_lost_deletes: options.accept_lost_deletes,
+        ignores_flushall: options.undo_flushall,
+    })
+}
+
+fn count_bad_rows(
+    bad_rows: &mut [super::chunk::BadRow],
+    options: &ImportOptions,
+    files: &[InputFile],
+    progress: &ProgressBar,
+    summary: &mut ImportSummary,
+) -> Result<()> {
+    print_bad_rows(bad_rows, options, files, progress);
+    summary.bad_row_count += bad_rows.len() as u64;
+    ensure!(
+        summary.bad_row_count <= options.max_bad_rows,
+        "more than --max-bad-rows {} rows are bad",
+        options.max_bad_rows
+    );
+    Ok(())
+}

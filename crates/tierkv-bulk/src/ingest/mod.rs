@@ -1,0 +1,199 @@
+//! Ingests records from any source, in any order: it opens an ingest in each namespace, sorts the
+//! records, uploads a run for each namespace, and has the owners commit them.
+
+mod owners;
+mod sink;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
+
+use anyhow::{Context, Result, bail};
+use tierkv_cache::{DiskCache, MetadataCache};
+use tierkv_engine::{
+    BuildSummary, CommitRequest, IngestBuilder, IngestError, IngestState, IngestTarget, Source,
+};
+use tierkv_format::ledger::LedgerKey;
+use tierkv_format::{ClusterRecord, NamespaceId};
+use tierkv_runtime::{Env, MemoryPool, yield_if_due};
+use tierkv_store::Store;
+use tierkv_tree::{TreeConfig, TreeContext};
+use tokio::runtime::Handle;
+use tokio::time::{Instant, timeout_at};
+
+pub use self::owners::{OwnerClient, StallError};
+pub use self::sink::{RecordSink, parse_records};
+use self::sink::{SortedGroup, sort_records};
+use crate::progress::Progress;
+use crate::sorter::SortedRecords;
+
+/// Each BEGIN makes its owner flush.
+const CONCURRENT_REQUEST_COUNT: usize = 16;
+const PROGRESS_STEP_BYTES: u64 = 4 << 20;
+
+#[derive(Clone, Copy)]
+pub struct OpenIngest {
+    id: u64,
+    /// Erasure relies on no upload following it.
+    expiry_time: Instant,
+}
+
+pub type OpenIngests = BTreeMap<NamespaceId, OpenIngest>;
+
+/// Runs once a namespace is built, before its commit.
+type SaveSummary<'a> = dyn Fn(NamespaceId, BuildSummary) -> Result<()> + Sync + 'a;
+
+pub struct IngestJob<'a> {
+    /// A later attempt with the same ID skips the namespaces that have committed.
+    pub id: u64,
+    pub env: Env,
+    pub runtime: Handle,
+    pub store: Store,
+    pub owners: OwnerClient<'a>,
+    pub cluster: ClusterRecord,
+    pub ledger_key: LedgerKey,
+    pub thread_count: usize,
+    pub sort_memory_bytes: usize,
+    pub temporary_directory: PathBuf,
+}
+
+/// Runs `run` for each of `items` on `thread_count` threads. After an error it starts no other
+/// item, and sets the flag that `run` receives.
+fn run_in_parallel<T>(
+    items: impl Iterator<Item = T> + Send,
+    thread_count: usize,
+    run: impl Fn(T, &AtomicBool) -> Result<()> + Sync,
+) -> Result<()> {
+    let (items, has_failed) = (Mutex::new(items), AtomicBool::new(false));
+    let take_item =
+        || items.lock().expect("no thread panics").next().filter(|_| !has_failed.load(Relaxed));
+    let run_items = || {
+        let result = std::iter::from_fn(take_item).try_for_each(|item| run(item, &has_failed));
+        result.inspect_err(|_| has_failed.store(true, Relaxed))
+    };
+    std::thread::scope(|scope| {
+        let threads = Vec::from_iter((0..thread_count).map(|_| scope.spawn(run_items)));
+        threads.into_iter().try_for_each(|thread| thread.join().expect("no thread panics"))
+    })
+}
+
+impl IngestJob<'_> {
+    /// Adds each of `namespaces` that has not committed this job to `ingests`, also after an error.
+    pub fn begin_ingests(
+        &self,
+        namespaces: &[NamespaceId],
+        source: Source,
+        aborts_other_job: bool,
+        ingests: &mut OpenIngests,
+    ) -> Result<()> {
+        let (ingests, progress) =
+            (Mutex::new(ingests), Progress::new("Opening", namespaces.len() as u64));
+        run_in_parallel(namespaces.iter().copied(), CONCURRENT_REQUEST_COUNT, |namespace, _| {
+            let start_time = Instant::now();
+            let mut state = self.owners.begin_ingest(namespace, self.id, source)?;
+            if let (IngestState::Busy { ingest_id }, true) = (state, aborts_other_job) {
+                self.owners.abort_ingest(namespace, ingest_id)?;
+                state = self.owners.begin_ingest(namespace, self.id, source)?;
+            }
+            match state {
+                IngestState::Open { ingest_id, remaining_time } => {
+                    let ingest =
+                        OpenIngest { id: ingest_id, expiry_time: start_time + remaining_time };
+                    ingests.lock().expect("no thread panics").insert(namespace, ingest);
+                }
+                IngestState::Busy { .. } => bail!(
+                    "another bulk import is open in namespace {namespace}; finish it, or pass --abort-other-import"
+                ),
+                IngestState::Committed => {}
+            }
+            progress.advance_position(1);
+            Ok(())
+        })
+    }
+
+    pub fn abort_ingests(&self, ingests: &OpenIngests) -> Result<()> {
+        run_in_parallel(ingests.iter(), CONCURRENT_REQUEST_COUNT, |(namespace, ingest), _| {
+            self.owners.abort_ingest(*namespace, ingest.id)
+        })
+    }
+
+    /// Commits `ingests` with the records that `read_records` supplies. The last record of a key
+    /// wins. If `read_records` fails, nothing is uploaded.
+    pub fn ingest_records(
+        &self,
+        ingests: &OpenIngests,
+        read_records: impl FnOnce(&mut RecordSink) -> Result<()>,
+        save_summary: &SaveSummary<'_>,
+    ) -> Result<()> {
+        let groups = sort_records(self, ingests, read_records)?;
+        let total_bytes = groups.iter().flat_map(|group| group.namespace_bytes.values()).sum();
+        let progress = Progress::new("Uploading", total_bytes);
+        let (cache, memory) = (MetadataCache::new(&self.env, 0), MemoryPool::new(1 << 30));
+        let (env, store) = (self.env.clone(), self.store.clone());
+        let context = TreeContext::new(
+            env,
+            store,
+            cache,
+            DiskCache::disabled(),
+            memory,
+            TreeConfig::default(),
+        );
+        run_in_parallel(groups.into_iter(), self.thread_count, |group, has_failed| {
+            let SortedGroup { mut records, namespace_bytes } = group;
+            let mut namespaces =
+                namespace_bytes.into_iter().take_while(|_| !has_failed.load(Relaxed));
+            namespaces.try_for_each(|(namespace, run_bytes)| {
+                let OpenIngest { id: ingest_id, expiry_time } = ingests[&namespace];
+                let target = IngestTarget { namespace, job_id: self.id, ingest_id };
+                let build =
+                    self.build_run(context.clone(), target, run_bytes, &mut records, &progress);
+                let result = self.runtime.block_on(async { timeout_at(expiry_time, build).await });
+                match result.unwrap_or_else(|_| Err(IngestError::Closed.into())) {
+                    Ok((request, summary)) => save_summary(namespace, summary)
+                        .and_then(|()| self.owners.commit_ingest(namespace, request)),
+                    Err(error)
+                        if matches!(error.downcast_ref(), Some(IngestError::AlreadyCommitted)) =>
+                    {
+                        Ok(())
+                    }
+                    Err(error) => Err(error),
+                }
+                .with_context(|| format!("cannot ingest namespace {namespace}"))
+            })
+        })
+    }
+
+    async fn build_run(
+        &self,
+        context: Arc<TreeContext>,
+        target: IngestTarget,
+        run_bytes: u64,
+        records: &mut SortedRecords,
+        progress: &Progress,
+    ) -> Result<(CommitRequest, BuildSummary)> {
+        let mut builder =
+            IngestBuilder::open(context, &self.cluster, self.ledger_key, target, run_bytes).await?;
+        let positions = self.cluster.get_slot_map().get_positions(target.namespace);
+        let (mut added_bytes, mut reported_bytes) = (0, 0);
+        while records.get_next_position().is_some_and(|position| position <= *positions.end())
+            && let Some(record) = records.read_record()?
+        {
+            // A namespace that an earlier attempt has committed meanwhile leaves its records.
+            if positions.contains(&record.get_position()) {
+                added_bytes += record.as_bytes().len() as u64;
+                builder.add_record(record).await?;
+            }
+            if added_bytes >= reported_bytes + PROGRESS_STEP_BYTES {
+                progress.advance_position(
+                    added_bytes - std::mem::replace(&mut reported_bytes, added_bytes),
+                );
+                yield_if_due(PROGRESS_STEP_BYTES as usize).await;
+            }
+        }
+        let result = builder.finish().await?;
+        progress.advance_position(run_bytes - reported_bytes);
+        Ok(result)
+    }
+}
