@@ -29,9 +29,10 @@ impl Feature {
         Self::PagedFilters,
         Self::LoggedEdits,
         Self::DeletionLedger,
+        Self::BulkIngest,
     ];
     /// The features that this release reads, but that only tests enable.
-    pub const UNSTABLE: &[Self] = &[Self::BulkIngest];
+    pub const UNSTABLE: &[Self] = &[];
 }
 
 /// The empty set is format version 1, and any other set is version 2.

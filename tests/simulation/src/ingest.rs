@@ -30,7 +30,7 @@ use crate::resp::Reply;
 use crate::world::World;
 
 const OLD_VALUE: u64 = 100;
-const INGESTED_VALUE: u64 = 500;
+pub const INGESTED_VALUE: u64 = 500;
 const KEY_COUNT: usize = 8;
 const MAX_ATTEMPT_COUNT: usize = 30;
 
@@ -370,7 +370,7 @@ impl IngestClient {
         None
     }
 
-    async fn begin_ingest(
+    pub async fn begin_ingest(
         &mut self,
         tag: u64,
         namespace: NamespaceId,
@@ -387,7 +387,7 @@ impl IngestClient {
         Some((IngestTarget { namespace, job_id, ingest_id }, Duration::from_millis(remaining_ms)))
     }
 
-    async fn build_run(
+    pub async fn build_run(
         &self,
         target: IngestTarget,
         keys: &[String],
@@ -411,7 +411,7 @@ impl IngestClient {
         Ok(builder.finish().await?.0)
     }
 
-    async fn commit_ingest(
+    pub async fn commit_ingest(
         &mut self,
         tag: u64,
         namespace: NamespaceId,

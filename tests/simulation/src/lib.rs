@@ -10,7 +10,7 @@ pub mod erasure;
 mod expiry;
 pub mod failure;
 pub mod import;
-mod ingest;
+pub mod ingest;
 pub mod keyspace;
 mod memory;
 pub mod monitor;

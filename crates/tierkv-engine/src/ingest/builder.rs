@@ -120,6 +120,9 @@ impl IngestBuilder {
     }
 
     async fn write_buffer(&mut self) -> Result<(), IngestError> {
+        if self.buffer.is_empty() {
+            return Ok(());
+        }
         let blocks = [Bytes::from(std::mem::take(&mut self.buffer))];
         let records = Vec::from_iter(BlockRecords::new(&blocks));
         let mut deleted = self.find_deleted_data(&records).await?.into_iter().peekable();

@@ -83,7 +83,7 @@ async fn run_step(
 }
 
 impl Session {
-    pub(super) fn start_ingest_step(&mut self, request: Request<'_>) -> HandlerResult {
+    pub(super) fn start_ingest_step(&mut self, request: &Request<'_>) -> HandlerResult {
         self.require_role(UserRole::Write, "tierkv|ingest")?;
         let (id, step) = parse_step(request.arguments).ok_or(SYNTAX_ERROR)?;
         let slot_map = self.worker.server.slot_map;

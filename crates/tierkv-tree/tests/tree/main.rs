@@ -5,6 +5,7 @@ mod compaction;
 mod damage;
 mod filters;
 mod harness;
+mod ingest;
 mod inherited_heat;
 mod model;
 mod outputs;

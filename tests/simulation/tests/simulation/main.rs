@@ -8,6 +8,7 @@ mod erasure;
 mod following_logs;
 mod heap;
 mod identity;
+mod ingest;
 mod keyspace;
 mod ledger;
 mod overload;

@@ -16,9 +16,11 @@ use crate::stage::expect_success;
 const MAX_SEED_COUNT: u64 = 3000;
 
 fn check_detection(bug: &'static str, expected_check: Check, fault_kinds: &[FaultKind]) {
+    let has_ingests = bug.contains("ingest") || bug.contains("barrier");
     let run = |seed, bug| {
         let (fault_kinds, epilogue) = (fault_kinds.to_vec(), Epilogue::None);
-        let parameters = Parameters { fault_kinds, epilogue, ..Parameters::draw(seed) };
+        let parameters =
+            Parameters { fault_kinds, epilogue, has_ingests, ..Parameters::draw(seed) };
         run_scenario(seed, parameters, bug, run_random_scenario)
     };
     let is_detected = |seed: &u64| {
@@ -54,16 +56,25 @@ define_tests! {
     embed_no_carry: Reachability, [Crash, StoreErrors];
     embed_no_rewrite: Reachability, [DamagedUploads];
     evaluate_committed_only: History, [];
+    fill_during_ingest: History, [];
     flushed_after_one_manifest: Reachability, [];
     gc_pending: Reachability, [AmbiguousWrites, DelayedReplies];
     gc_unpublished: Reachability, [];
+    ingest_begins_without_flush: History, [];
+    ingest_ignores_ledger: History, [];
+    ingest_keeps_cached_rows: History, [];
+    ingest_keeps_loaded_rows: History, [];
+    ingest_keeps_watches: History, [];
+    ingest_overtakes_queued_writes: History, [];
     lookup_accepts_any_manifest: History, [Isolate];
+    merge_crosses_barrier: History, [];
     merge_past_unreadable: Progress, [WrongNotFound, RepeatedDamagedDownloads];
     no_adjacent_runs: Panic, [];
     no_confirmation: History, [Isolate];
     no_etag_void_test: ManifestOrder, [DamagedDownloads, AmbiguousWrites];
     no_failure_record: History, [];
     no_if_match: ManifestOrder, [AmbiguousWrites];
+    no_record_above_barrier: History, [];
     no_reply_etag_check: ManifestOrder, [DamagedUploads];
     no_request_ids: History, [];
     no_revocation: History, [InterruptedTakeover, Partition];
@@ -78,6 +89,7 @@ define_tests! {
     stream_log_deleted_after_one_swap: Reachability, [];
     takeover_without_seal: ManifestOrder, [Pause, PauseAndIsolate];
     unproven_stream_log_named: Reachability, [Crash, StoreErrors, DamagedUploads];
+    writes_run_during_ingest_commit: History, [];
 }
 
 /// Appends the Rust files under `directory` to the product's text or to the tests' text.

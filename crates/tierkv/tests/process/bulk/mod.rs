@@ -2,6 +2,7 @@
 
 mod deletes;
 mod exports;
+mod ingest;
 mod migration;
 mod parquet_files;
 mod sources;

@@ -1,0 +1,58 @@
+//! The rules of a bulk ingest that random seeds rarely test.
+
+use std::sync::Arc;
+
+use tierkv_format::id::get_manifest_key;
+use tierkv_history::Operation;
+use tierkv_simulation::client::Client;
+use tierkv_simulation::failure::Check;
+use tierkv_simulation::ingest::{INGESTED_VALUE, IngestClient};
+use tierkv_simulation::resp::Reply;
+use tierkv_simulation::world::World;
+use tokio::time::sleep;
+
+use crate::stage::{SECOND, check_rule, create_churn_parameters, list_string_keys};
+
+/// Keeps an ingest into an empty namespace open through a delete, merges and orphan scans. After
+/// its commit, the node and the head manifest are lost.
+async fn run_long_ingest(world: Arc<World>) {
+    world.start_nodes();
+    world.wait_until_converged().await;
+    let (mut ingest, mut client) = (IngestClient::new(&world), Client::new(&world));
+    let (target, _) = ingest.begin_ingest(0, 0, 1, 0).await.unwrap();
+    let request = ingest.build_run(target, &["deleted".into(), "kept".into()]).await.unwrap();
+    assert_eq!(client.send_command(0, "DEL deleted").await, Some(Reply::Integer(0)));
+    for key in list_string_keys(40) {
+        client.write_key(key, Operation::Write { value: world.take_timestamp_us() }).await;
+    }
+    sleep(60 * SECOND).await;
+    let is_committed = ingest.commit_ingest(0, 0, request).await;
+
+    world.kill_node(0);
+    world.replace_disk(0);
+    world.wait_until("delayed writes", || world.backend.get_pending_write_count() == 0).await;
+    let sequence = world.monitor.list_heads()[0].sequence;
+    let other_object = world.backend.read_object(&get_manifest_key(0, sequence + 1)).unwrap();
+    world.monitor.rewind_head(0, &other_object.bytes).unwrap();
+    world.backend.write_object(&get_manifest_key(0, sequence), Vec::new());
+    world.start_nodes();
+    world.wait_until_converged().await;
+
+    let replies =
+        [client.send_command(0, "GET deleted").await, client.send_command(0, "GET kept").await];
+    if !is_committed
+        || replies != [Some(Reply::Null), Some(Reply::Text(INGESTED_VALUE.to_string()))]
+    {
+        world.failures.report(
+            Check::History,
+            format!("is_committed is {is_committed}, and GET returned {replies:?}"),
+        );
+    }
+}
+
+#[test]
+fn long_ingest_keeps_its_objects_and_later_tombstones_and_survives_a_lost_head() {
+    for bug in ["barrier_drops_tombstones", "gc_open_ingest", "ingest_in_one_manifest"] {
+        check_rule(bug, create_churn_parameters(1), run_long_ingest);
+    }
+}
