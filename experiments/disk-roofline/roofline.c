@@ -16,11 +16,11 @@
 #include <unistd.h>
 
 #define CHECK(condition) ((condition) ? (void)0 : (perror(#condition), exit(1)))
-enum { FILE_COUNT = 1000, FILE_BYTES = 1 << 20, PAGE_BYTES = 4096, MAX_BURST_LENGTH = 256 };
+enum { FILE_COUNT = 1000, FILE_BYTES = 1 << 20, PAGE_BYTES = 4096, MAX_BURST_LENGTH = 256, FREED_BYTES = 128 << 20 };
 enum method { RING, RING_REGISTERED, AIO };
-enum operation { NONE, CREATE, CREATE_DELETE, OVERWRITE, SYNC, CREATE_SYNC };
+enum operation { NONE, CREATE, CREATE_DELETE, OVERWRITE, FREE_MEMORY, SYNC, CREATE_SYNC };
 static const char *METHOD_NAMES[] = {"io_uring", "registered", "aio"};
-static const char *OPERATION_NAMES[] = {"none", "create", "create+delete", "overwrite", "sync", "create+sync"};
+static const char *OPERATION_NAMES[] = {"none", "create", "create+delete", "overwrite", "free memory", "sync", "create+sync"};
 
 static int files[FILE_COUNT], ring;
 static char *buffers, *ring_memory, *write_buffer;
@@ -43,14 +43,16 @@ static int create_file(const char *prefix, int index, int byte_count) {
     return file;
 }
 
-// Runs 200 file operations of 64 KiB a second, and 2 syncs a second.
+// Runs 200 file operations of 64 KiB a second, and about 2 syncs or frees of memory a second.
 static void *run_operations(void *argument) {
     static int next_index, oldest_index;
     enum operation operation = (long)argument;
     for (int step = 0; is_running && operation != NONE; step++, usleep(5000)) {
         if (operation == OVERWRITE)
             CHECK(pwrite(files[step % FILE_COUNT], write_buffer, 65536, 0) == 65536);
-        else if (operation != SYNC)
+        else if (operation == FREE_MEMORY && step % 100 == 0)
+            munmap(mmap(NULL, FREED_BYTES, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0), FREED_BYTES);
+        else if (operation != SYNC && operation != FREE_MEMORY)
             close(create_file("new", next_index++, 65536));
         if (operation == CREATE_DELETE) {
             char name[64];
