@@ -12,6 +12,9 @@ use tokio::sync::{Semaphore, oneshot};
 
 use crate::disk::{DiskFile, PageRead, poll_thread_reads};
 
+/// A poll submits reads, and a submission costs as much as several reads.
+const READS_PER_POLL: usize = 16;
+
 #[derive(Clone, Copy)]
 pub(super) struct ReadRequest {
     pub first_page: u64,
@@ -63,11 +66,14 @@ impl ReadDispatcher {
         queue.reads.push_back(QueuedRead { file: Arc::downgrade(file), request, sender });
         let task_token = (queue.task_token.strong_count() == 0).then(Arc::default);
         task_token.iter().for_each(|token| queue.task_token = Arc::downgrade(token));
+        let is_poll_due = queue.reads.len().is_multiple_of(READS_PER_POLL);
         drop(queue);
         if let Some(token) = task_token {
             self.env.spawn_detached(TaskClass::Current, self.clone().dispatch_reads(token));
         }
-        poll_thread_reads();
+        if is_poll_due {
+            poll_thread_reads();
+        }
         self.start_queued_reads();
         Err(receiver)
     }
