@@ -4,7 +4,7 @@
 //! It runs after the tasks that queued reads, and so submits all their reads in one system call.
 //! A caller that lacks a permit does that work earlier, with [`poll_driver`].
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::io;
 use std::io::ErrorKind::{Interrupted, OutOfMemory, ResourceBusy, Unsupported, WouldBlock};
 use std::mem::{ManuallyDrop, MaybeUninit};
@@ -25,6 +25,8 @@ use super::ring::RingQueue;
 use super::{PageBuffer, ReadMethod};
 
 pub(super) const MAX_READS_IN_FLIGHT: usize = 192;
+/// A wide fetch submits this many reads at a time, so that the device works during its other lookups.
+const MAX_UNSUBMITTED_COUNT: usize = 32;
 
 /// The token of a finished read, and its byte count or negated error number.
 pub(super) type Completion = (usize, i64);
@@ -65,6 +67,7 @@ type RuntimeQueue = ((runtime::Id, ReadMethod), Option<DriverHandle>);
 
 thread_local! {
     static QUEUE: RefCell<Option<RuntimeQueue>> = const { RefCell::new(None) };
+    static UNSUBMITTED_COUNT: Cell<usize> = const { Cell::new(0) };
 }
 
 /// Passes `read` to this thread's driver, or returns it if there is none.
@@ -77,7 +80,12 @@ pub(super) fn queue_read(read: Read, method: ReadMethod) -> Result<(), Read> {
             Some(handle) => handle.input.send(read).map_err(|error| error.0),
             None => Err(read),
         }
-    })
+    })?;
+    UNSUBMITTED_COUNT.set(UNSUBMITTED_COUNT.get() + 1);
+    if UNSUBMITTED_COUNT.get() >= MAX_UNSUBMITTED_COUNT {
+        poll_driver();
+    }
+    Ok(())
 }
 
 pub(super) fn poll_driver() {
@@ -185,6 +193,7 @@ impl<Q: KernelQueue> Driver<Q> {
     }
 
     fn submit_and_finish_reads(&mut self) -> io::Result<()> {
+        UNSUBMITTED_COUNT.set(0);
         while self.reads.len() < MAX_READS_IN_FLIGHT
             && let Ok(read) = self.input.try_recv()
         {
