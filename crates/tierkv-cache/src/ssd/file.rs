@@ -22,7 +22,7 @@ use super::encoding::{
 use super::file_levels::FileLevels;
 use super::item::{ABSENT_ITEM_BYTES, Item, METADATA_HEADER_BYTES, parse_metadata};
 use super::level::{AccessKind, COLD_HEAT, DEAD_HEAT, LEVELS_PER_WORD};
-use super::log::{LogIndex, parse_frames};
+use super::log::{LogEntry, LogIndex, parse_frames};
 use super::page_index::PageIndex;
 use super::pages::Pages;
 use super::read_queue::MAX_SMALL_READ_PAGE_COUNT;
@@ -42,6 +42,26 @@ pub(super) struct FileIdentity {
     pub key: SegmentKey,
     pub header_checksummer: Checksummer,
     pub totals: Arc<Totals>,
+}
+
+/// The part of a file that can hold the row of one position.
+pub(super) enum RowLocation {
+    Extract(Range<usize>),
+    Log(LogEntry),
+}
+
+impl RowLocation {
+    /// Returns the first page of the file to read, and the page count.
+    #[inline]
+    pub fn get_page_span(&self) -> (u64, usize) {
+        match self {
+            Self::Extract(pages) => (FIRST_EXTRACT_PAGE + pages.start as u64, pages.len()),
+            Self::Log(LogEntry { location: FrameLocation { offset, length }, .. }) => {
+                let end = (offset % PAGE_SIZE) as usize + *length as usize;
+                (offset / PAGE_SIZE, end.div_ceil(PAGE_BYTES))
+            }
+        }
+    }
 }
 
 pub(super) struct CacheFile {
@@ -297,9 +317,21 @@ impl CacheFile {
         self.checksummer.segment
     }
 
+    /// Returns `None` if the log is not loaded, or has an absence or several items at `position`.
+    #[inline]
+    pub fn locate_row(&self, position: Position) -> Option<RowLocation> {
+        let log = self.log.get()?.lock();
+        let mut entries = log.find_entries(position);
+        match (entries.next(), entries.next()) {
+            (None, _) => Some(RowLocation::Extract(self.index.find_pages(position, position))),
+            (Some(entry), None) if !entry.is_absence() => Some(RowLocation::Log(entry)),
+            _ => None,
+        }
+    }
+
     /// Returns whether the log is loaded and has no item at `position`.
     #[inline]
-    pub fn is_outside_log(&self, position: Position) -> bool {
+    fn is_outside_log(&self, position: Position) -> bool {
         self.log.get().is_some_and(|log| log.lock().find_entries(position).next().is_none())
     }
 
@@ -380,23 +412,43 @@ impl CacheFile {
     ) -> io::Result<RowLookup> {
         let entries = Vec::from_iter(log.lock().find_entries(key.position));
         for entry in entries {
-            let answer = if entry.is_absence() {
-                Some(RowLookup::Absent)
-            } else if let Some(body) =
-                self.read_frame(device, entry.location, ReadClass::Lookup).await?
-            {
-                Item::parse(&body).and_then(|(item, _)| item.answer_lookup(key))
-            } else {
-                self.levels.update_level(entry.ordinal, entry.get_item_bytes(), |_| DEAD_HEAT);
-                log.lock().remove_entry(entry);
-                None
+            let frame = match entry.is_absence() {
+                true => Bytes::new(),
+                false => {
+                    read_bytes(device, self.get_pages(), entry.location, ReadClass::Lookup).await?
+                }
             };
-            if let Some(answer) = answer {
-                self.levels.record_access(entry.ordinal, entry.get_item_bytes(), access);
-                return Ok(answer);
+            match self.find_in_frame(device, key, access, (entry, &frame), |row| row.to_record()) {
+                RowLookup::Miss => {}
+                answer => return Ok(answer),
             }
         }
         Ok(RowLookup::Miss)
+    }
+
+    /// Like [`Self::find_in_pages`], for the bytes that start at `entry` of the log. An absence needs none.
+    #[inline]
+    pub fn find_in_frame<T>(
+        &self,
+        device: &Device,
+        key: Key<'_>,
+        access: AccessKind,
+        (entry, bytes): (LogEntry, &[u8]),
+        convert_row: impl FnOnce(RecordRef<'_>) -> T,
+    ) -> RowLookup<T> {
+        let answer = if entry.is_absence() {
+            Some(RowLookup::Absent)
+        } else if let Some(body) = self.checksummer.parse_frame(entry.location.offset, bytes) {
+            Item::parse(body).and_then(|(item, _)| item.borrow_answer(key))
+        } else {
+            device.record_damage();
+            self.levels.update_level(entry.ordinal, entry.get_item_bytes(), |_| DEAD_HEAT);
+            self.log.get().expect("entry is from the log").lock().remove_entry(entry);
+            None
+        };
+        let Some(answer) = answer else { return RowLookup::Miss };
+        self.levels.record_access(entry.ordinal, entry.get_item_bytes(), access);
+        answer.map_row(convert_row)
     }
 
     /// Reads `pages` of the extract at once, and passes each whole item and its ordinal to `visit`.

@@ -1,8 +1,7 @@
-//! The common lookup, which is one small read of an open file's extract, as a value that its caller
+//! The common lookup, which is one small read of an open file, as a value that its caller
 //! polls. See `journal/direct-ssd-reads.md`.
 
 use std::io;
-use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, ready};
 
@@ -11,14 +10,13 @@ use tierkv_format::{Key, NamespaceId, Position, Record, RecordRef, SegmentId};
 use super::DiskCache;
 use super::admission::Permit;
 use super::device::Device;
-use super::encoding::FIRST_EXTRACT_PAGE;
-use super::file::CacheFile;
+use super::file::{CacheFile, RowLocation};
 use super::level::AccessKind;
 use super::pages::{Pages, copy_pages};
 use super::read_queue::{PendingRead, QueueKind};
 use super::segment::{Segment, SegmentKey};
 use super::storage::Storage;
-use crate::disk::PageBuffer;
+use crate::disk::{PAGE_BYTES, PageBuffer};
 
 /// A larger row is left to lookups that share their reads and account for their memory.
 const MAX_PAGE_COUNT: usize = 3;
@@ -75,7 +73,7 @@ enum ReadState {
 pub struct RowRead {
     storage: Arc<Storage>,
     file: Arc<CacheFile>,
-    pages: Range<usize>,
+    location: RowLocation,
     state: ReadState,
 }
 
@@ -99,16 +97,15 @@ impl DiskCache {
         debug_assert!(segment.key == SegmentKey { namespace, id: *id }, "handle is not that of id");
         let file = segment.get_file_for(position)?;
         let source = file.get_pages();
-        let pages = file.index.find_pages(position, position);
-        if !(1..=MAX_PAGE_COUNT).contains(&pages.len())
-            || !file.is_outside_log(position)
+        let location = file.locate_row(position)?;
+        let (first_page, page_count) = location.get_page_span();
+        if !(1..=MAX_PAGE_COUNT).contains(&page_count)
             || device.read_queue.is_bypassed()
             || !may_start()
         {
             return None;
         }
         let _permit = device.admission.try_admit(env, || device.read_queue.get_read_counts())?;
-        let (first_page, page_count) = (FIRST_EXTRACT_PAGE + pages.start as u64, pages.len());
         let state = match source {
             Pages::Disk(disk_file) => {
                 let queue = &device.read_queue;
@@ -119,7 +116,7 @@ impl DiskCache {
                 ReadState::Finished(Ok(copy_pages(&chunks.read(), first_page, page_count)))
             }
         };
-        Some(RowRead { storage: storage.clone(), file, pages, state })
+        Some(RowRead { storage: storage.clone(), file, location, state })
     }
 }
 
@@ -166,8 +163,22 @@ impl RowRead {
         bytes: &[u8],
         convert_row: impl FnMut(RecordRef<'_>) -> T,
     ) -> RowLookup<T> {
-        let (device, pages) = (&self.storage.device, self.pages.clone());
-        let answer = self.file.find_in_pages(device, key, access, (pages, bytes), convert_row);
+        let (device, file) = (&self.storage.device, &self.file);
+        let answer = match &self.location {
+            RowLocation::Extract(pages) => {
+                file.find_in_pages(device, key, access, (pages.clone(), bytes), convert_row)
+            }
+            RowLocation::Log(entry) => {
+                let frame = bytes.get(entry.location.offset as usize % PAGE_BYTES..);
+                file.find_in_frame(
+                    device,
+                    key,
+                    access,
+                    (*entry, frame.unwrap_or_default()),
+                    convert_row,
+                )
+            }
+        };
         answer.record_outcome(device);
         answer
     }
@@ -180,7 +191,7 @@ impl RowRead {
             ReadState::Answered(answer) => return answer,
             ReadState::Finished(result) => result,
             ReadState::Pending { read, _permit } => {
-                let (queue, page_count) = (&device.read_queue, self.pages.len());
+                let (queue, page_count) = (&device.read_queue, self.location.get_page_span().1);
                 device.record_read(
                     queue.finish_read(read, page_count, QueueKind::Lookup, false).await,
                 )

@@ -91,6 +91,22 @@ async fn failing_disk_costs_only_a_store_read() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn row_that_the_store_returned_is_then_read_directly() {
+    let node = start_node_with_rows(&["SET a 1"]).await;
+    let mut client = node.connect();
+    node.disk.set_faults(DiskFaults { error_probability: 1.0, ..DiskFaults::default() });
+    client.send(&["GET a"]).await;
+    sleep(STORE_LATENCY / 2).await;
+    node.disk.set_faults(DiskFaults::default());
+    assert_eq!(client.receive().await, "$1");
+    let written_bytes = get_counter(&node, "disk_cache", "written_bytes_total");
+    wait_until(|| get_counter(&node, "disk_cache", "written_bytes_total") > written_bytes).await;
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(client.call("GET a").await, "$1");
+    assert_eq!(take_direct_read_counts(), [1, 1]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn read_that_continues_in_the_store_does_not_see_a_later_write() {
     let node = start_node_with_rows(&["SET a old"]).await;
     node.backend.set_latency(tierkv_store::Latency::Fixed(Duration::from_millis(1)));
