@@ -23,6 +23,8 @@ const RECLAIM_DELAY: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(10);
 /// The eviction steps that one fill runs at most. A background task runs the rest.
 const MAX_INLINE_STEP_COUNT: usize = 16;
+/// Fills leave this much excess to the background task, so that a fetch's reply precedes its evictions.
+const MAX_DEFERRED_EVICTION_BYTES: usize = 256 << 10;
 /// Fills stop while this much, or an eighth of the capacity, is removed but not freed.
 const MIN_RECLAIM_BACKLOG_BYTES: usize = 32 << 20;
 
@@ -296,7 +298,12 @@ impl RowCache {
             && self.state.usage.get_excess_bytes() <= capacity_bytes / 8;
         let row = has_room.then(|| OwnedRow::from_record(record));
         let is_current = row.is_none_or(|row| index.update(|index| index.fill(row, version)));
-        self.start_eviction();
+        let excess_bytes = self.state.usage.get_excess_bytes();
+        if excess_bytes > MAX_DEFERRED_EVICTION_BYTES.min(capacity_bytes / 16) {
+            self.start_eviction();
+        } else if excess_bytes > 0 {
+            self.state.eviction_needed.notify_one();
+        }
         is_current
     }
 
