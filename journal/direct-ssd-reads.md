@@ -36,9 +36,52 @@ read cannot see a later write of its own pipeline. The loads of writes and of co
 
 Each read still allocates its arguments, its reply and a one-shot channel. All allocation is under 2% of the profile, so no slab was built.
 
+## Wide fetches
+
+`tierkv bench tiers --nodes 1 --backfill-size 0 --duration 15s`, one run for each line. The machine's drift is as large as the first two gains.
+
+| Change, in order | Fetch p50, ms | p99 |
+|---|---|---|
+| Direct reads of extracts | 4.9 | 9.3-12.2 |
+| Submit every 24 to 32 reads, so that the device works during the other lookups | 4.1 | 8.4-10.6 |
+| Beyond the 96 permits, submit for every 16th read instead of each | 3.8 | 9.9 |
+| Rows in a file's log, where most rows of this workload start, are read directly too; and a fill leaves evictions to the background task | 2.2 | 4.9-5.0 |
+
+The last two changes were measured together. Evictions had been 7% of the loop's samples. 176 permits gave no gain (4.5 and 11.5 ms).
+Three nodes have a p99 of 4.2-5.2 ms, against 7.0-8.8 before. Valkey, from RAM, has 0.7-1.3 ms.
+
+## The stalls are not syncs
+
+Stalls of 10-40 ms had vanished in a run without `fsync`, and did so again here. That was chance. One run of 97 s at 110,000 operations/s
+switched variants every 4 s; these are the shares of fetches above 5 ms:
+
+| | All syncs | None for the rollback guard | None |
+|---|---|---|---|
+| Deleted files are freed | 3.1% | 2.4% | 1.3% |
+| They are leaked, so nothing is discarded | 2.3% | 0.5% | 1.3% |
+
+Every variant had seconds with a p99 above 10 ms, so the rollback guard keeps its syncs. In the roofline program, creating, deleting and syncing files
+moved a burst's p99 by under 0.4 ms. Spinning CPUs, bulk writes and the hypervisor's free page reporting were further wrong guesses.
+
+In a block trace the device completed nothing for about 2 ms at a time, also with only reads in flight. But the long episodes, of 100 ms and more, had a
+saturated core with its usual profile: at 80% utilization, any slowdown of the virtual CPU builds a queue.
+
+## What limits capacity
+
+At 150,000 operations/s, 51% of the samples are in the kernel: TCP 19%, SSD reads about 15%, confirmation datagrams 4%. Waking the client
+takes 6% and notifying the disk 5%; both exit to the hypervisor. No function of tierkv has over 2%.
+
+Kvrocks kept all its data in the page cache, and reached 25,000 operations/s (`--keep-page-cache`). Without that it misses 5 ms even at 3,000/s, because
+its one worker waits for each read. The first figure is therefore the more useful bar. tierkv's capacity rose from 71,000 to 141,000-145,000 in the first two searches.
+
+With `--disk-io aio --network-io epoll`, uniform reads at 40,000/s, of which 91% reach the disk, took 33.1-36.9 µs each, against 36.4-40.3 with io_uring
+(whole nodes, three alternating runs; seed 0 with 1,024,000 rows, no skew, no absent keys and no writes).
+
 ## What failed
 
 - The first version left these reads out when a batch confirms its namespaces one by one, so a former owner answered from its SSD.
   The simulation's default seeds passed. `former_owner_answers_neither_from_its_ssd_nor_from_its_filters` found it before the change was merged.
 - Registered buffers save 2 µs per read in the roofline's bursts of 160. In the node, with a copy out of them, submission fell from 7.4% to 7.1%. They need unsafe code and locked memory, and were dropped.
 - Submitting and reaping at each 100 µs checkpoint of the loop made batches smaller: notifying the device rose from 3.3% to 4.3%, and p99 did not fall.
+- Holding new reads until one in flight completes saved 4% of the CPU time in one pair of runs, and no latency. It would need a timer below 1 ms, and was dropped.
+- `SCHED_BATCH` for the threads of file operations cut background slices above 1 ms from 12 to 1 a second. But a saturating backfill then failed 14,800 writes instead of 1,300.

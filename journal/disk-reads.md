@@ -31,7 +31,7 @@ read, because each write is a new edge for epoll. `RWF_NOWAIT` sends a read that
 On one virtual disk, three nodes reached a capacity of 103,000 operations/s with 36 namespaces, and none with 480: stalls of 10 to 40 ms broke the p99 at any rate,
 without a store read. With `fsync` disabled by a preloaded library, 480 namespaces reached 51,000/s. These are single runs on a noisy host. The suspected cause
 is that each sync commits the journal, with all file creations and deletions since the last one. Deletions now share one sync in 10 s, which those runs
-include. The rollback guard still syncs twice a second.
+include. A [later experiment](direct-ssd-reads.md#the-stalls-are-not-syncs) did not confirm this cause.
 
 ## Deferred completion stalled twice
 

@@ -36,6 +36,24 @@ That earlier method, with rows of 1 KiB, timed out in both versions, with many T
 then read values of an earlier run over its own acknowledged writes: 4,255 wrong answers with 0.1.0, and 2,664 now. Closed client sockets
 had [delivered their writes late](delayed-writes.md).
 
+## The full rate, after direct SSD reads
+
+With [direct SSD reads](direct-ssd-reads.md) and fewer flushes, on an idle 32-core virtual machine (AMD Zen 3 or 4, one virtio disk). Three alternating runs, without a failed request or a wrong answer:
+
+```sh
+tierkv bench compare --system 'tierkv=tierkv --memtable-size 64MiB --segment-size 64MiB' --seeds 0 --caches ssd \
+    --rate 460000 --node-cores 2 --generator-cores 6 --store-cores 3 --warm-up 15s --duration 20s
+```
+
+| | Fetch p50, ms | Fetch p99, ms | Cores | SSD reads/s |
+|---|---|---|---|---|
+| 0.1.0, 9 namespaces | 3.9, 3.2, 3.0 | 29, 20, 20 | 4.7-4.8 | 70,000 |
+| 480 namespaces | 1.0, 0.8, 0.8 | 12.9, 4.3, 37 | 4.4-4.9 | 47,000 |
+| The same with the benchmark's 2 MB memtables and segments | 1.0, 1.2, 0.9 | 563, 44, 19 | 4.7-4.8 | 67,000 |
+
+Default memtables hold more rows in RAM, which saves a third of the SSD reads. About half of the seconds have a p99 under 2.5 ms.
+**Only one run in three met 5 ms**, and the cause of the slow seconds was not found on this machine.
+
 ## The cost of 480 namespaces in RAM
 
 | Seed 1, capacity in thousand operations/s | 3 namespaces per node | 480 in all |
