@@ -26,12 +26,13 @@ from packet_sampler import sample_sent_packets
 Json = dict[str, Any]
 PORT_OFFSETS = {"valkey": 100, "cluster": 0, "endpoint": 3000}
 VALKEY_BUS_PORT_OFFSET = 101
+JOIN_TIMEOUT_S = 120
 SLOT_COUNT = 16384
 FETCH_WIDTH = 20
 WRITES_PER_READ = 0.15
-# A step has these periods in turn. The generators run during the first three.
-WARM_UP_S, MEASUREMENT_S, COOL_DOWN_S, PAUSE_S = 4, 8, 1, 4
-RESTART_S = 12
+# A generator starts its traffic within this time. On the cluster port it first queries every node.
+START_ALLOWANCES_S = {"valkey": 2, "cluster": 11, "endpoint": 1}
+WARM_UP_S, MEASUREMENT_S, PAUSE_S, RESTART_S = 4, 8, 3, 10
 
 
 def sleep_until(unix_s: float) -> None:
@@ -84,13 +85,15 @@ class ValkeyNode:
         self.execute_command("CLUSTER", "ADDSLOTSRANGE", first_slot, end_slot - 1)
         for address in map(socket.gethostbyname, hosts[:index]):
             self.execute_command("CLUSTER", "MEET", address, self._port, self._bus_port)
+        deadline = time.monotonic() + JOIN_TIMEOUT_S
+        while "cluster_state:ok" not in self.execute_command("CLUSTER", "INFO"):
+            assert time.monotonic() < deadline, "the Valkey cluster did not form"
+            time.sleep(1)
 
-    def execute_command(self, *arguments: object) -> None:
+    def execute_command(self, *arguments: object) -> str:
         command = ["valkey-cli", "-e", "-h", self._host.name, "-p", self._port, *arguments]
         environment = {**os.environ, "REDISCLI_AUTH": os.environ["TIERKV_PASSWORD"]}
-        subprocess.run(
-            list(map(str, command)), env=environment, stdout=subprocess.DEVNULL, check=True
-        )
+        return subprocess.check_output(list(map(str, command)), env=environment, text=True)
 
 
 class Comparison:
@@ -131,27 +134,31 @@ class Comparison:
 
     def run_steps(self) -> None:
         options = self._options
-        step_s = WARM_UP_S + MEASUREMENT_S + COOL_DOWN_S + PAUSE_S
-        step_s += RESTART_S if options.kill else 0
+        start_s = options.at
         steps = product(options.read_rates, range(options.repeats), options.targets)
         for index, (read_rate, _, target) in enumerate(steps):
-            run_id, start_s = options.run * 1000 + index, options.at + index * step_s
+            run_id = options.run * 1000 + index
             result = self.measure_step(target, read_rate, run_id, start_s)
             content = json.dumps({"step": [index, target, read_rate], **result})
             self._inventory.upload_result(f"{run_id}/ports/{self._host.name}", content.encode())
             self._host.start_nodes()
+            start_s += 2 * START_ALLOWANCES_S[target] + WARM_UP_S + MEASUREMENT_S + PAUSE_S
+            start_s += RESTART_S if options.kill else 0
 
     def measure_step(self, target: str, read_rate: int, run_id: int, start_s: float) -> Json:
         host, own_rate = self._host, read_rate // len(self._inventory.list_nodes())
+        lead_s = START_ALLOWANCES_S[target] + WARM_UP_S
+        if time.time() > start_s:
+            print(f"run {run_id} starts late, so it may see the writes of another run", flush=True)
         sleep_until(start_s)
         generators = self.start_generators(
             target,
             run_id,
-            *("--phases=run", f"--duration={WARM_UP_S + MEASUREMENT_S + COOL_DOWN_S}s"),
+            *("--phases=run", f"--duration={lead_s + MEASUREMENT_S}s"),
             *(f"--read-rate={own_rate}", f"--write-rate={round(own_rate * WRITES_PER_READ)}"),
             f"--interval={1 if self._options.kill else WARM_UP_S}s",
         )
-        sleep_until(start_s + WARM_UP_S)
+        sleep_until(start_s + lead_s)
         if self._options.kill == host.name:
             host.stop_nodes(signal.SIGKILL)
         server_pids = [pid for node in host.nodes if (pid := host.find_process(node.name))]
@@ -170,6 +177,7 @@ class Comparison:
         }
         fetch_count = read_rate * MEASUREMENT_S / FETCH_WIDTH
         return {
+            "measurement_start_s": start_s + lead_s,
             "per_fetch": {name: total / fetch_count for name, total in totals.items()},
             "maxima": {
                 "max_node_sockets": max(map(count_sockets, server_pids), default=0),
@@ -182,11 +190,14 @@ class Comparison:
 def summarize_step(results: list[Json], has_series: bool) -> Json:
     """Percentiles of several generators cannot be pooled, so these are the median interval's."""
     runs = [run for result in results for run in result["runs"]]
+    start_s = results[0]["measurement_start_s"]
     intervals = [
         interval
         for run in runs
         for interval in run["intervals"]
-        if 0 <= round(interval["start_s"]) - WARM_UP_S < MEASUREMENT_S
+        if 0
+        <= run["start_unix_s"] + interval["start_s"] + interval["duration_s"] / 2 - start_s
+        < MEASUREMENT_S
     ]
 
     def get_median_ms(selection: list[Json], kind: str, percentile: str) -> float:
