@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use futures::future::join_all;
 use tierkv_runtime::Env;
 use tierkv_server::ServerConfig;
 use tokio::time::sleep;
@@ -110,6 +111,37 @@ async fn client_whose_map_lacks_a_node_gets_all_keys_and_no_partial_count() {
     old_connection.check_pipeline(&[("DBSIZE", "-UNAVAILABLE a node has joined"); 2]).await;
     old_connection.call("CLUSTER SLOTS").await;
     assert!(old_connection.call("DBSIZE").await.starts_with(':'));
+}
+
+#[tokio::test(start_paused = true)]
+async fn scans_that_wait_for_the_store_reserve_the_memory_of_one_page() {
+    const PAGE_RESERVATION_BYTES: u64 = 32 << 20;
+    let deployment = create_deployment();
+    let nodes: [_; 1] = deployment.start_nodes().await;
+    let expected = write_keys(&nodes).await;
+    let mut clients = [(); 4].map(|()| nodes[0].connect());
+    join_all(clients.iter_mut().map(|client| client.call("CLUSTER SLOTS"))).await;
+    let _added = add_node(&deployment, &nodes).await;
+    let scans = join_all(clients.iter_mut().map(async |client| {
+        let mut keys = Vec::new();
+        finish_scan(client, 0, &mut keys).await;
+        assert_eq!(sort_distinct(keys), expected);
+    }));
+    let (mut observer, mut peak_bytes) = (nodes[0].connect(), 0);
+    let observe_memory = async {
+        loop {
+            let status = observer.call("TIERKV STATUS").await;
+            let status: serde_json::Value = serde_json::from_str(&status[1..]).unwrap();
+            peak_bytes = peak_bytes.max(status["server"]["client_buffer_bytes"].as_u64().unwrap());
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        _ = scans => {}
+        () = observe_memory => {}
+    }
+    assert_eq!(peak_bytes / PAGE_RESERVATION_BYTES, 1);
 }
 
 #[tokio::test(start_paused = true)]

@@ -78,7 +78,6 @@ pub(super) async fn read_stored_page<T: Send + 'static>(
     record_probe("server.stored_page_scanned");
     // One `read_timeout` each for the head, the logs and the page.
     let deadline = Instant::now() + 3 * server.config.read_timeout.get();
-    let _reservation = reserve_memory(server, request).await?;
     let cluster = server.cluster.clone();
     let scan = async move {
         let snapshot = &cluster.get_client_support().open_published_snapshot(namespace).await?;
@@ -92,13 +91,15 @@ pub(super) async fn read_stored_page<T: Send + 'static>(
     };
     let scan = async {
         let _permit = server.stored_scan_permits.acquire().await;
-        server.env.spawn(TaskClass::Background, scan).await
+        // A few waiting scans would otherwise reserve all client buffers.
+        let _reservation = reserve_memory(server, request).await?;
+        Ok::<_, Failure>(server.env.spawn(TaskClass::Background, scan).await)
     };
     // Nothing pins the objects, so a missing one is no evidence of damage.
-    let reason = match timeout_at(deadline, scan).await {
-        Ok(Ok(page)) => return Ok(page),
-        Ok(Err(reason)) => reason,
-        Err(_) => "timeout".into(),
+    let reason = match timeout_at(deadline, scan).await.ok().transpose()? {
+        Some(Ok(page)) => return Ok(page),
+        Some(Err(reason)) => reason,
+        None => "timeout".into(),
     };
     Err(Failure::unavailable(&format!(
         "cannot read namespace {namespace} from the store: {reason}"
