@@ -25,6 +25,8 @@ use crate::stream::{AnnouncedTakeovers, ExtractedSegments, FollowingStreamLogs};
 const MAX_DOWNLOAD_COUNT: usize = 256;
 /// Up to this length, one request for a whole stream log is cheaper than two for parts of it.
 const MAX_SMALL_LOG_BYTES: u64 = 32 << 10;
+/// A request costs a takeover about as much as downloading this many bytes.
+const REQUEST_COST_BYTES: u64 = 128 << 10;
 /// A stream log with more segments belongs to a small cluster, where a successor takes many of them.
 const MAX_SPARSE_SEGMENT_COUNT: u32 = 32;
 /// A reader forgets its downloads once they exceed this.
@@ -172,18 +174,24 @@ impl LogReader {
             let logs = Vec::from_iter(
                 stream.list_logs().filter(|(id, _)| id.get_log_number() >= first_log),
             );
+            let namespaces = self.takeovers.list_namespaces();
+            let takeover_count = namespaces.iter().filter_map(|id| stream.find_entry(*id)).count();
+            // One request replaces those for the directory and for each segment.
+            let max_extracted_bytes = (1 + takeover_count as u64) * REQUEST_COST_BYTES;
             let read_footer = async |index: usize, is_extracting: bool| {
                 let (id, info) = logs[index];
                 match stream.get_embedded_copy(id) {
                     Some(bytes) => Ok(StreamLogFooter::from_log(id, bytes).map(Arc::new)),
-                    None if is_extracting && self.is_read_whole(info) => {
+                    None if is_extracting
+                        && (info.length <= max_extracted_bytes || self.is_read_whole(info)) =>
+                    {
                         self.extract_segments(stream, id, info).await
                     }
                     None => self.read_footer(id, info).await,
                 }
             };
             let mut result = Directories { footers: BTreeMap::new(), copies: BTreeMap::new() };
-            let is_extracting = !self.takeovers.list_namespaces().is_empty();
+            let is_extracting = takeover_count > 0;
             let mut footers =
                 download_all(logs.len(), |index| read_footer(index, is_extracting)).await?;
             if is_extracting && let Some(start) = footers.iter().position(Option::is_none) {
@@ -324,16 +332,16 @@ impl LogReader {
             let range = offset..offset.saturating_add(info.length);
             Box::pin(self.download_range(key, range, |bytes| info.is_intact(bytes)))
         };
-        let bytes = match (&log.embedded_copy, log.location) {
-            (Some(bytes), _) => bytes.clone(),
+        let extracted = (log.location)
+            .and_then(|location| {
+                self.extracted_segments.take_segment(namespace, id, location.offset)
+            })
+            .filter(|bytes| bytes.len() as u64 == info.length);
+        let bytes = match (log.embedded_copy.clone().or(extracted), log.location) {
+            (Some(bytes), _) => bytes,
             (None, Some(StreamLocation { log, offset })) if self.is_read_whole(log) => {
-                match self.extracted_segments.take_segment(namespace, id, offset) {
-                    Some(bytes) if bytes.len() as u64 == info.length => bytes,
-                    _ => {
-                        let bytes = Box::pin(self.read_whole_log(id, log)).await?.bytes;
-                        slice_segment(&bytes, offset, info.length)
-                    }
-                }
+                let bytes = Box::pin(self.read_whole_log(id, log)).await?.bytes;
+                slice_segment(&bytes, offset, info.length)
             }
             (None, Some(location)) => download(location.offset).await?.0,
             (None, None) if id.get_stream().is_some() => Bytes::new(),
