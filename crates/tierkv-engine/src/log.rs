@@ -19,10 +19,13 @@ use crate::engine::Engine;
 pub(crate) const MAX_UPLOAD_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A larger log is sent again only if its request seems to hang.
 const MAX_HEDGED_BYTES: usize = 1 << 20;
-const LARGE_LOG_HEDGE: HedgePolicy = HedgePolicy { delay: Duration::from_secs(1), max_count: 1 };
 /// The encoder prefetches this many records together, and this much of each.
 const PREFETCH_RECORD_COUNT: usize = 32;
 const MAX_PREFETCH_BYTES: usize = 1 << 10;
+/// That is after this multiple of the usual hedge delay, which about one upload in 1,000 exceeds.
+const LARGE_HEDGE_FACTOR: u32 = 4;
+const LARGE_HEDGE_DELAYS: (Duration, Duration) =
+    (Duration::from_millis(200), Duration::from_secs(1));
 
 /// An encoded log segment that may not be in the store yet.
 pub(crate) struct LogSegment {
@@ -92,7 +95,11 @@ pub(crate) async fn upload_log(
     let _pending = engine.pending_uploads.add_upload();
     loop {
         let policy = match engine.get_commit_copy_count() as u32 - 1 {
-            _ if bytes.len() > MAX_HEDGED_BYTES => Some(LARGE_LOG_HEDGE),
+            _ if bytes.len() > MAX_HEDGED_BYTES => {
+                let (min_delay, max_delay) = LARGE_HEDGE_DELAYS;
+                let delay = engine.store.get_put_hedge_delay() * LARGE_HEDGE_FACTOR;
+                Some(HedgePolicy { delay: delay.clamp(min_delay, max_delay), max_count: 1 })
+            }
             0 => None,
             max_count => Some(HedgePolicy { delay: Duration::ZERO, max_count }),
         };
