@@ -4,7 +4,6 @@ use tierkv_format::FormatError;
 use tierkv_format::record::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 
 use crate::glob::MAX_PATTERN_BYTES;
-use crate::reply::MAX_REPLY_BYTES;
 
 const MAX_QUOTED_BYTES: usize = 512;
 
@@ -47,8 +46,8 @@ pub enum CommandError {
     StringTooLarge,
     #[error("ERR hash exceeds maximum allowed size ({MAX_VALUE_BYTES} bytes)")]
     HashTooLarge,
-    #[error("ERR reply exceeds maximum allowed size ({MAX_REPLY_BYTES} bytes)")]
-    ReplyTooLarge,
+    #[error("ERR reply exceeds maximum allowed size ({0} bytes)")]
+    ReplyTooLarge(u32),
     #[error("ERR pattern exceeds maximum allowed size ({MAX_PATTERN_BYTES} bytes)")]
     PatternTooLong,
     #[error("CORRUPT the stored {0}")]

@@ -44,12 +44,24 @@ static SHORT_HEADERS: [u64; 1000] = {
 pub struct ReplyWriter<'a> {
     output: &'a mut Vec<u8>,
     protocol: Protocol,
+    max_reply_bytes: u32,
 }
 
 impl<'a> ReplyWriter<'a> {
     #[inline]
     pub fn new(output: &'a mut Vec<u8>, protocol: Protocol) -> Self {
-        Self { output, protocol }
+        Self { output, protocol, max_reply_bytes: MAX_REPLY_BYTES as u32 }
+    }
+
+    /// Lowers the limit on the reply to one command.
+    #[inline]
+    pub fn with_max_reply_bytes(self, byte_count: usize) -> Self {
+        Self { max_reply_bytes: byte_count.min(MAX_REPLY_BYTES) as u32, ..self }
+    }
+
+    #[inline]
+    pub fn get_max_reply_bytes(&self) -> usize {
+        self.max_reply_bytes as usize
     }
 
     /// Returns the length of the output buffer.
@@ -204,11 +216,11 @@ impl<'a> ReplyWriter<'a> {
         Some(rest)
     }
 
-    /// Fails if more than [`MAX_REPLY_BYTES`] were written after the length was `start`.
+    /// Fails if more than [`Self::get_max_reply_bytes`] were written after the length was `start`.
     #[inline]
     pub(crate) fn check_reply_size(&self, start: usize) -> Result<(), CommandError> {
-        if self.output.len() - start > MAX_REPLY_BYTES {
-            Err(CommandError::ReplyTooLarge)
+        if self.output.len() - start > self.get_max_reply_bytes() {
+            Err(CommandError::ReplyTooLarge(self.max_reply_bytes))
         } else {
             Ok(())
         }

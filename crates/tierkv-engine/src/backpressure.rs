@@ -37,10 +37,18 @@ impl Engine {
         }
     }
 
+    /// Returns the memory of the write queue. Unflushed rows beyond their own limit count too, because
+    /// each of hundreds of namespaces may add one batch to a full pool.
+    #[inline]
+    pub(crate) fn get_queued_bytes(&self) -> usize {
+        let unflushed = &self.memtable_memory;
+        self.queue_memory.get_used_bytes() + unflushed.get_used_bytes().saturating_sub(unflushed.get_limit_bytes())
+    }
+
     /// Returns the used fraction of the write queue's memory.
     #[inline]
     pub fn get_write_queue_share(&self) -> f64 {
-        self.queue_memory.get_used_bytes() as f64 / self.queue_memory.get_limit_bytes() as f64
+        self.get_queued_bytes() as f64 / self.queue_memory.get_limit_bytes() as f64
     }
 
     pub fn find_backlog(&self) -> Option<Backlog> {

@@ -18,8 +18,9 @@ const MAX_BACKLOG_WAIT: Duration = Duration::from_secs(10);
 pub(crate) struct FlushLimit(Semaphore);
 
 impl FlushLimit {
-    pub fn new() -> Self {
-        Self(Semaphore::new(CAPACITY_BYTES))
+    /// A flush holds two copies of its rows, so a small `pool_bytes` of unflushed rows allows fewer.
+    pub fn new(pool_bytes: usize) -> Self {
+        Self(Semaphore::new((pool_bytes / 2).clamp(CAPACITY_BYTES / MIN_FLUSH_COUNT, CAPACITY_BYTES)))
     }
 
     /// Waits in order of arrival. After `None`, the flush runs without a permit.
@@ -47,7 +48,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn fifth_large_flush_waits_for_a_bounded_time() {
-        let (env, limit) = (Env::for_test(1), FlushLimit::new());
+        let (env, limit) = (Env::for_test(1), FlushLimit::new(1 << 30));
         let permits = join_all([(); 5].map(|()| limit.acquire_permit(&env, 1 << 30))).await;
         assert!(permits.iter().map(Option::is_some).eq([true, true, true, true, false]));
         drop(permits);

@@ -52,7 +52,7 @@ impl Engine {
     pub fn decide_admission(&self) -> Admission {
         let limit_bytes = self.queue_memory.get_limit_bytes();
         let threshold_bytes = limit_bytes - (limit_bytes / 16).min(MAX_HEADROOM_BYTES);
-        match self.queue_memory.get_used_bytes() < threshold_bytes {
+        match self.get_queued_bytes() < threshold_bytes {
             true => Admission::Admitted,
             false => Admission::Refused,
         }

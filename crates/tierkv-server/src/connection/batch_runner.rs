@@ -18,6 +18,7 @@ use super::reader::Reader;
 use super::request_batch::RequestBatch;
 use super::transport::{PeerState, Transport};
 use super::write_scheduler::ReplyTurn;
+use crate::connection::limits::may_start_late_write;
 use crate::handlers::{Flow, Session};
 use crate::monitoring::CommandLabel;
 use crate::worker::Worker;
@@ -218,7 +219,7 @@ impl BatchRunner {
                 return Stall::Output;
             } else if command_count >= COMMANDS_PER_STEP
                 || session.replies.get_reply_bytes() >= max_reply_bytes
-                || session.replies.get_entry_count() >= limits.unanswered_command_count
+                || (session.replies.get_entry_count() >= limits.unanswered_command_count && !(write.is_some() && may_start_late_write(&batch, session.replies.get_entry_count())))
                 || cost.request_bytes >= limits.request_bytes
                 || cost.read_count >= limits.read_count
             {

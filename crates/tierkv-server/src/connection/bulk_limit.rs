@@ -13,6 +13,9 @@ const READ_PROTECTION_TIME: Duration = Duration::from_millis(20);
 /// The unused time that bulk writers may make up for. It exceeds the resolution of timers.
 const MAX_CREDIT_TIME: Duration = Duration::from_millis(2);
 const CATCH_UP_FACTOR: f64 = 2.0;
+/// However much other writers add, bulk writers keep an eighth of their share.
+const MAX_EXCESS_RATIO: f64 = 7.0;
+const MAX_EXCESS_BYTES: f64 = 8e6;
 /// The shortest period over which the paced rate is measured. Credit accumulates for as long.
 const WINDOW_DURATION: Duration = Duration::from_millis(100);
 /// The time constants with which the paced rate follows a higher and a lower measurement.
@@ -30,6 +33,8 @@ pub(super) struct BulkLimit {
     /// What bulk writers may do without a limit, as of `credit_time`.
     credit_bytes: f64,
     credit_time: Instant,
+    /// The work of other writers beyond the paced rate, for which bulk writers have not yet waited.
+    excess_bytes: f64,
 }
 
 impl BulkLimit {
@@ -41,6 +46,7 @@ impl BulkLimit {
             window_bytes: Some(0),
             credit_bytes: 0.0,
             credit_time: now,
+            excess_bytes: 0.0,
         }
     }
 
@@ -53,8 +59,10 @@ impl BulkLimit {
         let (rate, elapsed) = (CATCH_UP_FACTOR * self.paced_rate, now - self.credit_time);
         let max_bytes = rate * WINDOW_DURATION.as_secs_f64();
         self.credit_time = self.credit_time.max(now);
-        self.credit_bytes = (self.credit_bytes + rate * elapsed.as_secs_f64() - byte_count)
-            .clamp(-max_bytes, max_bytes);
+        let credit_bytes = self.credit_bytes + rate * elapsed.as_secs_f64() - byte_count;
+        self.credit_bytes = credit_bytes.clamp(-max_bytes, max_bytes);
+        let excess_bytes = (self.credit_bytes - credit_bytes).max(0.0) / CATCH_UP_FACTOR;
+        self.excess_bytes = MAX_EXCESS_BYTES.min(self.excess_bytes + excess_bytes);
     }
 
     /// Records the work of another writer. Unless `is_caught_up`, it may yet turn out to be a bulk writer.
@@ -82,8 +90,14 @@ impl BulkLimit {
         has_credit
     }
 
-    /// Delays bulk writers until `cost` is `share` of the time.
-    pub fn charge_time(&mut self, cost: Duration, share: f64, now: Instant) {
+    /// Delays bulk writers until `cost`, the time that `byte_count` took, is `share` of the time.
+    ///
+    /// The backlog of a client with several connections collects on one of them, which then sets the
+    /// rate of all. So it also waits for what the others have added to the paced rate.
+    pub fn charge_time(&mut self, cost: Duration, byte_count: usize, share: f64, now: Instant) {
+        let excess_bytes = self.excess_bytes.min(MAX_EXCESS_RATIO * byte_count as f64);
+        self.excess_bytes -= excess_bytes;
+        let cost = cost.mul_f64(1.0 + excess_bytes / byte_count as f64);
         let start_time = self.ready_time.max(now.checked_sub(MAX_CREDIT_TIME).unwrap_or(now));
         self.ready_time = (start_time + cost.div_f64(share)).min(now + READ_PROTECTION_TIME);
     }

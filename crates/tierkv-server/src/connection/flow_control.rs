@@ -106,8 +106,7 @@ impl FlowControl {
     ) -> bool {
         let mut delay = None;
         if unacknowledged_bytes >= self.allowed_bytes {
-            let write_timeout = self.worker.server.config.write_timeout.get();
-            self.is_late = batch.start_time >= batch.arrival.time + write_timeout / 4;
+            self.is_late = batch.is_late();
             delay = self.find_overload(batch, unacknowledged_bytes);
             self.allowed_bytes = unacknowledged_bytes + UPDATE_BYTES;
         }

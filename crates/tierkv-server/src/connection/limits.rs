@@ -2,6 +2,7 @@
 //!
 //! As the client buffers fill, the limits tighten first for the connections that fill them.
 
+use super::request_batch::RequestBatch;
 use crate::server::Server;
 
 pub(super) struct Limits {
@@ -59,4 +60,12 @@ pub(super) fn exceeds_fair_share(server: &Server, reserved_bytes: usize) -> bool
     let quarter_bytes = server.client_memory.get_limit_bytes() / 4;
     server.client_memory.get_used_bytes() > 3 * quarter_bytes
         && reserved_bytes > quarter_bytes / server.count_connections().max(1)
+}
+
+/// Returns whether a write may exceed `unanswered_command_count`. With 32 writes for each commit, the
+/// input whose deadline no reply renews would expire. The write queue bounds their total.
+#[cold]
+pub(super) fn may_start_late_write(batch: &RequestBatch, unanswered_count: usize) -> bool {
+    const MAX_UNANSWERED_COUNT: usize = 1024;
+    batch.is_late() && unanswered_count < MAX_UNANSWERED_COUNT
 }

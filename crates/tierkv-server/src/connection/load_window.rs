@@ -51,9 +51,7 @@ impl LoadWindow {
         });
         let node_count =
             MAX_LOAD_COUNT.min(LOAD_COUNT_PER_WORKER * limit.worker_count.load(Relaxed));
-        let is_late =
-            (batch.start_time - batch.arrival.time) * 4 >= batch.deadline - batch.arrival.time;
-        let factor = if is_late { LATE_WINDOW_FACTOR } else { 1 };
+        let factor = if batch.is_late() { LATE_WINDOW_FACTOR } else { 1 };
         load_count < factor * node_count.div_ceil(limit.active_window_count.load(Relaxed))
     }
 

@@ -54,6 +54,12 @@ impl RequestBatch {
         }
     }
 
+    /// Returns whether its writes have waited for a quarter of `write_timeout`.
+    #[inline]
+    pub fn is_late(&self) -> bool {
+        (self.start_time - self.arrival.time) * 4 >= self.deadline - self.arrival.time
+    }
+
     /// Returns one reading of the validated time for all requests.
     #[inline]
     pub fn get_time(&self, engine: &Engine) -> TimeBounds {

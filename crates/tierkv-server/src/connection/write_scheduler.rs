@@ -252,15 +252,12 @@ impl WriteTurn {
         self.remaining = Some(self.remaining.unwrap_or_default().saturating_sub(cost));
         self.is_bulk = has_requests && now >= self.backlog_start_time + BULK_BACKLOG_AGE;
         let mut queue = self.state.queue.lock();
-        let is_limited = self.is_bulk
+        let percent = self.state.backfill_percent.get();
+        let is_limited = self.is_bulk && percent < 100
             && !queue.bulk_limit.try_catch_up(byte_count, now)
             && queue.has_readers(now);
         if is_limited {
-            queue.bulk_limit.charge_time(
-                cost,
-                self.state.backfill_percent.get() as f64 / 100.0,
-                now,
-            );
+            queue.bulk_limit.charge_time(cost, byte_count, percent as f64 / 100.0, now);
         } else if has_requests && !self.is_bulk {
             queue.bulk_limit.record_paced_writes(byte_count, false, now);
         }

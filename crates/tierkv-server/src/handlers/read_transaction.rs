@@ -1,6 +1,6 @@
 //! Transactions that only read. Like single reads they use the published state, so they wait for no commit.
 
-use tierkv_commands::{CommandKind, MAX_REPLY_BYTES, ReplyWriter};
+use tierkv_commands::{CommandKind, ReplyWriter};
 use tierkv_engine::Snapshot;
 use tierkv_format::OwnedKey;
 
@@ -50,7 +50,7 @@ fn render_script(script: &Script, snapshot: &Snapshot, wall_ms: u64, writer: &mu
         let records;
         (records, remaining_records) =
             remaining_records.split_at(command.get_keys(arguments).len());
-        if writer.get_length() > MAX_REPLY_BYTES {
+        if writer.get_length() > writer.get_max_reply_bytes() {
             writer.write_error(REPLY_TOO_LARGE);
         } else if command.kind == CommandKind::Read {
             render_records(command, arguments, records, snapshot.now_ms, writer);
