@@ -42,7 +42,8 @@ impl Engine {
     #[inline]
     pub(crate) fn get_queued_bytes(&self) -> usize {
         let unflushed = &self.memtable_memory;
-        self.queue_memory.get_used_bytes() + unflushed.get_used_bytes().saturating_sub(unflushed.get_limit_bytes())
+        self.queue_memory.get_used_bytes()
+            + unflushed.get_used_bytes().saturating_sub(unflushed.get_limit_bytes())
     }
 
     /// Returns the used fraction of the write queue's memory.

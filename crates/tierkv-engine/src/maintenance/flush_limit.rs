@@ -20,7 +20,9 @@ pub(crate) struct FlushLimit(Semaphore);
 impl FlushLimit {
     /// A flush holds two copies of its rows, so a small `pool_bytes` of unflushed rows allows fewer.
     pub fn new(pool_bytes: usize) -> Self {
-        Self(Semaphore::new((pool_bytes / 2).clamp(CAPACITY_BYTES / MIN_FLUSH_COUNT, CAPACITY_BYTES)))
+        Self(Semaphore::new(
+            (pool_bytes / 2).clamp(CAPACITY_BYTES / MIN_FLUSH_COUNT, CAPACITY_BYTES),
+        ))
     }
 
     /// Waits in order of arrival. After `None`, the flush runs without a permit.

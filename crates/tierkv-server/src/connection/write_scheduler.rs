@@ -253,7 +253,8 @@ impl WriteTurn {
         self.is_bulk = has_requests && now >= self.backlog_start_time + BULK_BACKLOG_AGE;
         let mut queue = self.state.queue.lock();
         let percent = self.state.backfill_percent.get();
-        let is_limited = self.is_bulk && percent < 100
+        let is_limited = self.is_bulk
+            && percent < 100
             && !queue.bulk_limit.try_catch_up(byte_count, now)
             && queue.has_readers(now);
         if is_limited {

@@ -8,6 +8,7 @@ use tierkv_cluster::{Confirmation, NamespaceGuard};
 use tierkv_commands::{Arguments, Command, OwnedArguments, Protocol, ReplyWriter, execute_read};
 use tierkv_engine::{DirectRead, Read, Snapshot};
 use tierkv_format::{Key, Record, RecordRef};
+use tierkv_runtime::MemoryPool;
 use tokio::time::{Instant, timeout_at};
 
 use super::{Flow, HandlerResult, Session, get_common_slot, route_read};
@@ -20,6 +21,13 @@ use crate::worker::Worker;
 
 /// While the client buffers are exhausted, a read that has loaded more than this is refused.
 const LARGE_READ_BYTES: usize = 64 * 1024;
+/// The largest row fits into a reply under any `client_buffer_limit`.
+const MIN_REPLY_LIMIT_BYTES: usize = 32 << 20;
+
+/// Returns the size limit of one reply. The buffer of a growing reply takes twice as much.
+pub(super) fn get_max_reply_bytes(client_memory: &MemoryPool) -> usize {
+    (client_memory.get_limit_bytes() / 2).max(MIN_REPLY_LIMIT_BYTES)
+}
 
 /// A read of published state, and the confirmation that started beside it.
 pub(crate) struct StartedRead {
@@ -203,7 +211,11 @@ pub(crate) async fn finish_read(
     }
     let render_reply = |snapshot: &Snapshot| {
         let mut reply = create_reply_buffer(count_value_bytes(snapshot));
-        render(snapshot, &mut ReplyWriter::new(&mut reply, protocol));
+        let max_bytes = get_max_reply_bytes(&worker.server.client_memory);
+        render(
+            snapshot,
+            &mut ReplyWriter::new(&mut reply, protocol).with_max_reply_bytes(max_bytes),
+        );
         reply
     };
     let is_same_reply =

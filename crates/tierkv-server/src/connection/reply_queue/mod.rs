@@ -51,6 +51,7 @@ const MAX_COMPLETED_BYTES_PER_POLL: usize = 1 << 20;
 
 #[derive(Default)]
 pub(crate) struct ReplyQueue {
+    max_reply_bytes: Option<usize>,
     entries: Entries,
     batches: Batches,
     operations: Operations,
@@ -66,6 +67,10 @@ pub(crate) struct ReplyQueue {
 }
 
 impl ReplyQueue {
+    pub fn new(max_reply_bytes: usize) -> Self {
+        Self { max_reply_bytes: Some(max_reply_bytes), ..Self::default() }
+    }
+
     #[inline]
     pub fn is_empty(&self) -> bool {
         self.entries.get_count() == 0

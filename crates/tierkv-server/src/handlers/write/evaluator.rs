@@ -5,8 +5,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tierkv_commands::{
-    Command, CommandId, CommandKind, Keyspace, MAX_REPLY_BYTES, OwnedArguments, Protocol,
-    ReplyWriter, execute,
+    Command, CommandId, CommandKind, Keyspace, OwnedArguments, Protocol, ReplyWriter, execute,
 };
 use tierkv_engine::Transaction;
 use tierkv_format::{KeyHasher, RequestId};
@@ -17,6 +16,7 @@ use crate::failure::Failure;
 use crate::handlers::client::run_stateless_command;
 use crate::handlers::erasure::run_erase;
 use crate::handlers::import::run_import;
+use crate::handlers::read::get_max_reply_bytes;
 
 /// A reply above this size counts against the client buffers while it waits for its commit.
 const LARGE_REPLY_BYTES: usize = 4 * 1024;
@@ -124,8 +124,9 @@ pub(super) struct Evaluator {
 impl Evaluator {
     pub fn evaluate(self, transaction: &mut Transaction) -> Vec<u8> {
         let mut reply = Vec::new();
-        let mut writer = ReplyWriter::new(&mut reply, self.protocol);
         let pool = self.reply_memory.as_ref().map(|memory| &memory.pool);
+        let mut writer = ReplyWriter::new(&mut reply, self.protocol)
+            .with_max_reply_bytes(pool.map_or(usize::MAX, get_max_reply_bytes));
         if transaction.has_watch_failed() {
             writer.write_null_array();
         } else if pool.is_some_and(|pool| pool.get_used_bytes() >= pool.get_limit_bytes()) {
@@ -146,7 +147,7 @@ impl Evaluator {
         let mut keyspace = TransactionKeyspace::new(transaction, self.hasher, None);
         for step in &self.steps {
             let start = writer.get_length();
-            let is_full = start > MAX_REPLY_BYTES;
+            let is_full = start > writer.get_max_reply_bytes();
             if !is_full || step.command.kind != CommandKind::Read {
                 step.run(&mut keyspace, writer);
             }
