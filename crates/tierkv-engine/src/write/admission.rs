@@ -9,6 +9,7 @@ use crate::Engine;
 
 /// The space below the queue limit that is left for batches that are already admitted.
 const MAX_HEADROOM_BYTES: usize = 8 << 20;
+const LARGE_WRITE_BYTES: usize = 16 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Admission {
@@ -47,6 +48,13 @@ impl Admission {
 }
 
 impl Engine {
+    /// A batch of short commands can create large rows for longer than its admission is accurate.
+    #[inline]
+    pub(super) fn is_large_write_refused(&self, byte_count: usize) -> bool {
+        byte_count > LARGE_WRITE_BYTES
+            && self.get_queued_bytes() > self.queue_memory.get_limit_bytes()
+    }
+
     /// Returns the admission of a batch of requests that starts now.
     #[inline]
     pub fn decide_admission(&self) -> Admission {

@@ -162,7 +162,9 @@ impl Writer {
                 batch: batch.unwrap_or(0),
                 may_apply: false,
             });
-        } else if request.admission != Admission::Continued && state.overload.is_overloaded(now_ms)
+        } else if request.admission != Admission::Continued
+            && (state.overload.is_overloaded(now_ms)
+                || self.context.engine.is_large_write_refused(transaction.get_memory_bytes()))
         {
             record_probe("engine.write_refused_for_overload");
             return Err(WriteError::QueueFull);

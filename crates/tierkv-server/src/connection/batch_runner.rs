@@ -12,13 +12,12 @@ use super::backlog::Backlog;
 use super::cpu_prefetch::CpuPrefetcher;
 use super::flow_control::FlowControl;
 use super::input::Next;
-use super::limits::Limits;
+use super::limits::{Limits, may_start_late_write};
 use super::load_window::LoadWindow;
 use super::reader::Reader;
 use super::request_batch::RequestBatch;
 use super::transport::{PeerState, Transport};
 use super::write_scheduler::ReplyTurn;
-use crate::connection::limits::may_start_late_write;
 use crate::handlers::{Flow, Session};
 use crate::monitoring::CommandLabel;
 use crate::worker::Worker;
@@ -219,7 +218,9 @@ impl BatchRunner {
                 return Stall::Output;
             } else if command_count >= COMMANDS_PER_STEP
                 || session.replies.get_reply_bytes() >= max_reply_bytes
-                || (session.replies.get_entry_count() >= limits.unanswered_command_count && !(write.is_some() && may_start_late_write(&batch, session.replies.get_entry_count())))
+                || (session.replies.get_entry_count() >= limits.unanswered_command_count
+                    && !(write.is_some()
+                        && may_start_late_write(&batch, session.replies.get_entry_count())))
                 || cost.request_bytes >= limits.request_bytes
                 || cost.read_count >= limits.read_count
             {

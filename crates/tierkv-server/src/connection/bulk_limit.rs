@@ -102,3 +102,20 @@ impl BulkLimit {
         self.ready_time = (start_time + cost.div_f64(share)).min(now + READ_PROTECTION_TIME);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn bulk_writer_also_waits_for_the_excess_of_other_writers() {
+        let (now, cost) = (Instant::now(), Duration::from_micros(100));
+        for (other_bytes, expected_delay_ms) in [(0, 1.0), (3000, 4.0), (1_000_000, 8.0)] {
+            let mut limit = BulkLimit::new(now);
+            limit.record_paced_writes(other_bytes, true, now);
+            limit.charge_time(cost, 1000, 0.1, now);
+            let delay = limit.get_ready_time(Some(now)).unwrap() - now;
+            assert_eq!((delay.as_secs_f64() * 1e3).round(), expected_delay_ms);
+        }
+    }
+}

@@ -8,7 +8,7 @@ use tierkv_engine::{Backlog, EngineConfig};
 use tierkv_server::ServerConfig;
 use tokio::time::{Instant, sleep};
 
-use crate::harness::{Deployment, Node, start_single_node};
+use crate::harness::{Deployment, Node, start_single_node, wait_until};
 use crate::pipelines::create_cold_deployment;
 
 /// Sends `row_count` writes of 4,000 bytes as one pipeline, and returns how long they took.
@@ -149,4 +149,17 @@ async fn backfill_beside_reads_is_slowed_and_fails_no_write() {
         duration = read_continuously => duration,
     };
     assert!(duration > 2 * normal_duration, "{duration:?} against {normal_duration:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn unflushed_rows_beyond_their_limit_count_toward_the_write_queue() {
+    let engine_config = EngineConfig {
+        write_queue_bytes: 1 << 20,
+        memtable_memory_bytes: 100_000,
+        ..EngineConfig::default()
+    };
+    let [node] = Deployment { engine_config, ..Deployment::default() }.start_nodes().await;
+    assert_eq!(node.connect().call("SETRANGE a 799999 x").await, ":800000");
+    assert!(node.engine.get_write_queue_share() > 0.5);
+    wait_until(|| node.engine.get_write_queue_share() == 0.0).await;
 }

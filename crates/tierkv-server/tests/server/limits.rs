@@ -103,3 +103,13 @@ async fn unanswered_writes_push_back_on_the_client() {
     assert!(timeout(Duration::from_secs(2), client.send(&commands)).await.is_err());
     assert!(client.receive().await.starts_with("-INDETERMINATE"));
 }
+
+#[tokio::test(start_paused = true)]
+async fn reply_is_limited_to_half_of_the_client_buffers() {
+    let config = ServerConfig { client_buffer_bytes: 80 << 20, ..ServerConfig::default() };
+    let node = start_single_node(config).await;
+    let mut client = node.connect();
+    client.call("SETRANGE a 1048575 x").await;
+    let reply = client.call(&format!("MGET{}", " a".repeat(50))).await;
+    assert_eq!(reply, format!("-ERR reply exceeds maximum allowed size ({} bytes)", 40 << 20));
+}

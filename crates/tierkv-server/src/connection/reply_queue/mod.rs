@@ -151,6 +151,7 @@ impl ReplyQueue {
     #[inline]
     pub fn get_writer(&mut self, protocol: Protocol) -> ReplyWriter<'_> {
         ReplyWriter::new(self.entries.get_buffer(), protocol)
+            .with_max_reply_bytes(self.max_reply_bytes.unwrap_or(usize::MAX))
     }
 
     /// Queues the rendered reply, which is sent once `condition` holds.
