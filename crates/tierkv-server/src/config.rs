@@ -60,7 +60,7 @@ impl Default for ServerConfig {
             split_transactions: false,
             client_buffer_bytes: 512 << 20,
             max_connections: 10_000.into(),
-            backfill_percent: 8.into(),
+            backfill_percent: 6.into(),
             slowlog_threshold: Duration::from_millis(250).into(),
             users: Users::default(),
             settings: Vec::new(),

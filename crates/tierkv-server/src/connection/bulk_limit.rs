@@ -12,6 +12,10 @@ use tokio::time::Instant;
 const READ_PROTECTION_TIME: Duration = Duration::from_millis(20);
 /// The unused time that bulk writers may make up for. It exceeds the resolution of timers.
 const MAX_CREDIT_TIME: Duration = Duration::from_millis(2);
+/// The start of a backlog is unlimited, so that a new paced writer catches up and has its rate measured.
+const GRACE_PERIOD: Duration = Duration::from_secs(2);
+/// A backlog has ended once bulk writers have not exceeded their credit for this long.
+const BACKLOG_TIMEOUT: Duration = Duration::from_secs(1);
 const CATCH_UP_FACTOR: f64 = 2.0;
 /// However much other writers add, bulk writers keep an eighth of their share.
 const MAX_EXCESS_RATIO: f64 = 7.0;
@@ -25,16 +29,20 @@ const FALL_TIME: Duration = Duration::from_secs(3);
 /// Work is counted in bytes.
 pub(super) struct BulkLimit {
     ready_time: Instant,
-    /// The work per second in recent windows without a bulk writer.
+    /// The work per second in recent windows in which bulk writers did at most a third of it.
     paced_rate: f64,
     window_start_time: Instant,
-    /// `None` if the window has had a bulk writer.
+    /// The work in the window, or `None` if it has limited a writer.
     window_bytes: Option<usize>,
+    /// The part of it that bulk writers did.
+    window_bulk_bytes: usize,
     /// What bulk writers may do without a limit, as of `credit_time`.
     credit_bytes: f64,
     credit_time: Instant,
     /// The work of other writers beyond the paced rate, for which bulk writers have not yet waited.
     excess_bytes: f64,
+    /// The first and the latest time at which the current backlog exceeded the credit.
+    backlog_times: Option<(Instant, Instant)>,
 }
 
 impl BulkLimit {
@@ -44,9 +52,11 @@ impl BulkLimit {
             paced_rate: 0.0,
             window_start_time: now,
             window_bytes: Some(0),
+            window_bulk_bytes: 0,
             credit_bytes: 0.0,
             credit_time: now,
             excess_bytes: 0.0,
+            backlog_times: None,
         }
     }
 
@@ -71,7 +81,10 @@ impl BulkLimit {
         self.window_bytes = self.window_bytes.map(|bytes| bytes + byte_count);
         let duration = now - self.window_start_time;
         if is_caught_up && duration >= WINDOW_DURATION {
-            if let Some(bytes) = self.window_bytes.replace(0) {
+            let bulk_bytes = std::mem::take(&mut self.window_bulk_bytes);
+            if let Some(bytes) =
+                self.window_bytes.replace(0).filter(|bytes| 3 * bulk_bytes <= *bytes)
+            {
                 let rate = bytes as f64 / duration.as_secs_f64();
                 let time_constant = if rate > self.paced_rate { RISE_TIME } else { FALL_TIME };
                 let weight = WINDOW_DURATION.div_duration_f64(time_constant);
@@ -81,13 +94,24 @@ impl BulkLimit {
         }
     }
 
-    /// Records the work of a bulk writer, and returns whether it is within the paced rate's credit.
-    pub fn try_catch_up(&mut self, byte_count: usize, now: Instant) -> bool {
+    /// Records the work of a bulk writer, and returns whether it is exempt from the limit.
+    pub fn try_catch_up(&mut self, byte_count: usize, has_readers: bool, now: Instant) -> bool {
         self.spend_credit(0.0, now);
-        self.window_bytes = None;
-        let has_credit = self.credit_bytes > 0.0;
-        self.credit_bytes -= if has_credit { byte_count as f64 } else { 0.0 };
-        has_credit
+        self.window_bytes = self.window_bytes.map(|bytes| bytes + byte_count);
+        self.window_bulk_bytes += byte_count;
+        if self.credit_bytes > 0.0 {
+            self.credit_bytes -= byte_count as f64;
+            return true;
+        } else if !has_readers {
+            return true;
+        }
+        let times =
+            self.backlog_times.filter(|(_, latest_time)| now < *latest_time + BACKLOG_TIMEOUT);
+        let start_time = times.map_or(now, |(start_time, _)| start_time);
+        self.backlog_times = Some((start_time, now));
+        let is_exempt = now < start_time + GRACE_PERIOD;
+        self.window_bytes = self.window_bytes.filter(|_| is_exempt);
+        is_exempt
     }
 
     /// Delays bulk writers until `cost`, the time that `byte_count` took, is `share` of the time.
@@ -106,6 +130,19 @@ impl BulkLimit {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn writer_with_brief_backlogs_in_every_window_is_never_limited() {
+        let start_time = Instant::now();
+        let mut limit = BulkLimit::new(start_time);
+        for time_ms in 0..10_000 {
+            let now = start_time + Duration::from_millis(time_ms);
+            match time_ms % 50 < 10 {
+                true => assert!(limit.try_catch_up(100_000, true, now), "at {time_ms} ms"),
+                false => limit.record_paced_writes(100_000, true, now),
+            }
+        }
+    }
 
     #[test]
     fn bulk_writer_also_waits_for_the_excess_of_other_writers() {

@@ -39,7 +39,7 @@ const GROUP_BYTES: usize = 32 * 1024;
 /// This many released replies count as one started write.
 const REPLIES_PER_WRITE: u32 = 8;
 /// A connection is a bulk writer once it has not caught up with its input for this long.
-const BULK_BACKLOG_AGE: Duration = Duration::from_millis(30);
+const BULK_BACKLOG_AGE: Duration = Duration::from_millis(6);
 /// The work of a write besides its request, as a byte count.
 const WRITE_OVERHEAD_BYTES: usize = 1024;
 /// No limit delays a connection for longer, so that its replies keep renewing its deadline.
@@ -252,11 +252,10 @@ impl WriteTurn {
         self.remaining = Some(self.remaining.unwrap_or_default().saturating_sub(cost));
         self.is_bulk = has_requests && now >= self.backlog_start_time + BULK_BACKLOG_AGE;
         let mut queue = self.state.queue.lock();
-        let percent = self.state.backfill_percent.get();
+        let (percent, has_readers) = (self.state.backfill_percent.get(), queue.has_readers(now));
         let is_limited = self.is_bulk
             && percent < 100
-            && !queue.bulk_limit.try_catch_up(byte_count, now)
-            && queue.has_readers(now);
+            && !queue.bulk_limit.try_catch_up(byte_count, has_readers, now);
         if is_limited {
             queue.bulk_limit.charge_time(cost, byte_count, percent as f64 / 100.0, now);
         } else if has_requests && !self.is_bulk {

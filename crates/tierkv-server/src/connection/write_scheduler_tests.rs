@@ -120,6 +120,9 @@ async fn backfill_beside_reads_is_limited_unless_they_saturate_the_thread() {
         [(1, 1, 0.04..0.07), (1, 8, 0.04..0.07), (20, 1, 0.2..0.3), (20, 100, 0.2..0.3)]
     {
         let (scheduler, iteration) = (start_scheduler(), Duration::from_millis(iteration_ms));
+        let initial_share = measure_share(&scheduler, iteration, writer_count, 1_000_000).await;
+        assert!(initial_share > 0.2, "{initial_share} in the grace period");
+        measure_share(&scheduler, iteration, writer_count, 4_000_000).await;
         let share = measure_share(&scheduler, iteration, writer_count, 1_000_000).await;
         assert!(shares.contains(&share), "{share} at {iteration_ms} ms, {writer_count} writers");
     }
@@ -141,6 +144,8 @@ async fn paced_writer_catches_up_at_twice_its_rate() {
             assert!(is_started.await);
         }
     }
+    // The first backlog outlasts the grace period.
+    measure_share(&scheduler, ITERATION, 1, 5_000_000).await;
     let share = measure_share(&scheduler, ITERATION, 1, 1_000_000).await;
     let paced_share = (MIN_WRITE_COST * WRITES_PER_ITERATION).div_duration_f64(ITERATION);
     assert!(share > 1.8 * paced_share, "{share}");

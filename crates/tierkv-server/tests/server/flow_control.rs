@@ -143,9 +143,16 @@ async fn backfill_beside_reads_is_slowed_and_fails_no_write() {
             sleep(Duration::from_millis(5)).await;
         }
     };
+    let run_after_grace_period = async {
+        let start_time = Instant::now();
+        while start_time.elapsed() < Duration::from_secs(2) {
+            run_backfill().await;
+        }
+        run_backfill().await
+    };
     let duration = tokio::select! {
         biased;
-        duration = run_backfill() => duration,
+        duration = run_after_grace_period => duration,
         duration = read_continuously => duration,
     };
     assert!(duration > 2 * normal_duration, "{duration:?} against {normal_duration:?}");
