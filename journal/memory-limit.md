@@ -57,3 +57,19 @@ their table at each retry, was wrong: no flush failed. The steps were `khugepage
 2 MiB range. Without huge pages they vanished, but the drain took 43 s instead of 23 s (different machines). So huge pages are off only while the store
 has not answered a write for 3 s. The worst growth then fell from 15.7 to 1.0 MB.
 The run without huge pages had brief spikes of 10 MB when heat summaries failed; they have not recurred since summaries stopped reading whole cache files.
+
+## Short requests for large rows
+
+One node with two threads, 480 namespaces and a limit of 512 MiB. Peak resident memory in MiB, from one run each:
+
+| Requests | Before | Now | Change |
+|---|---|---|---|
+| A pipeline of 200 `SETRANGE key 16000000 x` | 916 | 508 | Each namespace could add one batch to a full pool of unflushed rows. The excess now counts toward the write queue |
+| A transaction of 200 `GET` of 16 MiB | 709 | 322 | A reply is limited to half of `client_buffer_limit` |
+| An `MGET` with a reply of 16 GiB | 529 | 263 | The same |
+| 800,000 small writes in flight | 512 | 503 | |
+| 100 such `SETRANGE` on 20 connections | | **519** | |
+| 400 `APPEND` to cold rows of 16 MB | 606 | **586** | Not fixed |
+| One `DEL` of a million keys | 573 | **630** | Not fixed |
+
+Counting the excess at admission alone changed nothing (953 MiB): admission is decided once for a batch, and the 200 commands were one batch. A large write now checks it again.

@@ -82,3 +82,17 @@ Reads beyond the CPU's capacity are not refused, for the same reason. They wait 
 
 Beside 140 readers that each request 20 MB and stop, other clients wrote 29,400 rows/s against 36,100 without them (0.1.0: 2,335
 against 38,950), and the buffers held 236 MB of 1 GiB.
+
+## Later measurements
+
+A backfill is now [limited](backfill-isolation.md). The other cases, one run each:
+
+| Case | Result |
+|---|---|
+| 262,144 and 524,288 writes in flight to a node of 1 GiB | No error. Before, scarce client buffers allowed a connection 32 writes for each commit, and its input expired |
+| A write that starts just before its deadline | It gets a third of `write_timeout` to commit, instead of `INDETERMINATE` |
+| Writes to rows of 1-16 MB at a limit of 512 MiB | Most are refused with `OOM` or `UNAVAILABLE`, not slowed. None was `INDETERMINATE`, except on a saturated host with a slow disk |
+| 512 saturating readers beside 1,500 writes/s | 1,423-1,433 writes/s without an error; the slowest took 0.66 s |
+| Paused readers | 22,000 writes/s against 24,700-28,800 without them |
+| Complete fetches at one and five times the capacity | 80 and 102 from the store, 2,538 and 2,660 from the SSD. At 50 times, 1,841 from the SSD |
+| Large uploads of one node hang, and small ones succeed | It hands over, `/readyz` answers 503, and none of 150,000 writes fails |
