@@ -23,13 +23,13 @@ The machine has 8 virtual cores. The p99 without a backfill varies from 1.3 to 5
 
 ## Paced writers
 
-A paced writer that falls behind looks like a backfill, and under a fixed limit it would never recover. Three rules prevent that:
+A paced writer that falls behind looks like a backfill, and under a fixed limit it would never recover. Two rules prevent that:
 
 - The limit applies only beyond twice the rate that writers have had without a backlog.
 - A writer that began with a backlog had no such rate, and stayed at 330,000 of 505,000 writes/s for good. So the first 2 s of a backlog are unlimited.
-- Near capacity, backlogs of 6 ms are frequent. So a window still counts as paced if they make up a third of its work.
 
-`tierkv bench compare --seeds 105 --nodes 1 --rate 450000` had a write p99 of 550 ms without the last rule and 392 ms with it, against 390 and 443 ms without any limit.
+Near capacity, backlogs of 6 ms are frequent. `tierkv bench compare --seeds 105 --nodes 1 --rate 450000`, which starts at 95% CPU, had a write p99 of 550 ms, against
+390 and 443 ms without the limit. Counting a window as paced if backlogs were a third of its work gave 392 ms. But backfills then passed as paced, with ratios of 1.4 to 6.2, so that was reverted.
 
 One case remains. A job that starts with more than 2 s of backlog is a backfill to the node, and if its normal rate exceeds the limited one, it does not catch up.
 `backfill_percent` can be raised at run time.

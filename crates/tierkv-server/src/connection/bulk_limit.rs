@@ -29,13 +29,11 @@ const FALL_TIME: Duration = Duration::from_secs(3);
 /// Work is counted in bytes.
 pub(super) struct BulkLimit {
     ready_time: Instant,
-    /// The work per second in recent windows in which bulk writers did at most a third of it.
+    /// The work per second in recent windows without a bulk writer.
     paced_rate: f64,
     window_start_time: Instant,
-    /// The work in the window, or `None` if it has limited a writer.
+    /// `None` if the window has had a bulk writer.
     window_bytes: Option<usize>,
-    /// The part of it that bulk writers did.
-    window_bulk_bytes: usize,
     /// What bulk writers may do without a limit, as of `credit_time`.
     credit_bytes: f64,
     credit_time: Instant,
@@ -52,7 +50,6 @@ impl BulkLimit {
             paced_rate: 0.0,
             window_start_time: now,
             window_bytes: Some(0),
-            window_bulk_bytes: 0,
             credit_bytes: 0.0,
             credit_time: now,
             excess_bytes: 0.0,
@@ -81,10 +78,7 @@ impl BulkLimit {
         self.window_bytes = self.window_bytes.map(|bytes| bytes + byte_count);
         let duration = now - self.window_start_time;
         if is_caught_up && duration >= WINDOW_DURATION {
-            let bulk_bytes = std::mem::take(&mut self.window_bulk_bytes);
-            if let Some(bytes) =
-                self.window_bytes.replace(0).filter(|bytes| 3 * bulk_bytes <= *bytes)
-            {
+            if let Some(bytes) = self.window_bytes.replace(0) {
                 let rate = bytes as f64 / duration.as_secs_f64();
                 let time_constant = if rate > self.paced_rate { RISE_TIME } else { FALL_TIME };
                 let weight = WINDOW_DURATION.div_duration_f64(time_constant);
@@ -97,8 +91,7 @@ impl BulkLimit {
     /// Records the work of a bulk writer, and returns whether it is exempt from the limit.
     pub fn try_catch_up(&mut self, byte_count: usize, has_readers: bool, now: Instant) -> bool {
         self.spend_credit(0.0, now);
-        self.window_bytes = self.window_bytes.map(|bytes| bytes + byte_count);
-        self.window_bulk_bytes += byte_count;
+        self.window_bytes = None;
         if self.credit_bytes > 0.0 {
             self.credit_bytes -= byte_count as f64;
             return true;
@@ -109,9 +102,7 @@ impl BulkLimit {
             self.backlog_times.filter(|(_, latest_time)| now < *latest_time + BACKLOG_TIMEOUT);
         let start_time = times.map_or(now, |(start_time, _)| start_time);
         self.backlog_times = Some((start_time, now));
-        let is_exempt = now < start_time + GRACE_PERIOD;
-        self.window_bytes = self.window_bytes.filter(|_| is_exempt);
-        is_exempt
+        now < start_time + GRACE_PERIOD
     }
 
     /// Delays bulk writers until `cost`, the time that `byte_count` took, is `share` of the time.
@@ -130,19 +121,6 @@ impl BulkLimit {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn writer_with_brief_backlogs_in_every_window_is_never_limited() {
-        let start_time = Instant::now();
-        let mut limit = BulkLimit::new(start_time);
-        for time_ms in 0..10_000 {
-            let now = start_time + Duration::from_millis(time_ms);
-            match time_ms % 50 < 10 {
-                true => assert!(limit.try_catch_up(100_000, true, now), "at {time_ms} ms"),
-                false => limit.record_paced_writes(100_000, true, now),
-            }
-        }
-    }
 
     #[test]
     fn bulk_writer_also_waits_for_the_excess_of_other_writers() {
