@@ -105,3 +105,17 @@ One node on that VM, 300 MB of data, an SSD cache of 30%, single commands from o
 | A cold `GET` with `CLIENT READTIMEOUT 5`, and its repetition | 6.3 ms (at most 7.5), 0.09 ms |
 | `tierkv warm` of 20,000 rows, and a later `GET` | 1.2 s, 0.23 ms |
 | `import` of 20,000 rows, without and with `--warm` | 0.6 s, 1.5 s |
+
+## Faults that `bench tiers` found
+
+| Fault | Fix | Effect |
+|---|---|---|
+| Concurrent loads of a standby counted on the same free space | Each reserves its expected size | Under 8.0 MB of downloads instead of 8.7, in the test with too little room |
+| A standby with room for a quarter of the hot rows downloaded everything every two minutes, only to exchange rows | Its cycle is an hour, and its first download counts | Warm-up downloads of three nodes fell from 16-57 MB/s to 9-15 MB/s |
+| A sweep took any cached version for the newest, so a former standby kept old versions and lacked new ones | Markers name their writer. An owner checks a standby's rows against the filters of newer runs | Fetches that waited for the store in the 25 s after a failover fell from 3.3% to 0.04% (`--system 'x=tierkv --disk-cache 333MiB' --namespaces 36 --failover --backfill-size 0 --steady-phases 4 --duration 25s --read-rate 7000`) |
+| A summary omitted the rows of a concurrent flush, whose old versions are already dead | A dead row that no newer run holds counts as cold | Shown by a test |
+| Skipped unread rows counted as a loss, and made the owner download their segments | Only rows that were read count | Not measured |
+
+`tierkv bench tiers --cold-start --backfill-size 0` downloaded 2.4, 2.6 and 3.8 times the data in the first 30 s, on three successive builds. Warm-up took 1.7 to 2.1 of that,
+because the owner and the standby each read every block. Demand reads, log replay and compaction took the rest. The last build flushed less often, so it probably replayed more.
+In the next 30 s, 1.3% to 3.7% of the fetches still waited for a row that the warm-up had not loaded. Summaries that predate the end of the benchmark's first reads are a possible cause.
