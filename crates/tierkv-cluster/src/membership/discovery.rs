@@ -19,6 +19,9 @@ use crate::hash::hash_node_id;
 const SEED_COUNT: usize = 16;
 /// A seed answers only after it has read the new node's registration.
 const UNPRODUCTIVE_SYNC_LIMIT: usize = 6;
+/// With more unknown nodes, each unproductive sync doubles the wait for the next. Peers answer slowly
+/// while a large cluster starts, and reading every registration on every node would slow them further.
+const MANY_UNKNOWN_NODE_COUNT: usize = 100;
 const MEMBER_POLL_INTERVAL: Duration = Duration::from_secs(4);
 
 impl Membership {
@@ -72,7 +75,9 @@ async fn add_members(membership: &Arc<Membership>, mut node_ids: Vec<String>) ->
         while !node_ids.is_empty() && unproductive_count < UNPRODUCTIVE_SYNC_LIMIT {
             let unknown_count = node_ids.len();
             gossip::sync_with_random_peer(membership);
-            sleep(gossip::CATCH_UP_INTERVAL).await;
+            let exponent =
+                if unknown_count > MANY_UNKNOWN_NODE_COUNT { unproductive_count } else { 0 };
+            sleep(gossip::CATCH_UP_INTERVAL * (1 << exponent)).await;
             retain_unknown(&mut node_ids);
             unproductive_count += usize::from(node_ids.len() == unknown_count);
         }
