@@ -40,6 +40,16 @@ namespace to a node without its warm copy. Standbys are now chosen per zone: eac
 the loads that the zone's loss would allow. With 40 nodes and 480 namespaces, at most 1 of a zone's 160 then goes elsewhere. With 9 nodes it
 is 40 of 160, because even loads after a single failure also need the nodes of the same zone.
 
+## Standbys after a failure
+
+With loads within one, the 12 nodes that had taken a failed node's namespaces were full, so every other node's successors changed. On 40 machines,
+nodes were then standby for 0 to 28 namespaces instead of 12. They downloaded up to 1 GB/s together and evicted their warm copies: after four minutes
+of faults and false ejections, 1 of 480 copies was warm, and a zone loss needed 76 store reads per 100 fetches.
+
+A standby may now exceed its share by an eighth, so one failure changes only the roles that involve the failed node. Those wait three minutes
+before they download anything, which covers a restart. With both changes, no false ejections and a 14% larger SSD, a similar schedule ended with 230 warm copies and 14 store reads.
+With fewer than eight namespaces per node the excess is zero, and nothing changes.
+
 ## Limits
 
 - Each forgotten ID keeps its homes, which are then placed by bounded load. A cluster that replaces most of its nodes under

@@ -28,9 +28,27 @@ to sample the stops. A late tick now raises the rate too.
 
 In simulated time, with 3 and 6 nodes, a delayed node owns and witnesses nothing after 4.9-5.0 s, and a lossy one after 7.9-8.8 s.
 
-## On separate machines
+## On 40 machines
 
-[performance.md](../docs/performance.md#slow-and-failed-machines) has the run on 16 machines. A run meant for 40 (commit 8031acd) had only 27 nodes in two zones,
-because the script left 13 processes of a deleted cluster running; `status` listed them as active in the re-created bucket. From a p99 of 45 ms, it recovered
-13 s after a delay began, 9 s after a node began to stop half of the time, and 3 s after a kill. No answer was wrong. Writes got `TRYAGAIN` for 30 s after the kill,
-once for each pooled connection.
+On 16 machines the first version recovered in 8-11 s. On 40 busy 2-core machines it made 12 false ejections in five minutes, and each move made further ones likely.
+
+| Finding | Change | Effect |
+|---|---|---|
+| A tick that was 8 ms late counted its whole period of 100 ms, so a busy machine had 0.20-0.25, and one that was stopped half of the time 0.33 | Count only the lateness; threshold 0.33 | No false ejection in the same schedule |
+| Detection took 4-5 s, and 9 s for loss | Six intervals of 0.5 s. A retransmitted heartbeat starts the frequent pings, and losses are pooled over the window | In simulated time, delay 2.9-3.5 s instead of 5, and loss 3.8-4.3 s instead of 8-9, with the next change |
+| Twelve namespaces left two at a time, in 6-10 s | A slow node gives up all at once | 2-3 s |
+| Each successor first warmed for up to 2 s | 0.3 s if the owner is slow | Not measured by itself |
+| With 25 nodes on each machine, all lacked CPU time. Starved disk threads reported 10 s, and each ejection made 1,000 nodes plan again | No ejection, and no frequent pings, while most neighbors stall | See [fleet.md](fleet.md) |
+
+Frequent pings first lasted 2 s. A simulation test then no longer found its planted bug, probably because the extra datagrams pushed a delayed
+one out of the replay window. They now last 0.75 s after the last loss.
+
+## A node that only clients cannot reach
+
+| Evidence | Result |
+|---|---|
+| Connections time out | Not enough: after a return, or with a wrong firewall rule from the start, there are none to time out |
+| A low command rate, against the neighbors' | Not built. Two hot keys on three nodes look the same |
+| **Lost connections, and no request for any namespace, while most of the neighbors' namespaces get some** | Chosen. Hashing makes that unlikely by chance; the threshold is 0.1%, which needs three namespaces |
+
+Requiring no connection at all delayed the ejection by 5 s, for the last few of 327, and a local exporter would have prevented it. A quarter may now remain.
