@@ -24,6 +24,8 @@ A removal is an `IMPORT` without fields, so it adds no ledger entry, and a key t
 - The search for stale keys ran before the copy, while nobody read the subscription. A busy source would have closed it.
 - Running that search beside the copy lets two threads write one key, so a removal could follow a newer value. The search now only
   names keys, and the thread of their source node reads and writes them.
+- `IMPORT` skips an expired row. A key whose TTL ended during a failover kept its previous, permanent copy: 29 of 40,000 keys in a fault run.
+  A row with a TTL below a day is now preceded by a removal.
 
 ## Sources of `import`
 

@@ -46,3 +46,16 @@ connection that worked.
 
 The pool is now replaced only if the silent request took an idle connection, and another is idle. In two runs, 65% to 100% of each batch then succeeded, and the run with the default deadline recovered fully.
 The others still wait in the accept queue, because a node opens up to 512 connections at once. A limit on new connections was not built: it would add round trips to a cold fetch.
+
+Behind a relay that delays only its accepts, the same cluster got 2,000 writes about every second for 90 s:
+
+| Accepts per second | Accept queue | Protocol | Result |
+|---|---|---|---|
+| 200 | 512 | HTTP | All succeed on an idle machine; on a saturated one, most fail |
+| 50 | 32 | HTTP | All succeed after 21 s |
+| 50 | 512 | HTTPS | All succeed |
+| 50, or 10 | 512, or 128 | HTTP | Most fail, without recovery |
+
+The collapse needs a queue whose wait exceeds the request timeout. Over HTTP a queued connection looks established, so a request waits on it and keeps its
+permit. During a TLS handshake the request takes the next free connection instead. Returning to a replaced pool that still answers changed nothing:
+one node replaced its pool once in 90 s.

@@ -32,6 +32,8 @@ use crate::snapshot_file::SnapshotRow;
 const ROUND_KEY_COUNT: usize = 30_000;
 const CUTOVER_MESSAGE: &str =
     "All keys are copied; following changes. To cut over, stop the writers and press Ctrl-C.";
+/// Far above the time from the read of a row to its import, during which the sender stops if it stalls.
+const MAX_IMPORT_DELAY_MS: u64 = 24 * 3600 * 1000;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Debug, clap::Args)]
@@ -199,6 +201,13 @@ impl<'a> Migration<'a> {
         std::thread::scope(|scope| {
             let reading = scope.spawn(move || {
                 reader.read_rows(keys, |key, row| {
+                    // IMPORT skips a row that has expired by then, which would keep the previous copy.
+                    let mut ttls_ms = row.field_ttls_ms.iter().chain([&row.ttl_ms]).flatten();
+                    if ttls_ms.any(|ttl_ms| *ttl_ms < MAX_IMPORT_DELAY_MS) {
+                        let removal =
+                            SnapshotRow { key, value: None, fields: Vec::new(), expiry_ms: None };
+                        builder.add_row(0, &removal, WriteMode::Replace)?;
+                    }
                     builder.add_row(
                         0,
                         &convert_row(key, &row, clock.get_unix_ms()),

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::process::Command;
+use std::time::Duration;
 
 use tierkv_testkit::client::Reply as ValkeyReply;
 use tierkv_testkit::valkey::Valkey;
@@ -109,4 +110,27 @@ fn ttls_are_kept_erased_keys_stay_absent_and_differences_are_counted() {
         .unwrap();
     let expected = "Equal keys: 0\nWith another value or TTL: 1\nOnly in the source: 1\nOnly in the cluster: 1\n";
     assert!(String::from_utf8_lossy(&output.stdout).starts_with(expected), "{output:?}");
+}
+
+/// A source reports an expiry only when it removes the key, which can be much later.
+#[test]
+#[ignore = "needs valkey-server on PATH"]
+fn key_that_expires_between_its_read_and_its_import_keeps_no_older_value() {
+    let source = Valkey::start(&["--enable-debug-command", "yes"]);
+    source.execute("DEBUG SET-ACTIVE-EXPIRE 0");
+    let (target, directory) = (Cluster::start(1, 3, ""), tempfile::tempdir().unwrap());
+    let mut writer = Client::new(&[source.address]);
+    let keys: Vec<_> = (0..KEY_COUNT).map(|index| format!("key:{index}")).collect();
+    write_round(&mut writer, &keys, 0);
+    let log_file = directory.path().join("log");
+    let migration = start_migration(create_migrate_command(&source, &target, &[]), &log_file);
+    let create_expiry = |(index, key): (usize, &String)| {
+        vec!["PEXPIRE".into(), key.clone(), (1 + index % 500).to_string()]
+    };
+    writer.run_commands(&Vec::from_iter(keys.iter().enumerate().map(create_expiry)));
+    std::thread::sleep(Duration::from_secs(1));
+    migration.terminate(WAIT_TIMEOUT);
+    let commands = Vec::from_iter(keys.iter().map(|key| vec!["PTTL".into(), key.clone()]));
+    let ttls = target.create_client().run_commands(&commands);
+    assert_eq!(ttls.iter().filter(|ttl| **ttl == Reply::Integer(-1)).count(), 0);
 }
