@@ -33,7 +33,8 @@ pub fn fetch_owners(connect: &Connect<'_>, address: &str) -> Result<BTreeMap<u16
 
 /// Returns whether a command that failed with `error` may succeed on the current owner.
 pub fn is_transient(error: &anyhow::Error) -> bool {
-    error.downcast_ref::<RedisError>().is_some_and(|error| {
-        error.is_io_error() || error.code().is_some_and(|code| RETRIED_CODES.contains(&code))
-    })
+    error.is::<std::io::Error>()
+        || error.downcast_ref::<RedisError>().is_some_and(|error| {
+            error.is_io_error() || error.code().is_some_and(|code| RETRIED_CODES.contains(&code))
+        })
 }

@@ -2,6 +2,7 @@
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tierkv_format::{Key, NamespaceId, ObjectInfo, Position, RecordRef, RunIndex, RunPart};
 
@@ -42,13 +43,18 @@ pub struct RunBuilder {
 }
 
 impl RunBuilder {
+    /// The longest store outage that a build outlasts.
+    pub const RETRY_TIMEOUT: Duration = Duration::from_secs(300);
+
     /// The caller keeps the objects that `allocator` names from garbage collection.
     pub fn new(
         context: Arc<TreeContext>,
         allocator: Arc<dyn SegmentAllocator>,
         range: RunRange,
     ) -> Self {
-        let uploader = Uploader::new(Arc::new(Source::new(context, range.namespace)), allocator);
+        let mut uploader =
+            Uploader::new(Arc::new(Source::new(context, range.namespace)), allocator);
+        uploader.retry_timeout = Self::RETRY_TIMEOUT;
         let run_size = RunSize { record_bytes: range.run_bytes, older_bytes: range.older_bytes };
         let writer = RunWriter::new(uploader.clone(), run_size, range.run_bytes);
         Self {

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tierkv_format::segment::BlockRecords;
@@ -12,6 +13,7 @@ use tierkv_format::{
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_runtime::{Task, TaskClass, yield_if_due};
 use tierkv_store::{Priority, StoreError};
+use tokio::time::{Instant, sleep};
 
 use crate::compaction::choose_filter_bits;
 use crate::context::SegmentAllocator;
@@ -25,6 +27,7 @@ use crate::tree::Tree;
 
 /// The number of IDs under which an object is uploaded before a damaged upload becomes an error.
 const MAX_UPLOAD_COUNT: usize = 8;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A part with at most this many partitions lists its segments in the manifest, which saves two PUTs.
 const MAX_INLINE_PARTITION_COUNT: usize = 4;
 /// The loss of a run index would lose the segments that it lists, so it is stored twice.
@@ -45,21 +48,32 @@ pub(crate) struct Uploader {
     pub source: Arc<Source>,
     pub allocator: Arc<dyn SegmentAllocator>,
     priority: Priority,
+    /// How long a failed upload is repeated. An owner repeats its whole step instead.
+    pub retry_timeout: Duration,
 }
 
 impl Uploader {
     pub fn new(source: Arc<Source>, allocator: Arc<dyn SegmentAllocator>) -> Self {
-        Self { source, allocator, priority: Priority::Compaction }
+        Self { source, allocator, priority: Priority::Compaction, retry_timeout: Duration::ZERO }
     }
 
     pub fn for_flush(source: Arc<Source>, allocator: Arc<dyn SegmentAllocator>) -> Self {
-        Self { source, allocator, priority: Priority::Warmup }
+        Self { priority: Priority::Warmup, ..Self::new(source, allocator) }
     }
 
     /// Returns false if the store holds other bytes, so that the object needs a new ID.
     async fn try_create(&self, id: SegmentId, bytes: Bytes) -> Result<bool, ReadError> {
         let key = self.source.get_object_key(id, SegmentKind::Table);
-        match self.source.context.store.create(&key, bytes, self.priority).await {
+        let (store, deadline) = (&self.source.context.store, Instant::now() + self.retry_timeout);
+        let result = loop {
+            match store.create(&key, bytes.clone(), self.priority).await {
+                Err(StoreError::Unavailable { .. }) if Instant::now() < deadline => {
+                    sleep(RETRY_DELAY).await
+                }
+                result => break result,
+            }
+        };
+        match result {
             Ok(()) => Ok(true),
             Err(StoreError::Damaged { .. }) => {
                 record_probe("tree.upload_damaged");

@@ -23,7 +23,7 @@ use tierkv_tree::{TreeConfig, TreeContext};
 use tokio::runtime::Handle;
 use tokio::time::{Instant, timeout_at};
 
-pub use self::owners::{OwnerClient, StallError};
+pub use self::owners::OwnerClient;
 pub use self::sink::{RecordSink, parse_records};
 use self::sink::{SortedGroup, sort_records};
 use crate::progress::Progress;

@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
@@ -16,16 +18,6 @@ const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// A step fails after it has failed, or its verification has not advanced, for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(300);
 
-/// The context of an error that outlasted [`STALL_TIMEOUT`].
-#[derive(Debug)]
-pub struct StallError;
-
-impl std::fmt::Display for StallError {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(formatter, "the owner made no progress for {STALL_TIMEOUT:?}")
-    }
-}
-
 /// The name of a state, and its two numbers.
 type Reply = (String, u64, u64);
 
@@ -35,6 +27,7 @@ pub struct OwnerClient<'a> {
     slot_map: SlotMap,
     /// The owner's address by first slot.
     owners: Mutex<BTreeMap<u16, String>>,
+    has_stalled: AtomicBool,
 }
 
 fn create_command(step: &str, namespace: NamespaceId, numbers: &[u64]) -> redis::Cmd {
@@ -44,7 +37,18 @@ fn create_command(step: &str, namespace: NamespaceId, numbers: &[u64]) -> redis:
 impl<'a> OwnerClient<'a> {
     pub fn new(connect: &'a Connect<'a>, address: &str, slot_map: SlotMap) -> Result<Self> {
         let owners = fetch_owners(connect, address)?.into();
-        Ok(Self { connect, seed_address: address.into(), slot_map, owners })
+        Ok(Self {
+            connect,
+            seed_address: address.into(),
+            slot_map,
+            owners,
+            has_stalled: false.into(),
+        })
+    }
+
+    /// Returns whether a step has ended without a reply, so that it may have applied.
+    pub fn has_stalled(&self) -> bool {
+        self.has_stalled.load(Relaxed)
     }
 
     pub(super) fn begin_ingest(
@@ -102,7 +106,9 @@ impl<'a> OwnerClient<'a> {
                 result => return result,
             };
             if progress_time.elapsed() > STALL_TIMEOUT {
-                return Err(error).context(StallError);
+                self.has_stalled.store(true, Relaxed);
+                return Err(error)
+                    .context(format!("the owner made no progress for {STALL_TIMEOUT:?}"));
             }
         }
     }

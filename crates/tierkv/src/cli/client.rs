@@ -41,8 +41,11 @@ fn read_file(path: &Path) -> Result<Vec<u8>> {
 }
 
 /// The library repeats its cause, and reports a timeout as `EAGAIN`.
+/// An I/O error stays one, because long jobs retry those.
 fn convert_error(error: redis::RedisError) -> anyhow::Error {
-    if error.is_timeout() { anyhow!("it did not answer in time") } else { anyhow!("{error}") }
+    let message =
+        if error.is_timeout() { "it did not answer in time".into() } else { error.to_string() };
+    if error.is_io_error() { std::io::Error::other(message).into() } else { anyhow!(message) }
 }
 
 pub fn parse_host_and_port(address: &str) -> Result<(String, u16)> {

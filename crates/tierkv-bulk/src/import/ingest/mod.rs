@@ -27,7 +27,7 @@ use super::sender::Sender;
 use super::state::ImportState;
 use super::summary::ImportSummary;
 use super::{print_bad_rows, read_chunks};
-use crate::ingest::{IngestJob, OwnerClient, RecordSink, StallError};
+use crate::ingest::{IngestJob, OwnerClient, RecordSink};
 use crate::progress::Progress;
 use crate::slot_owners::Connect;
 
@@ -56,8 +56,9 @@ pub fn ingest_files(
     let temporary_directory = bulk.get_temporary_directory()?;
     let files = open_inputs(options, &cluster_id)?;
     let source = get_common_source(options, &files)?;
-    let mut state =
-        ImportState::open(options, &files, sender.fetch_target()?, Some(bulk.get_shard()))?;
+    let target = sender.fetch_target()?;
+    let encoder = RowEncoder::new(&cluster, &namespaces, target.unix_ms);
+    let mut state = ImportState::open(options, &files, target, Some(bulk.get_shard()))?;
     let is_resumed = state.is_started;
     state.save_progress()?;
 
@@ -90,8 +91,7 @@ pub fn ingest_files(
                     namespaces.len()
                 );
             }
-            let encoder =
-                RowEncoder::new(&job.cluster, &namespaces, sender.fetch_target()?.unix_ms);
+
             let read_records = |sink: &mut RecordSink| {
                 let progress =
                     Progress::new("Sorting", files.iter().map(|file| file.content_length).sum());
@@ -116,7 +116,7 @@ pub fn ingest_files(
         Ok(()) => {}
         // The ingests stay open, so that writes until the next attempt still win.
         Err(error)
-            if is_resumed || !state.namespace_summaries.is_empty() || error.is::<StallError>() =>
+            if is_resumed || !state.namespace_summaries.is_empty() || job.owners.has_stalled() =>
         {
             bail!("{error:#}; run the same command again to resume the import")
         }

@@ -33,8 +33,8 @@ impl Fixture {
         self.write_file("rows.csv", format!("key,a,b\n{rows}"));
     }
 
-    /// Kills an import of `rows.csv` that has committed namespace 0, and cannot upload to namespace 1.
-    fn interrupt_bulk_import(&self) {
+    /// Returns an import of `rows.csv` that has committed namespace 0, and cannot upload to namespace 1.
+    fn start_blocked_import(&self) -> Process {
         self.cluster.store.set_faults(
             json!([{"fault": "unavailable", "methods": ["PUT"], "key_contains": "00001/table/"}]),
         );
@@ -45,7 +45,11 @@ impl Fixture {
         wait_until("namespace 0 commits", || {
             self.cluster.sum_statistic("/engine/ingested_rows_total") > 0
         });
-        drop(import);
+        import
+    }
+
+    fn interrupt_bulk_import(&self) {
+        drop(self.start_blocked_import());
         self.cluster.store.set_faults(json!([]));
     }
 }
@@ -217,5 +221,29 @@ fn malformed_steps_are_refused() {
             .arg(Vec::from_iter(step.split(' ')))
             .exec(&mut connect(&fixture.cluster));
         assert_eq!(result.unwrap_err().code(), Some("ERR"), "{step}");
+    }
+}
+
+#[test]
+fn import_outlasts_failed_uploads_and_dead_owners() {
+    let mut fixture =
+        Fixture { cluster: Cluster::start(3, 3, ""), directory: TempDir::new().unwrap() };
+    fixture.write_numbered_rows(60);
+    let _import = fixture.start_blocked_import();
+    fixture.cluster.kill_all_nodes();
+    fixture.cluster.store.set_faults(json!([]));
+    wait_until("namespace 1 has a segment and its index", || {
+        fixture.cluster.store.list_keys("00001/table/").len() == 2
+    });
+    fixture.cluster.start_all_nodes();
+    wait_until("the import ends", || {
+        !fixture.directory.path().join("tierkv-import-state.json").exists()
+    });
+    let mut client = fixture.cluster.create_client();
+    for index in 0..60 {
+        assert_eq!(
+            client.run_command(&["HGET", &format!("k{index}"), "b"]),
+            Reply::Text("new".into())
+        );
     }
 }
