@@ -8,7 +8,7 @@ use serde::Serialize;
 use crate::error::FormatError;
 use crate::key::{Key, Position, make_position};
 use crate::record::{Expiry, Record, RecordKind, RecordRef, Retention};
-use crate::request::compute_digest;
+use crate::request::compute_short_digest;
 
 /// The key of all ledger digests and erasure receipts. Its holder can test guessed keys.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -63,18 +63,23 @@ impl LedgerKey {
 
     /// Returns a value that identifies this key without revealing it.
     pub fn get_fingerprint(&self) -> u64 {
-        (&compute_digest(&self.0, b"fingerprint", [])[..]).get_u64_le()
+        (&compute_short_digest(&self.0, b"fingerprint", [])[..]).get_u64_le()
     }
 
     pub fn compute_entry_key(&self, key: Key<'_>, deletion: Deletion<'_>) -> EntryKey {
         let digest = match deletion {
-            Deletion::Field(field) => compute_digest(&self.0, b"field", [key.bytes, field]),
-            _ => compute_digest(&self.0, b"key", [key.bytes]),
+            Deletion::Field(field) => compute_short_digest(&self.0, b"field", [key.bytes, field]),
+            _ => compute_short_digest(&self.0, b"key", [key.bytes]),
         };
         let mut bytes = [deletion.get_tag(); 17];
         bytes[..16].copy_from_slice(&digest);
         let position = make_position(key.get_slot(), (&digest[..]).get_u64_le(), true);
         EntryKey { position, bytes }
+    }
+
+    /// Returns the position of the results of [`Self::compute_row_keys`].
+    pub fn compute_row_position(&self, key: Key<'_>) -> Position {
+        self.compute_entry_key(key, Deletion::Key).position
     }
 
     /// Returns the `Key`, `Erase` and `AnyField` keys. They share a position, and so a block.

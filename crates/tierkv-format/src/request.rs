@@ -51,13 +51,35 @@ pub(crate) fn compute_digest<'a>(
     parts: impl IntoIterator<Item = &'a [u8]>,
 ) -> Digest {
     let mut hasher = blake3::Hasher::new_keyed(secret);
-    hasher.update(&[domain.len() as u8]).update(domain);
-    for part in parts {
-        hasher.update(&(part.len() as u64).to_le_bytes()).update(part);
-    }
+    write_digest_input(domain, parts, |bytes| _ = hasher.update(bytes));
     let mut digest = Digest::default();
     hasher.finalize_xof().fill(&mut digest);
     digest
+}
+
+/// Equals [`compute_digest`]. It copies `parts`, which is faster if they are short.
+pub(crate) fn compute_short_digest<'a>(
+    secret: &[u8; 32],
+    domain: &[u8],
+    parts: impl IntoIterator<Item = &'a [u8]>,
+) -> Digest {
+    let mut input = smallvec::SmallVec::<[u8; 128]>::new();
+    write_digest_input(domain, parts, |bytes| input.extend_from_slice(bytes));
+    *blake3::keyed_hash(secret, &input).as_bytes().first_chunk().expect("a digest has 16 bytes")
+}
+
+#[inline]
+fn write_digest_input<'a>(
+    domain: &[u8],
+    parts: impl IntoIterator<Item = &'a [u8]>,
+    mut write: impl FnMut(&[u8]),
+) {
+    write(&[domain.len() as u8]);
+    write(domain);
+    for part in parts {
+        write(&(part.len() as u64).to_le_bytes());
+        write(part);
+    }
 }
 
 /// Returns the time in a ULID or a hyphenated UUIDv7. Without hyphens, one random hexadecimal ID in

@@ -62,6 +62,9 @@ pub struct RunInfo {
     /// Set if an erasure started the merge into this run: the time before which it erases.
     #[prost(uint64, optional, tag = "8")]
     pub erasure_ms: Option<u64>,
+    /// A bulk ingest inserted the run, which may be far larger than older ones.
+    #[prost(bool, tag = "9")]
+    pub is_ingested: bool,
     /// If not empty, the run is provisional: it stands in for these logs, of which some were unreadable.
     #[prost(message, repeated, tag = "25")]
     pub source_logs: Vec<LogEntry>,

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tierkv_cache::{COLD_HEAT, DEAD_HEAT, UNREAD_HEAT, UNUSED_HEAT};
-use tierkv_format::{Position, Record, RecordRef, SegmentId};
+use tierkv_format::{Position, Record, SegmentId};
 use tierkv_runtime::instrument::record_probe;
 use tierkv_runtime::{Reservation, TaskClass, yield_if_due};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -157,21 +157,20 @@ impl Tree {
         heats
     }
 
-    /// Returns the heat of each of `records` of an ingest. Their previous versions are read until its
+    /// Returns the heat of the ingested rows at `positions`. Their previous versions are read until its
     /// commit, so they keep their heat, and are added to `replaced` as far as memory allows.
     pub(crate) async fn copy_heat(
         &self,
-        records: &[RecordRef<'_>],
+        positions: &[Position],
         replaced: &mut ReplacedRows,
     ) -> Vec<u8> {
         let context = &self.source.context;
         if !context.has_disk_cache() {
-            return vec![UNUSED_HEAT; records.len()];
+            return vec![UNUSED_HEAT; positions.len()];
         }
-        let mut heats = Vec::with_capacity(records.len());
-        for records in records.chunks(BATCH_ROW_COUNT) {
-            let mut searches =
-                Vec::from_iter(records.iter().map(|record| Search::new(record.get_position())));
+        let mut heats = Vec::with_capacity(positions.len());
+        for positions in positions.chunks(BATCH_ROW_COUNT) {
+            let mut searches = Vec::from_iter(positions.iter().copied().map(Search::new));
             let read_heat = |search: &mut Search, _, heat| {
                 search.old_heat = Some(heat);
                 None

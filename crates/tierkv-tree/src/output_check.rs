@@ -30,8 +30,11 @@ pub(crate) async fn verify_segment(
     expected: RecordDigest,
 ) -> Result<Vec<Bytes>, FormatError> {
     let mut digest = RecordDigest::default();
-    let blocks =
-        decode_reachable_blocks(segment, bytes, |record| digest.add_record(record)).await?;
+    let visit = |record: RecordRef<'_>| {
+        digest.add_record(record);
+        Ok::<_, FormatError>(())
+    };
+    let blocks = decode_reachable_blocks(segment, bytes, visit).await?;
     if digest != expected || digest.record_count != segment.summary.record_count {
         return Err(FormatError::ChecksumMismatch("the record set"));
     }
@@ -39,11 +42,11 @@ pub(crate) async fn verify_segment(
 }
 
 /// Decodes all blocks, passes each record to `visit`, and checks that a lookup would find it.
-pub(crate) async fn decode_reachable_blocks(
+pub(crate) async fn decode_reachable_blocks<E: From<FormatError>>(
     segment: &SegmentInfo,
     bytes: &Bytes,
-    mut visit: impl FnMut(RecordRef<'_>),
-) -> Result<Vec<Bytes>, FormatError> {
+    mut visit: impl FnMut(RecordRef<'_>) -> Result<(), E>,
+) -> Result<Vec<Bytes>, E> {
     tierkv_format::run_index::validate_segments(std::slice::from_ref(segment))?;
     let mut blocks = Vec::new();
     let mut filter_check = FilterCheck::new(segment, bytes);
@@ -57,10 +60,10 @@ pub(crate) async fn decode_reachable_blocks(
             for record in BlockRecords::new(std::slice::from_ref(&block)) {
                 let position = record.get_position();
                 if !extent.positions.contains(&position) || !partition.may_contain(position) {
-                    return Err(FormatError::Malformed("the filter or index"));
+                    return Err(FormatError::Malformed("the filter or index").into());
                 }
                 filter_check.iter_mut().for_each(|check| check.add_position(position));
-                visit(record);
+                visit(record)?;
             }
             yield_if_due(block.len()).await;
             blocks.push(block);

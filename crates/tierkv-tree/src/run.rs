@@ -189,6 +189,7 @@ pub(crate) struct Run {
     pub damage: Vec<DamagedRange>,
     pub pending_input_count: usize,
     pub erasure_ms: Option<u64>,
+    pub is_ingested: bool,
     pub source_logs: Vec<LogEntry>,
 }
 
@@ -202,6 +203,7 @@ impl Run {
             parts: Vec::new(),
             damage: Vec::new(),
             erasure_ms: None,
+            is_ingested: false,
             source_logs: Vec::new(),
             pending_input_count: 0,
         }
@@ -214,6 +216,7 @@ impl Run {
             damage: info.damage.into_iter().map(DamagedRange::new).collect(),
             pending_input_count: info.pending_input_count as usize,
             erasure_ms: info.erasure_ms,
+            is_ingested: info.is_ingested,
             source_logs: info.source_logs,
             ..Self::new(info.id, info.first_batch..=info.last_batch)
         }
@@ -229,6 +232,7 @@ impl Run {
             damage: self.damage.iter().map(|range| range.info).collect(),
             pending_input_count: self.pending_input_count as u32,
             erasure_ms: self.erasure_ms,
+            is_ingested: self.is_ingested,
             source_logs: self.source_logs.clone(),
         }
     }

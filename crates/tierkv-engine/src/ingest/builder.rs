@@ -13,14 +13,16 @@ use tierkv_format::{
 };
 use tierkv_runtime::instrument::record_probe;
 use tierkv_tree::{DeletedData, RunBuilder, RunRange, Tree, TreeContext, VerifyError};
+use tokio::time::Instant;
 
 use super::{CommitRequest, IngestError};
 use crate::backoff::Backoff;
 use crate::manifest::read_head;
 use crate::recovery::EpochAllocator;
 
-/// The owner's compactions can delete the objects that a read of the ledger needs.
-const MAX_LEDGER_READ_COUNT: usize = 8;
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
+/// A compaction can delete the objects that a read of the ledger needs, which looks like damage.
+const MAX_DAMAGED_READ_COUNT: usize = 8;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct BuildSummary {
@@ -40,7 +42,18 @@ pub struct IngestTarget {
 impl IngestTarget {
     /// Returns the published tree, in which the ingest is open.
     async fn read_tree(self, context: &TreeContext) -> Result<TreeManifest, IngestError> {
-        let tree = read_head(&context.store, self.namespace).await?.manifest.tree.clone();
+        let (mut backoff, start_time) = (Backoff::new(MAX_RETRY_DELAY), Instant::now());
+        let tree = loop {
+            match read_head(&context.store, self.namespace).await {
+                Err(error)
+                    if error.may_be_transient()
+                        && start_time.elapsed() < RunBuilder::RETRY_TIMEOUT =>
+                {
+                    backoff.wait(&context.env).await
+                }
+                head => break head?.manifest.tree.clone(),
+            }
+        };
         match tree.ingest {
             Some(ingest) if ingest.id == self.ingest_id => Ok(tree),
             _ if tree.committed_job_ids.contains(&self.job_id) => {
@@ -108,10 +121,20 @@ impl IngestBuilder {
         records: &[RecordRef<'a>],
     ) -> Result<Vec<(usize, DeletedData<'a>)>, IngestError> {
         let cutoff_ms = self.tree.get_open_ingest().ok_or(IngestError::Closed)?.cutoff_ms;
-        let (mut backoff, mut read_count) = (Backoff::new(Duration::from_secs(5)), 1);
+        let positions = Vec::from_iter(
+            records.iter().map(|record| self.ledger_key.compute_row_position(record.get_key())),
+        );
+        let (mut backoff, mut read_count) = (Backoff::new(MAX_RETRY_DELAY), 1);
+        let deadline = Instant::now() + RunBuilder::RETRY_TIMEOUT;
         loop {
-            match self.tree.find_deleted_data(&self.ledger_key, cutoff_ms, records).await {
-                Err(VerifyError::Read(_)) if read_count < MAX_LEDGER_READ_COUNT => read_count += 1,
+            match self
+                .tree
+                .find_deleted_data(&self.ledger_key, cutoff_ms, records.iter().copied(), &positions)
+                .await
+            {
+                Err(VerifyError::Read(error))
+                    if !error.is_damage() && Instant::now() < deadline => {}
+                Err(VerifyError::Read(_)) if read_count < MAX_DAMAGED_READ_COUNT => read_count += 1,
                 result => return Ok(result?),
             }
             backoff.wait(&self.context.env).await;

@@ -202,12 +202,19 @@ impl Tree {
                 run.get_record_bytes().saturating_add(freed_bytes)
             });
             let newer_bytes = newer_sizes.fold(0, u64::saturating_add);
-            if !newer_runs.is_empty()
-                && policy.is_oldest_run_due(newer_bytes, oldest.get_record_bytes())
-            {
+            // Whichever run is largest bounds the live data from below, and so the space amplification.
+            let ingested_sizes =
+                runs.iter().filter(|run| run.is_ingested).map(|run| run.get_record_bytes());
+            let base_bytes = ingested_sizes.fold(oldest.get_record_bytes(), u64::max);
+            let other_bytes = newer_bytes - (base_bytes - oldest.get_record_bytes());
+            if !newer_runs.is_empty() && policy.is_oldest_run_due(other_bytes, base_bytes) {
                 return Some(runs);
             }
         }
+        // An ingested run is not rewritten for the small runs below it until the run count requires it.
+        let ingested_index =
+            runs.iter().position(|run| run.is_ingested && run_count < policy.max_run_count);
+        let runs = ingested_index.map_or(runs, |index| &runs[..=index]);
         let sizes: Vec<u64> = runs.iter().map(|run| run.get_record_bytes()).collect();
         Some(&runs[policy.choose_runs(&sizes, run_count)?])
     }

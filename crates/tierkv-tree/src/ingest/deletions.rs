@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tierkv_format::hash::HashView;
-use tierkv_format::ledger::{Deletion, EntryKey, LedgerEntry, LedgerKey};
+use tierkv_format::ledger::{Deletion, LedgerEntry, LedgerKey};
 use tierkv_format::segment::{
     BlockRecords, FilterInfo, FilterPage, are_frames_intact, decode_block, is_frame_intact,
 };
@@ -39,26 +39,22 @@ pub enum DeletedData<'a> {
 
 impl Tree {
     /// Returns the index of each of `records` with data whose deletion became visible at or after
-    /// `cutoff_ms`, and that data, in index order. `records` are in record order.
+    /// `cutoff_ms`, and that data, in index order. `records` are in record order, and `positions` has
+    /// [`LedgerKey::compute_row_position`] of each, unless [`Self::may_have_ledger_entries`] is false.
     pub async fn find_deleted_data<'a>(
         &self,
         ledger_key: &LedgerKey,
         cutoff_ms: u64,
-        records: &[RecordRef<'a>],
+        records: impl Iterator<Item = RecordRef<'a>>,
+        positions: &[Position],
     ) -> Result<Vec<(usize, DeletedData<'a>)>, VerifyError> {
-        if self.list_ledger_runs().next().is_none() || is_bug_planted("ingest_ignores_ledger") {
+        let entries = self.load_entries(positions, cutoff_ms).await?;
+        if entries.is_empty() || is_bug_planted("ingest_ignores_ledger") {
             return Ok(Vec::new());
         }
-        let mut positions = Vec::with_capacity(records.len());
-        for record in records {
-            positions
-                .push(get_position(ledger_key.compute_entry_key(record.get_key(), Deletion::Key)));
-            yield_if_due(DIGEST_COST_BYTES).await;
-        }
-        let entries = self.load_entries(&positions, cutoff_ms).await?;
         let entry_positions = BTreeSet::from_iter(entries.iter().map(|entry| entry.position));
         let (mut deleted, mut fields) = (Vec::new(), Vec::new());
-        for (index, record) in records.iter().enumerate().take_while(|_| !entries.is_empty()) {
+        for (index, record) in records.enumerate() {
             yield_if_due(PROBE_COST_BYTES).await;
             if !entry_positions.contains(&positions[index]) {
                 continue;
@@ -79,7 +75,7 @@ impl Tree {
             }
         }
         let positions =
-            Vec::from_iter(fields.iter().map(|(.., entry_key)| get_position(*entry_key)));
+            Vec::from_iter(fields.iter().map(|(.., entry_key)| entry_key.view().position));
         let entries = self.load_entries(&positions, cutoff_ms).await?;
         fields.retain(|(.., entry_key)| entries.contains(&entry_key.view().to_owned_key()));
         deleted.extend(fields.chunk_by(|left, right| left.0 == right.0).map(|fields| {
@@ -87,6 +83,10 @@ impl Tree {
         }));
         deleted.sort_by_key(|(index, _)| *index);
         Ok(deleted)
+    }
+
+    pub fn may_have_ledger_entries(&self) -> bool {
+        self.list_ledger_runs().next().is_some()
     }
 
     fn list_ledger_runs(&self) -> impl Iterator<Item = &Arc<Run>> {
@@ -134,10 +134,6 @@ impl Tree {
             stream::iter(searches).buffer_unordered(CONCURRENT_SEGMENT_COUNT).try_concat();
         Ok(BTreeSet::from_iter(entries.await?))
     }
-}
-
-fn get_position(entry_key: EntryKey) -> Position {
-    entry_key.view().position
 }
 
 /// An entry without a time counts as recent, so that the builder and every owner agree on it. So

@@ -13,7 +13,7 @@ use tierkv_format::{
     ClusterRecord, FormatError, IngestInfo, Key, KeyHasher, ObjectInfo, Position, RecordKind,
     RecordRef, RunIndex, SegmentId, SegmentInfo, SegmentKind,
 };
-use tierkv_runtime::yield_if_due;
+
 use tierkv_store::Priority;
 
 use super::IngestChange;
@@ -30,7 +30,7 @@ use crate::writer::Uploader;
 
 /// The limit of the list of segments, and of one segment before and after compression.
 const MAX_OBJECT_BYTES: u64 = 256 << 20;
-/// The memory of the checks for one record: its reference, two positions and a search for its heat.
+/// The memory of the checks for one record: two positions, and its entry in the cache file.
 const RECORD_OVERHEAD_BYTES: u64 = 96;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -48,6 +48,7 @@ impl From<FormatError> for VerifyError {
     }
 }
 
+#[inline]
 fn ensure_valid(is_valid: bool, cause: &str) -> Result<(), VerifyError> {
     if is_valid { Ok(()) } else { Err(VerifyError::Invalid(cause.into())) }
 }
@@ -149,27 +150,42 @@ impl IngestVerifier {
         let memory_bytes = segment.length + record_bytes + record_count * RECORD_OVERHEAD_BYTES;
         let _memory = source.context.reserve_memory(memory_bytes as usize).await;
         let bytes = download_object(source, describe_object(&segment)).await?;
-        let blocks = decode_reachable_blocks(&segment, &bytes, |_| ()).await?;
-        let (mut records, mut summary) = (Vec::<RecordRef<'_>>::new(), RecordSummary::default());
-        for block in &blocks {
-            for record in BlockRecords::new(std::slice::from_ref(block)) {
-                self.check_record(record, records.last().map(|previous| previous.get_key()))?;
-                summary.add_record(record);
-                records.push(record);
-            }
-            yield_if_due(block.len()).await;
-        }
+        // Each block is checked while it is in the CPU's cache.
+        let (mut positions, mut entry_positions) =
+            (Vec::with_capacity(record_count as usize), Vec::new());
+        let (mut summary, mut previous_key) = (RecordSummary::default(), Vec::new());
+        let ledger_key = tree.may_have_ledger_entries().then_some(&self.ledger_key);
+        let visit = |record: RecordRef<'_>| {
+            let key = record.get_key();
+            self.check_record(
+                record,
+                positions.last().map(|&position| Key { position, bytes: &previous_key }),
+            )?;
+            summary.add_record(record);
+            key.bytes.clone_into(&mut previous_key);
+            positions.push(key.position);
+            entry_positions
+                .extend(ledger_key.map(|ledger_key| ledger_key.compute_row_position(key)));
+            Ok::<_, VerifyError>(())
+        };
+        let blocks = decode_reachable_blocks(&segment, &bytes, visit).await?;
         ensure_valid(
             summary == segment.summary,
             "the summary of a segment differs from its records",
         )?;
-        let deleted =
-            tree.find_deleted_data(&self.ledger_key, self.ingest.cutoff_ms, &records).await?;
+        let deleted = tree
+            .find_deleted_data(
+                &self.ledger_key,
+                self.ingest.cutoff_ms,
+                BlockRecords::new(&blocks),
+                &entry_positions,
+            )
+            .await?;
         ensure_valid(
             deleted.is_empty(),
             "a segment holds data that was deleted since the source time",
         )?;
-        let heats = tree.copy_heat(&records, &mut self.replaced_rows).await;
+        let heats = tree.copy_heat(&positions, &mut self.replaced_rows).await;
         source.cache_segment(&segment, &bytes, &blocks, heats, Priority::Compaction).await?;
         self.verified_count += 1;
         Ok(())
@@ -211,7 +227,7 @@ impl IngestVerifier {
         let mut run = Run::new(tree.source.context.env.next_u64(), batch..=batch);
         run.parts =
             Uploader::new(tree.source.clone(), allocator).create_parts(&self.segments).await?;
-        let run = Arc::new(run);
+        let run = Arc::new(Run { is_ingested: true, ..run });
         let edit = TreeEdit {
             added: run.parts.iter().flat_map(|part| part.list_index_ids()).collect(),
             removed: vec![self.index_id],

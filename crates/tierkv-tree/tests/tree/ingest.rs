@@ -181,3 +181,19 @@ async fn hot_rows_stay_hot_until_the_commit_and_then_only_their_new_versions() {
     assert_eq!(harness.count_gets(&new_rows[..100]).await, 0);
     assert_eq!(measure_hot_bytes().await, hot_bytes);
 }
+
+#[tokio::test(start_paused = true)]
+async fn ingested_run_is_rewritten_only_if_that_can_free_space() {
+    for (old_row_count, expected_run_count) in [(100, 2), (600, 1)] {
+        let (mut harness, new_rows) =
+            (Harness::new(1, create_small_config()), create_rows(1000, "new"));
+        harness.flush(create_rows(old_row_count, "old")).await;
+        begin_ingest(&mut harness);
+        harness.publish(
+            &verify_run(&harness, upload_run(&harness, &new_rows).await).await.unwrap().edit,
+        );
+        harness.run_planned_compactions().await;
+        assert_eq!(harness.tree.get_shape().run_count, expected_run_count);
+        harness.assert_records(&new_rows).await;
+    }
+}
