@@ -30,6 +30,7 @@ use crate::snapshot_file::SnapshotRow;
 
 /// The scanned keys of one round, which waits for one commit.
 const ROUND_KEY_COUNT: usize = 30_000;
+const SAMPLE_KEY_COUNT: usize = 1000;
 const CUTOVER_MESSAGE: &str =
     "All keys are copied; following changes. To cut over, stop the writers and press Ctrl-C.";
 /// Far above the time from the read of a row to its import, during which the sender stops if it stalls.
@@ -44,6 +45,9 @@ pub struct MigrationOptions {
     /// Continue although the cluster has such keys. Those that the source lacks are removed
     #[arg(long)]
     resume: bool,
+    /// Resume even if that removes most of the cluster's keys
+    #[arg(long, requires = "resume")]
+    accept_removals: bool,
     /// Keys and fields that were deleted in the cluster since this time are not copied
     /// [default: every delete applies]
     #[arg(long = "source-time", value_name = "TIME", value_parser = parse_unix_ms)]
@@ -74,9 +78,7 @@ impl<'a> Migration<'a> {
     /// source acknowledged before that is copied.
     pub fn copy_keys(&self, is_stopping: &AtomicBool) -> Result<()> {
         let prefix = &self.options.prefix;
-        if !self.options.resume {
-            self.check_target_is_empty()?;
-        }
+        self.check_target_keys()?;
         let (mut inputs, mut stale_key_senders) = (Vec::new(), BTreeMap::new());
         for node in self.source.list_nodes() {
             let (sender, stale_keys) = sync_channel(1);
@@ -149,17 +151,27 @@ impl<'a> Migration<'a> {
         comparison::compare_servers(&self.source, &self.target.rediscover()?, &self.options.prefix)
     }
 
-    fn check_target_is_empty(&self) -> Result<()> {
+    /// Protects the cluster's keys from a wrong source, and from one that has restarted empty.
+    fn check_target_keys(&self) -> Result<()> {
+        let mut sample = Keys::new();
         for node in self.target.list_nodes() {
             let mut scan = KeyScan::new(self.target.connect(node)?, &self.options.prefix);
-            while !scan.is_finished() {
-                ensure!(
-                    scan.take_keys(1)?.is_empty(),
-                    "the cluster already has keys that --prefix selects; pass --resume to replace them \
-                 by those of the source"
-                );
+            while !scan.is_finished() && sample.len() < SAMPLE_KEY_COUNT {
+                sample.extend(scan.take_keys(SAMPLE_KEY_COUNT)?);
             }
         }
+        ensure!(
+            sample.is_empty() || self.options.resume,
+            "the cluster already has keys that --prefix selects; pass --resume only if an earlier \
+             migration wrote all of them"
+        );
+        let sample_count = sample.len();
+        let absent_count = RowReader::new(&self.source).select_absent_keys(sample)?.len();
+        ensure!(
+            2 * absent_count <= sample_count || self.options.accept_removals,
+            "the source lacks {absent_count} of {sample_count} sampled keys of the cluster; check \
+             --from, or pass --accept-removals to remove such keys"
+        );
         Ok(())
     }
 

@@ -58,6 +58,9 @@ fn live_cluster_is_copied_through_kills_of_the_tool_and_of_a_node() {
     write_round(&mut writer, &keys, 10);
     let error = run_to_error(&mut create_migrate_command(&sources[0], &target, &[]));
     assert!(error.contains("pass --resume"), "{error}");
+    let empty_source = Valkey::start(&[]);
+    let error = run_to_error(&mut create_migrate_command(&empty_source, &target, &["--resume"]));
+    assert!(error.contains("pass --accept-removals"), "{error}");
 
     let log_file = directory.path().join("second");
     let second_run =
