@@ -44,7 +44,19 @@ Capacity ends on fetch p99 at 70-90% CPU, so turns of up to 2 ms were suspected.
 
 Identical runs differ more than the variants do. Sliced replies lost on seed 1 (6.6 against 4.8) and on seed 2 at 600,000/s (4.9 against 2.1),
 and won on seed 4 (5.4 against 6.1). Added to them, accepting requests during turns lost on three of four seeds.
-Cache directories on tmpfs gave 3.8-7.1 ms against 5.5-7.4 in four pairs on seed 6, so the disk explains little of the tail. Its cause was not found.
+Cache directories on tmpfs gave 3.8-7.1 ms against 5.5-7.4 in four pairs on seed 6, so the disk explains little of the tail.
+
+### A preemption lengthened the next turn
+
+Turns were proportional to the time since the previous one. In a profile, some of the longest followed [a preemption of 3.5 ms](cache-misses.md#what-limits-the-search),
+and nearly doubled it. Beside reads, that time now counts only up to its moving average over 50 ms, so sustained load still earns long turns.
+
+| Fetch p99 in ms; five alternating runs of 8 s | Seed 102, 800,000/s | Seed 104, 650,000/s |
+|---|---|---|
+| Proportional to the last iteration | 4.5, 5.4, 5.8, 6.6, 5.4 | 5.6, 5.2, 10.4, 5.3, 4.5 |
+| **Limited by the average** | 5.0, 4.9, 4.6, 5.9, 4.5 | 3.7, 5.2, 4.3, 18.7, 4.5 |
+
+The medians fell by 10% and 15%, but the ranges overlap. The write p99 is unchanged.
 
 ## Page faults
 

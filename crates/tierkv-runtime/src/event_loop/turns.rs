@@ -12,10 +12,15 @@ const WRITE_ONLY_TURN_DURATION: Duration = Duration::from_micros(450);
 /// The most time that one class gets in one iteration, unless connections took eight times as long.
 const MAX_TURN_DURATION: Duration = Duration::from_millis(2);
 const MAX_SATURATED_TURN_DURATION: Duration = Duration::from_millis(20);
+/// The time constant of the moving average of the connections' time in one iteration.
+const AVERAGING_TIME: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub(super) struct TurnPlanner {
+    /// At most its average. After a preemption or a burst, long turns would add to the delay of the
+    /// requests that have waited longest.
     connection_time: Duration,
+    average_connection_time: Duration,
     /// `None` after [`READ_IDLE_TIME`].
     read_time: Option<Instant>,
     /// The time that background tasks have earned since their last turn.
@@ -31,8 +36,14 @@ fn compute_turn(other_time: Duration, share: f64) -> Duration {
 impl TurnPlanner {
     pub fn start_iteration(&mut self, connection_time: Duration, has_reads: bool, now: Instant) {
         let read_time = self.read_time.filter(|time| now - *time < READ_IDLE_TIME);
-        (self.connection_time, self.read_time) =
-            (connection_time, has_reads.then_some(now).or(read_time));
+        self.read_time = has_reads.then_some(now).or(read_time);
+        let weight = connection_time.div_duration_f64(AVERAGING_TIME).min(1.0);
+        self.average_connection_time =
+            self.average_connection_time.mul_f64(1.0 - weight) + connection_time.mul_f64(weight);
+        self.connection_time = match self.read_time {
+            Some(_) => connection_time.min(self.average_connection_time),
+            None => connection_time,
+        };
     }
 
     fn limit_turn(&self, turn: Duration) -> Duration {
@@ -87,5 +98,20 @@ mod tests {
         let share = background_time.div_duration_f64(background_time + control_time);
         assert!((0.09..0.11).contains(&share), "{share}");
         assert!(turns.plan_background_turn(Duration::ZERO, 0.1, true).is_some());
+    }
+
+    #[test]
+    fn only_sustained_long_iterations_lengthen_the_turns_beside_reads() {
+        let (mut turns, now) = (TurnPlanner::default(), Instant::now());
+        let mut run_iterations = |count, connection_time| {
+            (0..count).for_each(|_| turns.start_iteration(connection_time, true, now));
+            turns.plan_control_turn(Duration::ZERO)
+        };
+        let long_time = Duration::from_millis(4);
+        let full_turn = compute_turn(long_time, compute_control_share(Duration::ZERO));
+        assert_eq!(run_iterations(1000, Duration::from_micros(200)), SLICE_DURATION);
+        assert!(run_iterations(1, long_time) < full_turn / 4);
+        assert!(run_iterations(50, long_time) > full_turn.mul_f64(0.95));
+        assert_eq!(run_iterations(1, Duration::from_secs(1)), MAX_SATURATED_TURN_DURATION);
     }
 }
