@@ -68,7 +68,11 @@ The host was busier in the later runs, which also include a new flush schedule, 
 | 108 | Large | 673 / 123 | 5.47 | 671 / 122 | 5.50 |
 
 The geometric mean went from 1.12 to 1.25 for small rows, and from 1.68 to 1.65 for large ones. These seeds were used for tuning.
-The goal of 2 is missed. Outside the kernel and the prefetch loop, no function now exceeds 7% of a profile.
+The goal of 2 is missed. Outside the kernel and the prefetch loop, no function now exceeds 8% of a profile.
+
+With [shorter turns](event-loops.md#a-preemption-lengthened-the-next-turn), seed 107 gave 800 / 713. One node served 798,000/s of seed 101 with
+`--nodes 1 --node-cores 4 --store-cores 1 --generator-cores 3`, where the generator was reported as the limit, and 299,000/s with one core: a factor of 2.7.
+That seed has only 6 connections for the 4 loops.
 
 ## What limits the search
 

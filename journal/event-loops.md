@@ -51,12 +51,14 @@ Cache directories on tmpfs gave 3.8-7.1 ms against 5.5-7.4 in four pairs on seed
 Turns were proportional to the time since the previous one. In a profile, some of the longest followed [a preemption of 3.5 ms](cache-misses.md#what-limits-the-search),
 and nearly doubled it. Beside reads, that time now counts only up to its moving average over 50 ms, so sustained load still earns long turns.
 
-| Fetch p99 in ms; five alternating runs of 8 s | Seed 102, 800,000/s | Seed 104, 650,000/s |
+| Fetch p99 in ms; alternating runs of 8 s | Proportional to the last iteration | **Limited by the average** |
 |---|---|---|
-| Proportional to the last iteration | 4.5, 5.4, 5.8, 6.6, 5.4 | 5.6, 5.2, 10.4, 5.3, 4.5 |
-| **Limited by the average** | 5.0, 4.9, 4.6, 5.9, 4.5 | 3.7, 5.2, 4.3, 18.7, 4.5 |
+| Seed 101, 650,000/s | 5.2, 5.3, 3.6 | 4.5, 5.4, 4.4 |
+| Seed 102, 800,000/s | 4.5, 5.4, 5.8, 6.6, 5.4 | 5.0, 4.9, 4.6, 5.9, 4.5 |
+| Seed 103, 700,000/s | 5.1, 3.6, 4.7, 5.1, 5.4, 3.3, 4.9 | 5.5, 4.0, 5.2, 5.0, 3.7, 3.2, 2.5 |
+| Seed 104, 650,000/s | 5.6, 5.2, 10.4, 5.3, 4.5 | 3.7, 5.2, 4.3, 18.7, 4.5 |
 
-The medians fell by 10% and 15%, but the ranges overlap. The write p99 is unchanged.
+Each median fell by 10-18%, but the limit won only 13 of 20 pairs, so the gain is not proven. The write p99 stayed at 280-400 ms.
 
 ## Page faults
 
