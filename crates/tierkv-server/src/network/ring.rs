@@ -45,6 +45,8 @@ pub(super) struct Ring {
     /// Operations that wait for the next system call; at most three for each socket.
     queued_operations: Vec<squeue::Entry>,
     needs_task_work: bool,
+    /// The latest run of task work had a completion.
+    is_productive: bool,
 }
 
 impl Ring {
@@ -59,8 +61,14 @@ impl Ring {
             .build(SUBMISSION_QUEUE_LENGTH)?;
         let buffers = Box::into_raw(Box::<ReceiveBuffers>::new_zeroed()).cast::<ReceiveBuffers>();
         let queued_operations = Vec::new();
-        let mut ring =
-            Self { ring, buffers, buffer_tail: 0, queued_operations, needs_task_work: false };
+        let mut ring = Self {
+            ring,
+            buffers,
+            buffer_tail: 0,
+            queued_operations,
+            needs_task_work: false,
+            is_productive: false,
+        };
         // SAFETY: `entries` is the first field, page-aligned and zeroed, and is freed only after
         // `Drop` has cancelled every operation.
         unsafe {
@@ -113,8 +121,12 @@ impl Ring {
         for _ in 0..=sockets.len() / PARTIAL_RUN_COMPLETION_COUNT {
             self.needs_task_work = false;
             self.enter_kernel(EnterFlags::GETEVENTS);
-            if self.handle_completions(sockets, readable_indexes) < PARTIAL_RUN_COMPLETION_COUNT {
-                self.needs_task_work |= self.ring.submission().taskrun();
+            let completion_count = self.handle_completions(sockets, readable_indexes);
+            let was_productive = std::mem::replace(&mut self.is_productive, completion_count > 0);
+            if completion_count < PARTIAL_RUN_COMPLETION_COUNT {
+                // The kernel can set this flag after the work has run, and then leaves it set.
+                self.needs_task_work |=
+                    (self.is_productive || was_productive) && self.ring.submission().taskrun();
                 return;
             }
         }
