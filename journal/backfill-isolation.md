@@ -20,6 +20,9 @@ The machine has 8 virtual cores. The p99 without a backfill varies from 1.3 to 5
 | 15 ms, 5% | 2.1, 1.5 | 239, 106 | |
 | 6 ms, 8% | 1.5, 0.8 | 149, 171 | |
 | 6 ms, 4% | 1.0, 1.5 | 76, 74 | |
+| **6 ms, 6%, after a grace period** | 1.2, 1.4, 1.4, 1.9 | 137-145 | Chosen. No write failed |
+
+The target of 1.2 is missed. With `--write-concurrency 262144`, one run gave 2.5. An earlier series of the chosen design gave 1.7, and two runs that are invalid because the generator stalled.
 
 ## Paced writers
 
@@ -30,6 +33,7 @@ A paced writer that falls behind looks like a backfill, and under a fixed limit 
 
 Near capacity, backlogs of 6 ms are frequent. `tierkv bench compare --seeds 105 --nodes 1 --rate 450000`, which starts at 95% CPU, had a write p99 of 550 ms, against
 390 and 443 ms without the limit. Counting a window as paced if backlogs were a third of its work gave 392 ms. But backfills then passed as paced, with ratios of 1.4 to 6.2, so that was reverted.
+The capacity search of seed 105 on three nodes found 1.23 million operations/s with the limit, and 1.01 million in a noisier run without it.
 
 One case remains. A job that starts with more than 2 s of backlog is a backfill to the node, and if its normal rate exceeds the limited one, it does not catch up.
 `backfill_percent` can be raised at run time.

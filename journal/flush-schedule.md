@@ -23,7 +23,7 @@ Each figure below is one run on an 8-core virtual machine, against the S3 stand-
 | Before | 3.9 and 4.5 s | 510 MB |
 | Cycles and extraction | 2.9 s | |
 | Background tasks repay the overrun of a turn | 2.0 s | 263 MB |
-| Final, with the kill after 60 s and after 45 s | 1.63 and 1.60 s | 290 and 261 MB |
+| Final, with the kill after 60, 45 and 60 s | 1.63, 1.60 and 1.47 s | 290 and 261 MB |
 
 The third row was a surprise: the task that prefaults memory took 9 ms for each of its short turns, and so starved the replay that it was meant to help.
 Above 26 MB/s on a node the cycle grows, up to four times, and so does the replay. That failover was not measured.
