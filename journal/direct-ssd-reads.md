@@ -48,7 +48,7 @@ Each read still allocates its arguments, its reply and a one-shot channel. All a
 | Rows in a file's log, where most rows of this workload start, are read directly too; and a fill leaves evictions to the background task | 2.2 | 4.9-5.0 |
 
 The last two changes were measured together. Evictions had been 7% of the loop's samples. 176 permits gave no gain (4.5 and 11.5 ms).
-Three nodes have a p99 of 4.2-5.2 ms, against 7.0-8.8 before. Valkey, from RAM, has 0.7-1.3 ms.
+Three nodes have a p99 of 4.2-5.2 ms, against 7.0-8.8 before. In one of the one-node runs, 82% of the fetches waited for the store, as also happened before this work; the cause is unknown. Valkey, from RAM, has 0.7-1.3 ms.
 
 ## The stalls are not syncs
 
@@ -71,8 +71,9 @@ saturated core with its usual profile: at 80% utilization, any slowdown of the v
 At 150,000 operations/s, 51% of the samples are in the kernel: TCP 19%, SSD reads about 15%, confirmation datagrams 4%. Waking the client
 takes 6% and notifying the disk 5%; both exit to the hypervisor. No function of tierkv has over 2%.
 
-Kvrocks kept all its data in the page cache, and reached 25,000 operations/s (`--keep-page-cache`). Without that it misses 5 ms even at 3,000/s, because
-its one worker waits for each read. The first figure is therefore the more useful bar. tierkv's capacity rose from 71,000 to 141,000-145,000 in the first two searches.
+Kvrocks kept all its data in the page cache, and reached 21,000-25,000 operations/s (`--keep-page-cache`). Without that it misses 5 ms even at 3,000/s, because
+its one worker waits for each read. The first figure is therefore the more useful bar. tierkv's capacity rose from 71,000 to 145,000, 179,000 and 190,000, together with
+fewer flushes and a cheaper RAM path. 0.1.0 reached 5,000, 32,000 and 82,000 in the runs between them.
 
 With `--disk-io aio --network-io epoll`, uniform reads at 40,000/s, of which 91% reach the disk, took 33.1-36.9 µs each, against 36.4-40.3 with io_uring
 (whole nodes, three alternating runs; seed 0 with 1,024,000 rows, no skew, no absent keys and no writes).
