@@ -53,12 +53,12 @@ and nearly doubled it. Beside reads, that time now counts only up to its moving 
 
 | Fetch p99 in ms; alternating runs of 8 s | Proportional to the last iteration | **Limited by the average** |
 |---|---|---|
-| Seed 101, 650,000/s | 5.2, 5.3, 3.6 | 4.5, 5.4, 4.4 |
+| Seed 101, 650,000/s | 5.2, 5.3, 3.6, 4.2, 4.2 | 4.5, 5.4, 4.4, 4.1, 4.8 |
 | Seed 102, 800,000/s | 4.5, 5.4, 5.8, 6.6, 5.4 | 5.0, 4.9, 4.6, 5.9, 4.5 |
-| Seed 103, 700,000/s | 5.1, 3.6, 4.7, 5.1, 5.4, 3.3, 4.9 | 5.5, 4.0, 5.2, 5.0, 3.7, 3.2, 2.5 |
+| Seed 103, 700,000/s | 5.1, 3.6, 4.7, 5.1, 5.4, 3.3, 4.9, 4.6 | 5.5, 4.0, 5.2, 5.0, 3.7, 3.2, 2.5, 5.0 |
 | Seed 104, 650,000/s | 5.6, 5.2, 10.4, 5.3, 4.5 | 3.7, 5.2, 4.3, 18.7, 4.5 |
 
-Each median fell by 10-18%, but the limit won only 13 of 20 pairs, so the gain is not proven. The write p99 stayed at 280-400 ms.
+Three medians fell by 7-15% and one rose by 6%. The limit won only 14 of 23 pairs, so the gain is not proven. The write p99 stayed at 280-400 ms.
 
 ## Page faults
 
