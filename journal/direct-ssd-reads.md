@@ -38,14 +38,14 @@ Each read still allocates its arguments, its reply and a one-shot channel. All a
 
 ## Wide fetches
 
-`tierkv bench tiers --nodes 1 --backfill-size 0 --duration 15s`, one run for each line. The machine's drift is as large as the first two gains.
+`tierkv bench tiers --nodes 1 --backfill-size 0 --duration 15s`, one run for each line and four for the last. The machine's drift is as large as the first two gains.
 
 | Change, in order | Fetch p50, ms | p99 |
 |---|---|---|
 | Direct reads of extracts | 4.9 | 9.3-12.2 |
 | Submit every 24 to 32 reads, so that the device works during the other lookups | 4.1 | 8.4-10.6 |
 | Beyond the 96 permits, submit for every 16th read instead of each | 3.8 | 9.9 |
-| Rows in a file's log, where most rows of this workload start, are read directly too; and a fill leaves evictions to the background task | 2.2 | 4.9-5.0 |
+| Rows in a file's log, where most rows of this workload start, are read directly too; and a fill leaves evictions to the background task | 2.2-2.6 | 4.9-5.5 |
 
 The last two changes were measured together. Evictions had been 7% of the loop's samples. 176 permits gave no gain (4.5 and 11.5 ms).
 Three nodes have a p99 of 4.2-5.2 ms, against 7.0-8.8 before. In one of the one-node runs, 82% of the fetches waited for the store, as also happened before this work; the cause is unknown. Valkey, from RAM, has 0.7-1.3 ms.
