@@ -119,3 +119,6 @@ One node on that VM, 300 MB of data, an SSD cache of 30%, single commands from o
 `tierkv bench tiers --cold-start --backfill-size 0` downloaded 2.4, 2.6 and 3.8 times the data in the first 30 s, on three successive builds. Warm-up took 1.7 to 2.1 of that,
 because the owner and the standby each read every block. Demand reads, log replay and compaction took the rest. The last build flushed less often, so it probably replayed more.
 In the next 30 s, 1.3% to 3.7% of the fetches still waited for a row that the warm-up had not loaded. Summaries that predate the end of the benchmark's first reads are a possible cause.
+
+After 5 million `ONCE` requests with UUIDv4 IDs, reads of 2 million rows took no filter page and no GET. But a node with an 8 MiB row cache used 25 µs of CPU time per read
+instead of 13, of which 5 were background work. We blamed the summaries' probes of request records; skipping those gained nothing, and the cause is unknown.

@@ -10,7 +10,6 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tierkv_cache::{COLD_HEAT, DEAD_HEAT, SegmentHeat};
 use tierkv_format::heat_summary::HeatInfo;
-use tierkv_format::key::is_request;
 use tierkv_format::{Position, SegmentId};
 use tierkv_runtime::{TaskClass, yield_if_due};
 use tokio::time::Instant;
@@ -223,17 +222,7 @@ impl Tree {
                     segments.pop_front_if(|next| next.first_position <= last_position)
                 {
                     // A summary of a disk that cannot be read would forget the hot rows.
-                    let mut cached_rows = Vec::new();
-                    for rows in
-                        source.list_cached_heats(segment.id).await?.chunks(MAX_SECTION_ROW_COUNT)
-                    {
-                        // Request records can outnumber the rows, and each would cost a probe of RAM.
-                        let may_be_hot = |(position, heat): &(_, u8)| {
-                            *heat >= COLD_HEAT || !is_request(*position)
-                        };
-                        cached_rows.extend(rows.iter().copied().filter(may_be_hot));
-                        yield_if_due(size_of_val(rows)).await;
-                    }
+                    let cached_rows = source.list_cached_heats(segment.id).await?;
                     for (index, &(position, heat)) in cached_rows.iter().enumerate() {
                         const PREFETCH_COUNT: usize = 32;
                         if index % PREFETCH_COUNT == 0 {
