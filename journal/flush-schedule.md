@@ -54,7 +54,8 @@ tierkv bench --phases run --row-type string --skew 0 --write-mix updates=1 --rea
 | Before | 131,072 | 60 s | 301,000, with 5,362 failures | |
 | Cycles, batched heat lookups, longer slices without readers | 131,072 | 180 s | 357,000 | 1.65 s |
 | Earlier hedges of large logs, and [less CPU in commits](write-path-cpu.md) | 81,920 | 900 s | 363,000 | 0.62 s |
+| A later build, saturated at 3.87 cores; 16% more CPU for each write, from the host or the build | 98,304 | 900 s | 350,000 | 1.16 s |
 | Tuned SlateDB (`slatedb-throughput --tuned --keys 10000000`), until it filled the 16 GB of tmpfs | 131,072 | 618 s | 137,000 | |
 
-The target of four times SlateDB is missed. At 412,000 writes/s the node uses 3.6 cores: 35% of that for flushes and compaction, 23% for commits, and the rest
+The target of four times SlateDB is missed. At 412,000 writes/s, in a run of 200 s, the node uses 3.6 cores: 35% of that for flushes and compaction, 23% for commits, and the rest
 for connections and I/O. The profile is flat: the prefetch of keys takes 4.9%, `memmove` 4.6%, and no other function 4%. A flush writes 1.5 MB (0.8 MB before).
