@@ -22,8 +22,8 @@ RECOVERY_TIMEOUT_S = 120
 class Observations:
     """What one library saw during one fault. Errors are counted by their text."""
 
-    longest_fetch_s: float = 0
-    """Includes the repetitions after errors."""
+    max_durations_s: dict[str, float] = field(default_factory=lambda: defaultdict(float))
+    """By driver mode. A duration includes the repetitions after errors."""
     read_errors: Counter[str] = field(default_factory=Counter)
     write_errors: Counter[str] = field(default_factory=Counter)
     wrong_answers: Counter[str] = field(default_factory=Counter)
@@ -61,8 +61,11 @@ class LibraryChecker:
                 counts[f"{mode}: {error}"] += 1
             return bool(replies)
 
+        start_time = time.monotonic()
         with suppress(TimeoutError):
             wait_until(try_send, "a reply", RECOVERY_TIMEOUT_S)
+        durations_s = self.observations.max_durations_s
+        durations_s[mode] = max(durations_s[mode], time.monotonic() - start_time)
         if not replies:
             raise errors[-1]
         return replies[0], len(errors)
@@ -77,10 +80,7 @@ class LibraryChecker:
             for key in keys:
                 self._send(driver, "command", ["SET", key, key])
         time.sleep(READ_INTERVAL_S)
-        start_time = time.monotonic()
         values, _ = self._send(driver, "fetch", *(["GET", key] for key in keys))
-        duration_s, observations = time.monotonic() - start_time, self.observations
-        observations.longest_fetch_s = max(observations.longest_fetch_s, duration_s)
         self._check_answer(values == keys, "wrong value")
 
     def overwrite_row(self, driver: Driver, prefix: str, round_number: int) -> None:

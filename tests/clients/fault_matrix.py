@@ -164,17 +164,19 @@ def list_violations(
             violations.append(error)
     if options.max_read_pause < math.inf:
         violations += observations.read_errors
-        if observations.longest_fetch_s > options.max_read_pause:
+        if observations.max_durations_s["fetch"] > options.max_read_pause:
             violations.append("slow fetch")
     return violations
 
 
 def print_results(results: Results, is_verbose: bool) -> None:
-    print("fault library longest_fetch_s read_errors write_errors wrong_answers")
+    print("fault library longest_fetch_s longest_scan_s read_errors write_errors wrong_answers")
     for (fault, library), observations in results.items():
         errors = (observations.read_errors, observations.write_errors)
         print(
-            *(fault, library, f"{observations.longest_fetch_s:.2f}"),
+            fault,
+            library,
+            *(f"{observations.max_durations_s[mode]:.2f}" for mode in ("fetch", "scan")),
             *(counts.total() for counts in errors),
             dict(observations.wrong_answers) or "-",
         )
