@@ -64,3 +64,87 @@ A write is slower because it waits for the previous commit of its connection and
 
 The p99 of each first run came from the TLS library, which collects entropy at its first use, on the event loop of each end. On a busy
 machine the first fetch took 186 to 280 ms. With the generator seeded at startup it takes 8 to 27 ms, in a debug build.
+
+## The forwarding path
+
+The roofline is the number of messages. A fetch of 20 rows from 40 nodes is 27 exchanges: the client's, 16 with owners and 10 with witnesses. Valkey needs 16.
+In a profile of 40 nodes on one 8-core VM the kernel had 50%, Tokio 12%, TLS 5% and forwarding and links 5%. No function of ours had 2%, so the guess of a hot spot was wrong.
+
+These were changed and measured together: one timer for each link, in four shared phases; a response sent in the poll that produced it; one session
+pool for each thread; and a hedge timer that sleeps until a round is late. The server CPU of a fetch fell from 2,630-2,830 to 2,430-2,540 µs, in three alternating
+runs of `python3 -m benchmarks.cluster.forwarding --nodes 40 --fetch-rate 1500`. Nearly every message there wakes a process with cold caches. A later build took
+2,580-2,810 µs, and its cluster port 2,540-2,560. Four busy nodes gained nothing: 261 µs against 262-265, with 175 on the cluster port.
+
+Not built: witness queries inside link messages, which would save about 4 of the 27 exchanges.
+
+The same benchmark found nodes that used a whole core while idle, after 23 of 1,200 bursts. The loop kept polling because io_uring's task-work flag was
+set with no work left. It now ignores the flag after two empty runs, and none of 1,200 spun.
+
+## Forty machines
+
+Forty VMs with two AMD EPYC cores, in three zones. Each ran a one-thread node, a Valkey primary without persistence, and a generator that used the next
+machine of its zone. Idle round trips took 1.8 to 3.1 ms within a zone, and were set to 10 ms between zones. Packets pass through user-space tunnels on the same
+two cores, and up to 15% of the CPU time was stolen. One million hashes of 256 bytes fit in RAM; Zipf 0.8; 0.15 writes for each read.
+
+```sh
+run() { benchmarks/fleet/compare_ports.py inventory.toml "$HOST" "$@"; }    # on every machine, after host.py start
+run start-valkey; run join-valkey; run load --run 1 --targets valkey cluster
+run measure --run 2 --at "$TIME" --read-rates 20000 60000                   # with --kill HOST for the loss of a node
+run report --run 2
+```
+
+Ranges are three alternating runs, and other rows one. A percentile is the median over the generators' intervals of 4 s, which have only 100 fetches
+at the lowest rate. Costs are for each fetch, with its writes and all background traffic. No request failed, and no answer was wrong.
+
+| Reads/s | System | p50, ms | p99, ms | Server CPU, ms | Client CPU, ms | Packets | Between zones: packets, KB |
+|---|---|---|---|---|---|---|---|
+| 20,000 | Valkey | 11.7-11.8 | 21-22 | 2.0 | 0.90 | 59 | 39, 7.2 |
+| | Endpoint | 15.8-16.7 | 25-30 | 7.6 | 0.51 | 98 | 54, 10.2 |
+| | Cluster port | 24.8 | 61 | 7.2 | 0.91 | 126 | 75, 11.1 |
+| 60,000 | Valkey | 12.7-13.3 | 24-26 | 1.2 | 0.68 | 50 | 34, 6.4 |
+| | Endpoint | 28.8-30.4 | 55-65 | 3.8 | 0.35 | 82 | 45, 9.2 |
+| | Cluster port | 46.9 | 80 | 2.9 | 0.70 | 90 | 58, 8.4 |
+| 120,000 | Valkey | 19.1 | 43 | 0.7 | 0.53 | 46 | 31, 6.1 |
+| | Endpoint | 79.7 | 173 | 2.3 | 0.24 | 66 | 36, 8.7 |
+
+At 20,000 reads/s the endpoint's p50 is 1.35 to 1.42 times Valkey's, and its p99 1.18 to 1.34 times. The hop to the entry node alone makes 1.2, so 1.0 is
+out of reach. **The limit of 1.4 is missed at higher rates**, and the reference rate of 400,000 was not tried. The probable cause is queueing in the tunnels:
+18 machines are witnesses, receive three times the others' datagrams and were 63 to 76% busy, and every fetch waits for ten of them.
+
+One node was killed at 60,000 reads/s; it was no generator's entry node. Through the endpoint no fetch failed in two runs, p99 was 1.2 to 1.8 s for
+one or two seconds and then normal, and the slowest fetches took 1.56 and 2.07 s. On the cluster port 771 fetches failed within two seconds.
+
+Two earlier attempts were discarded, because the oracle reported answers that the script had caused. In one, Valkey's cluster had not formed, so some
+generators loaded no rows. In the other, slow generators ran into the next step and read its values.
+
+## Larger clusters
+
+The same machines ran five nodes and five generators each, at 20,000 reads/s through the endpoint. Every node had 199 inbound links, at most 449 sockets
+and at most 76 MB resident. A fetch cost 184 packets with the background traffic of 200 nodes, p50 was 33 ms, and nothing failed.
+At 40,000 reads/s the machines were saturated: p50 was 315 ms, and 229 writes failed.
+
+| Calculated for four threads, and 500 fetches/s on each node | 40 nodes | 200 | 1,000 |
+|---|---|---|---|
+| Owners and witnesses of a fetch; at most 20 and 40 | 16, 10 | 19, 28 | 20, 37 |
+| Requests and responses that the average node sends each second | 26,000 | 47,000 | 57,000 |
+| Links of a node, in both directions | 312 | 1,592 | 7,992 |
+| Heartbeats that it sends on idle links each second | 31 | 159 | 799 |
+
+## Client libraries under faults
+
+`tests/clients/fault_matrix.py` runs each library's fetches, counters, `SET`-`DEL` pipelines and scans on three nodes, with faults of 8 s.
+Settings are the defaults, except GLIDE's timeout. Neither Debian nor conda-forge packages Jedis or rueidis, so they were not run; a server test sends rueidis's `CLIENT TRACKING`.
+
+| Another node is | Endpoint: longest fetch, s | Read errors | Cluster port: longest fetch, s | Libraries whose fetches got errors |
+|---|---|---|---|---|
+| Killed | 0.9-1.1 | None | 0.9-1.9; go-redis 2.7-8.5; node-redis 5.8 | Feast, GLIDE, go-redis, node-redis |
+| Paused | 0.9-1.1 | None | The whole pause; go-redis 6-8 | GLIDE, go-redis |
+| Cut off from its peers | 0.9-1.0 | None | 1.5-1.7 | None |
+| Restarted or added | Under 0.1 | None | Under 0.3 | None |
+
+No answer was wrong. With its default timeout of 250 ms GLIDE also got none wrong, but timed out in each fault. When the entry node itself
+was killed or paused, redis-py or ioredis sometimes applied an increment twice.
+
+The runs found two faults. An entry node that was cut off stayed ready and kept its connections, so a load balancer would have left clients on it.
+And scans that waited to read another node's namespace from the store each reserved 32 MiB, so seven scanning cluster clients got `OOM`.
+Such scans still run one at a time, and take seconds after a node has returned.
