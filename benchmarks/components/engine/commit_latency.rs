@@ -3,7 +3,7 @@
 //! Run it with `cargo run -p tierkv-engine --example commit_latency`.
 
 #[allow(dead_code)]
-#[path = "../tests/engine/harness.rs"]
+#[path = "../../../crates/tierkv-engine/tests/engine/harness.rs"]
 mod harness;
 
 use std::time::Duration;

@@ -3,7 +3,7 @@
 //! Run it on four idle cores with `cargo run --release -p tierkv-engine --example read_stalls`.
 
 #[allow(dead_code)]
-#[path = "../tests/engine/harness.rs"]
+#[path = "../../../crates/tierkv-engine/tests/engine/harness.rs"]
 mod harness;
 
 use std::time::{Duration, Instant};

@@ -1,6 +1,6 @@
 //! Measures hedging and rate limiting in simulated time: `store_experiments hedging|throttling|full`.
 
-#[path = "../tests/store/scenario.rs"]
+#[path = "../../../crates/tierkv-store/tests/store/scenario.rs"]
 mod scenario;
 
 use std::time::Duration;
