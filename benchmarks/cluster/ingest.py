@@ -85,7 +85,9 @@ def start_import(
     return process
 
 
-def measure_import(cluster: LocalCluster, path: Path, options: argparse.Namespace, mode: str) -> None:
+def measure_import(
+    cluster: LocalCluster, path: Path, options: argparse.Namespace, mode: str
+) -> None:
     run_bench(cluster, "--phases=load,warm")
     fill_ledger(cluster)
     time.sleep(5)
@@ -121,7 +123,9 @@ def main() -> None:
     parser.add_argument("--rows", type=int, default=10_000_000)
     parser.add_argument("--namespaces", type=int, default=36)
     parser.add_argument("--settle-seconds", type=float, default=75)
-    parser.add_argument("--modes", nargs="+", choices=["socket", "bulk"], default=["socket", "bulk"] * 3)
+    parser.add_argument(
+        "--modes", nargs="+", choices=["socket", "bulk"], default=["socket", "bulk"] * 3
+    )
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as input_directory:
         path = Path(input_directory) / "rows.csv"
@@ -134,7 +138,9 @@ def main() -> None:
                 cluster.start_stand_in(cpus=STORE_CPUS)
                 cluster.initialize_store(options.namespaces)
                 for index in range(NODE_COUNT):
-                    cluster.spawn_node(index, cpus=[index], threads=1, memory_limit="4GiB", disk_cache="4GiB")
+                    cluster.spawn_node(
+                        index, cpus=[index], threads=1, memory_limit="4GiB", disk_cache="4GiB"
+                    )
                 cluster.wait_until_converged()
                 measure_import(cluster, path, options, mode)
 

@@ -247,3 +247,42 @@ fn import_outlasts_failed_uploads_and_dead_owners() {
         );
     }
 }
+
+#[test]
+fn deletes_and_writes_that_change_nothing_win_too() {
+    let commands = [
+        "DEL KEY",
+        "UNLINK KEY",
+        "GETDEL KEY",
+        "ERASE KEY",
+        "PEXPIREAT KEY 1",
+        "GETEX KEY PXAT 1",
+        "SET KEY x PXAT 1",
+        "HDEL KEY b",
+        "HGETDEL KEY FIELDS 1 b",
+        "HPEXPIREAT KEY 1 FIELDS 1 b",
+        "HGETEX KEY PXAT 1 FIELDS 1 b",
+    ];
+    // The hash tag puts these keys in the last namespace, and `first` in the first.
+    let fixture = Fixture::start();
+    let rows: String = (0..commands.len()).map(|index| format!("{{a}}{index},new\n")).collect();
+    fixture.write_file(
+        "rows.csv",
+        format!("key,b\n{{b}}first,new\n{{a}}same,new\n{{a}}other,new\n{rows}"),
+    );
+    fixture.run_command("HSET {a}same b old");
+    fixture.run_command("HSET {a}other c old");
+    fixture.interrupt_bulk_import();
+    for (index, command) in commands.iter().enumerate() {
+        fixture.run_command(&command.replace("KEY", &format!("{{a}}{index}")));
+    }
+    fixture.run_command("HSET {a}same b old");
+    fixture.run_command("HDEL {a}other b");
+    assert_eq!(
+        fixture.run_bulk_import("rows.csv --replace"),
+        format_summary(commands.len() + 3, 0, 0)
+    );
+    (0..commands.len()).for_each(|index| fixture.assert_hash(&format!("{{a}}{index}"), ""));
+    fixture.assert_hash("{a}same", "b=old");
+    fixture.assert_hash("{a}other", "c=old");
+}
