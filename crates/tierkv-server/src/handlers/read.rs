@@ -9,11 +9,13 @@ use tierkv_commands::{Arguments, Command, OwnedArguments, Protocol, ReplyWriter,
 use tierkv_engine::{DirectRead, Read, Snapshot};
 use tierkv_format::{Key, Record, RecordRef};
 use tierkv_runtime::MemoryPool;
+use tierkv_runtime::instrument::is_bug_planted;
 use tokio::time::{Instant, timeout_at};
 
 use super::{Flow, HandlerResult, Session, get_common_slot, route_read};
 use crate::connection::{
-    Cost, KeyUse, LoadDecision, LoadingRead, OperationResult, Request, RequestBatch,
+    Cost, KeyUse, LoadDecision, LoadingRead, OperationResult, ReleaseCondition, Request,
+    RequestBatch,
 };
 use crate::failure::Failure;
 use crate::monitoring::CommandLabel;
@@ -115,7 +117,10 @@ impl Session {
                 Some(DirectRead::Absent) => {
                     let mut writer = self.replies.get_writer(self.protocol);
                     execute_read(command, arguments, &[None], now_ms, &mut writer);
-                    self.replies.push_read(label, &held.guard);
+                    match is_bug_planted("unconfirmed_filter_miss") {
+                        true => self.replies.push_rendered(label, ReleaseCondition::Immediate),
+                        false => self.replies.push_read(label, &held.guard),
+                    }
                     return Ok(Flow::Started);
                 }
                 Some(DirectRead::Loading(load)) => {

@@ -4,6 +4,7 @@
 
 mod abandoned_writes;
 mod clocks;
+mod direct_reads;
 mod erasure;
 mod following_logs;
 mod heap;

@@ -23,7 +23,7 @@ use std::task::{Context, Poll, ready};
 use futures::FutureExt;
 use tierkv_cluster::{NamespaceGuard, RoundTicket};
 use tierkv_commands::{Protocol, ReplyWriter};
-use tierkv_runtime::instrument::record_probe;
+use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::time::Instant;
 
 use self::batches::Batches;
@@ -372,7 +372,10 @@ impl ReplyQueue {
         wait: &ConfirmationWait,
     ) {
         let namespaces = wait.sequences.clone().filter_map(|sequence| {
-            self.entries.get_entry(sequence).condition.get_confirmed_namespace()
+            match self.entries.get_entry(sequence).condition {
+                ReleaseCondition::Loaded(_) if is_bug_planted("unconfirmed_ssd_read") => None,
+                condition => condition.get_confirmed_namespace(),
+            }
         });
         let confirmations = wait.confirm_namespaces(worker.clone(), router, namespaces.collect());
         let sequence = wait.sequences.start;
