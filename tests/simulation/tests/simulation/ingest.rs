@@ -1,5 +1,6 @@
-//! The rules of a bulk ingest that random seeds rarely test.
+//! Bulk ingests under random faults, and the rules that those rarely test.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tierkv_format::id::get_manifest_key;
@@ -7,11 +8,13 @@ use tierkv_history::Operation;
 use tierkv_simulation::client::Client;
 use tierkv_simulation::failure::Check;
 use tierkv_simulation::ingest::{INGESTED_VALUE, IngestClient};
+use tierkv_simulation::parameters::Parameters;
 use tierkv_simulation::resp::Reply;
 use tierkv_simulation::world::World;
+use tierkv_simulation::{run_random_scenario, run_scenario};
 use tokio::time::sleep;
 
-use crate::stage::{SECOND, check_rule, create_churn_parameters, list_string_keys};
+use crate::stage::{SECOND, check_rule, create_churn_parameters, expect_success, list_string_keys};
 
 /// Keeps an ingest into an empty namespace open through a delete, merges and orphan scans. After
 /// its commit, the node and the head manifest are lost.
@@ -55,4 +58,22 @@ fn long_ingest_keeps_its_objects_and_later_tombstones_and_survives_a_lost_head()
     for bug in ["barrier_drops_tombstones", "gc_open_ingest", "ingest_in_one_manifest"] {
         check_rule(bug, create_churn_parameters(1), run_long_ingest);
     }
+}
+
+#[test]
+fn seeds_pass_with_ingests_and_reach_their_rare_paths() {
+    let mut missing_probes = BTreeSet::from([
+        "engine.ingest_committed",
+        "engine.ingest_expired",
+        "engine.ingest_inherited",
+        "engine.ingested_data_dropped",
+        "simulation.ingested_row_read",
+    ]);
+    for seed in 0..90 {
+        let parameters = Parameters { has_ingests: true, ..Parameters::draw(seed) };
+        let report = run_scenario(seed, parameters, None, run_random_scenario);
+        expect_success(seed, &report);
+        missing_probes.retain(|name| !report.probe_counts.contains_key(*name));
+    }
+    assert!(missing_probes.is_empty(), "no seed reached {missing_probes:?}");
 }

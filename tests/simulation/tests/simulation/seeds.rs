@@ -23,8 +23,6 @@ const REQUIRED_PROBES: &str = "
     engine.embedded_copy_adopted engine.embedded_log_renamed engine.erasure_completed
     engine.indeterminate_write engine.orphan_found engine.swap_fenced engine.swap_retried
     engine.import_loads_field_entries engine.imported_row_dropped simulation.import_checked
-    engine.ingest_committed engine.ingest_expired engine.ingest_inherited engine.ingested_data_dropped
-    simulation.ingested_row_read
     engine.edit_logged engine.edit_replayed engine.row_load_shared engine.void_manifest
     engine.stream_aborted engine.stream_collected engine.stream_expired
     engine.stream_log_deleted engine.stream_tail_read
