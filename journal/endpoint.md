@@ -137,14 +137,18 @@ Settings are the defaults, except GLIDE's timeout. Neither Debian nor conda-forg
 
 | Another node is | Endpoint: longest fetch, s | Read errors | Cluster port: longest fetch, s | Libraries whose fetches got errors |
 |---|---|---|---|---|
-| Killed | 0.9-1.1 | None | 0.9-1.9; go-redis 2.7-8.5; node-redis 5.8 | Feast, GLIDE, go-redis, node-redis |
+| Killed | 0.9-1.1 | None | 0.8-1.9; go-redis 1.0-8.5; node-redis 5.7-5.9 | redis-py 7, Feast, GLIDE, go-redis, node-redis |
 | Paused | 0.9-1.1 | None | The whole pause; go-redis 6-8 | GLIDE, go-redis |
-| Cut off from its peers | 0.9-1.0 | None | 1.5-1.7 | None |
+| Cut off from its peers | 0.9-1.0 | None | 1.4-1.7 | None |
 | Restarted or added | Under 0.1 | None | Under 0.3 | None |
 
-No answer was wrong. With its default timeout of 250 ms GLIDE also got none wrong, but timed out in each fault. When the entry node itself
+Through the endpoint no answer was wrong. With its default timeout of 250 ms GLIDE also got none wrong, but timed out in each fault.
+On the cluster port redis-py 8 once resent an increment that the killed node had applied. When the entry node itself
 was killed or paused, redis-py or ioredis sometimes applied an increment twice.
 
 The runs found two faults. An entry node that was cut off stayed ready and kept its connections, so a load balancer would have left clients on it.
-And scans that waited to read another node's namespace from the store each reserved 32 MiB, so seven scanning cluster clients got `OOM`.
-Such scans still run one at a time, and take seconds after a node has returned.
+And scans that waited to read another node's namespace from the store each reserved 32 MiB, so six scanning cluster clients got `OOM`.
+Such scans still run one at a time, so after a node had returned those clients' scans took up to 16 s.
+
+`tierkv check` sends a quarter of its requests to the endpoint, and found a third. When an entry node learned that it had been declared failed, a held write got
+`TRYAGAIN` while the read behind it still ran. That read now gets the same error.

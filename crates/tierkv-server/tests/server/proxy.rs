@@ -279,3 +279,19 @@ async fn cached_read_passes_writes_that_exhaust_the_client_buffers_in_an_outage(
     wait_until(|| nodes[1].server.get_statistics().client_buffer_bytes >= LIMIT_BYTES).await;
     assert_eq!(reader.call(&format!("GET {key}")).await, "$1");
 }
+
+/// A client that resends the write would otherwise run it after the read.
+#[tokio::test(start_paused = true)]
+async fn held_read_does_not_run_after_a_write_that_got_try_again() {
+    let deployment = Deployment::default();
+    let nodes: [Node; 3] = deployment.start_nodes().await;
+    let (mut client, key) = (nodes[0].connect_to_port(Port::Proxy), nodes[1].find_owned_key());
+    let addresses = nodes.each_ref().map(|node| node.peer_address);
+    deployment.network.partition(&addresses[..1], &addresses[1..]);
+    sleep(Duration::from_secs(3)).await;
+    client.send(&[format!("INCR {key}"), format!("GET {key}")]).await;
+    sleep(Duration::from_millis(100)).await;
+    deployment.network.heal();
+    let replies = client.receive_replies(2).await;
+    assert!(replies.iter().all(|reply| reply.starts_with("-TRYAGAIN")), "{replies:?}");
+}

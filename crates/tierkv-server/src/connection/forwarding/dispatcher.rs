@@ -262,6 +262,8 @@ impl Dispatcher {
                 let deadline = part.write.as_ref().map(|write| write.arrival.time + write_timeout);
                 match deadline.map(|deadline| gate.check_age(now, deadline)) {
                     Some(Err(failure)) => expired.push((part, failure)),
+                    // An earlier write got `TRYAGAIN`, and its repetition must not follow this read.
+                    None if gate.is_fenced() => expired.push((part, Failure::StaleConnection)),
                     _ => group.push(Part { epoch, ..part }),
                 }
             }
