@@ -21,6 +21,8 @@ use crate::transport::{Attempts, Body};
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Probing starts when reads or writes have had no answer for this long.
 const STALL_THRESHOLD: Duration = Duration::from_millis(150);
+/// The same while many nodes lack CPU time. Short stalls are then common, and probes and moves add load.
+const OVERLOADED_STALL_THRESHOLD: Duration = Duration::from_secs(10);
 /// The number of consecutive rounds in which the witnesses must reach the store.
 const ROUND_COUNT: usize = 4;
 /// A round lasts this long, or twice as long as the witnesses needed if that is more.
@@ -44,7 +46,11 @@ pub(crate) async fn watch_store_access(context: Arc<HealthContext>, method: Meth
     while !context.membership.is_stopped() {
         sleep(CHECK_INTERVAL).await;
         let since = context.node.store.get_unanswered_since(method);
-        if since.is_none_or(|since| since.elapsed() < STALL_THRESHOLD) {
+        let threshold = match context.membership.are_neighbors_overloaded() {
+            true => OVERLOADED_STALL_THRESHOLD,
+            false => STALL_THRESHOLD,
+        };
+        if since.is_none_or(|since| since.elapsed() < threshold) {
             continue;
         }
         match compare_with_witnesses(&context, method, since).await {

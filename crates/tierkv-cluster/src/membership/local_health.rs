@@ -12,6 +12,7 @@ pub(crate) struct LocalHealth {
     pub is_draining: bool,
     pub is_clock_skewed: bool,
     pub is_slow: bool,
+    pub are_neighbors_overloaded: bool,
     pub is_unreachable_for_clients: bool,
     /// The means of the last seconds.
     pub slowness_metrics: SlownessMetrics,

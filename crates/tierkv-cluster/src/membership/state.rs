@@ -145,6 +145,10 @@ impl Membership {
         self.incarnation.get_incarnation()
     }
 
+    pub fn are_neighbors_overloaded(&self) -> bool {
+        self.health.lock().are_neighbors_overloaded
+    }
+
     pub fn is_unreachable_for_clients(&self) -> bool {
         self.health.lock().is_unreachable_for_clients
     }

@@ -102,12 +102,16 @@ async fn outlier_is_ejected_only_after_a_general_lack_of_cpu_time_ends() {
         get_peer_address(1),
         NetworkFaults { latency: Duration::from_millis(90), ..create_delay() },
     );
-    for _ in 0..200 {
+    let takeover_count = cluster.count_takeovers();
+    for step in 0..200 {
+        // About 3 s without an answer from the store.
+        let faults = (100..150).contains(&step).then(|| FaultRule::new(Fault::Latency(3 * SECOND)));
+        cluster.get_node(2).store_client.set_client_faults(faults);
         (0..5).for_each(|index| cluster.pause_node(index));
         sleep(Duration::from_millis(20 + cluster.env.next_u64() % 40)).await;
         (0..5).for_each(|index| cluster.resume_node(index));
         sleep(Duration::from_millis(20)).await;
-        assert_eq!(count_slow_nodes(&cluster), 0);
+        assert_eq!((count_slow_nodes(&cluster), cluster.count_takeovers()), (0, takeover_count));
     }
     wait_until("the ejection", || count_slow_nodes(&cluster) == 1).await;
 }

@@ -100,6 +100,7 @@ pub(crate) async fn watch_slowness(context: Arc<HealthContext>) {
                 }
             }
             (health.is_slow, health.slowness_metrics) = (is_slow, window.get_mean());
+            health.are_neighbors_overloaded = window.are_neighbors_overloaded();
             health.is_unreachable_for_clients = is_slow && is_unreachable;
         });
     }

@@ -11,6 +11,8 @@ pub(super) const WINDOW_INTERVAL_COUNT: usize = 6;
 const LASTING_INTERVAL_COUNT: usize = 5;
 const MAX_TIMER_DELAY: Duration = Duration::from_millis(8);
 const OVERLOAD_STALL_RATIO: f32 = 0.05;
+/// Without frequent ticks, an overload shows in only some intervals.
+const OVERLOAD_INTERVAL_COUNT: usize = 40;
 
 impl SlownessMetrics {
     pub(super) fn to_array(self) -> [f32; 6] {
@@ -126,6 +128,7 @@ impl Interval {
 pub(super) struct Window {
     summaries: VecDeque<SlownessMetrics>,
     latest: Interval,
+    remaining_overload_interval_count: usize,
 }
 
 impl Window {
@@ -133,6 +136,10 @@ impl Window {
         self.summaries.truncate(WINDOW_INTERVAL_COUNT - 1);
         self.summaries.push_front(interval.summarize(other_metrics));
         self.latest = interval;
+        self.remaining_overload_interval_count = match self.do_most_neighbors_stall() {
+            true => OVERLOAD_INTERVAL_COUNT,
+            false => self.remaining_overload_interval_count.saturating_sub(1),
+        };
     }
 
     pub fn get_mean(&self) -> SlownessMetrics {
@@ -152,12 +159,16 @@ impl Window {
         lasting
     }
 
-    /// Returns whether most neighbors lack CPU time. Every metric is then noisy, and moves or frequent
+    /// Returns whether most neighbors recently lacked CPU time. Every metric is then noisy, and moves or frequent
     /// pings would only add load.
     pub fn are_neighbors_overloaded(&self) -> bool {
+        self.remaining_overload_interval_count > 0
+    }
+
+    fn do_most_neighbors_stall(&self) -> bool {
         let reports = self.latest.neighbors.values().filter_map(|samples| samples.slowness_metrics);
         let overloaded = reports.clone().filter(|report| report.stall_ratio > OVERLOAD_STALL_RATIO);
-        2 * overloaded.count() > reports.count()
+        2 * overloaded.count() > reports.count().max(2)
     }
 
     /// Returns the upper median of the neighbors' means, unless fewer than two have reported theirs.
