@@ -40,6 +40,14 @@ scenarios. `gc_later_epoch` could not fail at all as it was planted: the swap th
 former owner. The flag now skips that swap too. Tests search for a failing seed instead of naming one, because any change
 to a node changes what every seed does.
 
+Two later gaps were in the workload:
+
+- A former owner that [answered from its SSD](direct-ssd-reads.md#what-failed) passed all seeds. It was asked with pipelines of up to 12 reads, in which one read from RAM confirms
+  the namespace for all. Half of those rounds now use one connection for each read. Of 1,200 seeds, 1 then failed under `unconfirmed_ssd_read` and 2 under `unconfirmed_filter_miss`.
+  That is too few, so their tests force rows onto the SSD, and each has a directed scenario.
+- Only 71 of 20,000 seeds lost a forwarded `WATCH`, so any change had one chance in eight to fail the required probes. Half of the proxy clients now
+  prefer long transactions: 42 of 600 seeds.
+
 ## Bugs found
 
 1. **`ERASURE` said `complete` too early** (3 in 40,000 seeds). A duplicate PUT applied after the cycle's orphan scan and

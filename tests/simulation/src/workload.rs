@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use tierkv_history::{Operation, Outcome, Response};
 use tierkv_server::Port;
 use tokio::time::sleep;
@@ -18,20 +19,24 @@ use crate::world::World;
 /// Each random client uses one of these.
 pub const CLIENT_PORTS: [Port; 3] = [Port::Cluster, Port::Cluster, Port::Proxy];
 const MAX_RETRY_COUNT: usize = 3;
-/// The most keys that one pipeline of [`read_keys_from`] reads.
+/// The most keys that one call of [`read_keys_from`] reads.
 const MAX_READ_COUNT: u64 = 12;
 
 struct Workload {
     client: Client,
     /// Earlier requests with an ID, which are repeated much later.
     repeatable: Vec<Request>,
+    /// Whether each step on a string is a transaction, so that failovers find open watches.
+    prefers_transactions: bool,
 }
 
 /// Sends random requests until `stop` is cancelled.
 pub async fn run_client(world: Arc<World>, stop: CancellationToken) {
-    let mut workload = Workload { client: Client::new(&world), repeatable: Vec::new() };
-    workload.client.timeout = workload.client.random.draw_duration(100, 2000);
-    workload.client.port = workload.client.random.choose(&CLIENT_PORTS);
+    let mut client = Client::new(&world);
+    client.timeout = client.random.draw_duration(100, 2000);
+    client.port = client.random.choose(&CLIENT_PORTS);
+    let prefers_transactions = client.port == Port::Proxy && client.random.draw_flag(0.5);
+    let mut workload = Workload { client, repeatable: Vec::new(), prefers_transactions };
     let max_think_ms = world.parameters.max_think_time.as_millis() as u64;
     while !stop.is_cancelled() {
         workload.run_step().await;
@@ -42,8 +47,16 @@ pub async fn run_client(world: Arc<World>, stop: CancellationToken) {
 /// Reads some keys from `process`, whoever owns them. This is how a former owner is asked.
 pub async fn read_keys_from(client: &mut Client, process: &Process) {
     let key_count = client.world.parameters.key_count;
-    let keys = (0..key_count.min(MAX_READ_COUNT)).map(|key| Request::new(key, Operation::Read));
-    client.run_pipeline(process, &keys.collect::<Vec<_>>()).await;
+    let requests = (0..key_count.min(MAX_READ_COUNT)).map(|key| Request::new(key, Operation::Read));
+    if client.random.draw_flag(0.5) {
+        client.run_pipeline(process, &requests.collect::<Vec<_>>()).await;
+        return;
+    }
+    // The reads of a pipeline share their confirmations, which hides a read that omits its own.
+    let world = &client.world;
+    let read_on_new_connection =
+        |request| async move { Client::new(world).run_request(process, request).await };
+    join_all(requests.map(read_on_new_connection)).await;
 }
 
 impl Workload {
@@ -57,12 +70,18 @@ impl Workload {
             self.client.choose_process(key)
         };
         let Some(process) = process else { return };
+        let is_string = KeyKind::from_key(key) == KeyKind::String;
         match self.client.random.draw(0..100) {
+            _ if is_string && self.prefers_transactions => {
+                let delay = Duration::from_millis(self.client.random.draw(100..1000));
+                self.compare_and_swap(&process, key, delay).await;
+            }
             0..2 if world.parameters.node.server.allow_flush => {
                 flush_keys(&mut self.client, &process).await;
             }
-            2..10 if KeyKind::from_key(key) == KeyKind::String => {
-                self.compare_and_swap(&process, key).await;
+            2..10 if is_string => {
+                let delay = self.client.random.draw_duration(1, 300);
+                self.compare_and_swap(&process, key, delay).await;
             }
             10..20 if !self.repeatable.is_empty() => {
                 let request = self.client.random.choose(&self.repeatable);
@@ -129,7 +148,7 @@ impl Workload {
         Request { key, operation, id, is_alternative: random.draw_flag(0.3) }
     }
 
-    async fn compare_and_swap(&mut self, process: &Process, key: u64) {
+    async fn compare_and_swap(&mut self, process: &Process, key: u64, exec_delay: Duration) {
         let client = &mut self.client;
         let watch = format!("WATCH {}", get_key_name(&client.world.parameters, key));
         let replies = client.send_commands(process, &[watch]).await.unwrap_or_default();
@@ -138,7 +157,7 @@ impl Workload {
         }
         let read = client.run_request(process, Request::new(key, Operation::Read)).await;
         if let Outcome::Completed(Response::Value(expected)) = read.outcome {
-            sleep(client.random.draw_duration(1, 300)).await;
+            sleep(exec_delay).await;
             let operation =
                 Operation::CompareAndSwap { expected, value: client.world.take_timestamp_us() };
             client.run_request(process, Request::new(key, operation)).await;

@@ -14,9 +14,8 @@ use crate::stage::{SECOND, Stage, check_rule, create_parameters, list_string_key
 /// A string key that only the successor writes.
 const ABSENT_KEY: u64 = 3;
 
-/// Returns parameters under which flushed rows are on the SSD and not in RAM.
-fn create_ssd_parameters() -> Parameters {
-    let mut parameters = create_parameters(4);
+/// Changes `parameters` so that rows are flushed early, and then are on the SSD and not in RAM.
+pub fn configure_ssd_reads(mut parameters: Parameters) -> Parameters {
     parameters.node.row_cache_bytes = 0;
     parameters.node.disk_cache_bytes = 16 << 20;
     parameters.node.engine.flush_log_count = 2;
@@ -45,14 +44,14 @@ async fn read_after_takeover(world: Arc<World>, key: u64) {
 
 #[test]
 fn former_owner_does_not_answer_from_its_ssd() {
-    check_rule("unconfirmed_ssd_read", create_ssd_parameters(), |world| {
+    check_rule("unconfirmed_ssd_read", configure_ssd_reads(create_parameters(4)), |world| {
         read_after_takeover(world, 0)
     });
 }
 
 #[test]
 fn former_owner_does_not_answer_from_its_filters() {
-    check_rule("unconfirmed_filter_miss", create_ssd_parameters(), |world| {
+    check_rule("unconfirmed_filter_miss", configure_ssd_reads(create_parameters(4)), |world| {
         read_after_takeover(world, ABSENT_KEY)
     });
 }

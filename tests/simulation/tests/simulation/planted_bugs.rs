@@ -11,16 +11,21 @@ use tierkv_simulation::nemesis::FaultKind::{self, *};
 use tierkv_simulation::parameters::{Epilogue, Parameters};
 use tierkv_simulation::{run_random_scenario, run_scenario};
 
+use crate::direct_reads::configure_ssd_reads;
 use crate::stage::expect_success;
 
 const MAX_SEED_COUNT: u64 = 3000;
 
 fn check_detection(bug: &'static str, expected_check: Check, fault_kinds: &[FaultKind]) {
     let has_ingests = bug.contains("ingest") || bug.contains("barrier");
+    let needs_ssd_reads = bug.starts_with("unconfirmed_");
     let run = |seed, bug| {
         let (fault_kinds, epilogue) = (fault_kinds.to_vec(), Epilogue::None);
-        let parameters =
+        let mut parameters =
             Parameters { fault_kinds, epilogue, has_ingests, ..Parameters::draw(seed) };
+        if needs_ssd_reads {
+            parameters = configure_ssd_reads(Parameters { node_count: 4, ..parameters });
+        }
         run_scenario(seed, parameters, bug, run_random_scenario)
     };
     let is_detected = |seed: &u64| {
@@ -88,6 +93,8 @@ define_tests! {
     stream_collected_while_used: Reachability, [Crash];
     stream_log_deleted_after_one_swap: Reachability, [];
     takeover_without_seal: ManifestOrder, [Pause, PauseAndIsolate];
+    unconfirmed_filter_miss: History, [Isolate];
+    unconfirmed_ssd_read: History, [Isolate];
     unproven_stream_log_named: Reachability, [Crash, StoreErrors, DamagedUploads];
     writes_run_during_ingest_commit: History, [];
 }
