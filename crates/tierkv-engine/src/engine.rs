@@ -114,6 +114,10 @@ impl Engine {
         &self.row_cache
     }
 
+    pub fn get_write_queue_limit(&self) -> usize {
+        self.queue_memory.get_limit_bytes()
+    }
+
     pub fn set_write_queue_limit(&self, limit_bytes: usize) {
         self.queue_memory.set_limit_bytes(limit_bytes);
     }

@@ -39,7 +39,8 @@ use self::library::Library;
 use self::proxy::Proxy;
 use self::transaction::{OpenTransaction, WatchedKeys};
 use crate::connection::{
-    HeldNamespace, LoadGate, ReleaseCondition, ReplyQueue, Request, Router, Routing, WriteGate,
+    HeldNamespace, LoadGate, ReleaseCondition, ReplyGate, ReplyQueue, Request, Router, Routing,
+    WriteGate,
 };
 use crate::failure::Failure;
 use crate::monitoring::CommandLabel;
@@ -79,6 +80,7 @@ pub(crate) struct Session {
     /// The connection belongs to the replica port.
     pub is_read_only: bool,
     pub load_gate: LoadGate,
+    pub reply_gate: ReplyGate,
     /// No further command starts; the connection closes once the earlier ones are answered.
     pub is_closing: bool,
     /// Present until the client authenticates.
@@ -132,6 +134,7 @@ impl Session {
             proxy: None,
             is_read_only: false,
             load_gate: LoadGate::default(),
+            reply_gate: ReplyGate::default(),
             is_closing: false,
             authentication_deadline: None,
             user: None,

@@ -21,8 +21,8 @@ use crate::failure::Failure;
 use crate::monitoring::CommandLabel;
 use crate::worker::Worker;
 
-/// While the client buffers are exhausted, a read that has loaded more than this is refused.
-const LARGE_READ_BYTES: usize = 64 * 1024;
+/// While the client buffers are exhausted, a read of more than this waits or is refused.
+pub(super) const LARGE_READ_BYTES: usize = 64 * 1024;
 /// The largest row fits into a reply under any `client_buffer_limit`.
 const MIN_REPLY_LIMIT_BYTES: usize = 32 << 20;
 
@@ -63,6 +63,9 @@ impl Session {
         request: &Request<'_>,
         cache_guard: &Guard,
     ) -> HandlerResult {
+        if self.reply_gate.is_waiting() {
+            return Ok(Flow::Blocked);
+        }
         let slot = get_common_slot(request)?;
         let held = match route_read(&mut self.router, &mut self.replies, request, slot) {
             Ok(held) => held,
@@ -76,6 +79,10 @@ impl Session {
             if let Some(record) = namespace.read_cached(cache_guard, key, now_ms) {
                 let mut writer = self.replies.get_writer(self.protocol);
                 execute_read(request.command, request.arguments, &[record], now_ms, &mut writer);
+                if self.reply_gate.is_closed() && self.replies.discard_large_reply(LARGE_READ_BYTES)
+                {
+                    return Ok(self.delay_large_read(request, slot));
+                }
                 self.replies.push_read(CommandLabel::new(request, Some(slot)), &held.guard);
                 return Ok(Flow::Started);
             }
@@ -141,14 +148,15 @@ impl Session {
                 None => {}
             }
         } else {
-            if let Some(records) = namespace.read_batch(cache_guard, keys.iter().copied(), now_ms) {
-                execute_read(
-                    command,
-                    arguments,
-                    &records,
-                    now_ms,
-                    &mut self.replies.get_writer(self.protocol),
-                );
+            let mut writer = self.replies.get_writer(self.protocol);
+            let is_rendered = (namespace.read_batch(cache_guard, keys.iter().copied(), now_ms))
+                .map(|records| execute_read(command, arguments, &records, now_ms, &mut writer))
+                .is_some();
+            if is_rendered {
+                if self.reply_gate.is_closed() && self.replies.discard_large_reply(LARGE_READ_BYTES)
+                {
+                    return Ok(self.delay_large_read(request, slot));
+                }
                 self.replies.push_read(CommandLabel::new(request, Some(slot)), &held.guard);
                 return Ok(Flow::Started);
             }
@@ -158,6 +166,10 @@ impl Session {
             Read::Ready(snapshot) => {
                 let mut writer = self.replies.get_writer(self.protocol);
                 render_records(command, arguments, &snapshot.records, snapshot.now_ms, &mut writer);
+                if self.reply_gate.is_closed() && self.replies.discard_large_reply(LARGE_READ_BYTES)
+                {
+                    return Ok(self.delay_large_read(request, slot));
+                }
                 self.replies.push_read(CommandLabel::new(request, Some(slot)), &held.guard);
                 return Ok(Flow::Started);
             }
@@ -182,6 +194,20 @@ impl Session {
         let cost = Cost { request_bytes: arguments.get_size_bytes(), read_count: keys.len() };
         self.queue_read_reply(request, slot, read, cost, create_renderer(command, arguments));
         Ok(Flow::Started)
+    }
+
+    /// Blocks a read until the client buffers have room for its reply, and refuses it after the read timeout.
+    #[cold]
+    fn delay_large_read(&mut self, request: &Request<'_>, slot: u16) -> Flow {
+        let server = &self.worker.server;
+        let max_timeout = server.config.read_timeout.get();
+        let timeout = self.router.read_timeout.map_or(max_timeout, |own| own.min(max_timeout));
+        if self.reply_gate.try_start_wait(&server.client_memory, timeout) {
+            return Flow::Blocked;
+        }
+        self.replies
+            .push_failure(CommandLabel::new(request, Some(slot)), Failure::ClientBuffersFull);
+        Flow::Started
     }
 
     /// `render` writes the reply. It also runs to find out whether the reply depends on an uncertain expiry.

@@ -7,7 +7,7 @@ use tierkv_commands::{CommandId, CommandKind};
 use tierkv_engine::{Namespace, Watch};
 
 use super::client::STATELESS_COMMANDS;
-use super::write::Script;
+use super::write::{Script, check_key_count};
 use super::{Flow, HandlerResult, Refusal, Session, get_common_slot, route_request};
 use crate::connection::{Cost, KeyUse, OperationResult, ReleaseCondition, Request, Routing};
 use crate::failure::Failure;
@@ -107,6 +107,9 @@ impl Session {
                 ));
             }
             check_size(script.size_bytes, server.is_client_memory_exhausted())?;
+            if script.get_write_kind().is_some() {
+                check_key_count(server, script.get_key_count())?;
+            }
             transaction.is_cross_slot |= is_cross_slot;
             slot.into_iter().for_each(|slot| transaction.add_slot(slot));
         }

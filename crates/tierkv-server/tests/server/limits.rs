@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use tierkv_engine::EngineConfig;
 use tierkv_server::ServerConfig;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
 
 use crate::client::{CLOSED, encode_commands};
-use crate::harness::{start_single_node, wait_until};
+use crate::harness::{Deployment, start_single_node, wait_until};
 
 #[tokio::test(start_paused = true)]
 async fn protocol_error_closes_only_after_earlier_writes_are_answered() {
@@ -112,4 +113,68 @@ async fn reply_is_limited_to_half_of_the_client_buffers() {
     client.call("SETRANGE a 1048575 x").await;
     let reply = client.call(&format!("MGET{}", " a".repeat(50))).await;
     assert_eq!(reply, format!("-ERR reply exceeds maximum allowed size ({} bytes)", 40 << 20));
+}
+
+#[tokio::test(start_paused = true)]
+async fn unread_replies_of_one_cached_row_stay_near_the_client_buffer_limit() {
+    const LIMIT_BYTES: usize = 8 << 20;
+    for command in ["GET a", "MGET a a", "GETEX a"] {
+        let config = ServerConfig { client_buffer_bytes: LIMIT_BYTES, ..ServerConfig::default() };
+        let node = start_single_node(config).await;
+        node.connect().call("SETRANGE a 1000000 x").await;
+        let mut clients = Vec::from_iter((0..60).map(|_| node.connect()));
+        for client in &mut clients {
+            client.send(&[command]).await;
+        }
+        for _ in 0..20 {
+            sleep(Duration::from_millis(100)).await;
+            let used_bytes = node.server.get_statistics().client_buffer_bytes;
+            assert!(used_bytes < 2 * LIMIT_BYTES, "{command}: {used_bytes} bytes");
+            assert_eq!(node.connect().call("STRLEN a").await, ":1000001");
+        }
+        let mut refusal_count = 0;
+        for client in &mut clients {
+            let mut prefix = [0; 4];
+            client.0.read_exact(&mut prefix).await.unwrap();
+            refusal_count += usize::from(&prefix == b"-OOM");
+        }
+        assert!((30..60).contains(&refusal_count), "{command}: {refusal_count} refusals");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_replies_wait_for_client_buffers_while_clients_read() {
+    let config = ServerConfig { client_buffer_bytes: 1 << 20, ..ServerConfig::default() };
+    let node = start_single_node(config).await;
+    node.connect().call("SETRANGE a 1999999 x").await;
+    let fetches = (0..10).map(|_| async {
+        let mut client = node.connect();
+        client.send(&["GET a", "STRLEN a", "GET a"]).await;
+        sleep(Duration::from_millis(100)).await;
+        Vec::from_iter(client.receive_replies(3).await.iter().map(String::len))
+    });
+    for lengths in futures::future::join_all(fetches).await {
+        assert_eq!(lengths, [2_000_001, ":2000000".len(), 2_000_001]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn key_count_of_a_write_is_limited_by_the_write_queue() {
+    let engine_config = EngineConfig { write_queue_bytes: 70_000 * 512, ..EngineConfig::default() };
+    let [node] = Deployment { engine_config, ..Deployment::default() }.start_nodes().await;
+    let create_delete = |key_count| format!("DEL{}", " a".repeat(key_count));
+    let (mut client, error) =
+        (node.connect(), "-ERR a write of 70001 keys exceeds the limit of 70000");
+    for step in [
+        ("SET a 1", "+OK"),
+        (&create_delete(70_001), error),
+        (&format!("ONCE a id {}", create_delete(70_001)), error),
+        ("MULTI", "+OK"),
+        (&create_delete(70_000), "+QUEUED"),
+        ("DEL a", error),
+        ("EXEC", "-EXECABORT"),
+        (&create_delete(70_000), ":1"),
+    ] {
+        client.check_pipeline(&[step]).await;
+    }
 }

@@ -111,6 +111,16 @@ impl Entries {
         &mut self.staged.buffer
     }
 
+    /// Frees the rendered reply that is not queued yet, if it exceeds `max_bytes`. Returns whether it did.
+    pub fn discard_large_reply(&mut self, max_bytes: usize) -> bool {
+        let length = self.staged.get_length() - self.staged_entry_bytes;
+        if length > max_bytes {
+            self.staged.buffer.truncate(self.staged.buffer.len() - length);
+            self.staged.buffer.shrink_to_fit();
+        }
+        length > max_bytes
+    }
+
     /// Removes the rendered reply that is not queued yet.
     pub fn take_rendered(&mut self) -> Vec<u8> {
         let length = self.staged.get_length() - self.staged_entry_bytes;

@@ -191,6 +191,12 @@ impl ReplyQueue {
         self.entries.get_buffer().extend_from_slice(reply);
     }
 
+    /// Frees the rendered reply that is not queued yet, if it exceeds `max_bytes`. Returns whether it did.
+    #[cold]
+    pub fn discard_large_reply(&mut self, max_bytes: usize) -> bool {
+        self.entries.discard_large_reply(max_bytes)
+    }
+
     /// Removes the rendered reply that is not queued yet.
     pub fn take_rendered(&mut self) -> Vec<u8> {
         self.entries.take_rendered()

@@ -127,6 +127,7 @@ impl<T: Transport> Connection<T> {
                 )?;
             }
             has_progress |= self.session.load_gate.poll_wait(context);
+            has_progress |= self.session.reply_gate.poll_wait(context);
             has_progress |= self.runner.poll_waits(context, &mut self.session);
             has_progress |= self.release_replies();
             has_progress |= self.poll_output(context);
@@ -157,6 +158,8 @@ impl<T: Transport> Connection<T> {
 
     #[inline]
     fn start_commands(&mut self, context: &Context<'_>) -> bool {
+        let Session { reply_gate, worker, .. } = &mut self.session;
+        reply_gate.update_state(&worker.server.client_memory, self.reservation.get_byte_count());
         let get_budget = |session: &Session| Budget {
             limits: match session.is_authenticated() {
                 true => select_limits(&session.worker.server, self.reservation.get_byte_count()),

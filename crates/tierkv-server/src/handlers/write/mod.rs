@@ -14,17 +14,46 @@ use self::evaluator::Step;
 pub(super) use self::keyspace::TransactionKeyspace;
 pub(super) use self::script::Script;
 use self::submitter::Submitter;
+use super::read::LARGE_READ_BYTES;
 use super::{Flow, HandlerResult, Refusal, Session, get_common_slot, route_request};
 use crate::connection::{Rejection, ReplyQueue, Request, Write, WriteKind};
 use crate::failure::Failure;
 use crate::monitoring::CommandLabel;
+use crate::server::Server;
 use crate::worker::Worker;
+
+/// The memory that the evaluation of a write allocates for each key, before the write queue counts it.
+const EVALUATION_BYTES_PER_KEY: usize = 512;
+/// A write may have this many keys under any `write_queue_limit`.
+const MIN_KEY_COUNT_LIMIT: usize = 1 << 16;
+
+/// Refuses a write whose evaluation would allocate more than `write_queue_limit`.
+#[inline]
+pub(super) fn check_key_count(server: &Server, key_count: usize) -> HandlerResult<()> {
+    if key_count <= MIN_KEY_COUNT_LIMIT {
+        return Ok(());
+    }
+    let max_count =
+        (server.engine.get_write_queue_limit() / EVALUATION_BYTES_PER_KEY).max(MIN_KEY_COUNT_LIMIT);
+    if key_count > max_count {
+        return Err(Refusal::Formatted(format!(
+            "ERR a write of {key_count} keys exceeds the limit of {max_count}; split it, or raise \
+             write_queue_limit"
+        )));
+    }
+    Ok(())
+}
 
 impl Session {
     /// Starts a write, or a read that follows a write to its key. If its rows are in memory, it is
     /// evaluated from the input buffer into the reply buffer.
     pub(super) fn start_write(&mut self, request: &Request<'_>) -> HandlerResult {
         let slot = get_common_slot(request)?;
+        if let Err(refusal) = check_key_count(&self.worker.server, request.key_count) {
+            // A read no longer needs the write queue once the connection's writes are answered.
+            let is_read = request.command.kind == CommandKind::Read;
+            return if is_read { Ok(Flow::Blocked) } else { Err(refusal) };
+        }
         let guard = match route_request(&mut self.router, &mut self.replies, request, slot) {
             Ok(held) => &held.guard,
             Err(flow) => return Ok(flow),
@@ -51,6 +80,18 @@ impl Session {
             let read_keys = request.hash_keys(hasher).take(read_count);
             guard.get_namespace().advance_time(batch.get_time(&server.engine));
             guard.get_namespace().try_write(slot, admission, read_keys, |transaction| {
+                if self.reply_gate.is_closed() && !command.is_reply_storable(arguments) {
+                    let records = request
+                        .hash_keys(hasher)
+                        .take(read_count)
+                        .filter_map(|key| transaction.get(key));
+                    if records.map(|record| record.get_value().len()).sum::<usize>()
+                        > LARGE_READ_BYTES
+                    {
+                        let mut writer = replies.get_writer(self.protocol);
+                        return writer.write_error(Failure::ClientBuffersFull.describe(0));
+                    }
+                }
                 let mut keyspace = TransactionKeyspace::new(transaction, hasher, known_key);
                 execute(command, arguments, &mut keyspace, &mut replies.get_writer(self.protocol));
             })
@@ -93,6 +134,7 @@ impl Session {
             return Err(Refusal::Formatted(format!("ERR ONCE needs a write, not '{name}'")));
         }
         self.check_permission(inner)?;
+        check_key_count(&self.worker.server, inner.key_count)?;
         let slot = get_common_slot(request)?;
         if get_common_slot(inner)? != slot {
             return Err(Refusal::CrossSlot);

@@ -52,6 +52,10 @@ impl Script {
         self.watches.is_empty() && self.positions.iter().all(|(_, is_written)| !is_written)
     }
 
+    pub fn get_key_count(&self) -> usize {
+        self.positions.len()
+    }
+
     pub fn list_commands(
         &self,
     ) -> impl ExactSizeIterator<Item = (&'static Command, tierkv_commands::Arguments<'_>)> {
@@ -106,7 +110,7 @@ impl Script {
     }
 
     /// Returns `None` if it only reads. `ONCE` writes its request record even around such commands.
-    pub(super) fn get_write_kind(&self) -> Option<WriteKind> {
+    pub fn get_write_kind(&self) -> Option<WriteKind> {
         self.write_kind.or(self.once.as_ref().map(|_| WriteKind::Store))
     }
 
