@@ -13,7 +13,6 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
-/// The gate of a link's session is never updated, so it stays open.
 #[derive(Default)]
 pub(crate) struct ReplyGate {
     is_closed: bool,

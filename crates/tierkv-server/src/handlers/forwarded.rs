@@ -43,6 +43,10 @@ impl Session {
         session
     }
 
+    pub(super) fn is_link(&self) -> bool {
+        self.client_id == 0
+    }
+
     pub fn set_client_options(&mut self, protocol: Protocol, read_timeout: Option<Duration>) {
         (self.protocol, self.router.read_timeout) = (protocol, read_timeout);
     }

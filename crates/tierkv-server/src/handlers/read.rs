@@ -202,7 +202,8 @@ impl Session {
         let server = &self.worker.server;
         let max_timeout = server.config.read_timeout.get();
         let timeout = self.router.read_timeout.map_or(max_timeout, |own| own.min(max_timeout));
-        if self.reply_gate.try_start_wait(&server.client_memory, timeout) {
+        // On a link, a wait would delay the other replies of the message.
+        if !self.is_link() && self.reply_gate.try_start_wait(&server.client_memory, timeout) {
             return Flow::Blocked;
         }
         self.replies

@@ -98,22 +98,30 @@ impl Link {
 }
 
 async fn run_local_link(worker: Arc<Worker>, mut receiver: MessageReceiver) {
+    const MAX_UNRESERVED_REPLY_BYTES: usize = 256 << 10;
     let executor = Executor::new(worker, "local".into(), Arc::new(Mutex::new(true)));
     let (executor, mut running) = (&executor, FuturesUnordered::new());
     loop {
         tokio::select! {
-            biased;
-            Some(()) = running.next() => {}
-            next = receiver.recv() => {
-                let Some((message, sender)) = next else { return };
-                running.push(async move {
-                    let response = executor.execute_message(message).await;
-                    if let Some(sender) = sender {
-                        let _ = sender.send(Ok(response));
+                    biased;
+                    Some(reply_bytes) = running.next() => {
+                        // No reservation covers a response until the task of its connection has run.
+                        if MAX_UNRESERVED_REPLY_BYTES < reply_bytes {
+                            tokio::task::yield_now().await;
+                        }
                     }
-                });
-            }
-        }
+                    next = receiver.recv() => {
+                        let Some((message, sender)) = next else { return };
+                        running.push(async move {
+                            let response = executor.execute_message(message).await;
+        let reply_bytes: usize = response.results.iter().map(|result| result.reply.len()).sum();
+                            if let Some(sender) = sender {
+                                let _ = sender.send(Ok(response));
+                            }
+        reply_bytes
+                        });
+                    }
+                }
     }
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tierkv_engine::EngineConfig;
-use tierkv_server::ServerConfig;
+use tierkv_server::{Port, ServerConfig};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
 
@@ -118,11 +118,17 @@ async fn reply_is_limited_to_half_of_the_client_buffers() {
 #[tokio::test(start_paused = true)]
 async fn unread_replies_of_one_cached_row_stay_near_the_client_buffer_limit() {
     const LIMIT_BYTES: usize = 8 << 20;
-    for command in ["GET a", "MGET a a", "GETEX a"] {
+    for (port, command) in [
+        (Port::Cluster, "GET a"),
+        (Port::Cluster, "MGET a a"),
+        (Port::Cluster, "GETEX a"),
+        (Port::Proxy, "GET a"),
+        (Port::Proxy, "GETEX a"),
+    ] {
         let config = ServerConfig { client_buffer_bytes: LIMIT_BYTES, ..ServerConfig::default() };
         let node = start_single_node(config).await;
         node.connect().call("SETRANGE a 1000000 x").await;
-        let mut clients = Vec::from_iter((0..60).map(|_| node.connect()));
+        let mut clients = Vec::from_iter((0..60).map(|_| node.connect_to_port(port)));
         for client in &mut clients {
             client.send(&[command]).await;
         }

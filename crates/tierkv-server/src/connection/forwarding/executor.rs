@@ -227,6 +227,9 @@ impl MessageRun<'_> {
         let (is_link_open, cache_guard) =
             (self.executor.fence.lock(), server.engine.get_row_cache().pin());
         let first_sequence = self.session.replies.get_next_sequence();
+        self.session
+            .reply_gate
+            .update_state(&server.client_memory, self.reservation.get_byte_count());
         for command in commands {
             let arrival = match command.arrival {
                 Some(times) if !is_bug_planted("forwarded_write_loses_arrival") => {
