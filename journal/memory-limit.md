@@ -70,6 +70,28 @@ One node with two threads, 480 namespaces and a limit of 512 MiB. Peak resident 
 | 800,000 small writes in flight | 512 | 503 | |
 | 100 such `SETRANGE` on 20 connections | | **519** | |
 | 400 `APPEND` to cold rows of 16 MB | 606 | **586** | Not fixed |
-| One `DEL` of a million keys | 573 | **630** | Not fixed |
+| One `DEL` of a million keys | 573 | **630** | See the next section |
 
 Counting the excess at admission alone changed nothing (953 MiB): admission is decided once for a batch, and the 200 commands were one batch. A large write now checks it again.
+
+## Unread replies, and writes with many keys
+
+The same node, restarted before each load except the last row's. Peak resident memory in MiB, from one run each:
+
+| Requests | Before | Now |
+|---|---|---|
+| One `DEL` of a million keys | 485, `OOM` after 4.3 s | 130, `ERR` |
+| 300 clients send 4 `GET` of a cached row of 16 MB, and do not read | Killed at 3,128 | 257 |
+| The same with 1 MB | 412 | 180 |
+| 16 MB on the non-cluster endpoint | Killed at 3,113 | 273 |
+| 1 MB on the non-cluster endpoint | 616 | 226 |
+
+- The strictest limits of a connection still allowed one reply of any size. Now a cached reply above 64 KiB is discarded while other connections
+  exhaust the client buffers, and its read waits for up to `read_timeout`. It waits because an immediate refusal would fail clients that do read: 100 of them
+  that fetch 1 MB get no error, at 2,161 replies/s against 2,191, and their p99 rises from 287 to 547 ms.
+- That alone left the non-cluster endpoint unbounded: its local link ran every queued message before a connection reserved any response.
+  The link now yields after a large response, and an owner with exhausted buffers refuses a large reply, as the entry node already did.
+- The evaluation of a write allocates about 500 bytes for each key before the write queue counts it. The key count now follows from `write_queue_limit`.
+
+`APPEND` and `SETRANGE` are unchanged: 498 and 439 MiB after a restart. A write that waits for its row is already admitted, so it may fill the queue to twice
+its limit. Refusing it earlier could separate an `HSET` from its `EXPIRE`, and was not tried.
