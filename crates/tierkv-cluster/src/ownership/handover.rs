@@ -19,7 +19,7 @@ use super::state::Ownership;
 use crate::error::ClusterError;
 use crate::hash::NodeKey;
 use crate::membership::{Member, NodeState};
-use crate::transport::{Attempts, Body};
+use crate::transport::{Attempts, Body, NamespaceReport};
 
 /// How long the members must be unchanged before a namespace moves from a healthy node.
 const REBALANCE_SETTLE_TIME: Duration = Duration::from_millis(500);
@@ -124,10 +124,15 @@ pub(super) async fn request_handover(
         if has_lost_store() {
             ownership.routes.set_local(namespace, LocalState::Acquiring);
         }
-        ownership
-            .transport
-            .get_outcome(owner, Body::Handover(namespace.into()), HANDOVER_ATTEMPTS)
-            .await
+        let body = Body::Handover(namespace.into());
+        // An earlier request that has timed out here may still be queued at the owner, and start the move.
+        let has_stopped_writes =
+            |report: NamespaceReport| !report.is_serving || report.is_read_only;
+        tokio::select! {
+            biased;
+            outcome = ownership.transport.get_outcome(owner, body, HANDOVER_ATTEMPTS) => outcome,
+            () = poll_owner(ownership, namespace, owner, READ_ONLY_POLL_INTERVAL, has_stopped_writes) => Some(true),
+        }
     };
     tokio::select! {
         biased;
@@ -224,6 +229,17 @@ async fn wait_until_owner_is_idle(
     owner: &Member,
     poll_interval: Duration,
 ) {
+    poll_owner(ownership, namespace, owner, poll_interval, |report| !report.is_serving).await;
+    record_probe("cluster.owner_idle_before_move");
+}
+
+async fn poll_owner(
+    ownership: &Ownership,
+    namespace: NamespaceId,
+    owner: &Member,
+    poll_interval: Duration,
+    is_finished: fn(NamespaceReport) -> bool,
+) {
     loop {
         sleep(ownership.node.env.apply_jitter(poll_interval)).await;
         let request = Body::Inspect(namespace.into());
@@ -231,8 +247,8 @@ async fn wait_until_owner_is_idle(
             .transport
             .get_report(owner, request, ownership.transport.get_probe_attempts())
             .await;
-        if report.is_some_and(|report| !report.is_serving) {
-            return record_probe("cluster.owner_idle_before_move");
+        if report.is_some_and(is_finished) {
+            return;
         }
     }
 }

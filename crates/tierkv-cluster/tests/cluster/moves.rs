@@ -151,6 +151,30 @@ async fn planned_move_interrupts_reads_for_no_store_request() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn moves_that_outwait_their_handover_request_hold_writes_only_briefly() {
+    let mut cluster = TestCluster::create(1, 48).await;
+    cluster.configure_node =
+        |index, config| config.concurrent_move_limit = if index == 0 { 1 } else { 16 };
+    cluster.start_nodes([0]).await;
+    cluster.backend.set_latency(tierkv_store::Latency::Fixed(Duration::from_millis(200)));
+    join_all((1..6).map(|index| cluster.start_node(index))).await;
+    let (nodes, start_time) = (cluster.list_running_nodes(), Instant::now());
+    let mut writable_times = [start_time; 48];
+    while cluster.list_owned_namespaces(0).len() > 8 {
+        for (namespace, writable_time) in (0..).zip(&mut writable_times) {
+            if nodes.iter().any(|node| matches!(node.worker.get_route(namespace), Route::Local(_)))
+            {
+                *writable_time = Instant::now();
+            }
+            assert!(writable_time.elapsed() < 3 * SECOND, "namespace {namespace}");
+        }
+        assert!(start_time.elapsed() < 200 * SECOND);
+        sleep(SECOND / 10).await;
+    }
+    assert!(start_time.elapsed() > 40 * SECOND, "no request timed out");
+}
+
+#[tokio::test(start_paused = true)]
 async fn last_node_refuses_to_drain() {
     let cluster = TestCluster::start(1, 1).await;
     assert!(matches!(cluster.get_node(0).cluster.drain().await, Err(ClusterError::NoSuccessor)));
