@@ -35,6 +35,9 @@ for 20 s alone and then during a second import; for a bulk import only during it
 
 The medians give 6.6 times the rows per CPU second, and 5.7 times with the next 75 s. The target is missed. The latency floor is not shown: p99 alone varies fivefold on this VM, and the ratio exceeded 1.2 in the first two runs.
 
+With `--namespaces 480`, the default, one pair of runs missed both floors: 238,000 against 75,000 rows per CPU second (3.2 times), and fetch p99 5.2 against 1.9 ms alone.
+Each namespace then gets only 10,000 rows; the cause was not profiled.
+
 Replacing all 200,000 rows that are being read, with an export of themselves, caused no store read in three runs. Fetch p99 was 1.7 to 2.8 ms, against 2.3 to 3.8 ms alone.
 
 | Step, one bulk run each | Rows per CPU second | With the time after it | Fetch p99 ratio |
