@@ -53,3 +53,9 @@ The gaps of one object may now total half of its size, or 1 MiB, in ten minutes.
 | With it | 4.6 GB, 5.7 times | 627,000 | 79.3% |
 
 One block for each GET accounts for 0.8 GB. The rest was not divided among gaps, standbys, spare space and compaction.
+
+## Loads behind a stalled background fetch
+
+After an outage with hung requests, a repeated `ONCE` got `UNAVAILABLE` in 7 of 12 runs of the outage check. Its load had joined a background fetch that
+was still hung or waiting for a retry. The first guess was an empty hedge budget, so a reader now sends its own request after 400 ms without a token.
+That alone changed nothing (7 of 12): `Priority::Load` does not count as foreground, so loads never hedged a background fetch at all. Now they do, and 10 of 10 runs passed.

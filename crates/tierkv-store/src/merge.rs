@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -23,6 +24,10 @@ use crate::error::StoreError;
 use crate::executor::{Call, Executor};
 use crate::gap_budget::GapBudget;
 use crate::traffic::{Permit, Ticket};
+
+/// After this, a foreground reader without a hedge sends its own request anyway. The background
+/// fetch may be hung, or waiting for a retry, for longer than the reader's deadline.
+const MAX_BACKGROUND_WAIT: Duration = Duration::from_millis(400);
 
 /// The offset of the bytes in the object, and the bytes.
 type FetchResult = Result<(u64, Bytes), StoreError>;
@@ -95,7 +100,10 @@ impl Merger {
                 let has_other_class = parts
                     .iter()
                     .any(|part| part.priority.is_foreground() != call.priority.is_foreground());
-                if has_other_class && call.priority.is_foreground() {
+                // A load yields to reads, but has their short deadline.
+                let is_delayed_load = call.priority == Priority::Load
+                    && parts.iter().any(|part| part.priority > Priority::Load);
+                if (has_other_class && call.priority.is_foreground()) || is_delayed_load {
                     return self.join_background_parts(call, range.clone(), parts).await;
                 }
                 match join_parts(parts).await {
@@ -121,7 +129,14 @@ impl Merger {
         let call = Call { byte_count: range.end - range.start, ..call.clone() };
         let hedge = async {
             sleep(traffic.get_hedge_delay(Method::Get, call.byte_count)).await;
-            if self.executor.config.get_hedge.max_count > 0 && traffic.try_take_hedge(Method::Get) {
+            let take_hedge = async {
+                if traffic.try_take_hedge(Method::Get) {
+                    return true;
+                }
+                sleep(MAX_BACKGROUND_WAIT).await;
+                traffic.try_take_overdue_hedge()
+            };
+            if self.executor.config.get_hedge.max_count > 0 && take_hedge.await {
                 record_probe("store.background_fetch_hedged");
                 let send = |backend, key| download_range(backend, key, range.clone());
                 if let Ok(bytes) = self.executor.run_call(call, send).await {

@@ -184,6 +184,10 @@ impl Traffic {
         self.state.lock().try_take_hedge(method, true, Instant::now())
     }
 
+    pub fn try_take_overdue_hedge(&self) -> bool {
+        self.state.lock().try_take_overdue_hedge(Instant::now())
+    }
+
     pub fn try_take_retry(&self, priority: Priority) -> bool {
         self.state.lock().try_take_retry(priority, Instant::now())
     }

@@ -312,6 +312,14 @@ impl TrafficState {
         is_allowed
     }
 
+    /// Takes a hedge for a read that has sent no request of its own. Only throttling refuses it.
+    pub fn try_take_overdue_hedge(&mut self, now: Instant) -> bool {
+        let is_allowed = !self.is_throttled(now) && !self.is_rate_limited();
+        self.statistics.hedges_total += u64::from(is_allowed);
+        self.statistics.read_hedges_total += u64::from(is_allowed);
+        is_allowed
+    }
+
     /// Returns whether a hedge of `request` would delay no first attempt.
     pub fn has_spare_capacity(&self, request: &RequestInfo) -> bool {
         self.queue.get_length(request.priority) == 0 && self.in_flight.has_room(request)

@@ -121,6 +121,19 @@ async fn reader_is_not_delayed_by_a_hung_or_queued_background_fetch() {
     assert_eq!(take_probe_counts()["store.fetch_promoted"], 1);
 }
 
+#[tokio::test(start_paused = true)]
+async fn readers_pass_a_hung_background_fetch_without_hedge_budget() {
+    let (backend, _, content) = create_slow_store(1);
+    let store = Store::new(Env::for_test(1), Arc::new(backend.clone()), StoreConfig::default());
+    backend.set_faults([FaultRule::new(Fault::Timeout).with_count(1)]);
+    let _hung = start_read(&store, 0..500_000, Priority::Compaction);
+    sleep_ms(5).await;
+    let reads = (0..500).map(|start| start_read(&store, start..start + 10, Priority::Load));
+    for (start, result) in join_all(reads).await.into_iter().enumerate() {
+        assert_eq!(result.unwrap(), Ok(content.slice(start..start + 10)));
+    }
+}
+
 /// Starts reads of random ranges and priorities, and cancels a fifth of them.
 async fn run_random_reads(store: &Store, content: &Bytes, seed: u64) -> Vec<Option<bool>> {
     let env = Env::for_test(seed);

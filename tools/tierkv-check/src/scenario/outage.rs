@@ -269,6 +269,9 @@ fn execute_on_counters(
         anyhow::Ok(match target.connect(owner)?.execute(&create_command(key))? {
             Reply::Integer(value) => value.to_string(),
             Reply::Error(message) => {
+                if message.starts_with("UNAVAILABLE") {
+                    eprintln!("a counter probe got {message}");
+                }
                 tierkv_testkit::resp::get_error_code(message.as_bytes()).to_owned()
             }
             reply => reply.as_text().unwrap_or("nil").to_owned(),
