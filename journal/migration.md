@@ -32,3 +32,11 @@ A removal is an `IMPORT` without fields, so it adds no ledger entry, and a key t
 Standard input and S3 objects are copied to a local directory first, because an import verifies all input before it writes, and Parquet needs
 random access. Each range and listing is read until two replies agree. That doubles the download, but a foreign object may have no checksum,
 and under SSE-KMS or after a multipart upload its ETag is no MD5.
+
+## Measured
+
+One run on an idle 8-core virtual machine, from one Valkey into `tierkv dev`: 2 million strings of 256 bytes took 35 s. After a million further `SET`s at 51,000/s,
+the last changes were copied 0.7 s after the writer ended. Comparing the 2.8 million keys took 49 s, and all were equal.
+
+An independent check found three faults in the first version: an older copy stayed if a TTL ended between the read and the import, a hash that became a string stopped the tool,
+and `--resume` from an empty source removed every key.
