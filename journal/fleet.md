@@ -2,6 +2,27 @@
 
 The figures are in [docs/performance/fleet.md](../docs/performance/fleet.md).
 
+## Version 0.2.0
+
+Issue 26 stays open: 1,000 nodes, S1's drain, S2 with prefix caps, failed writes in planned moves, and the one-copy kill.
+
+The kill and the return at 1,000 nodes were not measured, because no attempt reached a steady state:
+
+| Attempt | Outcome |
+|---|---|
+| Two, on 80 cores | No idle CPU. Nodes flapped between healthy, `Slow` and `StoreUnreachable`; in the first, 17 exited at startup |
+| 20 machines of 8 cores, two stand-ins | The stand-ins exhausted their 20,000 file descriptors |
+| The same, with 22 stand-ins | 1,000 live nodes and 59% idle CPU, but store requests stalled, `StoreUnreachable` flapped, and most writes timed out |
+
+The tunnels, the router's LIST fan-out and a regression since 0.1.0 are all possible causes. Run 0.1.0 on the same setup first.
+Nothing bounds the share of nodes that are `StoreUnreachable`. `TIERKV STATUS` sends one datagram per namespace, so the generator's
+write barrier took over 8 minutes at this size.
+
+Two runs on 40 machines were discarded. Restarting with smaller SSD caches, for one copy, left 6-18 store reads per 100 fetches before
+the kill. A script error lost the run at 170,000 reads/s.
+
+The remaining sections describe 0.1.0, whose scripts were replaced.
+
 ## Separating the network from the server
 
 The first run at the reference load had a fetch p50 of 33 ms while each node used 0.7 cores. Three controls located the time:

@@ -3,8 +3,11 @@
 ## Problem
 
 The successor revoked the owner and then published its activation, so reads waited for one PUT. An owner that was not revoked within 1 s
-released the namespace. Growing from 3 to 40 machines showed the cost of both: 3-4% of the fetches took over 50 ms, and when the store
-stalled for seconds, a released namespace had no owner for 7 s. 70 fetches and 58 writes failed.
+released the namespace. While growing from 3 to 40 machines, 3-4% of the fetches took over 50 ms, and 70 fetches and 58 writes failed.
+
+One namespace had no owner for 7 s, which was first attributed to a store stall. Later runs showed handover requests that timed out at the
+target after 30 s in the owner's queue, and still ran. The longer read-only timeout below made that worse (2,445 failed fetches).
+The target now polls the owner after such a timeout. No fetch then failed, but 52 writes still got `TRYAGAIN`.
 
 ## Options
 
