@@ -78,6 +78,9 @@ Two later gaps were in the workload:
    limit does not help, because a full queue is still too long. Now a namespace refuses writes with `OOM` once its commits have left timed-out
    writes behind for a whole timeout, until that backlog is gone. Refusing at the first late commit would also refuse after every short stall
    of the store. 5 of 12,000 seeds reach the refusal. Test: `retry_storm_ends`.
+8. **`SCAN` listed a key that `GET` had reported expired** (seed 75,036,538 with `--ingests`, at a105dfd). A node that scanned another node's namespace from the store
+   judged expiry by its own, slower clock. A faster clock omitted a key that the owner still served. The scan now takes the time from the report
+   that it already requests from the owner. If the owner does not answer, the two can still differ by the skew of their clocks. Tests: those of `scan_uses_local_clock`.
 
 Each test failed before its fix.
 

@@ -66,7 +66,7 @@ impl ClusterScan {
     }
 
     /// Records that each unlisted key was absent at some time during the scan. Keys that can expire
-    /// are left out, because a node scans another node's namespace by its own clock.
+    /// are left out, because a node scans the namespace of an unreachable owner by its own clock.
     pub fn record_absent_keys(self, client: &Client) {
         record_probe("simulation.cluster_scan_finished");
         let (world, absent) = (&client.world, Outcome::Completed(Response::Value(None)));

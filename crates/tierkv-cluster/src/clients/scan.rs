@@ -157,7 +157,8 @@ impl ClientSupport<'_> {
         }
         // Unless the named owner has answered, such a log may be acknowledged, and its manifest lost.
         let named_process_id = head.manifest.owner.as_ref().map(|owner| owner.process_id);
-        if report.map(|report| report.process_id) != named_process_id
+        let is_named_owner = report.map(|report| report.process_id) == named_process_id;
+        if !is_named_owner
             && !head.manifest.is_released
             && has_following_logs(&clients.node.store, &head.manifest)
                 .await
@@ -165,8 +166,14 @@ impl ClientSupport<'_> {
         {
             return Err("its last commit is unresolved until a takeover".into());
         }
+        // The owner's clock decides expiry. Without `tree_digest`, `clock_ms` is only a lower bound.
+        let now_ms = match report.filter(|_| !is_bug_planted("scan_uses_local_clock")) {
+            Some(report) if report.tree_digest.is_some() && is_named_owner => report.clock_ms,
+            Some(report) => report.clock_ms.max(validated_ms),
+            None => validated_ms,
+        };
         let context = clients.node.engine.get_tree_context().clone();
-        let snapshot = StoredSnapshot::from_manifest(context, &head.manifest, validated_ms).await;
+        let snapshot = StoredSnapshot::from_manifest(context, &head.manifest, now_ms).await;
         snapshot.inspect(StoredSnapshot::mark_as_unpinned).map_err(|error| error.to_string())
     }
 

@@ -8,10 +8,10 @@ use tierkv_history::{Operation, Outcome, Response};
 use tierkv_runtime::instrument::is_bug_planted;
 use tierkv_simulation::client::Client;
 use tierkv_simulation::keyspace::{ClusterScan, flush_keys, load_slot_map};
-use tierkv_simulation::parameters::Parameters;
+use tierkv_simulation::parameters::{ClockMode, Parameters};
 use tierkv_simulation::process::Process;
 use tierkv_simulation::recovery::read_all_keys;
-use tierkv_simulation::request::KeyKind;
+use tierkv_simulation::request::{KeyKind, get_key_name};
 use tierkv_simulation::resp::Reply;
 use tierkv_simulation::world::World;
 use tokio::time::sleep;
@@ -202,5 +202,50 @@ fn scan_with_a_long_pause_across_a_drain_is_complete() {
         sleep(80 * SECOND).await;
         scan.scan_node(&mut client, &second).await.unwrap();
         scan.record_absent_keys(&client);
+    });
+}
+
+/// Scans a former owner whose wall clock is `offset_ms` ahead of the owner's, while a key expires.
+async fn scan_during_an_expiry(world: Arc<World>, offset_ms: i64) {
+    // With the random offsets added, the skew could exceed `max_clock_skew`.
+    world.machines.iter().for_each(|machine| *machine.clock.offset_ms.lock() = 0);
+    let mut stage = Stage::start(world.clone()).await;
+    let (scanner, name) = (world.get_process(stage.owner), get_key_name(&world.parameters, 0));
+    *world.machines[stage.owner].clock.offset_ms.lock() += offset_ms;
+    sleep(6 * SECOND).await;
+    let mut scan_client = Client::new(&world);
+    load_slot_map(&mut scan_client, &scanner).await.unwrap();
+    ClusterScan::new(&scan_client).scan_node(&mut scan_client, &scanner).await.unwrap();
+    scanner.get_node().unwrap().cluster.drain().await.unwrap();
+    // The namespace clock converges to the successor's wall clock.
+    sleep(6 * SECOND).await;
+
+    // The TTL ends before the next publication of the namespace clock.
+    stage.client.write_key(0, Operation::WriteExpiring { value: 1, ttl_us: 500_000 }).await;
+    for (delay_ms, expected_value) in [(390, Some(1)), (200, None)] {
+        sleep(Duration::from_millis(delay_ms)).await;
+        assert_eq!(stage.client.read_key(0).await, Some(Response::Value(expected_value)));
+        let mut scan = ClusterScan::new(&scan_client);
+        scan.scan_node(&mut scan_client, &scanner).await.unwrap();
+        assert_eq!(stage.client.read_key(0).await, Some(Response::Value(expected_value)));
+        assert_eq!(scan.is_listed(&name), expected_value.is_some(), "SCAN disagrees with GET");
+    }
+}
+
+fn create_skewed_parameters() -> Parameters {
+    Parameters { clock_mode: ClockMode::Skewed, ..create_parameters(4) }
+}
+
+#[test]
+fn scan_with_a_slow_clock_omits_a_key_that_expired_at_its_owner() {
+    check_rule("scan_uses_local_clock", create_skewed_parameters(), |world| {
+        scan_during_an_expiry(world, -200)
+    });
+}
+
+#[test]
+fn scan_with_a_fast_clock_lists_a_key_that_its_owner_still_serves() {
+    check_rule("scan_uses_local_clock", create_skewed_parameters(), |world| {
+        scan_during_an_expiry(world, 200)
     });
 }
