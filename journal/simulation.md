@@ -81,6 +81,9 @@ Two later gaps were in the workload:
 8. **`SCAN` listed a key that `GET` had reported expired** (seed 75,036,538 with `--ingests`, at a105dfd). A node that scanned another node's namespace from the store
    judged expiry by its own, slower clock. A faster clock omitted a key that the owner still served. The scan now takes the time from the report
    that it already requests from the owner. If the owner does not answer, the two can still differ by the skew of their clocks. Tests: those of `scan_uses_local_clock`.
+9. **`SCAN` saw a delete before `GET` did** (seed 81,032,524 at a105dfd). Such a scan read a `FLUSHALL` that was in one manifest, while its owner needed another second for the
+   second manifest and still served the keys. A late reply to any swap has the same effect. The scan now waits until the owner reports that batch as visible; manifest numbers
+   would not do, because the owner had published the first one. An owner that never answers is still not awaited. Test: `scan_does_not_see_a_delete_before_reads_at_the_owner_do`.
 
 Each test failed before its fix.
 

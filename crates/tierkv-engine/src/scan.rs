@@ -72,6 +72,7 @@ pub struct StoredSnapshot {
     /// The newest record of each key in the logs, in record order.
     logged_records: Vec<Record>,
     now_ms: u64,
+    last_batch: u64,
 }
 
 impl StoredSnapshot {
@@ -125,7 +126,12 @@ impl StoredSnapshot {
             tree: Tree::open(context, namespace, manifest.tree.clone()),
             logged_records,
             now_ms,
+            last_batch: manifest.last_batch,
         })
+    }
+
+    pub fn get_last_batch(&self) -> u64 {
+        self.last_batch
     }
 
     /// Keeps a node from reporting an object that the owner has collected as damage.

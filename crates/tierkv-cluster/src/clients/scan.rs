@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tierkv_engine::{StoredSnapshot, has_following_logs};
 use tierkv_format::NamespaceId;
 use tierkv_runtime::instrument::is_bug_planted;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::history::MAX_SLOT_MAP_AGE;
 use super::{ClientSlotMap, ClientSupport, SlotMapVersion, can_send_client_requests};
@@ -21,6 +21,8 @@ use crate::transport::{Attempts, Body, RequestKind};
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(10);
 const ANNOUNCEMENT_ATTEMPTS: Attempts = Attempts::new(10, 100);
 const ANNOUNCEMENT_CONCURRENCY: usize = 64;
+const VISIBILITY_TIMEOUT: Duration = Duration::from_secs(2);
+const VISIBILITY_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, Debug)]
 pub struct ScanScope {
@@ -127,7 +129,7 @@ impl ClientSupport<'_> {
     ) -> Result<StoredSnapshot, String> {
         let clients = self.0;
         let owner = clients.membership.get_owner(namespace);
-        let inspect_owner = async {
+        let inspect_owner = || async move {
             let owner = clients
                 .membership
                 .get_member(owner?)
@@ -142,7 +144,7 @@ impl ClientSupport<'_> {
                 .await
         };
         let (report, time) =
-            tokio::join!(biased; inspect_owner, clients.node.store.read_validated_time_ms());
+            tokio::join!(biased; inspect_owner(), clients.node.store.read_validated_time_ms());
         let validated_ms = time.map_err(|error| error.to_string())?;
         let head = clients
             .ownership
@@ -166,15 +168,31 @@ impl ClientSupport<'_> {
         {
             return Err("its last commit is unresolved until a takeover".into());
         }
-        // The owner's clock decides expiry. Without `tree_digest`, `clock_ms` is only a lower bound.
+        // The owner's clock decides expiry. Without `visible_batch`, `clock_ms` is only a lower bound.
         let now_ms = match report.filter(|_| !is_bug_planted("scan_uses_local_clock")) {
-            Some(report) if report.tree_digest.is_some() && is_named_owner => report.clock_ms,
+            Some(report) if report.visible_batch.is_some() && is_named_owner => report.clock_ms,
             Some(report) => report.clock_ms.max(validated_ms),
             None => validated_ms,
         };
         let context = clients.node.engine.get_tree_context().clone();
         let snapshot = StoredSnapshot::from_manifest(context, &head.manifest, now_ms).await;
-        snapshot.inspect(StoredSnapshot::mark_as_unpinned).map_err(|error| error.to_string())
+        let snapshot = snapshot.map_err(|error| error.to_string())?;
+        snapshot.mark_as_unpinned();
+
+        // A batch is stored before the owner's reads see it, and a scan must not see it earlier.
+        let mut visible_batch = report.and_then(|report| report.visible_batch);
+        let (last_batch, mut delay) = (snapshot.get_last_batch(), Duration::ZERO);
+        let deadline = Instant::now() + VISIBILITY_TIMEOUT;
+        while visible_batch.is_some_and(|batch| batch < last_batch)
+            && !is_bug_planted("scan_sees_invisible_batch")
+        {
+            if Instant::now() >= deadline {
+                return Err(format!("batch {last_batch} is not yet visible at its owner"));
+            }
+            sleep(std::mem::replace(&mut delay, VISIBILITY_POLL_INTERVAL)).await;
+            visible_batch = inspect_owner().await.ok_or("its owner does not answer")?.visible_batch;
+        }
+        Ok(snapshot)
     }
 
     /// Returns whether this node must list the keys of `namespace` although another node owns it.

@@ -89,6 +89,8 @@ impl Ownership {
             is_serving: self.routes.is_held(namespace),
             has_read_head: self.has_read_head(namespace),
             is_read_only: owned.as_ref().is_some_and(|owned| owned.is_read_only.load(SeqCst)),
+            visible_batch: (owned.as_ref())
+                .map(|owned| owned.namespace.get_progress().get_visible_batch()),
             tree_digest: owned.and_then(|owned| owned.namespace.get_tree_digest()),
         }
     }

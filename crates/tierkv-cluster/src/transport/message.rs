@@ -245,6 +245,9 @@ pub(crate) struct NamespaceReport {
     /// From the owner only. It changes when the tree names other objects.
     #[prost(fixed64, optional, tag = "21")]
     pub tree_digest: Option<u64>,
+    /// From the owner only. The last batch that its reads see.
+    #[prost(uint64, optional, tag = "22")]
+    pub visible_batch: Option<u64>,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]

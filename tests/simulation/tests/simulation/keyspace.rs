@@ -9,9 +9,9 @@ use tierkv_runtime::instrument::is_bug_planted;
 use tierkv_simulation::client::Client;
 use tierkv_simulation::keyspace::{ClusterScan, flush_keys, load_slot_map};
 use tierkv_simulation::parameters::{ClockMode, Parameters};
-use tierkv_simulation::process::Process;
+use tierkv_simulation::process::{LinkFaults, Process};
 use tierkv_simulation::recovery::read_all_keys;
-use tierkv_simulation::request::{KeyKind, get_key_name};
+use tierkv_simulation::request::{KeyKind, Request, get_key_name};
 use tierkv_simulation::resp::Reply;
 use tierkv_simulation::world::World;
 use tokio::time::sleep;
@@ -205,6 +205,42 @@ fn scan_with_a_long_pause_across_a_drain_is_complete() {
     });
 }
 
+/// Drains `scanner`, and returns a client for which it scans its former namespaces from the store.
+async fn drain_during_a_scan(world: &Arc<World>, scanner: &Process) -> Client {
+    sleep(6 * SECOND).await;
+    let mut client = Client::new(world);
+    load_slot_map(&mut client, scanner).await.unwrap();
+    ClusterScan::new(&client).scan_node(&mut client, scanner).await.unwrap();
+    scanner.get_node().unwrap().cluster.drain().await.unwrap();
+    client
+}
+
+#[test]
+fn scan_does_not_see_a_delete_before_reads_at_the_owner_do() {
+    async fn run(world: Arc<World>) {
+        let mut stage = Stage::start(world.clone()).await;
+        let scanner = world.get_process(stage.owner);
+        let hash_key = 2;
+        stage.write_keys([hash_key]).await;
+        let mut scan_client = drain_during_a_scan(&world, &scanner).await;
+        sleep(3 * SECOND).await;
+
+        let owner = world.get_process(world.find_owner(0).unwrap());
+        let faults = LinkFaults { manifest_reply_delay: SECOND / 2, ..LinkFaults::default() };
+        *world.machines[owner.node_index].link.faults.lock() = faults;
+        let scan_and_read = async {
+            sleep(SECOND / 10).await;
+            let mut scan = ClusterScan::new(&scan_client);
+            scan.scan_node(&mut scan_client, &scanner).await.unwrap();
+            scan.record_absent_keys(&scan_client);
+            scan_client.run_request(&owner, Request::new(hash_key, Operation::Read)).await;
+        };
+        let delete = stage.client.run_request(&owner, Request::new(hash_key, Operation::Delete));
+        tokio::join!(biased; delete, scan_and_read);
+    }
+    check_rule("scan_sees_invisible_batch", create_parameters(4), run);
+}
+
 /// Scans a former owner whose wall clock is `offset_ms` ahead of the owner's, while a key expires.
 async fn scan_during_an_expiry(world: Arc<World>, offset_ms: i64) {
     // With the random offsets added, the skew could exceed `max_clock_skew`.
@@ -212,11 +248,7 @@ async fn scan_during_an_expiry(world: Arc<World>, offset_ms: i64) {
     let mut stage = Stage::start(world.clone()).await;
     let (scanner, name) = (world.get_process(stage.owner), get_key_name(&world.parameters, 0));
     *world.machines[stage.owner].clock.offset_ms.lock() += offset_ms;
-    sleep(6 * SECOND).await;
-    let mut scan_client = Client::new(&world);
-    load_slot_map(&mut scan_client, &scanner).await.unwrap();
-    ClusterScan::new(&scan_client).scan_node(&mut scan_client, &scanner).await.unwrap();
-    scanner.get_node().unwrap().cluster.drain().await.unwrap();
+    let mut scan_client = drain_during_a_scan(&world, &scanner).await;
     // The namespace clock converges to the successor's wall clock.
     sleep(6 * SECOND).await;
 
