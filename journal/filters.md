@@ -47,6 +47,29 @@ A page is chosen by hash and not by range, so it needs no directory. Its entry c
 - Two damage scenarios failed after the change, and the first guess was that repairs starved the merge. In fact the scenario had always relied on
   ending its writes with enough runs for a merge to be due. It now keeps writing.
 
+## CPU time per read after 5 million request IDs
+
+CPU time per read seemed to double after 5 million `ONCE` requests with UUIDv4 IDs. The cause is row cache eviction, and the cost ends at the next flush.
+Unflushed records share the row index with cached rows, so `LockedIndex::evict_rows` scans them on every pass, although it cannot evict them.
+Request records are small: 33 MB of memtables held about 250,000 entries, beside about 24,000 cached rows.
+
+One run on an idle 8-core VM: 12 namespaces, `serve --threads 2 --memory-cache 8MiB --metadata-cache 8MiB --memtable-size 4MiB`. Each sample is the server's CPU time during
+`tierkv bench --keys 2000000 --row-type string --value-size 200 --phases run --write-rate 0 --read-rate 20000 --fetch-width 200 --skew 0.8 --duration 10s`.
+
+| State | Samples | Index entries | CPU µs per read | Of which background tasks | Fetch p50, ms | Fetch p99, ms |
+|---|---|---|---|---|---|---|
+| No IDs, 35 MB unflushed | 3 | 124,000 | 15.7-17.2 | 3.0-4.9 | 2.7-3.1 | 4.9-6.9 |
+| 5 million IDs, 33 MB unflushed | 5 | 272,000 | 23.4-28.0 | 10.9-15.3 | 3.1-3.4 | 6.3-7.6 |
+| 5 million IDs, flushed (a minute after the last write) | 4 | 24,000 | 13.2-14.9 | 2.3-2.8 | 2.7-2.8 | 5.0-5.5 |
+
+In `perf`, eviction rose from 2.3 to 10.6 µs per read between the first two states. We had suspected the probe table, direct SSD reads, more runs and compaction.
+But `find_candidate_run` took 0.23 µs in the first and the last state, no read took a filter page or a GET, and the slowest sample uploaded only 0.7 MB.
+`list_heats`, which lists cached request records too, rose from 0.2 µs in the first state to 0.75 µs in the last. No sample had both no IDs and empty memtables,
+so the table does not give the lasting cost of the IDs.
+
+This is not fixed. Under continuous writes of any small records, the scan should persist, in proportion to the ratio of unflushed entries to evictable ones.
+Neither that nor a larger row cache was measured. An untried option is a bit in the slot that lets eviction skip an unflushed entry without reading its row header.
+
 ## The data set
 
 `tierkv generate` sorts only the keys of one slot, and expands each to its row as it writes: 1.4 µs of CPU time per row. The estimate was

@@ -121,4 +121,4 @@ because the owner and the standby each read every block. Demand reads, log repla
 In the next 30 s, 1.3% to 3.7% of the fetches still waited for a row that the warm-up had not loaded. Summaries that predate the end of the benchmark's first reads are a possible cause.
 
 After 5 million `ONCE` requests with UUIDv4 IDs, reads of 2 million rows took no filter page and no GET. But a node with an 8 MiB row cache used 25 µs of CPU time per read
-instead of 13, of which 5 were background work. We blamed the summaries' probes of request records; skipping those gained nothing, and the cause is unknown.
+instead of 13, of which 5 were background work. We blamed the summaries' probes of request records; skipping those gained nothing. A later profile showed that eviction scans the unflushed records: see [filters](filters.md).
