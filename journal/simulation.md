@@ -89,6 +89,11 @@ Each test failed before its fix.
 
 ## Open
 
+- **A cluster scan can miss a whole namespace in a partition** (seed 85,057,074 at ba27a72). The client's slot map named only a node that was not the owner, and that node returned no keys.
+  The likely cause: the map came from a node on the other side of the partition, which had declared the owner failed. `confirm_client_map` asks only the peers that it considers live
+  which maps they have sent. The trace does not record a map's sender, so the cause is not proven.
+- **A node that cannot lock its cache directory receives two namespaces a minute** (seed 81,078,642 at ba27a72). Each warm-up step starts with a cache purge, which fails,
+  so each move waits for the whole `warm_up_timeout`. The former owner serves meanwhile, but convergence exceeds its 120 s.
 - One seed below 1,000,000 spent many minutes in the history checker's `ConfigurationSet::insert`, and was stopped without a
   verdict. Its number was lost. Forty unanswered expiring writes and some deletes reproduce the symptom: the limit counted
   configurations, while each insert compared with all earlier ones. Interchangeable expiring writes are now tried once, and the
@@ -132,6 +137,12 @@ A target now asks the owner once a second while a move is delayed, and takes ove
 | 6f68643 | 1,100,000 to 1,139,999 | 0 | |
 | 6f68643, with `--replay` | 0 to 3,999 | 0 | |
 | 96cbc88 | About 990,000 of 0 to 999,999 | 1 | 837,699, above |
+| a105dfd, with `--ingests` | 80,000,000 to 80,099,999 | 0 | |
+| a105dfd | 81,000,000 to 81,139,999 | 4 | 81,071,916 and 81,127,331: bug 8. 81,032,524: bug 9. 81,078,642: open |
+| ba27a72, with `--ingests` | 84,000,000 to 84,047,999 | 0 | |
+| ba27a72 | 85,000,000 to about 85,057,000 | 1 | 85,057,074: open |
+
+The last four runs used the release profile, which has no debug assertions.
 
 ## Public bugs of other systems
 
