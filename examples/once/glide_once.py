@@ -5,10 +5,14 @@ import re
 import time
 
 import glide_sync as glide
-from uuid_utils import uuid7
+
+from tierkv import IndeterminateError, create_request_id
 
 RETRY_TIMEOUT_SECONDS = 30
-TRANSIENT_REPLY = re.compile(r"\b(INDETERMINATE|UNAVAILABLE|OOM|TRYAGAIN|MOVED)\b", re.IGNORECASE)
+# GLIDE raises `RequestError` for its own failures too, so only these replies end the attempts.
+FINAL_REPLY = re.compile(
+    r"\b(ResponseError|WRONGTYPE|CrossSlot|NOPERM|PermissionDenied|APPLIED|EXPIREDID|CORRUPT|LOSTDELETES)\b"
+)
 
 
 def connect(host: str, port: int) -> glide.GlideClusterClient:
@@ -22,16 +26,21 @@ def connect(host: str, port: int) -> glide.GlideClusterClient:
     return glide.GlideClusterClient.create(configuration)
 
 
-def execute_once(client: glide.GlideClusterClient, command: list[str]) -> object:
-    """Run a write whose second element is its key. After a timeout its outcome is unknown."""
-    request_id = str(uuid7())
+def execute_once(
+    client: glide.GlideClusterClient, command: list[str], request_id: str | None = None
+) -> object:
+    """Run a write whose second element is its key.
+
+    After `IndeterminateError`, repeat the call with that error's `request_id`.
+    """
+    request_id = request_id or create_request_id()
     deadline = time.monotonic() + RETRY_TIMEOUT_SECONDS
     while True:
         try:
             return client.custom_command(["ONCE", command[1], request_id, *command])
         except glide.RequestError as error:
-            is_connection_error = isinstance(error, glide.ConnectionError | glide.TimeoutError)
-            is_transient = is_connection_error or TRANSIENT_REPLY.search(str(error))
-            if not is_transient or time.monotonic() > deadline:
+            if FINAL_REPLY.search(str(error)):
                 raise
+            if time.monotonic() > deadline:
+                raise IndeterminateError(request_id) from error
         time.sleep(random.uniform(0.05, 0.25))

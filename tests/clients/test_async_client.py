@@ -21,16 +21,6 @@ from tools.launcher import HOST
 pytestmark = pytest.mark.anyio
 
 
-@pytest.fixture
-def anyio_backend() -> str:
-    return "asyncio"
-
-
-@pytest.fixture
-def url(cluster: Cluster) -> str:
-    return f"redis://{HOST}:{cluster.proxy_ports[0]}"
-
-
 async def test_a_batch_counts_once_after_a_lost_reply(cluster: Cluster) -> None:
     is_armed = threading.Event()
     with ReplyDroppingProxy(cluster.proxy_ports[0], is_armed) as proxy:

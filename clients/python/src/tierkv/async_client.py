@@ -91,14 +91,16 @@ class AsyncClient:
         """Like `write`, but return the reply's future at once. Call `flush` to learn of failures.
 
         The call waits only while `max_pending_writes` writes have no outcome. Once a submitted write
-        has got `IndeterminateError`, this method queues nothing and raises that error until `flush`.
+        must be repeated, this method queues nothing and raises `IndeterminateError` until `flush`
+        has reported that write to its task.
         """
         return await self._add_write(commands, request_id, is_reported_by_flush=True)
 
     async def flush(self) -> None:
         """Wait for the submitted writes, and raise an error if any failed since the previous call.
 
-        A failed command inside a transaction counts. `AlreadyAppliedError` does not.
+        A failed command inside a transaction counts. `AlreadyAppliedError` does not. The error can
+        be that of another task's write, whose own `flush` raises too.
         """
         await self._writer.flush()
 
@@ -106,9 +108,8 @@ class AsyncClient:
         """Flush, and close all connections."""
         self._is_closed = True
         try:
-            await self.flush()
-        finally:
             await self._writer.close()
+        finally:
             for task in self._fetches:
                 task.cancel()
             await asyncio.gather(*self._fetches, return_exceptions=True)

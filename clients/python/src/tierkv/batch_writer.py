@@ -11,7 +11,15 @@ from dataclasses import dataclass
 from itertools import islice
 from typing import Any
 
-from tierkv.errors import AlreadyAppliedError, IndeterminateError, get_outcome_error, is_transient
+from tierkv.errors import (
+    AlreadyAppliedError,
+    IndeterminateError,
+    NotSentError,
+    get_outcome_error,
+    is_transient,
+    is_write_result,
+)
+from tierkv.failure_reports import FailureReports, Task
 from tierkv.pipeline_pool import PipelinePool, yield_if_due
 from tierkv.requests import BACKOFF, Command, get_name
 
@@ -34,7 +42,9 @@ class _Write:
     # Writes with equal values commute.
     commutation_class: object
     future: "asyncio.Future[Any]"
-    is_reported_by_flush: bool
+    # None unless `flush` reports the write's failure.
+    submitter: Task | None
+    attempt_count: int = 0
     first_failure_time: float | None = None
     is_finished: bool = False
 
@@ -73,7 +83,12 @@ class BatchWriter:
         self._queue: list[_Write] = []
         self._sender: asyncio.Task[None] | None = None
         self._batch_finished = asyncio.Event()
-        self._unreported_error: Exception | None = None
+        self._reports = FailureReports()
+        # The request IDs of submitted writes that must be repeated, by key.
+        self._unresolved_ids: dict[bytes, set[str]] = {}
+        self._unresolved_total = 0
+        self._capacity_waiter_count = 0
+        self._is_closed = False
 
     async def add_write(
         self, commands: Sequence[Command], request_id: str, is_reported_by_flush: bool
@@ -93,11 +108,7 @@ class BatchWriter:
             frames = [("MULTI",), once, *commands, ("EXEC",)]
         request = self._pool.pack_commands(frames)
         commutation_class = _get_commutation_class(commands, names)
-        await self._capacity.acquire()
-        if is_reported_by_flush and isinstance(self._unreported_error, IndeterminateError):
-            # The caller will repeat that write, which must not run after this one.
-            self._capacity.release()
-            raise self._unreported_error
+        await self._acquire_capacity(request_id, keys, is_reported_by_flush)
         future = asyncio.get_running_loop().create_future()
         self._queue.append(
             _Write(
@@ -107,36 +118,82 @@ class BatchWriter:
                 keys,
                 commutation_class,
                 future,
-                is_reported_by_flush,
+                self._reports.register_submit() if is_reported_by_flush else None,
             )
         )
-        if self._sender is None or self._sender.done():
-            self._sender = asyncio.create_task(self._send_queue())
+        self._start_sender()
         await yield_if_due(len(self._queue))
         return future
 
     async def flush(self) -> None:
         """Wait for the outcome of each write that is queued now, and raise any unreported error."""
+        self._reports.register_flush()
+        await self._wait_for_queued_writes()
+        self._reports.raise_for_flush()
+
+    async def close(self) -> None:
+        """Finish the writes that are queued or wait for capacity, and raise any unreported error.
+
+        If the call is cancelled, writes that have no outcome yet get `IndeterminateError`.
+        """
+        try:
+            while self._queue or self._capacity_waiter_count:
+                await self._wait_for_queued_writes()
+                await asyncio.sleep(0)
+        finally:
+            self._is_closed = True
+            if self._sender is not None:
+                self._sender.cancel()
+            for write in self._queue:
+                self._finish_write(write, IndeterminateError(write.request_id))
+            self._remove_finished_writes()
+            if self._sender is not None:
+                await asyncio.wait([self._sender])
+            await self._pool.close()
+        self._reports.raise_for_close()
+
+    async def _acquire_capacity(self, request_id: str, keys: set[bytes], is_submit: bool) -> None:
+        """Wait for capacity, and raise if the write would overtake one that must be repeated."""
+        earlier_unresolved_total = self._unresolved_total
+        self._capacity_waiter_count += 1
+        try:
+            await self._capacity.acquire()
+        finally:
+            self._capacity_waiter_count -= 1
+        # A `flush` can have reported a failure during the wait.
+        is_replay_pending = (
+            self._unresolved_total > earlier_unresolved_total or self._reports.is_replay_pending()
+        )
+        is_withheld = is_replay_pending and (
+            is_submit
+            or any((ids := self._unresolved_ids.get(key)) and request_id not in ids for key in keys)
+        )
+        if self._is_closed or is_withheld:
+            self._capacity.release()
+            raise (
+                RuntimeError("the client is closed")
+                if self._is_closed
+                else NotSentError(request_id)
+            )
+
+    async def _wait_for_queued_writes(self) -> None:
         for write in list(self._queue):
             while not write.is_finished:
                 await self._batch_finished.wait()
-        error, self._unreported_error = self._unreported_error, None
-        if error is not None:
-            raise error
 
-    async def close(self) -> None:
-        """Stop sending. Writes that have no outcome yet get `IndeterminateError`."""
-        if self._sender is not None:
-            self._sender.cancel()
-            await asyncio.wait([self._sender])
-        self._remove_finished_writes()
-        for write in self._queue:
-            self._finish_write(write, IndeterminateError(write.request_id))
-        self._remove_finished_writes()
-        await self._pool.close()
+    def _start_sender(self) -> None:
+        if self._queue and not self._is_closed and (self._sender is None or self._sender.done()):
+            self._sender = asyncio.create_task(self._send_queue())
+            self._sender.add_done_callback(self._restart_cancelled_sender)
+
+    def _restart_cancelled_sender(self, sender: Task) -> None:
+        """`asyncio.run` cancels all tasks at its end, and their cleanup can still wait for writes."""
+        if sender.cancelled():
+            self._start_sender()
 
     async def _send_queue(self) -> None:
         failure_count = 0
+        self._remove_finished_writes()
         while self._queue:
             batch = _select_batch(self._queue)
             await self._send_batch(batch)
@@ -151,6 +208,8 @@ class BatchWriter:
         replies: list[Any] = []
         reply_count = sum(write.reply_count for write in batch)
         request = b"".join(write.request for write in batch)
+        for write in batch:
+            write.attempt_count += 1
         try:
             await self._pool.run_pipeline(request, reply_count, replies)
         except Exception as error:
@@ -166,12 +225,13 @@ class BatchWriter:
             if isinstance(result, Exception):
                 if is_transient(result) and self._record_failure(write) < self._retry_timeout:
                     continue
-                result = get_outcome_error(result, write.request_id) or result
-            if isinstance(result, IndeterminateError):
-                uncertain_keys |= write.keys
+                is_repeat = write.attempt_count > 1
+                result = get_outcome_error(result, write.request_id, is_repeat=is_repeat) or result
+                if not is_write_result(result):
+                    uncertain_keys |= write.keys
             self._finish_write(write, result)
 
-        # The caller repeats an indeterminate write, so later writes of its keys must not run first.
+        # The caller repeats a write without a result, so later writes of its keys must not run first.
         for write in self._queue if uncertain_keys else ():
             if not write.is_finished and write.keys & uncertain_keys:
                 uncertain_keys |= write.keys
@@ -185,10 +245,13 @@ class BatchWriter:
         return now - write.first_failure_time
 
     def _finish_write(self, write: _Write, result: Any) -> None:
+        if write.is_finished:
+            return
         write.is_finished = True
         self._capacity.release()
-        if write.is_reported_by_flush:
-            self._record_errors(result if isinstance(result, list) else [result])
+        self._update_unresolved_ids(write, result)
+        if write.submitter is not None:
+            self._record_errors(write.submitter, result if isinstance(result, list) else [result])
         if write.future.cancelled():
             return
         if isinstance(result, Exception):
@@ -198,12 +261,21 @@ class BatchWriter:
         else:
             write.future.set_result(result)
 
-    def _record_errors(self, replies: Sequence[Any]) -> None:
-        """Keep the first `IndeterminateError`, or else the latest other error."""
+    def _update_unresolved_ids(self, write: _Write, result: Any) -> None:
+        if not isinstance(result, Exception) or is_write_result(result):
+            for key in self._unresolved_ids.keys() & write.keys:
+                self._unresolved_ids[key].discard(write.request_id)
+        elif write.submitter is not None:
+            if not self._reports.has_unreported_replay():
+                self._unresolved_ids.clear()
+            self._unresolved_total += 1
+            for key in write.keys:
+                self._unresolved_ids.setdefault(key, set()).add(write.request_id)
+
+    def _record_errors(self, submitter: Task, replies: Sequence[Any]) -> None:
         for reply in replies:
-            is_error = isinstance(reply, Exception) and not isinstance(reply, AlreadyAppliedError)
-            if is_error and not isinstance(self._unreported_error, IndeterminateError):
-                self._unreported_error = reply
+            if isinstance(reply, Exception) and not isinstance(reply, AlreadyAppliedError):
+                self._reports.record_failure(submitter, reply)
 
     def _remove_finished_writes(self) -> None:
         self._queue = [write for write in self._queue if not write.is_finished]

@@ -8,16 +8,18 @@ from itertools import chain
 from typing import Any, TypeVar
 
 from redis.cluster import RedisCluster
+from redis.exceptions import AuthenticationError
 from redis.typing import EncodableT, KeyT
 
 from tierkv.errors import (
     CLIENT_ERRORS,
+    IndeterminateError,
     NotErasedError,
     get_outcome_error,
     has_error_code,
     is_transient,
-    is_unknown,
 )
+from tierkv.node_pipelines import run_pipelines
 from tierkv.requests import BACKOFF, Command, check_retry_timeout, create_request_id, get_key
 
 _Reply = TypeVar("_Reply")
@@ -56,9 +58,12 @@ class Client:
 
     def execute_once(self, *command: EncodableT, request_id: str | None = None) -> Any:
         """Run one write command and return its reply, without redis-py's conversions."""
-        key = get_key(command)
+        arguments = self._encode_command(command)
         return self._run_once(
-            request_id, lambda once_id: self.redis.execute_command("ONCE", key, once_id, *command)
+            request_id,
+            lambda once_id, _: self.redis.execute_command(
+                "ONCE", arguments[1], once_id, *arguments
+            ),
         )
 
     def execute_transaction(
@@ -68,11 +73,12 @@ class Client:
 
         As in Redis, a command that fails does not undo the others; its reply is an exception.
         """
-        keys = [get_key(command) for command in commands]
+        encoded = [self._encode_command(command) for command in commands]
+        keys = [arguments[1] for arguments in encoded]
         if len({self.redis.keyslot(key) for key in keys}) != 1:
             raise ValueError("commands must be one or more commands whose keys share a slot")
         return self._run_once(
-            request_id, lambda once_id: self._send_transaction(keys[0], once_id, commands)
+            request_id, lambda once_id, _: self._send_transaction(keys[0], once_id, encoded)
         )
 
     def execute_batch(
@@ -83,29 +89,36 @@ class Client:
         The reply of an invalid command is an exception. To resolve an `IndeterminateError`,
         repeat the whole batch with its `request_id`, which must be a UUID.
         """
-        keys = [self.redis.get_encoder().encode(get_key(command)) for command in commands]
-        if len({bytes(key) for key in keys}) < len(keys):
+        encoded = [self._encode_command(command) for command in commands]
+        keys = [arguments[1] for arguments in encoded]
+        if len(set(keys)) < len(keys):
             raise ValueError("commands repeats a key; use execute_transaction for ordered writes")
+        batch_id = create_request_id() if request_id is None else request_id
+        requests: list[tuple[bytes, Command]] = [
+            (key, ("ONCE", key, _derive_request_id(batch_id, index), *encoded[index]))
+            for index, key in enumerate(keys)
+        ]
         replies: dict[int, Any] = {}
 
-        def send_unanswered(batch_id: str) -> list[Any]:
+        def send_unanswered(batch_id: str, is_repeat: bool) -> list[Any]:
             indexes = [index for index in range(len(commands)) if index not in replies]
-            with self.redis.pipeline() as pipeline:
-                for index in indexes:
-                    once_id = _derive_request_id(batch_id, index)
-                    pipeline.execute_command("ONCE", keys[index], once_id, *commands[index])
-                results = pipeline.execute(raise_on_error=False)
+            results = run_pipelines(self.redis, [requests[index] for index in indexes])
             unresolved = None
             for index, result in zip(indexes, results, strict=True):
-                if isinstance(result, Exception) and (is_transient(result) or is_unknown(result)):
+                outcome = None
+                if isinstance(result, Exception):
+                    outcome = get_outcome_error(result, batch_id, is_repeat=is_repeat)
+                if isinstance(outcome, IndeterminateError) or isinstance(
+                    result, AuthenticationError
+                ):
                     unresolved = result
                 else:
-                    replies[index] = result
+                    replies[index] = outcome or result
             if unresolved is not None:
                 raise unresolved
             return [replies[index] for index in range(len(commands))]
 
-        return self._run_once(request_id, send_unanswered)
+        return self._run_once(batch_id, send_unanswered)
 
     def incrby(self, key: KeyT, amount: int = 1, *, request_id: str | None = None) -> int:
         return int(self.execute_once("INCRBY", key, amount, request_id=request_id))
@@ -153,22 +166,19 @@ class Client:
     def _decode(self, reply: bytes | str) -> str:
         return str(self.redis.get_encoder().decode(reply, force=True))
 
-    def _send_transaction(self, key: KeyT, once_id: str, commands: Sequence[Command]) -> list[Any]:
-        # redis-py's own transactions copy keys and values into the messages of their exceptions.
-        try:
-            node_client = self.redis.get_redis_connection(self.redis.get_node_from_key(key))
-            with node_client.pipeline(transaction=False) as pipeline:
-                for command in [("MULTI",), ("ONCE", key, once_id), *commands, ("EXEC",)]:
-                    pipeline.execute_command(*command)
-                results = pipeline.execute(raise_on_error=False)
-            for result in results:
-                if isinstance(result, Exception):
-                    raise result
-            return list(results[-1])
-        except CLIENT_ERRORS as error:
-            if is_transient(error):
-                self.redis.nodes_manager.initialize()
-            raise
+    def _encode_command(self, command: Command) -> list[bytes]:
+        """Return the arguments as bytes, so that an invalid one raises before anything is sent."""
+        get_key(command)
+        encoder = self.redis.get_encoder()
+        return [bytes(encoder.encode(argument)) for argument in command]
+
+    def _send_transaction(self, key: bytes, once_id: str, commands: Sequence[Command]) -> list[Any]:
+        frames: list[Command] = [("MULTI",), ("ONCE", key, once_id), *commands, ("EXEC",)]
+        results = run_pipelines(self.redis, [(key, frame) for frame in frames])
+        for result in results:
+            if isinstance(result, Exception):
+                raise result
+        return list(results[-1])
 
     def _retry(self, send: Callable[[], _Reply]) -> _Reply:
         deadline = time.monotonic() + self.retry_timeout
@@ -183,12 +193,23 @@ class Client:
             time.sleep(min(BACKOFF.compute(failure_count), remaining_seconds))
             failure_count = min(failure_count + 1, 16)
 
-    def _run_once(self, request_id: str | None, send: Callable[[str], _Reply]) -> _Reply:
+    def _run_once(self, request_id: str | None, send: Callable[[str, bool], _Reply]) -> _Reply:
+        """Call `send` with the request ID, and with whether the call is a repeat."""
         once_id = create_request_id() if request_id is None else request_id
+        self._encode_command(("ONCE", once_id))
+        attempt_count = 0
+
+        def send_attempt() -> _Reply:
+            nonlocal attempt_count
+            attempt_count += 1
+            return send(once_id, attempt_count > 1)
+
         try:
-            return self._retry(lambda: send(once_id))
-        except CLIENT_ERRORS as error:
-            if outcome := get_outcome_error(error, once_id):
+            return self._retry(send_attempt)
+        except Exception as error:
+            # redis-py logs in again when it resends a command by itself.
+            is_repeat = attempt_count > 1 or isinstance(error, AuthenticationError)
+            if outcome := get_outcome_error(error, once_id, is_repeat=is_repeat):
                 raise outcome from error
             raise
 

@@ -16,6 +16,22 @@ class IndeterminateError(exceptions.RedisError):
         # A caller's own request ID can be personal data, so the message omits it.
         return "the outcome of the write is unknown; repeat it with this error's request_id"
 
+    def __repr__(self) -> str:
+        return f"{type(self).__name__}()"
+
+
+class NotSentError(IndeterminateError):
+    """The write was withheld, because an earlier one failed and must be repeated first.
+
+    `request_id` is that of the withheld write.
+    """
+
+    def __str__(self) -> str:
+        return (
+            "the write was not sent, because an earlier one failed; call flush in this task and in "
+            "every task that only flushes, repeat the earlier write, and then repeat this one"
+        )
+
 
 class AlreadyAppliedError(exceptions.RedisError):
     """The request ID ran once, earlier, and the cluster no longer keeps its reply."""
@@ -30,6 +46,11 @@ class DeadlineExceededError(exceptions.TimeoutError):
 
 
 CLIENT_ERRORS = (exceptions.RedisError, exceptions.RedisClusterException)
+_ACCESS_ERRORS = (
+    exceptions.AuthenticationError,
+    exceptions.AuthorizationError,
+    exceptions.NoPermissionError,
+)
 
 
 def has_error_code(error: BaseException, codes: Sequence[str]) -> bool:
@@ -39,12 +60,10 @@ def has_error_code(error: BaseException, codes: Sequence[str]) -> bool:
 
 def is_transient(error: BaseException) -> bool:
     """Return whether a later attempt of the same request can succeed."""
-    if isinstance(error, exceptions.AuthenticationError | exceptions.AuthorizationError):
-        return False
-    if type(error) is exceptions.RedisClusterException:
-        # redis-py raises this both for misuse and, with a cause, when no node is reachable.
-        return error.__cause__ is not None and is_transient(error.__cause__)
-    return has_error_code(error, ["INDETERMINATE", "UNAVAILABLE"]) or isinstance(
+    if isinstance(error, _ACCESS_ERRORS):
+        # A reload of the users ends a changed user's sessions, but a new connection can log in.
+        return str(error).startswith("This user was changed")
+    if has_error_code(error, ["INDETERMINATE", "UNAVAILABLE"]) or isinstance(
         error,
         exceptions.ConnectionError
         | exceptions.TimeoutError
@@ -53,6 +72,13 @@ def is_transient(error: BaseException) -> bool:
         | exceptions.MovedError
         | exceptions.TryAgainError
         | exceptions.OutOfMemoryError,
+    ):
+        return True
+    # redis-py raises this class both for misuse and, with a cause, when no node is reachable.
+    return (
+        isinstance(error, exceptions.RedisClusterException)
+        and error.__cause__ is not None
+        and (isinstance(error.__cause__, OSError) or is_transient(error.__cause__))
     )
 
 
@@ -61,15 +87,26 @@ def is_unknown(error: BaseException) -> bool:
     return has_error_code(error, ["CORRUPT", "EXPIREDID"])
 
 
-def get_outcome_error(error: Exception, request_id: str) -> Exception | None:
-    """Return the package's exception for a write whose last attempt got `error`, if it has one."""
+def is_write_result(error: BaseException) -> bool:
+    """Return whether `error` is the result of a write, so that a repeat with its ID changes nothing."""
+    return isinstance(error, exceptions.ResponseError | AlreadyAppliedError) and not (
+        isinstance(error, _ACCESS_ERRORS) or is_transient(error) or is_unknown(error)
+    )
+
+
+def get_outcome_error(error: Exception, request_id: str, *, is_repeat: bool) -> Exception | None:
+    """Return the package's exception for a write whose last attempt got `error`, if it has one.
+
+    `is_repeat` says that an earlier attempt may have reached a node.
+    """
     outcome: Exception
+    is_denied = isinstance(error, _ACCESS_ERRORS) and not is_transient(error)
     if has_error_code(error, ["APPLIED"]):
         outcome = AlreadyAppliedError(str(error))
-    elif is_transient(error) or is_unknown(error):
+    elif is_write_result(error) or (is_denied and not is_repeat):
+        return None
+    else:
         # Even a refusal such as OOM says nothing about earlier attempts.
         outcome = IndeterminateError(request_id)
-    else:
-        return None
     outcome.__cause__ = error
     return outcome

@@ -1,11 +1,13 @@
 """Commands, request IDs and retry settings, which both clients share."""
 
+import secrets
+import time
+import uuid
 from collections.abc import Sequence
 from typing import Any
 
 from redis.backoff import ExponentialWithJitterBackoff
 from redis.typing import EncodableT
-from uuid_utils import uuid7
 
 Command = Sequence[EncodableT]
 """A command name, its first key, and the other arguments."""
@@ -15,7 +17,10 @@ BACKOFF = ExponentialWithJitterBackoff(base=0.02, cap=1.0)
 
 def create_request_id() -> str:
     """Return a hyphenated UUIDv7, which the cluster keeps for `request_id_retention`."""
-    return str(uuid7())
+    # The random bits come from the kernel, because forked processes share a library's generator.
+    high_bits = (time.time_ns() // 1_000_000) << 16 | 7 << 12 | secrets.randbits(12)
+    low_bits = 0b10 << 62 | secrets.randbits(62)
+    return str(uuid.UUID(int=high_bits << 64 | low_bits))
 
 
 def get_key(command: Command) -> Any:

@@ -1,0 +1,188 @@
+"""How `tierkv.AsyncClient` reports failed writes, and keeps their order through a replay."""
+
+import asyncio
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import suppress
+from typing import Any
+
+import pytest
+import redis
+
+import tierkv
+from tierkv.pipeline_pool import PipelinePool
+
+pytestmark = pytest.mark.anyio
+
+Submit = Callable[[tierkv.AsyncClient, tierkv.Command], Awaitable[Any]]
+
+
+@pytest.fixture
+def batch_errors(monkeypatch: pytest.MonkeyPatch) -> list[Exception]:
+    """Each error that a test appends fails one pipeline before it is sent."""
+    errors: list[Exception] = []
+    run_pipeline = PipelinePool.run_pipeline
+
+    async def run_or_fail(pool: PipelinePool, *arguments: Any) -> None:
+        if errors:
+            raise errors.pop(0)
+        await run_pipeline(pool, *arguments)
+
+    monkeypatch.setattr(PipelinePool, "run_pipeline", run_or_fail)
+    return errors
+
+
+@pytest.fixture
+async def client(url: str) -> AsyncIterator[tierkv.AsyncClient]:
+    client = tierkv.AsyncClient(url, retry_timeout=0)
+    yield client
+    with suppress(redis.RedisError):
+        await client.aclose()
+
+
+async def submit_in_new_task(client: tierkv.AsyncClient, command: tierkv.Command) -> Any:
+    return await asyncio.create_task(client.submit(command))
+
+
+@pytest.mark.parametrize("submit", [tierkv.AsyncClient.submit, submit_in_new_task])
+async def test_a_flush_does_not_take_the_failure_of_another_consumer(
+    client: tierkv.AsyncClient, batch_errors: list[Exception], submit: Submit
+) -> None:
+    has_failed, has_other_flushed = asyncio.Event(), asyncio.Event()
+
+    async def consume_partition() -> None:
+        await client.flush()
+        batch_errors.append(redis.ConnectionError())
+        await asyncio.wait([await submit(client, ("HSET", "shared", "name", "value"))])
+        has_failed.set()
+        await has_other_flushed.wait()
+        with pytest.raises(tierkv.IndeterminateError):
+            await submit(client, ("ERASE", "shared"))
+        with pytest.raises(tierkv.IndeterminateError):
+            await client.flush()
+        await submit(client, ("ERASE", "shared"))
+        await client.flush()
+
+    async def consume_other_partition() -> None:
+        await has_failed.wait()
+        with suppress(tierkv.IndeterminateError):
+            await client.flush()
+        has_other_flushed.set()
+
+    await asyncio.gather(consume_partition(), consume_other_partition())
+
+
+async def test_a_flush_in_a_child_task_lets_its_consumer_replay(
+    client: tierkv.AsyncClient, batch_errors: list[Exception]
+) -> None:
+    batch_errors.append(redis.ConnectionError())
+    await client.submit(("INCR", "child"), request_id="child")
+    with pytest.raises(tierkv.IndeterminateError):
+        await asyncio.create_task(client.flush())
+    reply = await client.submit(("INCR", "child"), request_id="child")
+    await asyncio.create_task(client.flush())
+    assert reply.result() == 1
+
+
+@pytest.mark.parametrize(
+    "error", [redis.AuthenticationError(), redis.exceptions.NoPermissionError(), OSError()]
+)
+async def test_a_replay_after_a_refusal_does_not_restore_an_erased_key(
+    client: tierkv.AsyncClient, batch_errors: list[Exception], error: Exception
+) -> None:
+    commands = [("HSET", "replayed", "name", "value"), ("ERASE", "replayed")]
+    events = [(command, tierkv.create_request_id()) for command in commands]
+
+    async def consume_events() -> None:
+        for command, request_id in events:
+            await client.submit(command, request_id=request_id)
+        await client.flush()
+
+    batch_errors.append(error)
+    with pytest.raises((redis.RedisError, OSError)):
+        await consume_events()
+    await consume_events()
+    assert await client.fetch([("EXISTS", "replayed")], timeout=30) == [0]
+
+
+async def test_a_denied_repeat_keeps_its_request_id(
+    url: str, batch_errors: list[Exception]
+) -> None:
+    async with tierkv.AsyncClient(url) as client:
+        batch_errors.append(redis.AuthenticationError("This user was changed or removed."))
+        assert await client.write(("INCR", "denied")) == 1
+        batch_errors += [redis.TimeoutError(), redis.AuthenticationError()]
+        with pytest.raises(tierkv.IndeterminateError) as error:
+            await client.write(("INCR", "denied"), request_id="personal")
+    assert error.value.request_id == "personal"
+    assert "personal" not in repr(error.value)
+
+
+async def test_a_write_does_not_overtake_an_unreported_failure(
+    client: tierkv.AsyncClient, batch_errors: list[Exception]
+) -> None:
+    batch_errors.append(redis.ConnectionError())
+    await asyncio.wait([await client.submit(("INCR", "overtaken"), request_id="first")])
+    assert await client.write(("INCR", "unrelated")) == 1
+    with pytest.raises(tierkv.IndeterminateError, match="not sent"):
+        await client.write(("DEL", "overtaken"))
+    assert await client.write(("INCR", "overtaken"), request_id="first") == 1
+    assert await client.write(("DEL", "overtaken")) == 1
+
+
+async def test_a_refused_submit_raises_its_own_request_id(
+    client: tierkv.AsyncClient, batch_errors: list[Exception]
+) -> None:
+    batch_errors.append(redis.ConnectionError())
+    await asyncio.wait([await client.submit(("INCR", "refused"))])
+    with pytest.raises(tierkv.IndeterminateError) as second:
+        await client.submit(("INCR", "refused"))
+    with pytest.raises(tierkv.IndeterminateError) as first:
+        await client.flush()
+    assert await client.write(("INCR", "refused"), request_id=first.value.request_id) == 1
+    assert await client.write(("INCR", "refused"), request_id=second.value.request_id) == 2
+
+
+async def test_a_failure_refuses_every_submit_that_waits_for_capacity(
+    url: str, batch_errors: list[Exception]
+) -> None:
+    batch_errors.append(redis.ConnectionError())
+    async with tierkv.AsyncClient(url, retry_timeout=0, max_pending_writes=1) as client:
+        tasks = [asyncio.create_task(client.submit(("INCR", "waiting"))) for _ in range(20)]
+        await tasks[0]
+        with pytest.raises(tierkv.IndeterminateError):
+            await client.flush()
+        results = await asyncio.gather(*tasks[1:], return_exceptions=True)
+    assert all(isinstance(result, tierkv.IndeterminateError) for result in results)
+
+
+async def test_aclose_runs_a_submit_that_waits_for_capacity(
+    url: str, client: tierkv.AsyncClient
+) -> None:
+    async with tierkv.AsyncClient(url, max_pending_writes=1) as closing_client:
+        commands = [("INCR", "closing"), ("INCR", "closing"), ("ERASE", "closing")]
+        tasks = [asyncio.create_task(closing_client.submit(command)) for command in commands]
+        await tasks[0]
+    assert all(task.done() and task.result().exception() is None for task in tasks)
+    assert await client.fetch([("EXISTS", "closing")], timeout=30) == [0]
+
+
+def test_aclose_finishes_its_writes_at_the_end_of_asyncio_run(url: str) -> None:
+    async def consume_events(has_submitted: asyncio.Event) -> None:
+        client = tierkv.AsyncClient(url)
+        try:
+            await client.submit(("SET", "shutdown", 1))
+            await client.submit(("INCR", "shutdown"))
+            has_submitted.set()
+            await asyncio.Event().wait()
+        finally:
+            await asyncio.wait_for(client.aclose(), 20)
+
+    async def run_service() -> asyncio.Task[None]:
+        has_submitted = asyncio.Event()
+        consumer = asyncio.create_task(consume_events(has_submitted))
+        await has_submitted.wait()
+        return consumer
+
+    assert asyncio.run(run_service()).cancelled()
+    with redis.Redis.from_url(url) as observer:
+        assert observer.get("shutdown") == b"2"
