@@ -42,7 +42,8 @@ pub(super) struct FileHeader {
 
 #[derive(prost::Message)]
 pub(super) struct FileDirectory {
-    #[prost(bool, tag = "1")]
+    /// Earlier releases stored this in field 1, also for some partial extracts, so that is ignored.
+    #[prost(bool, tag = "8")]
     pub is_complete: bool,
     #[prost(uint32, tag = "2")]
     pub item_count: u32,

@@ -18,6 +18,8 @@ const ITEM_OVERHEAD_BYTES: usize = 12;
 /// Sorted rows that are offered to the cache, with their levels.
 pub(super) struct Selection<'a> {
     items: Vec<(Item<'a>, u8)>,
+    /// Includes repeated rows, which show that the caller miscounted the segment's rows.
+    offered_count: usize,
     offered_bytes: [usize; LEVEL_COUNT],
     /// How many bytes of each level are kept.
     pub admitted_bytes: [usize; LEVEL_COUNT],
@@ -39,10 +41,11 @@ impl<'a> Selection<'a> {
             items.push((item, level));
             yield_if_due(0).await;
         }
+        let offered_count = items.len();
         if !is_sorted {
             sort_items(&mut items);
         }
-        Self { items, offered_bytes, admitted_bytes: offered_bytes }
+        Self { items, offered_count, offered_bytes, admitted_bytes: offered_bytes }
     }
 
     /// Applies the policy. `buffered_bytes` of earlier writes are not on the disk yet.
@@ -68,10 +71,9 @@ impl<'a> Selection<'a> {
         is_whole_segment: bool,
     ) -> Changes<'a> {
         const PREFETCH_COUNT: usize = 32;
-        let offered_count = self.items.len();
         if self.admitted_bytes != self.offered_bytes {
             let mut kept_count = 0;
-            for index in 0..offered_count {
+            for index in 0..self.items.len() {
                 if let Some(cache) = row_cache.filter(|_| index % PREFETCH_COUNT == 0) {
                     let items = self.items[index..].iter().take(PREFETCH_COUNT);
                     cache.prefetch_rows(items.map(|(item, _)| item.get_key().position));
@@ -95,7 +97,7 @@ impl<'a> Selection<'a> {
             }
             self.items.truncate(kept_count);
         }
-        let is_complete = is_whole_segment && self.items.len() == offered_count;
+        let is_complete = is_whole_segment && self.items.len() == self.offered_count;
         Changes { new_items: self.items, is_complete, ..Changes::default() }
     }
 }

@@ -125,12 +125,21 @@ pub struct FaultRule {
     pub probability: f64,
     /// How many more times the rule may fire; `None` is unlimited.
     pub count: Option<u64>,
+    /// How many more matching requests pass before the rule first fires.
+    pub skip_count: u64,
 }
 
 impl FaultRule {
     /// Returns a rule that affects every request.
     pub fn new(fault: Fault) -> Self {
-        Self { fault, methods: vec![], key_contains: String::new(), probability: 1.0, count: None }
+        Self {
+            fault,
+            methods: vec![],
+            key_contains: String::new(),
+            probability: 1.0,
+            count: None,
+            skip_count: 0,
+        }
     }
 
     pub fn with_method(mut self, method: Method) -> Self {
@@ -148,6 +157,10 @@ impl FaultRule {
 
     pub fn with_count(self, count: u64) -> Self {
         Self { count: Some(count), ..self }
+    }
+
+    pub fn with_skip_count(self, skip_count: u64) -> Self {
+        Self { skip_count, ..self }
     }
 }
 
@@ -191,6 +204,10 @@ impl ActiveRule {
             && (rule.methods.is_empty() || rule.methods.contains(&request.method))
             && random.random::<f64>() < rule.probability;
         if !is_match {
+            return None;
+        }
+        if rule.skip_count > 0 {
+            self.rule.skip_count -= 1;
             return None;
         }
         if let Fault::Throttle { requests_per_second, prefix_depth } = fault {

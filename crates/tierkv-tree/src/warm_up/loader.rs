@@ -147,8 +147,15 @@ impl Source {
             fetched_bytes += chunk.byte_count;
             blocks.extend(chunk.blocks);
         }
+        // A read without the partition's index returns the whole partition, so records can repeat.
+        let mut last_key = None;
         for record in BlockRecords::new(&blocks) {
-            rows.extend(Some((record, get_heat(record))).filter(|(_, heat)| *heat != DEAD_HEAT));
+            if Some(record.get_key()) > last_key {
+                last_key = Some(record.get_key());
+                rows.extend(
+                    Some((record, get_heat(record))).filter(|(_, heat)| *heat != DEAD_HEAT),
+                );
+            }
             yield_if_due(0).await;
         }
         // The SSD reports a key as absent if a whole extract lacks it.

@@ -3,6 +3,7 @@
 mod caching;
 mod compaction;
 mod damage;
+mod failed_warm_up;
 mod filters;
 mod harness;
 mod ingest;

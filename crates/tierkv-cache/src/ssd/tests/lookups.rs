@@ -114,3 +114,18 @@ fn lookup_future_is_small() {
     let size = size_of_val(&cache.get_row(0, create_id(1), Key { position: 0, bytes: &[] }));
     assert!(size <= 1024, "the future has {size} bytes");
 }
+
+#[tokio::test(start_paused = true)]
+async fn extract_with_repeated_rows_is_not_complete() {
+    let (cache, id) = (open_cache(&MemoryDisk::new(1), 1 << 20).await, create_id(1));
+    let rows = create_rows(id, 0..4, 100);
+    write_segment(&cache, id, &[&rows[..2], &rows[..2]].concat(), MAX_HEAT).await;
+    assert_eq!(count_hits(&cache, id, &rows).await, 2);
+}
+
+#[test]
+fn completeness_flag_of_earlier_releases_is_ignored() {
+    // Field 1 is true, and field 2, the item count, is 2.
+    let directory: encoding::FileDirectory = prost::Message::decode(&[8, 1, 16, 2][..]).unwrap();
+    assert_eq!((directory.is_complete, directory.item_count), (false, 2));
+}
