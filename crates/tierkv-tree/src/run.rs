@@ -157,7 +157,8 @@ impl Part {
                     record_probe("tree.run_index_copy_damaged");
                     error.get_or_insert(copy_error);
                 }
-                Err(outage) => return Err(outage),
+                // The other copy may be reachable. If it is damaged, this one may still be intact.
+                Err(outage) => error = Some(outage),
             }
         }
         error.map_or(Ok(()), Err)?;

@@ -8,7 +8,7 @@ use tierkv_format::{ObjectInfo, Position, SegmentId};
 use tierkv_runtime::{TaskClass, yield_if_due};
 use tokio::time::Instant;
 
-use crate::error::{ReadError, catch_damage};
+use crate::error::ReadError;
 use crate::run::{describe_object, intersect};
 use crate::source::Access;
 use crate::suspects::{Check, CheckResult};
@@ -59,7 +59,7 @@ impl Tree {
     /// Verifies the stored bytes of the first object after `cursor`. If they are damaged,
     /// [`Self::plan_compaction`] next tries to republish the object from cached copies.
     pub async fn scrub_step(&self, cursor: ScrubCursor) -> Result<ScrubStep, ReadError> {
-        let Some((next, object, positions)) = self.find_next_object(cursor).await? else {
+        let Some((next, object, positions)) = self.find_next_object(cursor).await else {
             return Ok(ScrubStep::default());
         };
         let source = self.source.clone();
@@ -92,10 +92,16 @@ impl Tree {
         Ok(ScrubStep { next: Some(next), byte_count: object.length, damage })
     }
 
+    /// Returns the step that passes the first object after `cursor` without verifying it.
+    pub async fn skip_scrub_step(&self, cursor: ScrubCursor) -> ScrubStep {
+        let next = self.find_next_object(cursor).await.map(|(next, ..)| next);
+        ScrubStep { next, ..ScrubStep::default() }
+    }
+
     async fn find_next_object(
         &self,
         cursor: ScrubCursor,
-    ) -> Result<Option<(ScrubCursor, ObjectInfo, RangeInclusive<Position>)>, ReadError> {
+    ) -> Option<(ScrubCursor, ObjectInfo, RangeInclusive<Position>)> {
         let mut objects = Vec::new();
         for run in &self.runs {
             let mut add_object = |object: ObjectInfo, positions: RangeInclusive<Position>| {
@@ -116,13 +122,13 @@ impl Tree {
                     .index_copies
                     .iter()
                     .for_each(|copy| add_object(*copy, part.get_positions()));
-                let segments =
-                    catch_damage(part.load_segments(&self.source, Access::COMPACTION).await)?;
+                // The steps for the index copies report why this fails.
+                let segments = part.load_segments(&self.source, Access::COMPACTION).await;
                 for segment in segments.unwrap_or_default() {
                     add_object(describe_object(segment), segment.get_positions());
                 }
             }
         }
-        Ok(objects.into_iter().min_by_key(|(next, ..)| *next))
+        objects.into_iter().min_by_key(|(next, ..)| *next)
     }
 }

@@ -13,6 +13,9 @@ use crate::manifest::read_head;
 use crate::namespace::Namespace;
 
 const FIRST_SCRUB_DELAY: Duration = Duration::from_secs(600);
+/// The scrubber passes an object after this many failed attempts, so that it reaches the others.
+const MAX_SCRUB_ATTEMPT_COUNT: u64 = 3;
+const SCRUB_RETRY_DELAY: Duration = Duration::from_secs(2);
 const MANIFEST_CHECK_INTERVAL: Duration = Duration::from_secs(600);
 /// Short compactions that ran beside the warm-up have ended after this time.
 const FIRST_CHECK_DELAY: Duration = Duration::from_secs(2);
@@ -78,6 +81,7 @@ impl Namespace {
             positions.start() + env.next_u64() % (positions.end() - positions.start()),
         );
         sleep(env.apply_jitter(config.scrub_interval.get().min(FIRST_SCRUB_DELAY))).await;
+        let (mut failure_count, mut has_skipped_object) = (0, false);
         loop {
             let bytes_per_second = wait_until_enabled().await as u64;
             let scrub = async |cursor: ScrubCursor| {
@@ -86,14 +90,30 @@ impl Namespace {
                 permit.record_step(step.byte_count, bytes_per_second);
                 Ok(step)
             };
-            let step = self.retry_until_done("scrubbing", || scrub(cursor)).await;
+            let step = match Box::pin(scrub(cursor)).await {
+                Ok(step) => step,
+                Err(error) => {
+                    failure_count += 1;
+                    self.report_error("scrubbing", &error, failure_count);
+                    sleep(env.apply_jitter(SCRUB_RETRY_DELAY)).await;
+                    if failure_count < MAX_SCRUB_ATTEMPT_COUNT {
+                        continue;
+                    }
+                    let Ok(tree) = self.get_tree() else { return };
+                    has_skipped_object = true;
+                    Box::pin(tree.skip_scrub_step(cursor)).await
+                }
+            };
+            failure_count = 0;
             if let Some(damage) = step.damage {
                 tracing::error!(namespace = self.id, error = %damage.error, "the scrubber found damage");
                 // The swap makes the compaction scheduler plan again.
                 let _ = self.publish_barrier().await;
             }
             if step.next.is_none() {
-                sleep(env.apply_jitter(config.scrub_interval.get())).await;
+                let is_incomplete = std::mem::take(&mut has_skipped_object);
+                let max_delay = if is_incomplete { FIRST_SCRUB_DELAY } else { Duration::MAX };
+                sleep(env.apply_jitter(config.scrub_interval.get().min(max_delay))).await;
             }
             cursor = step.next.unwrap_or(ScrubCursor::new(0));
         }

@@ -95,3 +95,22 @@ async fn check_blocked_erasure() {
         assert_eq!(node.get("kept").await, Some(create_value()));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn scrubber_passes_an_object_that_always_fails() {
+    let mut cluster = Cluster::create(3).await;
+    cluster.config.scrub_interval = std::time::Duration::from_secs(60).into();
+    cluster.tree_config.segment_bytes = 1000;
+    let node = cluster.take_over().await;
+    for index in 0..3 {
+        node.set(&format!("key{index}"), &create_value()).await;
+    }
+    node.namespace.flush_memtable().await.unwrap();
+    sleep_seconds(10).await;
+    let keys = cluster.list_objects("/table/");
+    cluster.backend.set_faults([FaultRule::new(Fault::Denied).with_key(&keys[0])]);
+    sleep_seconds(600).await;
+    cluster.backend.remove_object(&keys[1]);
+    sleep_seconds(600).await;
+    assert_eq!(node.namespace.get_statistics().suspected_object_count, 1);
+}
