@@ -47,6 +47,8 @@ impl Admin {
             Err(EngineError::UnreadableFollowingLog { object }) => {
                 continuation.unreadable_log = Some(object)
             }
+            // The uploads of a running owner make listings disagree.
+            Err(_) if self.read_manifest_pair(namespace).await? != *pair => {}
             following => continuation.following = following?,
         }
         if continuation.is_empty() {

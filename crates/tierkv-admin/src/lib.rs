@@ -7,6 +7,7 @@
 
 mod cluster_record;
 mod continuation;
+mod damage_bound;
 mod finding;
 mod initial_run;
 mod inspect;

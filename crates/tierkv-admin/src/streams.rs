@@ -2,19 +2,20 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use anyhow::Result;
-use tierkv_engine::{EngineError, LogReader, StreamTail};
+use tierkv_engine::{EngineError, LogReader, StreamTail, mask_unlocated_batches};
 use tierkv_format::{
-    LogEntry, Manifest, NamespaceId, Position, SegmentId, SegmentKind, StreamId, StreamManifest,
+    LogEntry, Manifest, NamespaceId, SegmentId, SegmentKind, SlotMap, StreamId, StreamManifest,
 };
 use tierkv_store::{Download, Object, Priority};
 
 use crate::Admin;
+use crate::damage_bound::DamageBound;
 use crate::finding::Problem;
 use crate::manifests::ManifestPair;
+use crate::verify::ObjectDamage;
 
 /// A running leader normally publishes a log within this time of its upload.
 const PUBLICATION_DELAY: Duration = Duration::from_millis(300);
@@ -32,9 +33,10 @@ pub(crate) struct StreamContent {
 
 impl StreamContent {
     /// Returns `manifest` as a takeover would extend it.
-    pub fn extend_manifest(&self, manifest: &Manifest) -> Manifest {
+    pub fn extend_manifest(&self, manifest: &Manifest, slot_map: SlotMap) -> Manifest {
         let mut manifest = manifest.clone();
         self.tail.iter().for_each(|tail| tail.append_to(&mut manifest));
+        mask_unlocated_batches(&mut manifest, slot_map);
         manifest
     }
 }
@@ -58,7 +60,7 @@ impl<'a> StreamChecker<'a> {
             let pair = admin.read_pair(stream).await?;
             if manifest.get_open_attachment().is_some_and(|open| open.stream == stream) {
                 let newest = admin.get_surviving_manifest(stream, &pair);
-                let mut tail = match self.reader.read_stream_tail(manifest, &newest).await {
+                let mut tail = match self.reader.read_live_tail(manifest, &newest).await {
                     Err(EngineError::StreamIsAhead { .. }) => {
                         let current =
                             admin.read_manifest_pair(manifest.namespace as NamespaceId).await?;
@@ -88,7 +90,7 @@ impl<'a> StreamChecker<'a> {
         &self,
         namespace: NamespaceId,
         log: &LogEntry,
-    ) -> Result<Option<(Problem, Vec<RangeInclusive<Position>>)>> {
+    ) -> Result<Option<ObjectDamage>> {
         let id = log.segment.id;
         if log.location.is_some() && self.intact_logs.borrow().contains(&id) {
             return Ok(None);
@@ -108,7 +110,8 @@ impl<'a> StreamChecker<'a> {
             };
         let damaged =
             self.reader.read_logs(namespace, std::slice::from_ref(log)).await?.remove(0).damaged;
-        Ok((log.location.is_some() || !damaged.is_empty()).then_some((problem, damaged)))
+        let bounds = Vec::from_iter(damaged.into_iter().map(|range| DamageBound::new(id, range)));
+        Ok((log.location.is_some() || !bounds.is_empty()).then_some((problem, bounds)))
     }
 }
 

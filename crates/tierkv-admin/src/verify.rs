@@ -14,10 +14,11 @@ use tierkv_format::{
     LogEntry, Manifest, NamespaceId, ObjectInfo, Position, RunIndex, SegmentId, SegmentInfo,
     SegmentKind,
 };
-use tierkv_store::{Priority, StoreError};
+use tierkv_store::{Download, Object, Priority, StoreError};
 
 use crate::Admin;
 use crate::continuation::Continuation;
+use crate::damage_bound::{DamageBound, find_table_damage};
 use crate::finding::{Finding, ObjectKind, Problem, convert_to_slots, format_slots, join_ranges};
 use crate::manifests::ManifestPair;
 use crate::streams::{StreamChecker, StreamContent};
@@ -78,6 +79,8 @@ impl fmt::Display for VerifyReport {
 /// An immutable object that a manifest names.
 struct NamedObject {
     info: ObjectInfo,
+    /// For a segment in a stream log, its batch, because several entries can have one ID. Otherwise 0.
+    stream_batch: u64,
     kind: ObjectKind,
     segment: Option<SegmentInfo>,
     /// The positions that are lost if the object is. For a segment, those at which it counts.
@@ -85,31 +88,37 @@ struct NamedObject {
 }
 
 impl NamedObject {
+    fn get_result_key(&self) -> (SegmentId, u64) {
+        (self.info.id, self.stream_batch)
+    }
+
     fn new(
         info: ObjectInfo,
         kind: ObjectKind,
         positions: Option<RangeInclusive<Position>>,
     ) -> Self {
-        Self { info, kind, segment: None, positions }
+        Self { info, stream_batch: 0, kind, segment: None, positions }
     }
 
     fn from_segment(segment: SegmentInfo, kind: ObjectKind, first_position: Position) -> Self {
         let info =
             ObjectInfo { id: segment.id, length: segment.length, checksum: segment.checksum };
         let positions = Some(segment.first_position.max(first_position)..=segment.last_position);
-        Self { info, kind, segment: Some(segment), positions }
+        Self { info, stream_batch: 0, kind, segment: Some(segment), positions }
     }
 }
 
-/// The problem of an object, and the positions of its unreadable blocks if it is a segment.
-type ObjectDamage = (Problem, Vec<RangeInclusive<Position>>);
+/// The problem of an object, and what is unreadable of it if it is a segment.
+pub(crate) type ObjectDamage = (Problem, Vec<DamageBound>);
 
 /// The state of one namespace's verification. Objects are immutable, so each is read once.
 pub(crate) struct Verification<'a> {
     admin: &'a Admin,
     checker: &'a StreamChecker<'a>,
     namespace: NamespaceId,
-    results: BTreeMap<SegmentId, Option<ObjectDamage>>,
+    results: BTreeMap<(SegmentId, u64), Option<ObjectDamage>>,
+    /// The unrecorded damage of the manifest that was checked last.
+    pub damage_bounds: Vec<DamageBound>,
     run_indexes: BTreeMap<SegmentId, RunIndex>,
     /// The objects that the manifests of the current pass name.
     named_ids: BTreeSet<SegmentId>,
@@ -126,10 +135,16 @@ impl<'a> Verification<'a> {
             following_logs: Vec::new(),
             namespace,
             results: BTreeMap::new(),
+            damage_bounds: Vec::new(),
             run_indexes: BTreeMap::new(),
             named_ids: BTreeSet::new(),
             byte_count: 0,
         }
+    }
+
+    /// Makes the next check download the damaged objects again.
+    pub fn forget_damage(&mut self) {
+        self.results.retain(|_, damage| damage.is_none());
     }
 
     fn get_object_key(&self, id: SegmentId, kind: ObjectKind) -> String {
@@ -145,33 +160,39 @@ impl<'a> Verification<'a> {
         let (store, info) = (&self.admin.store, object.info);
         let key = self.get_object_key(info.id, object.kind);
         let verify = |bytes: &[u8]| info.is_intact(bytes);
-        let stored = match store
-            .get_range(&key, 0..info.length, Priority::Compaction, None, verify)
-            .await
-        {
-            Ok(bytes) => return Ok(Ok(bytes)),
-            Err(StoreError::Corrupt { .. }) => store.get_object(&key, Priority::Compaction).await,
-            Err(error) => Err(error),
-        };
+        let stored =
+            match store.get_range(&key, 0..info.length, Priority::Compaction, None, verify).await {
+                Ok(bytes) => return Ok(Ok(bytes)),
+                Err(StoreError::NotFound { .. }) => Download::NotFound,
+                Err(StoreError::Corrupt { .. }) => {
+                    let verify = |object: &Object| verify(&object.bytes);
+                    store.get_verified_object(&key, Priority::Compaction, verify).await?
+                }
+                Err(error) => return Err(error.into()),
+            };
         let (problem, bytes) = match stored {
-            Err(StoreError::NotFound { .. }) => (Problem::Missing, Bytes::new()),
-            stored => (Problem::Corrupt, stored?.bytes),
+            Download::Intact(stored) => return Ok(Ok(stored.bytes)),
+            Download::Invalid(stored) => (Problem::Corrupt, stored.bytes),
+            Download::NotFound => (Problem::Missing, Bytes::new()),
         };
-        let find_damage = |segment: &SegmentInfo| {
-            decode_blocks(info.id, &segment.get_data_extent(), &bytes)
-                .map(|decoded| decoded.damaged)
+        let bounds = match &object.segment {
+            None => Vec::new(),
+            Some(table) if object.kind == ObjectKind::TableSegment => {
+                find_table_damage(table, &bytes)?
+            }
+            Some(log) => {
+                let damaged = decode_blocks(info.id, &log.get_data_extent(), &bytes)?.damaged;
+                damaged.into_iter().map(|positions| DamageBound::new(info.id, positions)).collect()
+            }
         };
-        Ok(Err((
-            problem,
-            object.segment.as_ref().map(find_damage).transpose()?.unwrap_or_default(),
-        )))
+        Ok(Err((problem, bounds)))
     }
 
     async fn check_objects(&mut self, objects: &[NamedObject]) -> Result<()> {
         let this = &*self;
         let mut seen_ids = BTreeSet::new();
         let is_new = |object: &&NamedObject| {
-            !this.results.contains_key(&object.info.id) && seen_ids.insert(object.info.id)
+            !this.results.contains_key(&object.get_result_key()) && seen_ids.insert(object.info.id)
         };
         let check = async |object: &NamedObject| {
             let result = this.download_object(object).await?;
@@ -182,20 +203,21 @@ impl<'a> Verification<'a> {
         let results: Vec<_> = checks.buffered(DOWNLOAD_CONCURRENCY).try_collect().await?;
         for (info, run_index, damage) in results {
             self.byte_count += info.length;
-            self.results.insert(info.id, damage);
+            self.results.insert((info.id, 0), damage);
             self.run_indexes.extend(run_index.map(|run_index| (info.id, run_index)));
         }
         Ok(())
     }
 
     async fn check_stream_logs(&mut self, logs: impl Iterator<Item = &LogEntry>) -> Result<()> {
-        let is_new = |id: SegmentId| id.get_stream().is_some() && !self.results.contains_key(&id);
-        let logs: Vec<_> = logs.filter(|log| is_new(log.segment.id)).collect();
+        let is_new = |log: &&LogEntry| !self.results.contains_key(&(log.segment.id, log.batch));
+        let logs = logs.filter(|log| log.segment.id.get_stream().is_some());
+        let logs: Vec<_> = logs.filter(is_new).collect();
         let checks = stream::iter(&logs).map(|log| self.checker.check_log(self.namespace, log));
         let results: Vec<_> = checks.buffered(STREAM_LOG_CONCURRENCY).try_collect().await?;
         for (log, damage) in logs.into_iter().zip(results) {
             self.byte_count += log.segment.length;
-            self.results.insert(log.segment.id, damage);
+            self.results.insert((log.segment.id, log.batch), damage);
         }
         Ok(())
     }
@@ -206,7 +228,9 @@ impl<'a> Verification<'a> {
         let logs = manifest.logs.iter().filter(|log| log.embedded_copy.is_none());
         self.check_stream_logs(logs.clone()).await?;
         for log in logs {
-            objects.push(NamedObject::from_segment(log.segment.clone(), ObjectKind::LogSegment, 0));
+            let stream_batch = log.segment.id.get_stream().map_or(0, |_| log.batch);
+            let object = NamedObject::from_segment(log.segment.clone(), ObjectKind::LogSegment, 0);
+            objects.push(NamedObject { stream_batch, ..object });
         }
         for (run, part) in
             manifest.tree.runs.iter().flat_map(|run| run.parts.iter().map(move |part| (run, part)))
@@ -266,24 +290,28 @@ impl<'a> Verification<'a> {
         self.named_ids.extend(manifest.logs.iter().map(|log| log.segment.id));
         let source_logs = manifest.tree.runs.iter().flat_map(|run| &run.source_logs);
         self.named_ids.extend(source_logs.map(|log| log.segment.id));
-        let mut findings = Vec::new();
-        for NamedObject { info, kind, segment, positions } in objects {
-            let Some((problem, blocks)) = self.results[&info.id].clone() else { continue };
-            let lost = match (segment, positions) {
-                (Some(_), Some(counted)) => {
-                    let clip = |block: RangeInclusive<Position>| {
-                        *block.start().max(counted.start())..=*block.end()
-                    };
-                    blocks.into_iter().map(clip).collect()
-                }
-                (_, positions) => Vec::from_iter(positions),
+        let mut findings = Vec::<Finding>::new();
+        self.damage_bounds.clear();
+        for object in objects {
+            let Some((problem, mut bounds)) = self.results[&object.get_result_key()].clone() else {
+                continue;
             };
-            findings.push(self.create_finding(
-                self.get_object_key(info.id, kind),
-                kind,
-                problem,
-                lost,
-            ));
+            let NamedObject { info, kind, segment, positions, .. } = object;
+            let first_position = positions.as_ref().map_or(0, |counted| *counted.start());
+            let positions = positions.filter(|_| segment.is_none());
+            bounds.extend(positions.map(|positions| DamageBound::new(info.id, positions)));
+            let lost = bounds.iter().map(|DamageBound { positions, .. }| {
+                first_position.max(*positions.start())..=*positions.end()
+            });
+            let finding =
+                self.create_finding(self.get_object_key(info.id, kind), kind, problem, lost);
+            match findings.iter_mut().find(|known| known.object == finding.object) {
+                Some(known) => {
+                    known.slots = join_ranges([&known.slots[..], &finding.slots].concat())
+                }
+                None => findings.push(finding),
+            }
+            self.damage_bounds.extend(bounds);
         }
         let mut recorded: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for damage in manifest
@@ -352,7 +380,8 @@ impl<'a> Verification<'a> {
             if age == 0 {
                 let streams = self.checker.read_content(&manifest).await?;
                 findings.extend(self.list_stream_findings(&manifest, &streams));
-                manifest = streams.extend_manifest(&manifest);
+                manifest =
+                    streams.extend_manifest(&manifest, self.admin.cluster_record.get_slot_map());
                 self.following_logs = streams.tail.unwrap_or_default().following_logs;
             }
             for finding in self.check_manifest(&manifest).await? {

@@ -20,7 +20,7 @@ use tierkv_tree::LogContent;
 use crate::error::EngineError;
 use crate::log_reader::LogReader;
 use crate::manifest::{read_head, read_pair_head};
-use crate::stream::FollowingStreamLogs;
+use crate::stream::{FollowingStreamLogs, read_later_head};
 
 /// An owner has at most this many unpublished uploads.
 const DOWNLOAD_CONCURRENCY: usize = 16;
@@ -165,8 +165,13 @@ pub async fn has_following_logs(store: &Store, manifest: &Manifest) -> Result<bo
     }
     let Some(attachment) = manifest.get_open_attachment() else { return Ok(false) };
     let stream = read_pair_head::<StreamManifest>(store, attachment.stream).await?;
-    let following = FollowingStreamLogs::read(store, &stream.manifest).await?;
-    let namespace = manifest.namespace as NamespaceId;
+    let following = FollowingStreamLogs::read(store, &stream.manifest).await;
+    if !following.as_ref().is_ok_and(|following| following.unreadable_log.is_none())
+        && read_later_head(store, &stream.manifest).await.is_some_and(|later| !later.is_sealed)
+    {
+        return Ok(false);
+    }
+    let (following, namespace) = (following?, manifest.namespace as NamespaceId);
     Ok(following.unreadable_log.is_some()
         || following.logs.iter().any(|(directory, _)| directory.find_entry(namespace).is_some()))
 }
@@ -183,7 +188,7 @@ pub async fn read_head_with_following_logs(
             let stream = read_pair_head::<StreamManifest>(store, attachment.stream).await?;
             let read_tail = async {
                 check_later_owner_logs(store, &head).await?;
-                reader.read_stream_tail(&head, &stream.manifest).await?.check_completeness()
+                reader.read_live_tail(&head, &stream.manifest).await?.check_completeness()
             };
             let error = match read_tail.await {
                 Ok(tail) => {

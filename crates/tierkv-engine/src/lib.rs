@@ -44,6 +44,7 @@ mod statistics;
 mod stream;
 mod swap_requests;
 mod takeover;
+mod unlocated_batches;
 mod upload_stalls;
 mod write;
 
@@ -79,6 +80,7 @@ pub use statistics::{EngineStatistics, NamespaceStatistics};
 pub use stream::{StreamTail, TakeoverAnnouncement};
 pub use takeover::{Activation, Claim, PublishedActivation};
 pub use tierkv_tree::{WarmUpOutcome, WarmUpRole, WarmUpStatistics};
+pub use unlocated_batches::mask_unlocated_batches;
 pub use upload_stalls::UploadStallMeter;
 pub use write::{
     Admission, Evaluated, ImportedFields, Outcome, Progress, RowFilter, Ticket, Transaction, Watch,

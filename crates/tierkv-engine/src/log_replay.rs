@@ -63,7 +63,8 @@ impl LogReader {
 
 /// The result of [`reread_source_logs`].
 pub enum LogReread {
-    /// All source logs, with every block that the run has and at least one more.
+    /// All source logs, with every block that the run has and at least one more. For a run with an
+    /// ambiguous filter, whatever is readable of them.
     Improved(Vec<LogContent>),
     /// Only the logs that the run could not read.
     Unimproved(Vec<LogContent>),
@@ -75,10 +76,14 @@ pub async fn reread_source_logs(
     namespace: NamespaceId,
     run: &ProvisionalRun,
 ) -> Result<LogReread, EngineError> {
+    if run.has_ambiguous_filter() {
+        let logs = read_logs(store, namespace, run.get_source_logs(), Priority::Commit);
+        return logs.await.map(LogReread::Improved);
+    }
     let (unreadable, others): (Vec<_>, Vec<_>) =
         run.get_source_logs().iter().cloned().partition(|log| run.lacks_blocks_of(log));
     let mut logs = read_logs(store, namespace, &unreadable, Priority::Warmup).await?;
-    if logs.iter().any(|log| run.is_extended_by(log)) {
+    if run.is_extended_by(&logs) {
         let others = read_logs(store, namespace, &others, Priority::Warmup).await?;
         if logs.iter().chain(&others).all(|log| run.is_covered_by(log)) {
             logs.extend(others);

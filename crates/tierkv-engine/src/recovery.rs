@@ -169,13 +169,15 @@ pub(crate) async fn retry_inherited_logs(engine: &Engine, head: Head) -> Result<
     let tree = Tree::open(engine.tree_context.clone(), namespace, proposal.tree.clone());
     let allocator = Arc::new(EpochAllocator { env: engine.env.clone(), epoch: proposal.epoch });
     let rebuild = rebuild_provisional_runs(&engine.store, namespace, allocator, tree.clone());
-    match timeout(REBUILD_TIMEOUT, rebuild).await {
-        Ok(Ok(rebuilt)) if !Arc::ptr_eq(&rebuilt, &tree) => {
-            proposal.tree = rebuilt.get_manifest();
-            swap_manifest(engine, &head, proposal).await
-        }
-        _ => Ok(head),
-    }
+    let rebuilt = match tree.list_provisional_runs().iter().any(|run| run.has_ambiguous_filter()) {
+        true => Some(rebuild.await?),
+        false => timeout(REBUILD_TIMEOUT, rebuild).await.ok().and_then(Result::ok),
+    };
+    let Some(rebuilt) = rebuilt.filter(|rebuilt| !Arc::ptr_eq(rebuilt, &tree)) else {
+        return Ok(head);
+    };
+    proposal.tree = rebuilt.get_manifest();
+    swap_manifest(engine, &head, proposal).await
 }
 
 /// Moves `logs`, the content of the logs of `head`, into a provisional run if one has unreadable

@@ -22,6 +22,7 @@ use crate::recovery::{
 };
 use crate::rows::RowState;
 use crate::stream::TakeoverAnnouncement;
+use crate::unlocated_batches::mask_unlocated_batches;
 
 const STEP_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -142,6 +143,7 @@ impl Claim {
             ..recovered
         };
         proposal.set_witnesses(activation.witnesses);
+        mask_unlocated_batches(&mut proposal, engine.get_cluster_record().get_slot_map());
         let upload_copies = upload_embedded_copies(&engine, &claim.manifest, &mut proposal.logs);
         let (replaced_logs, adopted) =
             run_step("the adoption of logs", try_join(upload_copies, adoption)).await?;

@@ -49,7 +49,7 @@ pub use edit::TreeEdit;
 pub use error::{EditConflict, ReadError};
 pub use ingest::{DeletedData, IngestVerifier, VerifiedRun, VerifyError};
 pub use lookup::StartedLookup;
-pub use provisional::{LogContent, ProvisionalRun, merge_intact_logs};
+pub use provisional::{LogContent, ProvisionalRun, is_log_id_shared, merge_intact_logs};
 pub use run_builder::{BuildError, RunBuilder, RunRange};
 pub use scan::ScanPage;
 pub use scrub::{DamagedObject, ScrubCursor, ScrubStep};

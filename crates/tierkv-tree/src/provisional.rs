@@ -14,7 +14,7 @@ use tierkv_format::{
     DamageInfo, Expiry, LogEntry, Position, Record, RecordKind, SegmentId, SegmentKind,
 };
 use tierkv_runtime::TaskClass;
-use tierkv_runtime::instrument::record_probe;
+use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 
 use crate::context::SegmentAllocator;
 use crate::edit::{Change, TreeEdit};
@@ -32,6 +32,13 @@ pub struct LogContent {
     pub records: Vec<Record>,
     /// The positions that unreadable blocks may have held.
     pub damaged: Vec<RangeInclusive<Position>>,
+}
+
+/// Returns whether several of `logs` have the segment ID `id`. The entry of a batch that was not
+/// located in its stream can have the ID of another batch's log, so no filter is valid for that ID.
+pub fn is_log_id_shared<'a>(logs: impl IntoIterator<Item = &'a LogEntry>, id: SegmentId) -> bool {
+    logs.into_iter().filter(|log| log.segment.id == id).count() > 1
+        && !is_bug_planted("filter_shared_by_log_id")
 }
 
 /// A provisional run of some version of a tree.
@@ -63,9 +70,21 @@ impl ProvisionalRun {
         })
     }
 
-    /// Returns whether `log` also has a block that this run lacks.
-    pub fn is_extended_by(&self, log: &LogContent) -> bool {
-        self.is_covered_by(log) && log.damaged != self.list_ranges(log.entry.segment.id)
+    /// Returns whether `logs`, a new read of the logs whose blocks this run lacks, changes one of its ranges.
+    pub fn is_extended_by(&self, logs: &[LogContent]) -> bool {
+        let is_unchanged = |info: &DamageInfo| {
+            let mut logs = logs.iter().filter(|log| log.entry.segment.id == info.object);
+            logs.any(|log| log.damaged.contains(&info.get_positions()))
+        };
+        self.0.damage.iter().any(|range| range.info.is_log_segment && !is_unchanged(&range.info))
+    }
+
+    /// Returns whether a range may have the filter of another batch, so that the run shows older values
+    /// until it is rebuilt. Earlier releases wrote such runs.
+    pub fn has_ambiguous_filter(&self) -> bool {
+        let mut infos = self.0.damage.iter().map(|range| range.info);
+        infos
+            .any(|info| info.filter.is_some() && is_log_id_shared(&self.0.source_logs, info.object))
     }
 
     /// Returns whether the owner could still withdraw this run's damage after a merge. The order of
@@ -123,7 +142,9 @@ impl Tree {
         let mut filters = BTreeMap::new();
         for log in logs.iter().filter(|log| !log.damaged.is_empty()) {
             let id = log.entry.segment.id;
-            if let Some(range) = run.damage.iter().find(|range| range.info.object == id) {
+            if let Some(range) = run.damage.iter().find(|range| range.info.object == id)
+                && !is_log_id_shared(&run.source_logs, id)
+            {
                 range.load_filter(&self.source, Access::COMPACTION).await?;
                 filters.extend(range.get_filter().map(|filter| (id, filter.clone())));
             }
@@ -142,8 +163,9 @@ impl Tree {
         &self,
         allocator: Arc<dyn SegmentAllocator>,
         logs: Vec<LogContent>,
-        filters: BTreeMap<SegmentId, DamageFilter>,
+        mut filters: BTreeMap<SegmentId, DamageFilter>,
     ) -> Result<(Option<Run>, Vec<SegmentId>), ReadError> {
+        filters.retain(|id, _| !is_log_id_shared(logs.iter().map(|log| &log.entry), *id));
         let (tree, uploader) = (self.clone(), Uploader::for_flush(self.source.clone(), allocator));
         let task = async move {
             let mut input = merge_logs(&logs, &filters, tree.cleared_through_batch);

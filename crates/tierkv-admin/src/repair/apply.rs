@@ -2,6 +2,7 @@
 //!
 //! Nothing changes until the first manifest write, so an interrupted repair can be run again.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -12,6 +13,7 @@ use tierkv_runtime::MemoryPool;
 use tierkv_store::Priority;
 use tierkv_tree::{FlushInput, Tree, TreeConfig, TreeContext};
 
+use super::loss_check::RETRY_ADVICE;
 use super::{NamespacePlan, RepairOptions, RepairPlan};
 use crate::finding::{ObjectKind, Problem};
 use crate::{Admin, store_record_copies};
@@ -29,16 +31,30 @@ impl Admin {
             let result = self.rebuild_stream(*stream, pair).await;
             result.with_context(|| format!("cannot repair stream {stream}"))?;
         }
+        let mut unfinished_namespaces = Vec::new();
         for namespace_plan in plan.namespaces.iter().filter(|each| each.has_changes(&plan.options))
         {
+            let namespace = namespace_plan.namespace;
             let result = self.repair_namespace(namespace_plan, &plan.options).await;
-            result
-                .with_context(|| format!("cannot repair namespace {}", namespace_plan.namespace))?;
+            let has_damage =
+                result.with_context(|| format!("cannot repair namespace {namespace}"))?;
+            if has_damage && (plan.options.drops_damaged || !namespace_plan.has_loss()) {
+                unfinished_namespaces.push(namespace);
+            }
         }
+        ensure!(
+            unfinished_namespaces.is_empty(),
+            "some keys of the restored objects of namespaces {unfinished_namespaces:?} still return CORRUPT; repeat the repair"
+        );
         Ok(())
     }
 
-    async fn repair_namespace(&self, plan: &NamespacePlan, options: &RepairOptions) -> Result<()> {
+    /// Returns whether the repaired manifest records damage that is not dropped.
+    async fn repair_namespace(
+        &self,
+        plan: &NamespacePlan,
+        options: &RepairOptions,
+    ) -> Result<bool> {
         let namespace = plan.namespace;
         ensure!(
             self.read_manifest_pair(namespace).await? == plan.stored,
@@ -72,7 +88,10 @@ impl Admin {
         if options.accepts_rollback || options.drops_damaged {
             manifest.ledger.iter_mut().for_each(|ledger| ledger.floor_ms = None);
         }
-        self.write_pair(namespace, manifest, &plan.stored).await
+        let mut ranges = manifest.tree.runs.iter().flat_map(|run| &run.damage);
+        let has_damage = ranges.any(|range| !range.is_dropped);
+        self.write_pair(namespace, manifest, &plan.stored).await?;
+        Ok(has_damage)
     }
 
     pub(super) fn open_tree(&self, namespace: NamespaceId, manifest: &Manifest) -> Arc<Tree> {
@@ -100,18 +119,25 @@ impl Admin {
         }
         let allocator = Arc::new(EpochAllocator { env: self.env.clone(), epoch: manifest.epoch });
         let mut tree = self.open_tree(plan.namespace, manifest);
-        tree =
-            rebuild_provisional_runs(&self.store, plan.namespace, allocator.clone(), tree).await?;
+        let mut loaded_ids = BTreeSet::new();
         let is_in_run = |kind| !matches!(kind, ObjectKind::HeatSummary | ObjectKind::LogSegment);
         for finding in findings
             .iter()
             .filter(|finding| finding.problem != Problem::Recorded && is_in_run(finding.kind))
         {
             let id = SegmentId::parse_object_key(&finding.object).context("invalid object key")?;
-            if let Some(edit) = tree.isolate_damage(allocator.clone(), id).await? {
+            while let Some(edit) = tree.isolate_damage(allocator.clone(), id).await? {
+                loaded_ids.extend(tree.list_known_objects());
                 tree = tree.apply(&edit)?;
             }
+            let object = &finding.object;
+            ensure!(
+                loaded_ids.contains(&id),
+                "the run index of {object} is unreadable; {RETRY_ADVICE}"
+            );
         }
+        tree =
+            rebuild_provisional_runs(&self.store, plan.namespace, allocator.clone(), tree).await?;
         if !plan.restorable.is_empty() {
             tree = tree.restore_damage(allocator.clone(), &plan.restorable).await?;
         }
@@ -132,11 +158,13 @@ impl Admin {
             };
             tree = tree.apply(&tree.flush(allocator.clone(), input).await?)?;
         }
+        plan.check_damage(&tree)?;
         if options.drops_damaged {
             for run in tree.list_provisional_runs() {
                 tree = tree.apply(&run.confirm_damage())?;
             }
-            tree = tree.apply(&tree.drop_damage(|_| true))?;
+            tree =
+                tree.apply(&tree.drop_damage(|range| !plan.restorable.contains(&range.object)))?;
         }
         manifest.tree = tree.get_manifest();
         Ok(())

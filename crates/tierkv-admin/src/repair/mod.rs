@@ -5,11 +5,13 @@
 
 mod apply;
 mod clock_reset;
+mod loss_check;
 mod lost_manifest;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -19,12 +21,18 @@ use tierkv_format::{
     DamageInfo, Manifest, NamespaceId, SegmentId, SegmentKind, StreamId, StreamManifest,
 };
 
+use self::loss_check::RETRY_ADVICE;
 use crate::Admin;
 use crate::continuation::Continuation;
+use crate::damage_bound::DamageBound;
 use crate::finding::{Finding, ObjectKind, Problem, convert_to_slots, format_slots};
 use crate::manifests::ManifestPair;
 use crate::streams::{StreamChecker, StreamContent};
 use crate::verify::{NAMESPACE_CONCURRENCY, Verification};
+
+/// A plan that gives data up is made this many more times, and must stay the same.
+const CONFIRMATION_COUNT: usize = 2;
+const CONFIRMATION_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default)]
 pub struct RepairOptions {
@@ -61,11 +69,26 @@ struct NamespacePlan {
     /// The keys of those segments, and of the logs of provisional runs that are intact again.
     restorable_keys: Vec<String>,
     findings: Vec<Finding>,
+    /// All damage that the repaired manifest may record, except for `uncertain`.
+    damage_bounds: Vec<DamageBound>,
     /// How far the namespace clock is in the future.
     clock_lead_ms: Option<u64>,
 }
 
 impl NamespacePlan {
+    /// Returns whether some keys are unreadable.
+    fn has_loss(&self) -> bool {
+        self.base.is_none()
+            || !self.uncertain.is_empty()
+            || self.findings.iter().any(|finding| !finding.slots.is_empty())
+    }
+
+    /// Returns whether the repair gives keys up, so that restoring their objects no longer helps.
+    fn is_irreversible(&self, options: &RepairOptions) -> bool {
+        self.has_changes(options)
+            && (!self.uncertain.is_empty() || (options.drops_damaged && self.has_loss()))
+    }
+
     /// Without `drops_damaged`, an object with lost data stays in place, so that restoring it
     /// from a backup still ends the errors.
     fn list_treated_findings(&self, options: &RepairOptions) -> impl Iterator<Item = &Finding> {
@@ -219,12 +242,7 @@ impl RepairPlan {
 
     /// Returns whether some keys will still return errors after the repair.
     pub fn leaves_damage(&self) -> bool {
-        let has_loss = |plan: &NamespacePlan| {
-            plan.base.is_none()
-                || !plan.uncertain.is_empty()
-                || plan.findings.iter().any(|finding| !finding.slots.is_empty())
-        };
-        !self.options.drops_damaged && self.namespaces.iter().any(has_loss)
+        !self.options.drops_damaged && self.namespaces.iter().any(NamespacePlan::has_loss)
     }
 }
 
@@ -265,13 +283,15 @@ impl Admin {
         namespace: NamespaceId,
         options: &RepairOptions,
         checker: &StreamChecker<'_>,
+        verification: &mut Verification<'_>,
     ) -> Result<NamespacePlan> {
-        let mut verification = Verification::new(self, checker, namespace);
+        let slot_map = self.cluster_record.get_slot_map();
         let confirmation =
             verification.repeat_until_confirmed(async |verification, pair| {
                 match pair.get_newest() {
                     Some(newest) => {
-                        let base = checker.read_content(newest).await?.extend_manifest(newest);
+                        let base =
+                            checker.read_content(newest).await?.extend_manifest(newest, slot_map);
                         verification.check_manifest(&base).await
                     }
                     None => Ok(Vec::new()),
@@ -284,7 +304,9 @@ impl Admin {
         };
         let mut plan = NamespacePlan {
             namespace,
-            base: stored.get_newest().map(|newest| streams.extend_manifest(newest).into()),
+            base: stored
+                .get_newest()
+                .map(|newest| streams.extend_manifest(newest, slot_map).into()),
             streams,
             continuation: self.read_continuation(namespace, &stored).await?,
             stored,
@@ -292,21 +314,29 @@ impl Admin {
             restorable: BTreeSet::new(),
             restorable_keys: Vec::new(),
             findings,
+            damage_bounds: verification.damage_bounds.clone(),
             clock_lead_ms: None,
         };
-        let Some(base) = &plan.base else { return Ok(plan) };
+        let Some(base) = &plan.base.clone() else { return Ok(plan) };
         plan.clock_lead_ms = self.measure_clock_lead_ms(base).await?;
         let tree = self.open_tree(namespace, base);
         plan.restorable = tree.list_restorable_objects().await?;
-        let mut intact_ids = plan.restorable.clone();
+        let (mut rebuilt_logs, mut unreadable_logs) = (BTreeSet::new(), BTreeSet::new());
         for run in tree.list_provisional_runs() {
-            if let LogReread::Improved(logs) =
-                reread_source_logs(&self.store, namespace, &run).await?
-            {
-                let intact_logs = logs.iter().filter(|log| log.damaged.is_empty());
-                intact_ids.extend(intact_logs.map(|log| log.entry.segment.id));
+            let lacking = run.get_source_logs().iter().filter(|log| run.lacks_blocks_of(log));
+            let lacking_ids = lacking.map(|log| log.segment.id);
+            match reread_source_logs(&self.store, namespace, &run).await? {
+                LogReread::Unimproved(_) => unreadable_logs.extend(lacking_ids),
+                LogReread::Improved(logs) => {
+                    rebuilt_logs.extend(lacking_ids);
+                    let damaged_logs = logs.iter().filter(|log| !log.damaged.is_empty());
+                    unreadable_logs.extend(damaged_logs.map(|log| log.entry.segment.id));
+                }
             }
         }
+        let rebuilt_logs = &rebuilt_logs - &unreadable_logs;
+        self.complete_damage_bounds(&mut plan, base, &rebuilt_logs).await?;
+        let intact_ids = &plan.restorable | &rebuilt_logs;
         let restored = plan.findings.extract_if(.., |finding| {
             finding.problem == Problem::Recorded
                 && SegmentId::parse_object_key(&finding.object)
@@ -337,10 +367,33 @@ impl Admin {
             "--drop-damaged deletes data, so it needs an explicit --namespace"
         );
         let checker = StreamChecker::new(self);
-        let plans = stream::iter(self.select_namespaces(&options.namespaces)?)
-            .map(|namespace| self.plan_namespace(namespace, &options, &checker));
-        let namespaces: Vec<NamespacePlan> =
+        let plans =
+            stream::iter(self.select_namespaces(&options.namespaces)?).map(async |namespace| {
+                let mut verification = Verification::new(self, &checker, namespace);
+                let plan =
+                    self.plan_namespace(namespace, &options, &checker, &mut verification).await?;
+                anyhow::Ok((plan.is_irreversible(&options).then_some(verification), plan))
+            });
+        let (mut verifications, namespaces): (Vec<_>, Vec<NamespacePlan>) =
             plans.buffered(NAMESPACE_CONCURRENCY).try_collect().await?;
+        let is_irreversible = verifications.iter().any(Option::is_some);
+        for _ in (0..CONFIRMATION_COUNT).filter(|_| is_irreversible) {
+            tokio::time::sleep(CONFIRMATION_DELAY).await;
+            let checks = stream::iter(verifications.iter_mut().zip(&namespaces));
+            let checks = checks.map(async |(verification, plan)| {
+                let Some(verification) = verification else { return Ok(()) };
+                verification.forget_damage();
+                let namespace = plan.namespace;
+                let later =
+                    self.plan_namespace(namespace, &options, &checker, verification).await?;
+                ensure!(
+                    later.has_same_loss(plan),
+                    "the damage of namespace {namespace} differs between two reads; {RETRY_ADVICE}"
+                );
+                self.check_missing_objects(plan).await
+            });
+            checks.buffered(NAMESPACE_CONCURRENCY).try_collect::<()>().await?;
+        }
         let lost_streams =
             namespaces.iter().flat_map(|plan| plan.streams.lost_manifests.clone()).collect();
         Ok(RepairPlan {

@@ -39,6 +39,8 @@ pub struct Bucket {
     env: Env,
     pub backend: MemoryBackend,
     pub min_stream_namespace_count: usize,
+    pub batch_bytes: usize,
+    pub gc_grace: std::time::Duration,
 }
 
 impl Bucket {
@@ -57,7 +59,14 @@ impl Bucket {
         let backend = MemoryBackend::new(seed);
         backend.set_latency(Latency::S3);
         snapshot.iter().for_each(|(key, bytes)| backend.write_object(key, bytes.clone()));
-        Self { env: Env::for_test(seed), backend, min_stream_namespace_count: 2 }
+        let batch_bytes = EngineConfig::default().batch_bytes;
+        Self {
+            env: Env::for_test(seed),
+            backend,
+            min_stream_namespace_count: 2,
+            batch_bytes,
+            gc_grace: Default::default(),
+        }
     }
 
     /// Returns a bucket without an owner, whose keys have versions in runs and in logs.
@@ -88,36 +97,28 @@ impl Bucket {
     /// Plans and applies a repair, and returns the plan's text.
     pub async fn repair(&self, drops_damaged: bool) -> String {
         let admin = self.open_admin().await;
-        let options = RepairOptions {
-            namespaces: vec![0],
-            drops_damaged,
-            trusts_logs: true,
-            ..RepairOptions::default()
-        };
-        let plan = admin.plan_repair(options).await.unwrap();
+        let plan = admin.plan_repair(create_options(drops_damaged)).await.unwrap();
         admin.apply_repair(&plan).await.unwrap();
         plan.to_string()
     }
 
-    pub async fn start_owner(&self, memtable_bytes: usize) -> NamedProcess {
+    pub fn create_context(&self) -> Arc<TreeContext> {
         let (env, store) = (&self.env, self.backend.create_store(&self.env));
-        let record = read_cluster_record(&store).await.unwrap();
-        let head = read_head(&store, 0).await.unwrap();
         let tree_config =
             TreeConfig { segment_bytes: 2048, block_bytes: 256, ..Default::default() };
         let (metadata, memory) = (MetadataCache::new(env, 1 << 20), MemoryPool::new(1 << 30));
-        let context = TreeContext::new(
-            env.clone(),
-            store,
-            metadata,
-            DiskCache::disabled(),
-            memory,
-            tree_config,
-        );
+        TreeContext::new(env.clone(), store, metadata, DiskCache::disabled(), memory, tree_config)
+    }
+
+    pub async fn start_owner(&self, memtable_bytes: usize) -> NamedProcess {
+        let (env, context) = (&self.env, self.create_context());
+        let record = read_cluster_record(&context.store).await.unwrap();
+        let head = read_head(&context.store, 0).await.unwrap();
         let config = EngineConfig {
             memtable_bytes,
+            batch_bytes: self.batch_bytes,
             min_stream_namespace_count: self.min_stream_namespace_count,
-            gc_grace: std::time::Duration::ZERO.into(),
+            gc_grace: self.gc_grace.into(),
             max_merge_delay: std::time::Duration::ZERO,
             scrub_bytes_per_second: 0.into(),
             ..Default::default()
@@ -156,6 +157,10 @@ impl Bucket {
         }
         values
     }
+}
+
+pub fn create_options(drops_damaged: bool) -> RepairOptions {
+    RepairOptions { namespaces: vec![0], drops_damaged, trusts_logs: true, ..Default::default() }
 }
 
 pub fn format_key(index: usize) -> String {

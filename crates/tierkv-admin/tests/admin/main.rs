@@ -2,8 +2,11 @@
 
 mod bucket;
 mod clock;
+mod failed_reads;
 mod inspect;
 mod logs;
 mod lost_manifest;
 mod lost_segment;
+mod running_owner;
 mod streams;
+mod unlocated_batches;

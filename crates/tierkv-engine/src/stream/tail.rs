@@ -55,6 +55,16 @@ impl FollowingStreamLogs {
     }
 }
 
+/// Returns the head of the stream if it is readable and later than `stream`. Unless it is sealed, it is
+/// from a running leader, whose uploads make listings disagree, and names every acknowledged log.
+pub(crate) async fn read_later_head(
+    store: &Store,
+    stream: &StreamManifest,
+) -> Option<Arc<StreamManifest>> {
+    let head = read_pair_head::<StreamManifest>(store, stream.stream).await.ok()?.manifest;
+    (head.sequence > stream.sequence).then_some(head)
+}
+
 /// Returns the stored logs of `stream` from number `first_log` on, in order.
 pub(super) async fn list_stream_logs(
     store: &Store,
@@ -147,6 +157,25 @@ impl LogReader {
             }
         }
         Ok(tail)
+    }
+
+    /// Like [`Self::read_stream_tail`], for a caller that publishes nothing while a leader runs. The
+    /// result has every batch that was acknowledged before `stream` was read.
+    pub async fn read_live_tail(
+        &self,
+        manifest: &Manifest,
+        stream: &StreamManifest,
+    ) -> Result<StreamTail, EngineError> {
+        let result = self.read_stream_tail(manifest, stream).await;
+        if result.as_ref().is_ok_and(|tail| tail.unreadable_log.is_none()) {
+            return result;
+        }
+        match read_later_head(self.get_store(), stream).await {
+            None => result,
+            // A seal advances the head without naming the logs that follow it.
+            Some(later) if later.is_sealed => self.read_stream_tail(manifest, &later).await,
+            Some(later) => self.read_named_tail(manifest, &later).await,
+        }
     }
 
     /// Like [`Self::read_stream_tail`], without the logs that `stream` does not name.
