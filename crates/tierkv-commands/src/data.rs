@@ -99,7 +99,7 @@ pub(crate) struct WriteContext<'a> {
 
 impl WriteContext<'_> {
     fn load_key(&mut self, key: &[u8]) -> CommandResult<OldValue> {
-        let old = OldValue(self.keyspace.get(key));
+        let old = OldValue(self.keyspace.get_for_command(key, self.command, self.arguments));
         old.view().map_or(Ok(()), check_record)?;
         Ok(old)
     }

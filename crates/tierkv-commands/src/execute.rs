@@ -49,8 +49,10 @@ pub fn execute(
 ) -> bool {
     let now_ms = keyspace.get_time_ms();
     if command.kind == CommandKind::Read {
-        let records: SmallVec<[_; 4]> =
-            command.get_keys(arguments).map(|key| keyspace.get(key)).collect();
+        let records: SmallVec<[_; 4]> = command
+            .get_keys(arguments)
+            .map(|key| keyspace.get_for_command(key, command, arguments))
+            .collect();
         let views: SmallVec<[_; 4]> =
             records.iter().map(|record| record.as_ref().map(Record::view)).collect();
         return execute_read(command, arguments, &views, now_ms, writer);

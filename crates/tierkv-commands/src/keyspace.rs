@@ -6,6 +6,9 @@ use tierkv_format::hash::HashEditor;
 use tierkv_format::record::RecordPatch;
 use tierkv_format::{Expiry, Key, Record, RecordKind};
 
+use crate::arguments::Arguments;
+use crate::command::Command;
+
 /// The keys of one slot at one instant.
 pub trait Keyspace {
     /// Returns the time in Unix milliseconds. It does not advance during a command.
@@ -23,6 +26,16 @@ pub trait Keyspace {
     /// Returns the current record, without expired fields; `None` if the key is absent or expired.
     /// Called only for the command's keys, and only if [`crate::Command::needs_old_value`].
     fn get(&mut self, key: &[u8]) -> Option<Record>;
+
+    /// Like [`Self::get`], for a caller that uses the record only to run `command`.
+    fn get_for_command(
+        &mut self,
+        key: &[u8],
+        _command: &Command,
+        _arguments: Arguments<'_>,
+    ) -> Option<Record> {
+        self.get(key)
+    }
 
     /// Replaces the key. `key` and `value` are within the record limits.
     fn put(&mut self, key: &[u8], kind: RecordKind, expiry: Expiry, value: &[u8]);

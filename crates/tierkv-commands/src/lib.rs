@@ -20,6 +20,7 @@ mod parser;
 mod reply;
 mod scan;
 mod table;
+mod used_expiry;
 
 pub use arguments::{Arguments, OwnedArguments};
 pub use command::{Command, CommandKind, KeyRange, Role};

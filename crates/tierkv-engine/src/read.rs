@@ -10,9 +10,10 @@ use tierkv_format::{Key, Record, RecordKind, RecordRef};
 use tierkv_runtime::instrument::record_probe;
 use tokio::time::Instant;
 
+use crate::clock::TimeBounds;
 use crate::error::ReadError;
 use crate::namespace::Namespace;
-use crate::rows::{Runs, Source};
+use crate::rows::{Runs, Source, View};
 use crate::snapshot::{LoadedRead, QueuedWrites, Snapshot};
 
 /// The number of rows that one command loads at a time.
@@ -23,11 +24,24 @@ pub enum Read {
     Ready(Snapshot),
     /// The records were in RAM, but some data is expired or the time is disputed.
     Loaded(LoadedRead),
-    /// Ends within `read_timeout`.
-    Pending(BoxFuture<'static, Result<LoadedRead, ReadError>>),
+    Pending {
+        /// Ends within `read_timeout`.
+        load: BoxFuture<'static, Result<LoadedRead, ReadError>>,
+        may_wait_for_commit: bool,
+    },
 }
 
 impl Read {
+    /// Returns whether the result may include writes that are still queued (R4). A read that starts
+    /// before this one has ended could then return an older state.
+    pub fn may_wait_for_commit(&self) -> bool {
+        match self {
+            Self::Ready(_) => false,
+            Self::Loaded(read) => read.queued.is_some(),
+            Self::Pending { may_wait_for_commit, .. } => *may_wait_for_commit,
+        }
+    }
+
     /// Returns the snapshot for a caller that uses the whole records.
     pub async fn wait(self) -> Result<Snapshot, ReadError> {
         self.wait_for_reply(|left, right| left.records == right.records).await
@@ -41,7 +55,7 @@ impl Read {
         match self {
             Self::Ready(snapshot) => Ok(snapshot),
             Self::Loaded(read) => read.resolve_expiry(is_same_reply).await,
-            Self::Pending(load) => load.await?.resolve_expiry(is_same_reply).await,
+            Self::Pending { load, .. } => load.await?.resolve_expiry(is_same_reply).await,
         }
     }
 }
@@ -68,6 +82,8 @@ impl Namespace {
         now_ms: u64,
     ) -> Option<SmallVec<[Option<RecordRef<'a>>; 4]>> {
         let snapshot = self.index.read(guard);
+        // A write in `snapshot` may have found one of the keys expired after `now_ms`.
+        let now_ms = now_ms.max(self.get_observed_time_ms());
         let records: Option<_> =
             keys.map(|key| self.find_live_record(snapshot, key, now_ms)).collect();
         records.filter(|_| snapshot.has_current_generation() && self.is_serving())
@@ -99,7 +115,10 @@ impl Namespace {
             Some((keys, record_indexes)) => self.start_read(&keys, Some(record_indexes)),
             None => self.start_read(keys, None),
         };
-        result.unwrap_or_else(|error| Read::Pending(std::future::ready(Err(error)).boxed()))
+        result.unwrap_or_else(|error| Read::Pending {
+            load: std::future::ready(Err(error)).boxed(),
+            may_wait_for_commit: false,
+        })
     }
 
     fn start_read(
@@ -108,23 +127,7 @@ impl Namespace {
         record_indexes: Option<Box<[usize]>>,
     ) -> Result<Read, ReadError> {
         let published_clock_ms = self.get_published_clock_ms();
-        let time = self.get_time();
-        let visible_batch = self.progress.get_visible_batch();
-        let may_have_extension = |key: &Key<'_>| {
-            self.expiry_index.may_have_extension(key.position, time.now_ms, visible_batch)
-        };
-        let (view, queued) = if keys.iter().any(may_have_extension) {
-            let (versions, view) = self.writer.list_queued_versions(keys)?;
-            let queued = QueuedWrites {
-                versions,
-                progress: self.progress.clone(),
-                deadline: Instant::now() + self.engine.config.read_timeout.get(),
-            };
-            (view, Some(Box::new(queued)))
-        } else {
-            let prune = |record: RecordRef<'_>| self.prune_record(record, published_clock_ms);
-            (self.rows.create_view(keys, prune)?, None)
-        };
+        let (view, time, queued) = self.create_timed_view(keys, published_clock_ms)?;
         let has_expired_data = |record: &&Record| record.view().has_expired_data(time.now_ms);
         let expired_kind = view.list_ram_records().find(has_expired_data).map(Record::get_kind);
         if expired_kind == Some(RecordKind::Hash) {
@@ -136,13 +139,45 @@ impl Namespace {
                 None => snapshot,
             }));
         }
-        let records = SmallVec::new();
+        let queued = queued.filter(|_| expired_kind.is_some() || view.runs.is_some());
+        let (records, may_wait_for_commit) = (SmallVec::new(), queued.is_some());
         let mut read = LoadedRead { records, record_indexes, time, published_clock_ms, queued };
         let Some(runs) = view.runs else {
             read.records = view.list_ram_records().cloned().collect();
             return Ok(Read::Loaded(read));
         };
-        Ok(Read::Pending(self.clone().load_sources(view.sources, runs, read).boxed()))
+        let load = self.clone().load_sources(view.sources, runs, read).boxed();
+        Ok(Read::Pending { load, may_wait_for_commit })
+    }
+
+    /// Returns the published state of `keys`, its time, and the writes that its expiries may have to follow.
+    fn create_timed_view(
+        &self,
+        keys: &[Key<'_>],
+        published_clock_ms: u64,
+    ) -> Result<(View, TimeBounds, Option<Box<QueuedWrites>>), ReadError> {
+        let initial_batch = self.progress.get_visible_batch();
+        let time = self.get_time();
+        let may_have_extension = |key: &Key<'_>| {
+            self.expiry_index.may_have_extension(key.position, time.now_ms, initial_batch)
+        };
+        if !keys.iter().any(may_have_extension) {
+            let prune = |record: RecordRef<'_>| self.prune_record(record, published_clock_ms);
+            let view = self.rows.create_view(keys, prune)?;
+            // Such a write may have found one key expired after `time`, and changed another.
+            let may_have_later_write = keys.len() > 1
+                && self.get_observed_time_ms() > time.now_ms
+                && self.index.update(|index| index.get_published_batch()) > initial_batch;
+            if !may_have_later_write {
+                return Ok((view, time, None));
+            }
+        }
+        let (keys, view, time) = self.writer.list_queued_versions(keys)?;
+        let queued = keys.iter().any(|key| key.dependency.is_some()).then(|| {
+            let deadline = Instant::now() + self.engine.config.read_timeout.get();
+            Box::new(QueuedWrites { keys, progress: self.progress.clone(), deadline })
+        });
+        Ok((view, time, queued))
     }
 
     /// Returns `record` without what is expired at the published time `clock_ms`, if that changes it.

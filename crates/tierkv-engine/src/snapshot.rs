@@ -9,8 +9,8 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::clock::TimeBounds;
 use crate::error::{ReadError, TreeError};
-use crate::expiry::apply_unextended_expiry;
-use crate::write::{Progress, QueuedVersion};
+use crate::expiry::QueuedKey;
+use crate::write::Progress;
 
 /// The records of some keys at one instant, without deleted or expired data.
 pub struct Snapshot {
@@ -66,40 +66,40 @@ pub(crate) fn get_live_record(
 
 /// The queued writes of a read's keys, at the instant of the read.
 pub(crate) struct QueuedWrites {
-    /// For each key, oldest first.
-    pub versions: Vec<Vec<QueuedVersion>>,
+    pub keys: Vec<QueuedKey>,
     pub progress: Arc<Progress>,
     pub deadline: Instant,
 }
 
 impl QueuedWrites {
-    /// Returns the `published` records at `now_ms` with the data that the writes extend, if there is any.
+    /// Returns the `published` records at `now_ms`, with the data whose expiry must follow a commit.
     fn create_extended_snapshot(
         &self,
         published: &[Record],
         now_ms: u64,
-    ) -> Result<Option<Snapshot>, ReadError> {
-        let (mut snapshot, mut is_extended) = (Snapshot::new(published, now_ms)?, false);
-        for (index, versions) in self.versions.iter().enumerate() {
-            if let Some(record) = apply_unextended_expiry(&published[index], versions, now_ms)? {
-                (snapshot.records[index], is_extended) = (Some(record), true);
-            }
-        }
-        Ok((is_extended && !is_bug_planted("read_ignores_queued_extension")).then_some(snapshot))
+    ) -> Result<Snapshot, ReadError> {
+        let records = published.iter().zip(&self.keys).map(|(record, key)| {
+            Ok(get_live_record(record, key.get_expiry_limit_ms(record, now_ms)?)?.0)
+        });
+        Ok(Snapshot {
+            records: records.collect::<Result<_, ReadError>>()?,
+            now_ms,
+            required_clock_ms: 0,
+        })
     }
 
     /// Waits for the commit of the writes, and applies them to `records`.
     async fn apply_after_commit(&self, records: &mut [Record]) -> Result<(), ReadError> {
         record_probe("engine.expired_read_waits_for_commit");
-        let last_batch = self.versions.iter().flatten().map(|version| version.batch).max();
+        let last_batch = self.keys.iter().filter_map(QueuedKey::get_last_batch).max();
         timeout_at(self.deadline, self.progress.wait_for_batch(last_batch.unwrap_or(0)))
             .await
             .map_err(|_| {
                 TreeError::Unavailable("a queued write decides whether the key has expired".into())
             })?
             .map_err(|_| ReadError::NotOwner)?;
-        for (record, versions) in records.iter_mut().zip(&self.versions) {
-            if let Some(newest) = versions.last() {
+        for (record, key) in records.iter_mut().zip(&self.keys) {
+            if let Some(newest) = key.versions.last() {
                 record.clone_from(&newest.record);
             }
         }
@@ -115,7 +115,7 @@ pub struct LoadedRead {
     pub(crate) record_indexes: Option<Box<[usize]>>,
     pub(crate) time: TimeBounds,
     pub(crate) published_clock_ms: u64,
-    /// `None` if no queued write can extend the life of expired data.
+    /// `None` if no queued request on these keys used data that is expired at `time`.
     pub(crate) queued: Option<Box<QueuedWrites>>,
 }
 
@@ -135,8 +135,8 @@ impl LoadedRead {
         };
         let mut snapshot = Snapshot::new(&self.records, now_ms)?;
         if let Some(queued) = self.queued.filter(|_| snapshot.required_clock_ms > 0)
-            && (queued.create_extended_snapshot(&self.records, now_ms)?)
-                .is_some_and(|extended| !is_same_reply(&snapshot, &extended))
+            && !is_same_reply(&snapshot, &queued.create_extended_snapshot(&self.records, now_ms)?)
+            && !is_bug_planted("read_ignores_queued_extension")
         {
             // Boxed, so that this rare path does not enlarge the future of every read.
             Box::pin(queued.apply_after_commit(&mut self.records)).await?;

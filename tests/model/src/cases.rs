@@ -105,6 +105,7 @@ pub fn list_cases() -> Vec<Case> {
             SuccessorIgnoresWitnesses,
             SuccessorIgnoresManifest,
             ReadIgnoresQueuedPersist,
+            ReadWaitsOnlyForExtensions,
             CompactAtLocalTime,
         ]
     }));

@@ -8,6 +8,7 @@ pub enum Defect {
     SuccessorIgnoresWitnesses,
     SuccessorIgnoresManifest,
     ReadIgnoresQueuedPersist,
+    ReadWaitsOnlyForExtensions,
     CompactAtLocalTime,
 }
 
@@ -30,6 +31,9 @@ pub struct State {
     is_witness_past: [bool; 3],
     key: Key,
     is_persist_queued: bool,
+    /// A queued write has found the key alive, and changes only other data.
+    is_dependent_write_queued: bool,
+    has_write_followed_expiry: bool,
     takeover_count: u8,
     was_reported_expired: bool,
     has_returned: bool,
@@ -56,9 +60,14 @@ impl Protocol for Clock {
         }
         if state.key == Key::Expiring && !state.is_owner_past {
             steps.add(0, "evaluates PERSIST", |state| state.is_persist_queued = true);
+            steps.add(0, "evaluates a write that watches the key", |state| {
+                state.is_dependent_write_queued = true
+            });
         }
         steps.add(0, "publishes its queue and its clock", |state| {
             state.is_manifest_past |= state.is_owner_past;
+            state.has_write_followed_expiry |=
+                std::mem::take(&mut state.is_dependent_write_queued) && state.was_reported_expired;
             if std::mem::take(&mut state.is_persist_queued) {
                 state.has_lost_persist |= state.key == Key::Dropped;
                 state.key = Key::Persistent;
@@ -74,7 +83,8 @@ impl Protocol for Clock {
         let is_time_held = state.is_manifest_past
             || state.is_witness_past.iter().filter(|is_past| **is_past).count() >= 2;
         let can_report_expiry = (is_time_held || has_defect(Defect::ExpireAtLocalTime))
-            && (!state.is_persist_queued || has_defect(Defect::ReadIgnoresQueuedPersist));
+            && (!state.is_persist_queued || has_defect(Defect::ReadIgnoresQueuedPersist))
+            && (!state.is_dependent_write_queued || has_defect(Defect::ReadWaitsOnlyForExtensions));
         match state.key {
             Key::Expiring if state.is_owner_past && !can_report_expiry => {}
             Key::Expiring if state.is_owner_past => {
@@ -101,7 +111,7 @@ impl Protocol for Clock {
                     // The activation publishes the adopted clock and names other witnesses.
                     (state.is_manifest_past, state.is_witness_past) =
                         (state.is_owner_past, [false; 3]);
-                    state.is_persist_queued = false;
+                    (state.is_persist_queued, state.is_dependent_write_queued) = (false, false);
                     state.takeover_count += 1;
                 },
             );
@@ -111,6 +121,7 @@ impl Protocol for Clock {
     fn find_violation(&self, state: &State) -> Option<&'static str> {
         (state.has_returned.then_some("an expired key returned"))
             .or(state.has_lost_persist.then_some("a live key was dropped"))
+            .or(state.has_write_followed_expiry.then_some("a write used a key after its expiry"))
     }
 
     fn is_goal(&self, state: &State) -> bool {

@@ -527,7 +527,9 @@ impl LockedIndex<'_, '_> {
             && (generation.is_multiple_of(2) || is_bug_planted("fill_during_ingest"));
         let is_unchecked = is_bug_planted("stale_cache_fill");
         let key = row.get_record().get_key();
-        if self.state.is_closed || !(is_current || is_unchecked) {
+        // The row would get `flushed_batch`, so `is_cleared` would hide one that a later ingest added.
+        let would_be_cleared = flushed_batch < cleared_batch && !is_request(key.position);
+        if self.state.is_closed || would_be_cleared || !(is_current || is_unchecked) {
             return false;
         } else if let Some(entry) = self.table.find(key) {
             if is_unchecked

@@ -1,4 +1,6 @@
-//! The time of one transaction, and whether its commands depend on a disputed part of it.
+//! The time of one transaction, and the times on which the results of its commands depend.
+
+use std::cell::Cell;
 
 use crate::clock::TimeBounds;
 
@@ -10,6 +12,8 @@ pub struct TransactionTime {
     bounds: TimeBounds,
     depends_on_dispute: bool,
     has_write_command: bool,
+    /// The earliest expiry time of the data that the commands have used.
+    used_expiry_ms: Cell<Option<u64>>,
 }
 
 impl TransactionTime {
@@ -42,6 +46,16 @@ impl TransactionTime {
     /// nothing else. A DEL that returns 0 is then as durable as one that returns 1.
     pub fn record_write_command(&mut self) {
         self.has_write_command = true;
+    }
+
+    /// Records that a result would differ after `expiry_ms`.
+    #[inline]
+    pub(crate) fn record_used_expiry(&self, expiry_ms: Option<u64>) {
+        self.used_expiry_ms.set(self.used_expiry_ms.get().into_iter().chain(expiry_ms).min());
+    }
+
+    pub(crate) fn get_used_expiry_ms(&self) -> Option<u64> {
+        self.used_expiry_ms.get()
     }
 
     pub(crate) fn has_write_command(&self) -> bool {

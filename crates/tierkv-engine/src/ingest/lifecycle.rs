@@ -97,6 +97,8 @@ impl Namespace {
         // The swap fails if this differs by then, so the check below covers every earlier FLUSHALL.
         let cleared_through_batch = self.get_published().tree.cleared_through_batch;
         if !source.ignores_flushall && self.ledger.is_cleared_since(cutoff_ms) {
+            // The FLUSHALL may be queued, and must be published before a reply reveals it (W4).
+            self.wait_for_queued_writes().await?;
             return Err(IngestError::Cleared);
         }
         if !is_bug_planted("ingest_begins_without_flush") {

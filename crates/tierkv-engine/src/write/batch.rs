@@ -62,8 +62,6 @@ struct Entry {
     changes: Option<Changes>,
     position: Position,
     location: Location,
-    /// When the key's first write in this batch read the previous version. `None` for a blind write.
-    read_at_ms: Option<u64>,
 }
 
 /// The entries in record order.
@@ -184,11 +182,6 @@ impl Batch {
         self.get_order().replay_bytes
     }
 
-    /// See [`Entry::read_at_ms`]. `row` is a version of this batch.
-    pub(super) fn get_read_time_ms(&self, row: Row<'_>) -> Option<u64> {
-        self.entries[row.get_label()].read_at_ms
-    }
-
     /// Returns whether `admission` allows `byte_count` more bytes.
     #[inline]
     pub(super) fn try_reserve(
@@ -218,15 +211,9 @@ impl Batch {
     /// Adds `version` to this batch and to `index`. The caller has reserved [`get_memory_bytes`].
     /// `changes` is the buffer of its transaction.
     #[inline]
-    pub(super) fn add_version(
-        &mut self,
-        index: &RowIndex,
-        mut version: Version,
-        changes: &[u8],
-        now_ms: u64,
-    ) {
+    pub(super) fn add_version(&mut self, index: &RowIndex, mut version: Version, changes: &[u8]) {
         let difference = version.difference.take().filter(|difference| difference.is_complete);
-        let entry_index = self.write_version(index, version, now_ms);
+        let entry_index = self.write_version(index, version);
         let earlier = self.entries[entry_index].changes.take();
         self.unlogged_bytes -=
             earlier.as_ref().map_or(0, |earlier| earlier.unlogged_bytes as usize);
@@ -284,8 +271,7 @@ impl Batch {
 
     /// Returns the index of the key's entry.
     #[inline]
-    fn write_version(&mut self, index: &RowIndex, version: Version, now_ms: u64) -> usize {
-        let read_at_ms = (!version.is_blind).then_some(now_ms);
+    fn write_version(&mut self, index: &RowIndex, version: Version) -> usize {
         let mut row = match version.content {
             Content::Row(row) => row,
             Content::Record(record) => OwnedRow::from_record(record.view()),
@@ -303,7 +289,7 @@ impl Batch {
             row = OwnedRow::from_record(entry.to_record(record.get_key()).view());
         }
         row.set_label(self.entries.len());
-        index.update(|index| self.set_entry(index.write(row, self.number), read_at_ms))
+        index.update(|index| self.set_entry(index.write(row, self.number)))
     }
 
     /// Patches the version that `record` shares, if it is in this batch, and returns its entry.
@@ -331,7 +317,7 @@ impl Batch {
             drop(record);
             self.release_row(label);
             if let Some(row) = index.try_patch(key, patch, self.number) {
-                return Ok(self.set_entry(row, None));
+                return Ok(self.set_entry(row));
             }
             let Lookup::Found(row) = index.get_newest(key).0 else { unreachable!("found above") };
             Err(row.to_record())
@@ -351,12 +337,12 @@ impl Batch {
     }
 
     #[inline]
-    fn set_entry(&mut self, row: Row<'_>, read_at_ms: Option<u64>) -> usize {
+    fn set_entry(&mut self, row: Row<'_>) -> usize {
         let (record, entry_index) = (row.get_record(), row.get_label());
         let bytes = record.as_bytes();
         if entry_index == self.entries.len() {
             let (position, location) = (record.get_position(), Location::Buffer(0..0));
-            self.entries.push(Entry { position, location, read_at_ms, changes: None });
+            self.entries.push(Entry { position, location, changes: None });
         }
         self.release_row(entry_index);
         match &mut self.entries[entry_index].location {

@@ -13,6 +13,7 @@ use super::watch::Watch;
 use super::writer::{WriteContext, WriteState, Writer};
 use crate::clock::TimeBounds;
 use crate::error::{ReadError, WriteError};
+use crate::expiry::{ExpiryDependencies, ExpiryDependency};
 use crate::snapshot::get_live_record;
 
 /// The fields of a [`WriteRequest`] that decide whether its commands run.
@@ -91,13 +92,15 @@ impl Writer {
     ) -> Result<Evaluation, WriteError> {
         let TimeBounds { now_ms, latest_ms } = transaction.time.get_bounds();
         let first_data_index = usize::from(request.request_id.is_some());
-        let input_batch = inputs.iter().map(|input| input.batch).max();
+        // An import sees a queued FLUSHALL in the ledger, without an input from its batch.
+        let mut input_batch =
+            inputs.iter().map(|input| input.batch).max().max(state.queued_clear_batch);
         transaction.has_watch_failed = (request.watches.iter().zip(&inputs[first_data_index..]))
             .any(|(watch, input)| {
                 let max_watch_ms = self.context.engine.get_settings().get_max_watch_ms();
                 watch.has_failed(self.context.epoch, &input.record, now_ms, max_watch_ms)
             });
-        let (mut required_clock_ms, mut pruned_record) = (0, None);
+        let mut required_clock_ms = 0;
         let logs_edits = self.context.published.get_features().contains(Feature::LoggedEdits);
         for Input { record, base_batch, .. } in inputs.drain(first_data_index..) {
             if record.get_kind() != RecordKind::Damaged
@@ -116,13 +119,17 @@ impl Writer {
             let record = live_record.unwrap_or_else(|| Record::new_tombstone(record.get_key()));
             if record.view().has_expired_data(latest_ms) {
                 return Err(WriteError::Read(ReadError::for_disputed_time()));
-            } else if clock_ms > self.context.published.get_clock_ms() {
-                pruned_record = Some(record.clone());
             }
+            let dependency = state.expiry_dependencies.find_elapsed(record.get_position(), now_ms);
+            input_batch = input_batch.max(dependency.map(|dependency| dependency.batch));
             required_clock_ms = required_clock_ms.max(clock_ms);
             transaction.add_read(record, None);
         }
 
+        // A watch depends on every expiry time of its key.
+        for watch in request.watches {
+            transaction.get(watch.key.view());
+        }
         let reply = evaluate(transaction);
         if transaction.is_too_large {
             return Err(WriteError::QueueFull);
@@ -134,14 +141,17 @@ impl Writer {
             return Err(WriteError::Read(ReadError::for_disputed_time()));
         }
         // Any commit publishes the clock, so one record makes every expiry that was seen durable.
-        let has_changes = transaction.has_writes();
-        if let Some(record) = pruned_record
-            && !has_changes
+        // A record of the expired key would count as a change for watches and for an open ingest.
+        if required_clock_ms > self.context.published.get_clock_ms()
+            && !transaction.has_writes()
             && transaction.time.has_write_command()
             && !is_bug_planted("delete_of_expired_key_writes_nothing")
         {
             record_probe("engine.expiry_stored");
-            transaction.add_write(record);
+            // No client can use the empty request ID.
+            let secret = &self.context.engine.get_cluster_record().secret;
+            let unused_id = RequestId::new(secret, request.slot, b"", []);
+            transaction.add_write(Record::new_tombstone(unused_id.get_key()));
         }
         if let Some(request_id) = &request.request_id
             && (transaction.has_writes() || !is_bug_planted("no_failure_record"))
@@ -155,6 +165,9 @@ impl Writer {
             transaction.add_write(record.to_record(request_id.get_key()));
         }
         if !transaction.has_writes() {
+            if let Some(batch) = input_batch.filter(|batch| *batch > 0) {
+                add_expiry_dependencies(&mut state.expiry_dependencies, transaction, batch);
+            }
             let batch = input_batch.filter(|_| !is_bug_planted("early_failure_reply"));
             let outcome = Outcome { reply, confirmation: Some(required_clock_ms) };
             return Ok(Evaluation {
@@ -174,14 +187,13 @@ impl Writer {
         let batch =
             state.queue.try_reserve(transaction.get_memory_bytes(), now_ms, request.admission);
         let batch = batch.ok_or(WriteError::QueueFull)?;
+        add_expiry_dependencies(&mut state.expiry_dependencies, transaction, batch.number);
         let mut slot_queue = state.slot_queues.get_mut(&request.slot);
         let (versions, changes) = transaction.take_writes();
         for version in versions {
-            if has_changes {
-                state.watches.mark_changed(version.get_key().position);
-            }
+            state.watches.mark_changed(version.get_key().position);
             let key = slot_queue.is_some().then(|| version.get_key().to_owned_key());
-            batch.add_version(state.inputs.get_index(), version, changes, now_ms);
+            batch.add_version(state.inputs.get_index(), version, changes);
             if let Some((slot_queue, key)) = slot_queue.as_mut().zip(key) {
                 slot_queue.update_record(&key, &state.inputs);
             }
@@ -193,6 +205,21 @@ impl Writer {
         }
         let batch = if is_bug_planted("ack_before_publish") { 0 } else { batch };
         Ok(Evaluation { result: Ok(Outcome { reply, confirmation: None }), batch, may_apply: true })
+    }
+}
+
+/// Orders `transaction`, whose reply waits for `batch`, before the expiry of the data that it used.
+#[inline]
+fn add_expiry_dependencies(
+    dependencies: &mut ExpiryDependencies,
+    transaction: &Transaction,
+    batch: u64,
+) {
+    let Some(expiry_ms) = transaction.time.get_used_expiry_ms() else { return };
+    let has_other_keys = transaction.list_data_positions().nth(1).is_some();
+    for position in transaction.list_data_positions() {
+        dependencies
+            .add_dependency(position, ExpiryDependency { batch, expiry_ms, has_other_keys });
     }
 }
 

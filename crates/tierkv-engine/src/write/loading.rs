@@ -62,18 +62,6 @@ impl SlotQueue {
         }
     }
 
-    pub fn clear_records(&mut self) {
-        for (key, loaded) in self.keys.iter_mut().filter(|(key, _)| !is_request(key.position)) {
-            loaded.state = LoadState::Finished(Ok(Record::new_tombstone(key.view())));
-        }
-    }
-
-    pub fn refuse_requests(&mut self) {
-        for waiting in self.requests.drain(..) {
-            let _ = waiting.sender.send(WriteError::NotOwner.into());
-        }
-    }
-
     fn get_input(&self, key: Key<'_>) -> Result<Option<Input>, ReadError> {
         match &self.keys[&key.to_owned_key()].state {
             LoadState::Loading { .. } => Ok(None),
@@ -91,6 +79,16 @@ impl SlotQueue {
                     loaded.remove();
                 }
             }
+        }
+    }
+}
+
+impl WriteState {
+    /// Fails every waiting request with `error`, and cancels its loads.
+    pub fn refuse_waiting_requests(&mut self, error: WriteError) {
+        let queues = std::mem::take(&mut self.slot_queues).into_values();
+        for waiting in queues.flat_map(|queue| queue.requests) {
+            let _ = waiting.sender.send(error.clone().into());
         }
     }
 }

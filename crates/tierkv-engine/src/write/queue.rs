@@ -36,8 +36,6 @@ impl NextBatch {
 pub(crate) struct QueuedVersion {
     pub record: Record,
     pub batch: u64,
-    /// When the key's first write in the batch read the previous version. `None` for a blind write.
-    pub read_at_ms: Option<u64>,
 }
 
 pub(super) struct Queue {
@@ -80,15 +78,14 @@ impl Queue {
         let (mut rows, published_batch) =
             index.update(|index| (index.list_unpublished(key), index.get_published_batch()));
         let find_version = |batch: &Batch| {
-            let (record, read_at_ms) =
-                match rows.pop_if(|row| row.view().get_batch() == batch.number) {
-                    Some(row) => (row.view().to_record(), batch.get_read_time_ms(row.view())),
-                    None if batch.is_clearing && !is_request(key.position) => {
-                        (Record::new_tombstone(key), None)
-                    }
-                    None => return None,
-                };
-            Some(QueuedVersion { record, batch: batch.number, read_at_ms })
+            let record = match rows.pop_if(|row| row.view().get_batch() == batch.number) {
+                Some(row) => row.view().to_record(),
+                None if batch.is_clearing && !is_request(key.position) => {
+                    Record::new_tombstone(key)
+                }
+                None => return None,
+            };
+            Some(QueuedVersion { record, batch: batch.number })
         };
         let batches = self.list_batches().filter(|batch| batch.number > published_batch);
         batches.filter_map(find_version).collect()

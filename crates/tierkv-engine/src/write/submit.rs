@@ -90,7 +90,8 @@ impl Namespace {
         self.writer.watch(key)
     }
 
-    /// Deletes every key of the namespace. Request records stay. The outcome's reply is empty.
+    /// Deletes every key of the namespace, and refuses the requests that wait for a load. Request
+    /// records stay. The outcome's reply is empty.
     pub fn clear(&self) -> Ticket {
         Ticket { progress: self.progress.clone(), stage: Stage::Evaluated(self.writer.clear()) }
     }

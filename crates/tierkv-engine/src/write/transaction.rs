@@ -7,9 +7,9 @@ use hashbrown::HashTable;
 use smallvec::SmallVec;
 use tierkv_cache::OwnedRow;
 use tierkv_format::hash::HashEditor;
-use tierkv_format::key::get_table_hash;
+use tierkv_format::key::{get_table_hash, is_request};
 use tierkv_format::record::{MAX_KEY_BYTES, MAX_VALUE_BYTES, RecordPatch};
-use tierkv_format::{Expiry, Key, Record, RecordKind, RecordRef};
+use tierkv_format::{Expiry, Key, Position, Record, RecordKind, RecordRef};
 use tierkv_runtime::MemoryPool;
 
 use super::batch::{MAX_COPIED_BYTES, get_memory_bytes};
@@ -44,8 +44,6 @@ pub(super) struct Version {
     pub difference: Option<Difference>,
     pub content: Content,
     is_written: bool,
-    /// The transaction wrote the key without reading it.
-    pub is_blind: bool,
     /// The only write is a patch, so the record may still share its buffer with the row index.
     pub is_patch_of_input: bool,
 }
@@ -179,12 +177,10 @@ impl<'a> Transaction<'a> {
                 (content, is_written, false);
             return version;
         }
-        let (is_blind, is_patch_of_input) = (is_written, false);
         self.versions.push(Version {
             content,
             is_written,
-            is_blind,
-            is_patch_of_input,
+            is_patch_of_input: false,
             difference: None,
         });
         if self.versions.len() > UNINDEXED_VERSION_COUNT {
@@ -218,6 +214,12 @@ impl<'a> Transaction<'a> {
         self.is_too_large |= self.memory_bytes > MAX_UNCHECKED_BYTES
             && self.memory_bytes + pool.get_used_bytes() / 2 > pool.get_limit_bytes();
         !self.is_too_large
+    }
+
+    /// Returns the positions of the data keys that the transaction reads or writes.
+    pub(super) fn list_data_positions(&self) -> impl Iterator<Item = Position> {
+        let positions = self.versions.iter().map(|version| version.get_key().position);
+        positions.filter(|position| !is_request(*position))
     }
 
     /// Ends the transaction. Also returns the buffer that each [`Difference`] refers to.
@@ -285,21 +287,32 @@ impl<'a> Transaction<'a> {
         if let Content::Patched(..) = content {
             self.misuse.set(Some("a command read a patched key without `share_record`"));
         }
+        self.time.record_used_expiry(content.view().get_expiry().get_earliest_ms());
         Some(content.view()).filter(|record| record.get_kind() != RecordKind::Tombstone)
     }
 
     /// Like [`Self::get`], with a result that stays valid while the transaction changes.
     #[inline]
     pub fn share_record(&mut self, key: Key<'_>) -> Option<Record> {
+        self.share_record_part(key, |record| record.get_expiry().get_earliest_ms())
+    }
+
+    /// Like [`Self::share_record`] for a command that uses only part of the record.
+    /// `get_used_expiry_ms` returns the earliest expiry time of that part.
+    #[inline]
+    pub fn share_record_part(
+        &mut self,
+        key: Key<'_>,
+        get_used_expiry_ms: impl FnOnce(RecordRef<'_>) -> Option<u64>,
+    ) -> Option<Record> {
         let index = self.find_version(key)?;
         let content = &mut self.versions[index].content;
         if content.view().get_kind() == RecordKind::Tombstone {
             return None;
-        } else if let Content::Record(record) = content {
-            return Some(record.clone());
         }
         let record = content.take_record();
         *content = Content::Record(record.clone());
+        self.time.record_used_expiry(get_used_expiry_ms(record.view()));
         Some(record)
     }
 

@@ -21,15 +21,15 @@ use super::evaluation::Conditions;
 use super::inputs::{InputReader, Inputs, append_inputs, collect_inputs};
 use super::loading::{REQUEST_OVERHEAD_BYTES, SlotQueue};
 use super::overload::OverloadDetector;
-use super::queue::{NextBatch, Queue, QueuedVersion};
+use super::queue::{NextBatch, Queue};
 use super::submit::WriteRequest;
 use super::ticket::{Evaluation, Outcome, Progress, Stage};
 use super::transaction::Transaction;
 use super::watch::{Watch, WatchRegistry};
-use crate::clock::NamespaceClock;
+use crate::clock::{NamespaceClock, TimeBounds};
 use crate::engine::Engine;
-use crate::error::{ReadError, WriteError};
-use crate::expiry::ExpiryIndex;
+use crate::error::{ReadError, TreeError, WriteError};
+use crate::expiry::{ExpiryDependencies, ExpiryIndex, QueuedKey};
 use crate::ledger::Ledger;
 use crate::published::PublishedState;
 use crate::rows::{RowState, View};
@@ -63,6 +63,9 @@ pub(super) struct WriteState {
     pub next_load_id: u64,
     pub overload: OverloadDetector,
     pub watches: WatchRegistry,
+    pub expiry_dependencies: ExpiryDependencies,
+    /// The batch of the last FLUSHALL while that is unpublished.
+    pub queued_clear_batch: Option<u64>,
 }
 
 #[repr(align(64))]
@@ -87,6 +90,8 @@ impl Writer {
             next_load_id: 0,
             overload: OverloadDetector::new(config.write_timeout.clone()),
             watches: WatchRegistry::default(),
+            expiry_dependencies: ExpiryDependencies::new(pool.clone()),
+            queued_clear_batch: None,
         };
         let (batch_end, deferred, has_deferred) = Default::default();
         Self { context, state: Mutex::new(state), batch_end, deferred, has_deferred }
@@ -225,9 +230,13 @@ impl Writer {
             state.inputs.get_index().update(|index| index.queue_clear(batch));
             state.watches.mark_cleared();
             self.context.ledger.record_queued_clear(batch);
-            state.slot_queues.values_mut().for_each(SlotQueue::clear_records);
+            state.queued_clear_batch = Some(batch);
+            // These requests arrived earlier, so they must not apply after the FLUSHALL.
+            let reason = "a FLUSHALL ran while the request waited for its rows";
+            state.refuse_waiting_requests(WriteError::Read(
+                TreeError::Unavailable(reason.into()).into(),
+            ));
             self.context.commit_wakeup.notify_one();
-            self.finish_all_loads(&mut state);
             Evaluation {
                 result: Ok(Outcome { reply: Vec::new(), confirmation: None }),
                 batch,
@@ -238,14 +247,18 @@ impl Writer {
         }
     }
 
-    /// Returns the queued versions of each of `keys`, and their published state of the same instant.
+    /// Returns the queued state of each of `keys`, their published state and the time, of one instant.
     pub fn list_queued_versions(
         &self,
         keys: &[Key<'_>],
-    ) -> Result<(Vec<Vec<QueuedVersion>>, View), ReadError> {
+    ) -> Result<(Vec<QueuedKey>, View, TimeBounds), ReadError> {
         let (state, rows) = (self.state.lock(), &self.context.rows);
-        let versions = keys.iter().map(|key| state.queue.list_versions(rows.get_index(), *key));
-        Ok((versions.collect(), rows.create_view(keys, |_| Ok(None))?))
+        let time = self.context.clock.get_time();
+        let queued_keys = keys.iter().map(|key| QueuedKey {
+            versions: state.queue.list_versions(rows.get_index(), *key),
+            dependency: state.expiry_dependencies.find_elapsed(key.position, time.now_ms),
+        });
+        Ok((queued_keys.collect(), rows.create_view(keys, |_| Ok(None))?, time))
     }
 
     pub fn get_oldest_evaluation_ms(&self) -> Option<u64> {
@@ -276,6 +289,8 @@ impl Writer {
         let Some(batch) = state.queue.remove_visible_batch() else { return };
         assert_eq!(batch.number, number, "batches must be published in order");
         self.context.rows.publish_batch(number, batch.list_positions(), batch.get_replay_bytes());
+        state.expiry_dependencies.remove_batches(number);
+        state.queued_clear_batch.take_if(|batch| *batch <= number);
         drop(state);
         self.context.progress.set_visible(number);
     }
@@ -327,8 +342,8 @@ impl Writer {
         self.context.rows.close();
         self.context.progress.set_fenced(state.queue.get_first_unsent_batch());
         state.is_accepting = false;
-        state.slot_queues.values_mut().for_each(SlotQueue::refuse_requests);
-        state.slot_queues.clear();
+        state.refuse_waiting_requests(WriteError::NotOwner);
+        state.expiry_dependencies.remove_batches(u64::MAX);
         state.queue.discard_batches()
     }
 }

@@ -1,5 +1,6 @@
 //! Tests of namespaces on an in-memory store, in simulated time.
 
+mod clears;
 mod commit;
 mod compaction;
 mod edits;

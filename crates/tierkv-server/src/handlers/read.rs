@@ -173,7 +173,7 @@ impl Session {
                 self.replies.push_read(CommandLabel::new(request, Some(slot)), &held.guard);
                 return Ok(Flow::Started);
             }
-            Read::Pending(_) if !has_own_timeout => {
+            Read::Pending { .. } if !has_own_timeout => {
                 match self.load_gate.decide_load(&self.worker.server) {
                     None => return Ok(Flow::Blocked),
                     Some(LoadDecision::Admitted) => read,
@@ -192,8 +192,18 @@ impl Session {
         let read = StartedRead { read, confirmation, guard: held.guard.clone() };
         let arguments = arguments.to_owned_arguments();
         let cost = Cost { request_bytes: arguments.get_size_bytes(), read_count: keys.len() };
+        self.order_later_reads(&read.read, &keys);
         self.queue_read_reply(request, slot, read, cost, create_renderer(command, arguments));
         Ok(Flow::Started)
+    }
+
+    /// Blocks later reads of `keys` until the reply of `read`, if that may include queued writes.
+    /// The reply must be queued next.
+    pub(super) fn order_later_reads(&mut self, read: &Read, keys: &[Key<'_>]) {
+        if read.may_wait_for_commit() {
+            let positions = Vec::from_iter(keys.iter().map(|key| (key.position, false)));
+            self.replies.writes.add_keys(self.replies.get_next_sequence(), &positions);
+        }
     }
 
     /// Blocks a read until the client buffers have room for its reply, and refuses it after the read timeout.
@@ -253,9 +263,9 @@ pub(crate) async fn finish_read(
     let is_same_reply =
         |left: &Snapshot, right: &Snapshot| render_reply(left) == render_reply(right);
     let result = match (read, deadlines.backlog) {
-        (read @ Read::Pending(_), Some(deadline)) => {
+        (read @ (Read::Pending { .. } | Read::Loaded(_)), Some(deadline)) => {
             // An overdue read is not started, so that it sends no request to the store.
-            if Instant::now() >= deadline {
+            if matches!(read, Read::Pending { .. }) && Instant::now() >= deadline {
                 return Err(Failure::Overdue);
             }
             Box::pin(timeout_at(deadline, read.wait_for_reply(is_same_reply)))

@@ -35,6 +35,7 @@ impl Session {
         let read = held.guard.get_namespace().read(&keys);
         let read = StartedRead { read, confirmation, guard: held.guard.clone() };
         let cost = Cost { request_bytes: script.size_bytes, read_count: keys.len() };
+        self.order_later_reads(&read.read, &keys);
         let wall_ms = self.worker.server.env.get_unix_ms();
         self.queue_read_reply(request, slot, read, cost, move |snapshot, writer| {
             render_script(&script, snapshot, wall_ms, writer);

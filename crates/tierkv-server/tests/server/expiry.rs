@@ -23,7 +23,9 @@ async fn cached_read_in_an_outage_fails_only_if_a_queued_write_extends_data_that
         ("HINCRBY @hash attempts 1", "HGET @hash country", "$NL"),
         ("HINCRBY @hash attempts 1", "HGETALL @hash", "*[$country $NL]"),
         ("HINCRBY @hash first 1", "HGET @hash first", "$null"),
-        ("HPERSIST @hash FIELDS 1 first", "HMGET @hash country second", "*[$NL $null]"),
+        ("HPERSIST @hash FIELDS 1 third", "HMGET @hash country second", "*[$NL $null]"),
+        ("HPERSIST @hash FIELDS 1 first", "HMGET @hash country second", UNDECIDED),
+        ("EXPIRE @hash 600", "HGETALL @hash", "*[$country $NL]"),
         ("HPERSIST @hash FIELDS 1 first", "HGET @hash first", UNDECIDED),
         ("HEXPIRE @hash 600 FIELDS 1 second", "HLEN @hash", UNDECIDED),
         ("SET @string 2 EX 600", "GET @string", "$null"),
@@ -42,6 +44,7 @@ async fn cached_read_in_an_outage_fails_only_if_a_queued_write_extends_data_that
         let writes = [
             "HSET @hash country NL",
             "HSETEX @hash EX 15 FIELDS 2 first 1 second 1",
+            "HSETEX @hash EX 17 FIELDS 1 third 1",
             "SET @string 1 EX 15",
         ];
         writer.run_pipeline(&writes.map(|command| expand(index, command))).await;

@@ -38,7 +38,7 @@ async fn write_that_loads_its_row_during_flushall_does_not_restore_it() {
     sleep(Duration::from_millis(10)).await;
     assert_eq!(other.call("FLUSHALL").await, "+OK");
     let replies = [writer.receive().await, other.call("GET key").await];
-    assert!(replies == [":3", "$new"] || replies == [":6", "$null"], "{replies:?}");
+    assert!(replies[0].starts_with("-UNAVAILABLE") && replies[1] == "$null", "{replies:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -11,6 +11,7 @@ mod delayed_writes;
 mod diagnosis;
 mod erasure;
 mod expiry;
+mod expiry_order;
 mod failures;
 mod flow_control;
 mod harness;

@@ -1,6 +1,6 @@
 //! Presents an engine transaction as the keyspace on which commands run.
 
-use tierkv_commands::Keyspace;
+use tierkv_commands::{Arguments, Command, Keyspace};
 use tierkv_engine::Transaction;
 use tierkv_format::hash::HashEditor;
 use tierkv_format::record::RecordPatch;
@@ -47,6 +47,16 @@ impl Keyspace for TransactionKeyspace<'_, '_> {
 
     fn get(&mut self, key: &[u8]) -> Option<Record> {
         self.transaction.share_record(self.hash_key(key))
+    }
+
+    fn get_for_command(
+        &mut self,
+        key: &[u8],
+        command: &Command,
+        arguments: Arguments<'_>,
+    ) -> Option<Record> {
+        let key = self.hash_key(key);
+        self.transaction.share_record_part(key, |row| command.get_used_expiry_ms(arguments, row))
     }
 
     fn put(&mut self, key: &[u8], kind: RecordKind, expiry: Expiry, value: &[u8]) {

@@ -1,0 +1,22 @@
+# A pipeline's second read returned an older state than its first
+
+- ID: expiry-2, history-6
+- State: fixed
+- Found by: two independent model testers, of expiry and of histories
+- Test: `read_behind_one_that_waits_for_a_commit_does_not_return_older_data` in `crates/tierkv-server/tests/server/expiry_order.rs`
+
+## Symptom
+
+`HKEYS` showed that a field was deleted, and the `HGET` behind it returned that field.
+
+## Cause
+
+The first read depended on an expiry, so it waited for the queued writes and answered from them. The second was answered at once from the published state.
+
+## Fix
+
+A read that may wait for a commit, also a cold one or a read-only transaction, blocks its connection's later reads of the same keys. Blocked reads share one `read_timeout` in an outage.
+
+## Cost
+
+While a queued write depends on expired data of a key, a connection's reads of that key run one at a time.
