@@ -41,7 +41,7 @@ mod status;
 mod transport;
 
 pub use clients::{
-    ClientSlotMap, ClientSupport, FlushError, ScanScope, SlotHealth, SlotMapVersion,
+    ClearGuard, ClientSlotMap, ClientSupport, FlushError, ScanScope, SlotHealth, SlotMapVersion,
 };
 pub use cluster::{Cluster, ClusterContext};
 pub use config::ClusterConfig;

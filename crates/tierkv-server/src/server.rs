@@ -172,7 +172,7 @@ impl Server {
         // Only a client that does not read its replies can outlast this.
         let config = &self.config;
         let timeout =
-            config.drain_timeout + config.write_timeout.get() + 2 * config.hold_timeout.get();
+            config.drain_timeout + 2 * (config.write_timeout.get() + config.hold_timeout.get());
         if tokio::time::timeout(timeout, self.connections.wait()).await.is_err() {
             let connection_count = self.connections.len();
             tracing::warn!(connection_count, "closing connections that have unread replies");

@@ -27,6 +27,14 @@ pub fn list_cases() -> Vec<Case> {
             CheckIgnoresMissingInput,
         ]
     }));
+    cases.extend(list_small_cases(
+        "abandoned flushes",
+        crate::abandoned_flushes::AbandonedFlushes,
+        {
+            use crate::abandoned_flushes::Defect::*;
+            &[CheckBeforeToken, WritePassesToken, ExpiredTokenClears]
+        },
+    ));
     cases.extend(list_small_cases("forwarding", crate::forwarding::Forwarding, {
         use crate::forwarding::Defect::*;
         &[

@@ -1,7 +1,7 @@
-//! Clients that time out, close their connection, retry on another one and then delete (A1-A3).
+//! Clients that time out, close their connection, and then undo their write on another one (A1-A6).
 //!
 //! The history allows an unanswered write to apply at any later time. These clients check the
-//! stronger promise, on keys of their own: the write does not undo the delete.
+//! stronger promise, on keys of their own: the abandoned write does not undo the later one.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,6 +25,36 @@ const MAX_PIPELINE_LENGTH: usize = 700;
 /// Of a pipeline's rows, the last ones wait longest. This many of them are deleted and checked.
 const DELETED_ROW_COUNT: usize = 3;
 
+fn format_write(name: &str) -> String {
+    format!("HSET {name} a 1")
+}
+
+/// Sends `commands` to `process`, and closes the connection after `client_timeout`.
+async fn abandon_commands(
+    process: &Process,
+    port: Port,
+    client_timeout: Duration,
+    commands: &[String],
+) {
+    let Some(mut connection) = process.connect_to_port(port, 0).map(Connection::new) else {
+        return;
+    };
+    let _ = timeout(client_timeout, async {
+        connection.send_commands(commands.iter()).await;
+        for _ in commands {
+            connection.receive_reply().await;
+        }
+    })
+    .await;
+}
+
+#[derive(Clone, Copy)]
+enum AbandonedCommand {
+    Write,
+    Delete,
+    Flush,
+}
+
 /// Hashes in one slot that no other client uses.
 pub struct Rows {
     /// The key of the history whose slot they share.
@@ -40,23 +70,33 @@ impl Rows {
         Self { routing_key, names }
     }
 
+    fn list_commands(&self, format_command: fn(&str) -> String) -> Vec<String> {
+        self.names.iter().map(|name| format_command(name)).collect()
+    }
+
     pub async fn send_writes(&self, connection: &mut Connection) {
-        let commands: Vec<_> = self.names.iter().map(|name| format!("HSET {name} a 1")).collect();
-        connection.send_commands(commands.iter()).await;
+        connection.send_commands(self.list_commands(format_write).iter()).await;
     }
 
     /// Writes the rows through `process`, and closes the connection after `client_timeout`.
     pub async fn abandon_writes(&self, process: &Process, port: Port, client_timeout: Duration) {
-        let Some(mut connection) = process.connect_to_port(port, 0).map(Connection::new) else {
-            return;
-        };
-        let _ = timeout(client_timeout, async {
-            self.send_writes(&mut connection).await;
-            for _ in &self.names {
-                connection.receive_reply().await;
-            }
-        })
-        .await;
+        abandon_commands(process, port, client_timeout, &self.list_commands(format_write)).await;
+    }
+
+    fn get_last_name(&self) -> &str {
+        self.names.last().expect("there is a row")
+    }
+
+    async fn write_last_row(&self, client: &mut Client) {
+        self.complete_command(client, &format_write(self.get_last_name())).await;
+    }
+
+    async fn check_last_row(&self, client: &mut Client) {
+        let name = self.get_last_name();
+        if self.complete_command(client, &format!("EXISTS {name}")).await == 0 {
+            let message = format!("an abandoned write undid HSET {name}");
+            client.world.failures.report(Check::History, message);
+        }
     }
 
     fn get_deleted_names(&self) -> &[String] {
@@ -65,8 +105,7 @@ impl Rows {
 
     /// Repeats the last write, and then deletes the last rows, each until it is acknowledged.
     pub async fn retry_and_delete(&self, client: &mut Client) {
-        let last_name = self.names.last().expect("there is a row");
-        self.complete_command(client, &format!("HSET {last_name} a 1")).await;
+        self.write_last_row(client).await;
         self.complete_command(client, &format!("DEL {}", self.get_deleted_names().join(" "))).await;
     }
 
@@ -91,9 +130,13 @@ impl Rows {
     }
 }
 
-/// Returns the rows that it deleted until `stop` was cancelled.
-async fn run_client(world: Arc<World>, stop: CancellationToken) -> Vec<Rows> {
-    let (mut client, mut deleted) = (Client::new(&world), Vec::new());
+/// Abandons `command` until `stop` is cancelled, and returns the rows to check later.
+async fn run_client(
+    world: Arc<World>,
+    stop: CancellationToken,
+    command: AbandonedCommand,
+) -> Vec<Rows> {
+    let (mut client, mut finished) = (Client::new(&world), Vec::new());
     while !stop.is_cancelled() {
         client.port = client.random.choose(&workload::CLIENT_PORTS);
         let routing_key = client.random.draw(0..world.parameters.key_count);
@@ -104,13 +147,31 @@ async fn run_client(world: Arc<World>, stop: CancellationToken) -> Vec<Rows> {
         };
         if let Some(process) = process {
             let rows = Rows::new(&world, routing_key, row_count);
-            rows.abandon_writes(&process, client.port, client.random.draw_duration(1, 1000)).await;
-            rows.retry_and_delete(&mut client).await;
-            deleted.push(rows);
+            let (port, client_timeout) = (client.port, client.random.draw_duration(1, 1000));
+            match command {
+                AbandonedCommand::Write => {
+                    rows.abandon_writes(&process, port, client_timeout).await;
+                    rows.retry_and_delete(&mut client).await;
+                    finished.push(rows);
+                }
+                AbandonedCommand::Delete => {
+                    let deletes = rows.list_commands(|name| format!("DEL {name}"));
+                    abandon_commands(&process, port, client_timeout, &deletes).await;
+                    rows.write_last_row(&mut client).await;
+                    finished.push(rows);
+                }
+                AbandonedCommand::Flush => {
+                    abandon_commands(&process, port, client_timeout, &["FLUSHALL".into()]).await;
+                    rows.write_last_row(&mut client).await;
+                    // The next `FLUSHALL` may delete the row.
+                    sleep(client.random.draw_duration(100, 4000)).await;
+                    rows.check_last_row(&mut client).await;
+                }
+            }
         }
         sleep(client.random.draw_duration(100, 2000)).await;
     }
-    deleted
+    finished
 }
 
 /// Runs such clients beside an ordinary one, under the random faults of the world's parameters.
@@ -118,15 +179,28 @@ pub async fn run_abandonment_scenario(world: Arc<World>) {
     let stop = CancellationToken::new();
     world.start_nodes();
     let ordinary_client = world.spawn(workload::run_client(world.clone(), stop.clone()));
-    let start_client = |_| world.spawn(run_client(world.clone(), stop.clone()));
-    let clients: Vec<_> = (0..CLIENT_COUNT).map(start_client).collect();
+    let start_client = |command| world.spawn(run_client(world.clone(), stop.clone(), command));
+    let writers = [AbandonedCommand::Write; CLIENT_COUNT].map(start_client);
+    let deleter = start_client(AbandonedCommand::Delete);
     nemesis::inject_faults(&world, &stop).await;
     recovery::check_service(&world).await;
     ordinary_client.await;
-    let deleted = join_all(clients).await;
+    let (deleted, written) = (join_all(writers).await, deleter.await);
     sleep(2 * world.parameters.node.server.write_timeout.get()).await;
     let mut client = Client::new(&world);
     for rows in deleted.iter().flatten() {
         rows.check_deleted(&mut client).await;
     }
+    for rows in written {
+        rows.check_last_row(&mut client).await;
+    }
+}
+
+/// Runs one client that abandons `FLUSHALL`, under the random faults of the world's parameters.
+pub async fn run_abandoned_flush_scenario(world: Arc<World>) {
+    let stop = CancellationToken::new();
+    world.start_nodes();
+    let client = world.spawn(run_client(world.clone(), stop.clone(), AbandonedCommand::Flush));
+    nemesis::inject_faults(&world, &stop).await;
+    client.await;
 }

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tierkv_format::FeatureSet;
 use tokio::time::Instant;
 
-pub use self::flush::FlushError;
+pub use self::flush::{ClearGuard, FlushError};
 use self::history::SlotMapHistory;
 pub use self::history::SlotMapVersion;
 pub(crate) use self::history::record_slot_map;

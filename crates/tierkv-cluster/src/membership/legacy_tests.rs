@@ -37,7 +37,11 @@ impl LegacyPeer {
             (Env::for_test(1), MemoryBackend::new(1), MemoryNetwork::new(1));
         let store = backend.create_store(&env);
         let record = initialize_cluster(&env, &store, 1, features).await.unwrap();
-        let member = Member { message_version: MessageVersion::Legacy, ..Member::for_test(0, "") };
+        let member = Member {
+            message_version: MessageVersion::Legacy,
+            supported_features: FeatureSet::EMPTY,
+            ..Member::for_test(0, "")
+        };
         backend.write_object(
             "nodes/node0",
             Registration::Intact(member.clone(), Default::default()).to_bytes(),
@@ -128,6 +132,15 @@ async fn node_of_an_upgraded_cluster_refuses_legacy_messages() {
     peer.send_view().await;
     assert_eq!(peer.request_verdict().await, None);
     assert_eq!(peer.cluster.get_statistics().messages_rejected_total, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn flush_is_refused_beside_a_legacy_peer() {
+    let peer = LegacyPeer::start(FeatureSet::EMPTY).await;
+    peer.send_view().await;
+    let support = peer.cluster.get_client_support();
+    let result = support.clear_namespaces(Duration::ZERO, Instant::now(), async || true).await;
+    assert!(matches!(result, Err(crate::FlushError::MixedReleases)), "{result:?}");
 }
 
 /// Such an owner counts the vote of any process with its witness's node ID.

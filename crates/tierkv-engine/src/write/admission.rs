@@ -18,7 +18,7 @@ pub enum Admission {
     /// The request is queued, unless it exceeds the queue limit or its namespace is overloaded.
     Admitted,
     /// The request completes an admitted write. It can queue a second copy of that write's record,
-    /// so it is refused only at twice the queue limit.
+    /// in a batch of its own, so it is refused only at two and a half times the queue limit.
     Continued,
 }
 
@@ -33,7 +33,7 @@ impl Admission {
     ) -> bool {
         match self {
             Self::Admitted => reservation.try_grow(byte_count),
-            Self::Continued if pool.get_used_bytes() / 2 <= pool.get_limit_bytes() => {
+            Self::Continued if pool.get_used_bytes() / 5 <= pool.get_limit_bytes() / 2 => {
                 reservation.force_grow(byte_count);
                 true
             }

@@ -18,7 +18,7 @@ const MIN_WINDOW_BYTES: u64 = 32 * 1024;
 const ROUND_TRIP_TIME: Duration = Duration::from_millis(20);
 /// The resolution of the kernel's TCP timestamps at 250 Hz.
 const KERNEL_TICK: Duration = Duration::from_millis(4);
-/// Two arrivals that are closer than this count as concurrent.
+/// An arrival time with a smaller uncertainty is not worth a probe.
 const ARRIVAL_TOLERANCE: Duration = Duration::from_millis(12);
 /// Further reads extend the last chunk, and so get its earlier arrival time.
 const MAX_CHUNK_COUNT: usize = 256;
@@ -35,12 +35,6 @@ pub(crate) struct Arrival {
     pub proven_open_time: Instant,
     /// A write that arrived after this time may have followed a close of this connection.
     pub earliest_close_time: Instant,
-    /// A write that arrived after this time is not concurrent with the request, and may have followed
-    /// a close of this connection.
-    pub concurrency_end_time: Instant,
-    /// A write that arrived after this time certainly followed all input of this connection, or may
-    /// have done so while packet loss delayed that input.
-    pub input_end_time: Instant,
 }
 
 impl Arrival {
@@ -52,8 +46,6 @@ impl Arrival {
             is_connection_closed: false,
             proven_open_time: time,
             earliest_close_time: time,
-            concurrency_end_time: time,
-            input_end_time: time,
         }
     }
 }
@@ -283,10 +275,6 @@ impl ArrivalTracker {
         };
         let open_time = self.network_delay.get_open_time();
         let delayed_send_time = self.network_delay.get_send_time(send_time);
-        let input_end_time = match self.network_delay.has_loss() && delayed_send_time < send_time {
-            true => delayed_send_time,
-            false => last_data_time.unwrap_or(chunk.read_time),
-        };
         let earliest_send_time =
             delayed_send_time.checked_sub(send_time_error).unwrap_or(open_time);
         Arrival {
@@ -300,8 +288,6 @@ impl ArrivalTracker {
             is_connection_closed: self.is_close_confirmed,
             proven_open_time: self.network_delay.get_proven_open_time(),
             earliest_close_time: open_time.max(earliest_send_time),
-            concurrency_end_time: open_time.max(delayed_send_time + ARRIVAL_TOLERANCE),
-            input_end_time: input_end_time.max(open_time) + MAX_UNNOTICED_DELAY + KERNEL_TICK,
         }
     }
 
@@ -311,8 +297,6 @@ impl ArrivalTracker {
         Arrival {
             is_connection_closed: self.is_close_confirmed,
             earliest_close_time: arrival.earliest_close_time.max(open_time),
-            concurrency_end_time: arrival.concurrency_end_time.max(open_time),
-            input_end_time: arrival.input_end_time.max(open_time),
             ..arrival
         }
     }

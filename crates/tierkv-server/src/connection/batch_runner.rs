@@ -209,8 +209,14 @@ impl BatchRunner {
                 }
             }
             let write = input.peek_write();
-            let is_continuation = (write.and_then(|write| write.first_position))
-                .is_some_and(|position| session.write_gate.is_continuation(position));
+            let is_continuation =
+                write.is_some_and(|write| match (write.first_position, &session.proxy) {
+                    (Some(position), Some(proxy)) => {
+                        proxy.dispatcher.is_continuation(position, write.kind, start_time)
+                    }
+                    (Some(position), None) => session.write_gate.is_continuation(position),
+                    (None, _) => false,
+                });
             let cost = session.replies.get_running_cost();
             if is_continuation {
                 // A delay could let the deadline pass between an `HSET` and its `EXPIRE`.
@@ -249,7 +255,9 @@ impl BatchRunner {
             input.prefetch_if_due(&prefetcher);
             match input.peek_request(&batch) {
                 Next::Request(ref request)
-                    if is_reset && request.command.kind == CommandKind::Read => {}
+                    if is_reset
+                        && request.command.kind == CommandKind::Read
+                        && !session.is_in_transaction() => {}
                 Next::Request(ref request) => {
                     if !has_read && request.command.kind == CommandKind::Read {
                         has_read = true;

@@ -66,6 +66,7 @@ struct ParsedRequest {
 
 #[derive(Clone, Copy)]
 pub(super) struct NextWrite {
+    pub kind: WriteKind,
     pub first_position: Option<Position>,
     pub request_bytes: usize,
     /// The buffered bytes that follow the request.
@@ -298,9 +299,11 @@ impl Input {
     #[inline]
     pub fn peek_write(&self) -> Option<NextWrite> {
         let ParsedRequest { frame, command, first_position } = &self.window[self.next_index];
-        command.filter(|command| command.role == Role::Write || command.id == CommandId::Exec)?;
+        let command = command
+            .filter(|command| command.role == Role::Write || command.id == CommandId::Exec)?;
         let (first_position, request_bytes) = (*first_position, frame.get_length());
         Some(NextWrite {
+            kind: WriteKind::from_command(command.id),
             first_position,
             request_bytes,
             following_bytes: self.get_length() - request_bytes,

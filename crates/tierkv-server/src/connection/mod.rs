@@ -8,6 +8,7 @@ mod backlog;
 mod batch_runner;
 mod bulk_limit;
 mod byte_queue;
+mod client_checks;
 mod commit_waits;
 mod confirmation_waits;
 mod cpu_prefetch;
@@ -42,6 +43,7 @@ use std::time::Duration;
 
 use tierkv_runtime::Reservation;
 
+pub(crate) use self::client_checks::{ClientChecker, ClientChecks};
 pub(crate) use self::commit_waits::Commit;
 pub(crate) use self::flow_control::{WriteDelay, create_commit_window};
 pub(crate) use self::forwarding::{

@@ -138,7 +138,7 @@ impl NetworkDelay {
 
     /// Returns whether the kernel has shown loss or congestion since `open_time`.
     #[inline]
-    pub fn has_loss(&self) -> bool {
+    fn has_loss(&self) -> bool {
         self.loss_time > Some(self.open_time)
     }
 

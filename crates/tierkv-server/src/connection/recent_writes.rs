@@ -4,8 +4,6 @@
 //! The table has a fixed size. A bucket keeps the latest time of the entries that it evicted, so a
 //! write is never forgotten, only attributed to more keys.
 
-use std::sync::atomic::{AtomicU64, Ordering};
-
 use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
 use tierkv_cache::prefetch_line;
@@ -58,16 +56,22 @@ struct Entry {
 #[derive(Default)]
 struct Bucket {
     entries: [Entry; ENTRIES_PER_BUCKET],
-    /// For each entry: the last write stored data, and set no expiry time by a command of its own.
-    is_awaiting_expiry: [bool; ENTRIES_PER_BUCKET],
+    /// A bit for each entry: the last write stored data, and set no expiry time by a command of its own.
+    awaiting_expiry_mask: u8,
+    /// The `client_id` of the entry that was evicted last.
+    evicted_client_id: u32,
     evicted_time: TimeOffset,
-    shifted_base_time: u32,
+    /// `evicted_time` without that client's consecutive evicted writes.
+    earlier_evicted_time: TimeOffset,
+    /// In little-endian order. 24 bits last for 570 years.
+    shifted_base_time: [u8; 3],
 }
 
 impl Bucket {
     #[inline]
     fn get_base_time(&self) -> u64 {
-        u64::from(self.shifted_base_time) << BASE_TIME_SHIFT
+        let [low, middle, high] = self.shifted_base_time;
+        u64::from(u32::from_le_bytes([low, middle, high, 0])) << BASE_TIME_SHIFT
     }
 
     #[inline]
@@ -88,14 +92,16 @@ impl Bucket {
     #[cold]
     fn advance_base_time(&mut self, time: Timestamp) {
         let old_base_time = self.get_base_time();
-        self.shifted_base_time = (time.0 >> BASE_TIME_SHIFT) as u32 - 2;
+        let [low, middle, high, ..] = ((time.0 >> BASE_TIME_SHIFT) - 2).to_le_bytes();
+        self.shifted_base_time = [low, middle, high];
         let distance = self.get_base_time() - old_base_time;
         let offsets = (self.entries.iter_mut())
             .flat_map(|entry| [&mut entry.all_writes, &mut entry.earlier_writes])
             .flat_map(|times| {
                 [&mut times.store_time, &mut times.increment_time, &mut times.delete_time]
             });
-        for offset in offsets.chain([&mut self.evicted_time]).filter(|offset| **offset != 0) {
+        let evicted_times = [&mut self.evicted_time, &mut self.earlier_evicted_time];
+        for offset in offsets.chain(evicted_times).filter(|offset| **offset != 0) {
             *offset = u64::from(*offset).saturating_sub(distance).max(1) as TimeOffset;
         }
     }
@@ -123,8 +129,6 @@ pub(super) struct KeyHistory {
 pub(crate) struct RecentWrites {
     start_time: Instant,
     buckets: Box<[AlignedBucket]>,
-    /// The timestamp of the latest `FLUSHALL`.
-    clear_time: AtomicU64,
 }
 
 impl RecentWrites {
@@ -134,7 +138,6 @@ impl RecentWrites {
         Self {
             start_time: Instant::now(),
             buckets: (0..bucket_count).map(|_| AlignedBucket::default()).collect(),
-            clear_time: AtomicU64::new(0),
         }
     }
 
@@ -169,11 +172,6 @@ impl RecentWrites {
         indexes.dedup();
         LockedKeys { table: self, buckets: indexes.into_iter().map(lock_bucket).collect() }
     }
-
-    /// Records the deletion of every key.
-    pub fn record_clear(&self, arrival_time: Instant) {
-        self.clear_time.fetch_max(self.to_timestamp(arrival_time).0, Ordering::SeqCst);
-    }
 }
 
 /// The buckets of a request's keys.
@@ -197,13 +195,16 @@ impl LockedKeys<'_> {
         client_id: u64,
         positions: impl Iterator<Item = Position>,
     ) -> KeyHistory {
-        let delete_time = Timestamp(self.table.clear_time.load(Ordering::SeqCst));
-        let mut history = KeyHistory { delete_time, ..KeyHistory::default() };
+        let mut history = KeyHistory::default();
         for position in positions {
             let bucket = self.get_bucket(position);
             let advance_time =
                 |time: &mut Timestamp, offset| *time = bucket.to_timestamp(offset).max(*time);
-            advance_time(&mut history.unknown_time, bucket.evicted_time);
+            let evicted_time = match bucket.evicted_client_id == client_id as u32 {
+                true => bucket.earlier_evicted_time,
+                false => bucket.evicted_time,
+            };
+            advance_time(&mut history.unknown_time, evicted_time);
             let is_match = |entry: &Entry| entry.position == position.to_ne_bytes();
             if let Some(index) = bucket.entries.iter().position(is_match) {
                 let entry = &bucket.entries[index];
@@ -212,7 +213,8 @@ impl LockedKeys<'_> {
                 advance_time(&mut history.store_time, times.store_time);
                 advance_time(&mut history.increment_time, times.increment_time);
                 advance_time(&mut history.delete_time, times.delete_time);
-                history.is_awaiting_expiry |= is_own && bucket.is_awaiting_expiry[index];
+                history.is_awaiting_expiry |=
+                    is_own && bucket.awaiting_expiry_mask & 1 << index != 0;
             }
         }
         history
@@ -228,21 +230,27 @@ impl LockedKeys<'_> {
     ) {
         let bucket = self.get_bucket(position);
         let (arrival_time, position) = (bucket.encode_time(arrival_time), position.to_ne_bytes());
-        let Bucket { entries, is_awaiting_expiry, evicted_time, .. } = bucket;
-        let (index, entry) = (entries.iter_mut().enumerate())
+        let (index, entry) = (bucket.entries.iter_mut().enumerate())
             .min_by_key(|(_, entry)| {
                 u64::from(entry.position != position) << TimeOffset::BITS
                     | u64::from(entry.all_writes.get_latest_time())
             })
             .expect("a bucket has entries");
         if entry.position != position {
-            *evicted_time = entry.all_writes.get_latest_time().max(*evicted_time);
+            if std::mem::replace(&mut bucket.evicted_client_id, entry.client_id) != entry.client_id
+            {
+                bucket.earlier_evicted_time = bucket.evicted_time;
+            }
+            bucket.earlier_evicted_time =
+                bucket.earlier_evicted_time.max(entry.earlier_writes.get_latest_time());
+            bucket.evicted_time = bucket.evicted_time.max(entry.all_writes.get_latest_time());
             *entry = Entry { position, ..Entry::default() };
         }
         if entry.client_id != client_id as u32 {
             (entry.client_id, entry.earlier_writes) = (client_id as u32, entry.all_writes);
         }
-        is_awaiting_expiry[index] = kind.stores_data();
+        bucket.awaiting_expiry_mask &= !(1 << index);
+        bucket.awaiting_expiry_mask |= u8::from(kind.stores_data()) << index;
         let WriteTimes { store_time, increment_time, delete_time } = &mut entry.all_writes;
         let advance_time = |time: &mut TimeOffset| *time = arrival_time.max(*time);
         match kind {

@@ -1,15 +1,15 @@
 //! Decides whether a connection's next write may enter the write queue (A1-A5).
 //!
 //! Invariants:
-//! - A write from a closed connection is not queued behind a write to its key that arrived later,
-//!   unless both are increments or both are deletes.
+//! - A write from a closed connection is not queued behind a write to its key that may have arrived
+//!   after the close, unless both are increments or both are deletes.
 //! - Once a write is refused for its age or for that of its connection, no later write is queued.
 //! - A full queue never refuses the expiry time of a row that it took from the same connection.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use tierkv_cluster::{Incarnation, NamespaceGuard};
+use tierkv_cluster::{ClearGuard, Incarnation, NamespaceGuard};
 use tierkv_engine::Admission;
 use tierkv_format::{Position, get_position_slot};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
@@ -25,7 +25,7 @@ use crate::failure::Failure;
 use crate::server::Server;
 
 /// At most this many consecutive writes to a key share the admission of the write before them.
-const MAX_CONTINUATION_COUNT: u32 = 3;
+pub(super) const MAX_CONTINUATION_COUNT: u32 = 3;
 /// The last part of `write_timeout`, one over this, is left for the continuations of a write.
 const CONTINUATION_TIME_DIVISOR: u32 = 16;
 /// A partition of 3 s resets a connection. After a shorter one, TCP's backoff delays a retransmission
@@ -40,8 +40,6 @@ pub(super) struct WriteTiming {
     first_write_deadline: Instant,
     latest_time: Timestamp,
     earliest_close_time: Timestamp,
-    concurrency_end_time: Timestamp,
-    input_end_time: Timestamp,
 }
 
 impl WriteTiming {
@@ -52,8 +50,6 @@ impl WriteTiming {
                 - server.config.write_timeout.get() / CONTINUATION_TIME_DIVISOR,
             latest_time: to_timestamp(batch.arrival.latest_time),
             earliest_close_time: to_timestamp(batch.arrival.earliest_close_time),
-            concurrency_end_time: to_timestamp(batch.arrival.concurrency_end_time),
-            input_end_time: to_timestamp(batch.arrival.input_end_time),
         }
     }
 }
@@ -77,7 +73,8 @@ pub(crate) enum Rejection {
     Refused(Failure),
     /// Another connection has overtaken the write. Offer it again after checking for a close.
     NeedsCloseCheck,
-    /// An earlier write has reserved the slot. Offer it again at [`WriteGate::get_resume_time`].
+    /// An earlier write or `FLUSHALL` has reserved the slot. Offer it again at
+    /// [`WriteGate::get_resume_time`].
     SlotReserved,
 }
 
@@ -87,6 +84,7 @@ pub(crate) struct WritePermit<'a> {
     write: Write<'a>,
     arrival_time: Timestamp,
     keys: LockedKeys<'a>,
+    _clears: Option<ClearGuard<'a>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -127,6 +125,8 @@ pub(crate) struct WriteGate {
     checked_arrival: Option<Arrival>,
     resume_time: Option<Instant>,
     last_write_sequence: Option<u64>,
+    /// The entry node states that the next write is a continuation, perhaps of an earlier message.
+    pub(super) is_forwarded_continuation: bool,
 }
 
 impl WriteGate {
@@ -141,6 +141,7 @@ impl WriteGate {
             checked_arrival: None,
             resume_time: None,
             last_write_sequence: None,
+            is_forwarded_continuation: false,
         }
     }
 
@@ -190,8 +191,10 @@ impl WriteGate {
         self.resume_time
     }
 
+    /// Returns whether the latest write was refused for its age.
     pub(super) fn is_expired(&self) -> bool {
         self.state == State::Expired
+            && self.previous.map(|previous| previous.reply_sequence) != self.last_write_sequence
     }
 
     /// Checks a write that the owner's gate will also check. Its reply is the next one of `replies`.
@@ -199,9 +202,14 @@ impl WriteGate {
         &mut self,
         batch: &RequestBatch,
         replies: &ReplyQueue,
+        is_continuation: bool,
     ) -> Result<(), Failure> {
         self.last_write_sequence = Some(replies.get_next_sequence());
-        self.check_age(batch.start_time, batch.deadline)
+        self.check_write_age(batch.start_time, batch.deadline, is_continuation)
+    }
+
+    pub(super) fn has_had_write(&self) -> bool {
+        self.last_write_sequence.is_some()
     }
 
     pub(super) fn finish_close_check(&mut self) {
@@ -248,6 +256,20 @@ impl WriteGate {
         }
     }
 
+    /// Like [`Self::check_age`], but only its own deadline applies to the continuation of a started write.
+    #[inline]
+    pub(super) fn check_write_age(
+        &mut self,
+        start_time: Instant,
+        deadline: Instant,
+        is_continuation: bool,
+    ) -> Result<(), Failure> {
+        match self.check_age(start_time, deadline) {
+            Err(Failure::WriteExpired) if is_continuation && start_time < deadline => Ok(()),
+            result => result,
+        }
+    }
+
     /// Returns the permit for `write`, which `guard` routes. Its reply is the next one of `replies`.
     #[inline]
     pub fn admit_write<'a>(
@@ -279,16 +301,34 @@ impl WriteGate {
             is_unanswered(previous)
                 || (kind == WriteKind::Expiry && batch.arrival.time < previous.deadline)
         });
+        let mut inherited = previous.map(|previous| previous.outcome);
+        if self.is_forwarded_continuation {
+            let previous = self.previous.filter(|previous| previous.position == position);
+            inherited = Some(previous.map_or(Outcome::Queued, |previous| previous.outcome));
+        }
+        let completes_row = kind == WriteKind::Expiry && inherited == Some(Outcome::Queued);
         let timing = batch.get_write_timing(server);
-        let deadline = previous.map_or(timing.first_write_deadline, |_| batch.deadline);
-        self.check_age(batch.start_time, deadline).map_err(Rejection::Refused)?;
-
-        if server.slot_reservations.is_reserved(
-            get_position_slot(position),
-            self.client_id,
-            batch.arrival.latest_time,
+        let deadline = inherited.map_or(timing.first_write_deadline, |_| batch.deadline);
+        self.check_write_age(
             batch.start_time,
-        ) {
+            deadline,
+            completes_row && self.is_forwarded_continuation,
+        )
+        .map_err(Rejection::Refused)?;
+
+        let (namespace, latest_time) = (guard.get_namespace().get_id(), batch.arrival.latest_time);
+        let clears =
+            server.config.allow_flush.then(|| server.cluster.get_client_support().lock_clears());
+        let slot = get_position_slot(position);
+        if clears.as_ref().is_some_and(|clears| clears.is_clear_pending(namespace, latest_time))
+            || (!completes_row
+                && server.slot_reservations.is_reserved(
+                    slot,
+                    self.client_id,
+                    latest_time,
+                    batch.start_time,
+                ))
+        {
             record_probe("server.write_behind_reservation");
             self.resume_time = Some(batch.start_time + RESERVATION_POLL_INTERVAL);
             return Err(Rejection::SlotReserved);
@@ -304,13 +344,20 @@ impl WriteGate {
             let activation_time = recent_writes.to_timestamp(guard.get_activation_time());
             history.unknown_time = history.unknown_time.max(activation_time);
         }
-        let is_overtaken = is_overtaken(&history, kind, timing, batch.arrival.is_connection_closed);
+        if let Some(time) = clears.as_ref().and_then(|clears| clears.get_clear_time(namespace)) {
+            history.delete_time = history.delete_time.max(recent_writes.to_timestamp(time));
+        }
+        // The previous write has passed this check, and may itself have evicted a later entry.
+        if completes_row && previous.is_some_and(|previous| is_unanswered(&previous)) {
+            history.unknown_time = Timestamp::default();
+        }
+        let is_overtaken = get_conflict_time(&history, kind) > timing.earliest_close_time
+            && !is_bug_planted("no_overtaking_check");
         if is_overtaken && !batch.arrival.is_connection_closed {
             self.request_close_check(batch.arrival);
             return Err(Rejection::NeedsCloseCheck);
         }
 
-        let inherited = previous.map(|previous| previous.outcome);
         let is_superseded =
             is_overtaken || (kind == WriteKind::Expiry && inherited == Some(Outcome::Superseded));
         self.previous = Some(PreviousWrite {
@@ -339,7 +386,13 @@ impl WriteGate {
         } else {
             batch.get_admission(&server.engine)
         };
-        Ok(WritePermit { admission, write, arrival_time: timing.latest_time, keys })
+        Ok(WritePermit {
+            admission,
+            write,
+            arrival_time: timing.latest_time,
+            keys,
+            _clears: clears,
+        })
     }
 
     /// Records that the write queue had room for the write of `permit`.
@@ -363,25 +416,16 @@ fn may_predate_failover(guard: &NamespaceGuard, arrival: &Arrival) -> bool {
         && !is_bug_planted("connections_outlive_failover")
 }
 
-/// Returns whether `history` has a write that a request of `kind` must not follow, if its connection
-/// is closed. Arrival times are inexact, and each doubt is resolved in favor of the delete.
+/// Returns the latest arrival in `history` of a write that an abandoned write of `kind` must not follow.
 #[inline]
-fn is_overtaken(
-    history: &KeyHistory,
-    kind: WriteKind,
-    timing: &WriteTiming,
-    is_connection_closed: bool,
-) -> bool {
-    let store_time = match kind {
-        WriteKind::Increment => history.store_time,
-        _ => history.store_time.max(history.increment_time),
-    };
-    if is_bug_planted("no_overtaking_check") {
-        false
-    } else if is_connection_closed && !kind.stores_data() {
-        store_time > timing.input_end_time
-    } else {
-        store_time > timing.concurrency_end_time
-            || history.delete_time.max(history.unknown_time) > timing.earliest_close_time
+fn get_conflict_time(history: &KeyHistory, kind: WriteKind) -> Timestamp {
+    let time = history.store_time.max(history.unknown_time);
+    match kind {
+        WriteKind::Delete if is_bug_planted("abandoned_delete_applies") => Timestamp::default(),
+        WriteKind::Increment => time.max(history.delete_time),
+        WriteKind::Delete | WriteKind::Expiry => time.max(history.increment_time),
+        WriteKind::Store | WriteKind::Mixed => {
+            time.max(history.increment_time).max(history.delete_time)
+        }
     }
 }

@@ -39,8 +39,8 @@ use self::library::Library;
 use self::proxy::Proxy;
 use self::transaction::{OpenTransaction, WatchedKeys};
 use crate::connection::{
-    HeldNamespace, LoadGate, ReleaseCondition, ReplyGate, ReplyQueue, Request, Router, Routing,
-    WriteGate,
+    ClientChecks, HeldNamespace, LoadGate, ReleaseCondition, ReplyGate, ReplyQueue, Request,
+    Router, Routing, WriteGate,
 };
 use crate::failure::Failure;
 use crate::monitoring::CommandLabel;
@@ -75,6 +75,8 @@ pub(crate) struct Session {
     pub replies: ReplyQueue,
     pub router: Router,
     pub write_gate: WriteGate,
+    /// Present while a `FLUSHALL` runs.
+    pub client_checks: Option<Box<ClientChecks>>,
     /// Present on the non-cluster endpoint.
     pub proxy: Option<Box<Proxy>>,
     /// The connection belongs to the replica port.
@@ -131,6 +133,7 @@ impl Session {
             replies: ReplyQueue::new(read::get_max_reply_bytes(&worker.server.client_memory)),
             worker,
             peer_address,
+            client_checks: None,
             proxy: None,
             is_read_only: false,
             load_gate: LoadGate::default(),
@@ -154,6 +157,10 @@ impl Session {
     #[inline]
     pub fn is_authenticated(&self) -> bool {
         self.user.is_some()
+    }
+
+    pub fn is_in_transaction(&self) -> bool {
+        self.transaction.is_some()
     }
 
     #[inline]
@@ -249,9 +256,7 @@ impl Session {
             CommandId::Wait | CommandId::WaitAof => self.start_wait(request),
             CommandId::Scan => self.start_scan(request),
             CommandId::DbSize => self.start_key_count(request),
-            CommandId::FlushAll | CommandId::FlushDb => {
-                self.start_node_wide_write(request, Self::start_flush)
-            }
+            CommandId::FlushAll | CommandId::FlushDb => self.start_flush(request),
             CommandId::Tierkv => self.start_tierkv_command(request),
             CommandId::Config => self.start_config_command(request),
             _ => {

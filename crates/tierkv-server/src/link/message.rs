@@ -64,6 +64,9 @@ pub(crate) struct ForwardedCommand {
     /// An earlier attempt got [`Outcome::Overtaken`]. If this one does too, it reserves its slot.
     #[prost(bool, tag = 9)]
     pub was_overtaken: bool,
+    /// It sets the expiry time for its connection's previous write, which has started or is in this message.
+    #[prost(bool, tag = 10)]
+    pub is_continuation: bool,
 }
 
 /// Omits the request, which holds keys and values.
@@ -84,6 +87,7 @@ pub(crate) struct ArrivalTimes {
     pub is_connection_closed: bool,
     #[prost(sint64, tag = 4)]
     pub earliest_close_time_ns: i64,
+    /// This field and the next equal `earliest_close_time_ns`. Only owners of earlier builds read them.
     #[prost(sint64, tag = 5)]
     pub concurrency_end_time_ns: i64,
     #[prost(sint64, tag = 6)]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tierkv_server::ServerConfig;
+use tierkv_server::{Port, ServerConfig};
 use tierkv_store::Latency;
 use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, sleep};
@@ -206,4 +206,93 @@ async fn overtaken_writes_apply_although_their_pipeline_pauses_within_a_request(
         client.send_bytes(buffer).await;
     }
     assert_eq!(client.receive_replies(4).await, ["+OK"; 4]);
+}
+
+/// A retransmission delivers the request together with the FIN, and leaves no sign of packet loss.
+#[tokio::test(start_paused = true)]
+async fn delete_that_arrives_with_its_close_does_not_undo_a_write_since_the_last_reply() {
+    let node = start_single_node(ServerConfig::default()).await;
+    for port in [Port::Cluster, Port::Proxy] {
+        for (abandoned, later) in
+            [("DEL key", "SET key 1"), ("ERASE key", "INCR key"), ("PEXPIRE key 1", "SET key 1")]
+        {
+            let mut client = node.connect_to_port(port);
+            client.call("DEL key").await;
+            sleep(Duration::from_secs(1)).await;
+            node.connect().call(later).await;
+            client.send(&[abandoned]).await;
+            drop(client);
+            assert_eq!(read_final_value(&node, "key").await, "$1", "{abandoned} on {port:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn abandoned_write_does_not_replace_one_that_arrived_a_millisecond_later() {
+    let node = start_single_node(ServerConfig::default()).await;
+    node.connect().send(&[&BLOCKING_COMMANDS[..], &["SET key old"]].concat()).await;
+    sleep(Duration::from_millis(1)).await;
+    assert_eq!(node.connect().call("SET key new").await, "+OK");
+    assert_eq!(read_final_value(&node, "key").await, "$new");
+}
+
+#[tokio::test(start_paused = true)]
+async fn abandoned_delete_does_not_undo_a_write_that_left_the_table_of_recent_writes() {
+    let mut deployment = Deployment::default();
+    deployment.engine_config.write_queue_bytes = 16 << 20;
+    let [node] = deployment.start_nodes().await;
+    drop(send_delayed_commands(&node, &["DEL key"]).await);
+    let pairs = String::from_iter((0..20_000).map(|index| format!(" {{other}}{index} 1")));
+    let mut writer = node.connect();
+    writer.send(&["SET key new"]).await;
+    sleep(Duration::from_millis(1)).await;
+    writer.send(&[format!("MSET{pairs}")]).await;
+    assert_eq!(writer.receive_replies(2).await, ["+OK"; 2]);
+    drop(writer);
+    assert_eq!(read_final_value(&node, "key").await, "$new");
+}
+
+#[tokio::test(start_paused = true)]
+async fn abandoned_delete_does_not_undo_a_write_of_the_previous_owner() {
+    let deployment = Deployment::default();
+    let [entry, owner, _other] = deployment.start_nodes().await;
+    let (key, mut client) = (owner.find_owned_key(), entry.connect_to_port(Port::Proxy));
+    client.call(&format!("SET {key} old")).await;
+    deployment.network.block_streams(entry.peer_address, owner.peer_address);
+    client.send(&[format!("GET {key}"), format!("DEL {key}")]).await;
+    drop(client);
+    sleep(CLIENT_TIMEOUT).await;
+    assert_eq!(owner.connect().call(&format!("SET {key} new")).await, "+OK");
+    owner.cluster.drain().await.unwrap();
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(entry.connect_to_port(Port::Proxy).call(&format!("GET {key}")).await, "$new");
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_of_a_half_closed_client_do_not_supersede_each_other() {
+    const WRITE_COUNT: usize = 10_000;
+    let mut deployment = Deployment::default();
+    deployment.engine_config.write_queue_bytes = 16 << 20;
+    let [node] = deployment.start_nodes().await;
+    let mut client = node.connect();
+    sleep(CLIENT_TIMEOUT).await;
+    client.send(&Vec::from_iter((0..WRITE_COUNT).map(|index| format!("SET {index} 1")))).await;
+    client.0.shutdown().await.unwrap();
+    let replies = client.receive_replies(WRITE_COUNT).await;
+    assert_eq!(replies.iter().find(|reply| *reply != "+OK"), None);
+}
+
+/// The reply to `PING` resets the connection while the transaction waits.
+#[tokio::test(start_paused = true)]
+async fn transaction_of_a_reset_connection_keeps_its_reads() {
+    let transaction = ["MULTI", "ONCE key id", "HINCRBY key field 1", "HLEN key", "EXEC"];
+    for port in [Port::Cluster, Port::Proxy] {
+        let node = start_single_node(ServerConfig::default()).await;
+        let commands = [&["PING", "SET blocker 1", "WAIT 1 0"][..], &transaction].concat();
+        node.connect_to_port(port).send(&commands).await;
+        sleep(Duration::from_secs(1)).await;
+        let mut client = node.connect_to_port(port);
+        assert_eq!(client.call("HGET key field").await, "$1");
+        assert_eq!(client.run_pipeline(&transaction).await[4], "*[:1 :1]");
+    }
 }

@@ -37,6 +37,7 @@ pub struct Deployment {
     pub server_config: ServerConfig,
     pub engine_config: EngineConfig,
     pub tree_config: TreeConfig,
+    pub namespace_count: u16,
     pub row_cache_bytes: usize,
     pub disk_cache_bytes: u64,
     pub replica_port: Option<u16>,
@@ -56,6 +57,7 @@ impl Default for Deployment {
             server_config: ServerConfig::default(),
             engine_config: EngineConfig::default(),
             tree_config: TreeConfig::default(),
+            namespace_count: NAMESPACE_COUNT,
             row_cache_bytes: 64 << 20,
             disk_cache_bytes: 0,
             replica_port: None,
@@ -70,10 +72,14 @@ impl Deployment {
         let env = self.env.clone().unwrap_or_else(|| self.node_envs[usize::from(index)].clone());
         let backend = self.backend.create_client();
         let store = backend.create_store(&env);
-        let record =
-            initialize_cluster(&env, &store, NAMESPACE_COUNT, tierkv_format::FeatureSet::STABLE)
-                .await
-                .unwrap();
+        let record = initialize_cluster(
+            &env,
+            &store,
+            self.namespace_count,
+            tierkv_format::FeatureSet::STABLE,
+        )
+        .await
+        .unwrap();
         let disk = MemoryDisk::new(index.into());
         let directory = CacheDirectory::open(&env, disk.clone()).await.unwrap();
         let disk_cache = match self.disk_cache_bytes {

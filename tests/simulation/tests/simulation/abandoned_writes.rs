@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tierkv_server::Port;
-use tierkv_simulation::abandonment::{Rows, run_abandonment_scenario};
+use tierkv_simulation::abandonment::{
+    Rows, run_abandoned_flush_scenario, run_abandonment_scenario,
+};
 use tierkv_simulation::failure::Check;
 use tierkv_simulation::nemesis::FaultKind::*;
 use tierkv_simulation::parameters::Parameters;
@@ -18,7 +20,7 @@ use crate::stage::{SECOND, Stage, check_rule, create_parameters, create_rule, ex
 
 const SEED_COUNT: u64 = 60;
 
-fn run_random_seed(seed: u64, bug: Option<&'static str>) -> Report {
+fn draw_parameters(seed: u64) -> Parameters {
     // `TaskStalls` is absent: a real thread cannot delay one socket's task and run its timers on time.
     let fault_kinds = vec![
         Crash,
@@ -40,7 +42,29 @@ fn run_random_seed(seed: u64, bug: Option<&'static str>) -> Report {
         // With exhausted client buffers, flow control holds all but 32 commands of a pipeline.
         parameters.node.server.client_buffer_bytes = 0;
     }
-    run_scenario(seed, parameters, bug, run_abandonment_scenario)
+    parameters
+}
+
+fn run_random_seed(seed: u64, bug: Option<&'static str>) -> Report {
+    run_scenario(seed, draw_parameters(seed), bug, run_abandonment_scenario)
+}
+
+fn run_flush_seed(seed: u64, bug: Option<&'static str>) -> Report {
+    let mut parameters = draw_parameters(seed);
+    parameters.node.server.allow_flush = true;
+    run_scenario(seed, parameters, bug, run_abandoned_flush_scenario)
+}
+
+/// Finds a seed in which `bug` lets an abandoned write undo a later one, and checks it without the bug.
+fn check_random_rule(bug: &'static str, run_seed: fn(u64, Option<&'static str>) -> Report) {
+    // About one seed in 200 reaches the race, and any change to the order of tasks changes which.
+    let reaches_race = |seed: &u64| {
+        let failure = run_seed(*seed, Some(bug)).failure;
+        failure.is_some_and(|failure| failure.message.starts_with("an abandoned write undid"))
+    };
+    let seed = (0..3000).find(reaches_race).expect("no seed reaches the race");
+    // The first `SEED_COUNT` seeds may not include this one.
+    expect_success(seed, &run_seed(seed, None));
 }
 
 #[test]
@@ -61,14 +85,19 @@ fn deletes_outlast_abandoned_writes_under_random_faults() {
 
 #[test]
 fn random_faults_expose_a_missing_check_for_later_writes() {
-    // About one seed in 200 reaches the race, and any change to the order of tasks changes which.
-    let reaches_race = |seed: &u64| {
-        let failure = run_random_seed(*seed, Some("no_overtaking_check")).failure;
-        failure.is_some_and(|failure| failure.message.starts_with("an abandoned write undid"))
-    };
-    let seed = (0..3000).find(reaches_race).expect("no seed reaches the race");
-    // The first `SEED_COUNT` seeds may not include this one.
-    expect_success(seed, &run_random_seed(seed, None));
+    check_random_rule("no_overtaking_check", run_random_seed);
+}
+
+#[test]
+fn random_faults_expose_an_abandoned_delete() {
+    check_random_rule("abandoned_delete_applies", run_random_seed);
+}
+
+#[test]
+fn writes_outlast_abandoned_flushes_under_random_faults() {
+    (0..SEED_COUNT).for_each(|seed| expect_success(seed, &run_flush_seed(seed, None)));
+    check_random_rule("flush_ignores_close", run_flush_seed);
+    check_random_rule("write_passes_clear_token", run_flush_seed);
 }
 
 /// Returns a connection that node `index` has accepted.

@@ -12,9 +12,11 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use smallvec::SmallVec;
 use tierkv_commands::{CommandKind, Protocol};
+use tierkv_format::Position;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::time::{Instant, sleep, timeout_at};
 
+use super::continuations::{ChainMember, Continuations};
 use super::encode_arrival;
 use super::entry_round::send_reads;
 use super::lost_writes::wait_until_settled;
@@ -22,7 +24,7 @@ use super::merge::Merge;
 use super::remote_watch::RemoteWatch;
 use super::slot_queues::{QueuedCommand, SlotQueues};
 use crate::connection::arrivals::{Arrival, ArrivalTracker};
-use crate::connection::{Cost, OperationResult, ReplyQueue, Request, WriteGate};
+use crate::connection::{Cost, OperationResult, ReplyQueue, Request, WriteGate, WriteKind};
 use crate::failure::Failure;
 use crate::link::{CommandResult, ForwardedCommand, Link, LinkError, Message, Outcome, Response};
 use crate::monitoring::CommandLabel;
@@ -42,6 +44,8 @@ pub(crate) struct Forward {
     pub parts: SmallVec<[(u16, Vec<u8>); 1]>,
     pub merge: Merge,
     pub is_write: bool,
+    /// The first written key and the kind of a write to one slot.
+    pub write_target: Option<(Position, WriteKind)>,
     /// With the number of its earlier `WATCH` commands.
     pub watch: Option<(Arc<RemoteWatch>, u32)>,
 }
@@ -49,6 +53,7 @@ pub(crate) struct Forward {
 struct WriteState {
     arrival: Arrival,
     was_overtaken: bool,
+    chain: ChainMember,
 }
 
 /// The request for one slot.
@@ -69,6 +74,37 @@ struct Part {
     read_deadline: Option<Instant>,
     write: Option<Box<WriteState>>,
     watch: Option<(Arc<RemoteWatch>, u32)>,
+}
+
+impl Part {
+    /// Restarts the timeouts of a continuation whose first write has started, and returns whether it did.
+    fn renew_timeouts(&mut self) -> bool {
+        let Some(write) = &mut self.write else { return false };
+        let Some(time) = write.chain.get_renewal_time() else { return false };
+        write.arrival.time = write.arrival.time.max(time);
+        self.hold_deadline = self.hold_deadline.max(time + HOLD_TIMEOUT);
+        true
+    }
+
+    /// Returns the part's result if it must not be sent at `now`.
+    fn find_refusal(
+        &mut self,
+        gate: &mut WriteGate,
+        now: Instant,
+        write_timeout: Duration,
+    ) -> Option<OperationResult> {
+        let is_renewed = self.renew_timeouts();
+        let Some(write) = &self.write else {
+            // An earlier write got `TRYAGAIN`, and its repetition must not follow this read.
+            return gate.is_fenced().then_some(Err(Failure::StaleConnection));
+        };
+        let age = gate.check_write_age(now, write.arrival.time + write_timeout, is_renewed);
+        age.err().map(Err).or_else(|| write.chain.get_refusal())
+    }
+
+    fn record_result(&self, result: &OperationResult) {
+        self.write.iter().for_each(|write| write.chain.record_result(result));
+    }
 }
 
 impl QueuedCommand for Part {
@@ -110,6 +146,7 @@ pub(crate) struct Dispatcher {
     /// Identifies the connection among the recent writes of every owner.
     client_id: u64,
     queues: SlotQueues<Part>,
+    continuations: Continuations,
     /// By sequence number.
     split_commands: BTreeMap<u64, SplitCommand>,
     events: FuturesUnordered<BoxFuture<'static, Event>>,
@@ -129,6 +166,7 @@ impl Dispatcher {
             worker,
             client_id,
             queues: SlotQueues::default(),
+            continuations: Continuations::default(),
             split_commands: BTreeMap::new(),
             events: FuturesUnordered::new(),
             size_bytes: 0,
@@ -154,13 +192,18 @@ impl Dispatcher {
         self.size_bytes >= BACKLOG_WINDOW_BYTES && Some(now) < self.backlog_end_time
     }
 
+    /// Returns whether a write at `now` completes the previous write, so that no limit may delay it.
+    pub fn is_continuation(&self, position: Position, kind: WriteKind, now: Instant) -> bool {
+        self.continuations.is_continuation(position, kind, now)
+    }
+
     /// Queues `forward`, and adds its entry to `replies`.
     pub fn add_command(
         &mut self,
         replies: &mut ReplyQueue,
         request: &Request<'_>,
         (protocol, read_timeout): (Protocol, Option<Duration>),
-        Forward { parts, merge, is_write, watch }: Forward,
+        Forward { parts, merge, is_write, write_target, watch }: Forward,
     ) {
         let (batch, part_count) = (request.batch, parts.len());
         let request_bytes = parts.iter().map(|(_, request)| request.len()).sum();
@@ -178,7 +221,11 @@ impl Dispatcher {
         let allows_entry_round = request.command.kind == CommandKind::Read;
         let read_deadline = read_timeout.map(|timeout| batch.start_time + timeout);
         for (index, (slot, request)) in parts.into_iter().enumerate() {
-            let create_write_state = || WriteState { arrival: batch.arrival, was_overtaken: false };
+            let mut create_write_state = || WriteState {
+                arrival: batch.arrival,
+                was_overtaken: false,
+                chain: self.continuations.add_write(write_target, batch),
+            };
             let part = Part {
                 sequence,
                 cost,
@@ -258,13 +305,13 @@ impl Dispatcher {
         for slot in self.queues.take_ready_slots() {
             let namespace = worker.server.slot_map.get_namespace(slot);
             let epoch = worker.server.links.get_epoch(namespace);
-            for part in self.queues.take_group(slot) {
-                let deadline = part.write.as_ref().map(|write| write.arrival.time + write_timeout);
-                match deadline.map(|deadline| gate.check_age(now, deadline)) {
-                    Some(Err(failure)) => expired.push((part, failure)),
-                    // An earlier write got `TRYAGAIN`, and its repetition must not follow this read.
-                    None if gate.is_fenced() => expired.push((part, Failure::StaleConnection)),
-                    _ => group.push(Part { epoch, ..part }),
+            for mut part in self.queues.take_group(slot) {
+                match part.find_refusal(gate, now, write_timeout) {
+                    Some(result) => {
+                        part.record_result(&result);
+                        expired.push((part, result));
+                    }
+                    None => group.push(Part { epoch, ..part }),
                 }
             }
             match (worker.links.lock().find_link(&worker, namespace), group.first()) {
@@ -276,8 +323,8 @@ impl Dispatcher {
                 }
             }
         }
-        for (part, failure) in expired {
-            self.finish_part(part, Err(failure), replies);
+        for (part, result) in expired {
+            self.finish_part(part, result, replies);
         }
         self.apply_decisions(unsent, replies);
         for (link, parts) in messages.into_values() {
@@ -319,6 +366,7 @@ impl Dispatcher {
             is_resp3: part.protocol == Protocol::Resp3,
             arrival,
             was_overtaken: part.write.as_ref().is_some_and(|write| write.was_overtaken),
+            is_continuation: part.write.as_ref().is_some_and(|write| write.chain.is_continuation),
             watch_id: watch.map(|(watch, _)| watch.id),
             watch_count: watch.map_or(0, |(_, count)| *count),
             read_timeout_us: part.read_deadline.map(|time| (time - now).as_micros() as u64),
@@ -366,14 +414,22 @@ impl Dispatcher {
     /// Ends the flight of each slot in `decisions`, which lists a slot's parts consecutively.
     fn apply_decisions(&mut self, decisions: Vec<(Part, Decision)>, replies: &mut ReplyQueue) {
         let (mut held_slots, mut is_held) = (Vec::new(), false);
+        for (part, decision) in &decisions {
+            if let Decision::Finish(result) = decision {
+                part.record_result(result);
+            }
+        }
         let mut decisions = decisions.into_iter().rev().peekable();
-        while let Some((part, decision)) = decisions.next() {
+        while let Some((mut part, decision)) = decisions.next() {
+            part.renew_timeouts();
             let slot = part.slot;
             match decision {
                 Decision::Finish(result) => self.finish_part(part, result, replies),
                 Decision::Hold if Instant::now() + RETRY_INTERVAL > part.hold_deadline => {
                     self.has_hold_timed_out = true;
-                    self.finish_part(part, Err(Failure::unavailable(NO_OWNER_ERROR)), replies);
+                    let result = Err(Failure::unavailable(NO_OWNER_ERROR));
+                    part.record_result(&result);
+                    self.finish_part(part, result, replies);
                 }
                 Decision::Hold | Decision::RetryNow => {
                     is_held |= matches!(decision, Decision::Hold);

@@ -86,7 +86,8 @@ impl Executor {
         let running_token = self.running_tokens[usize::from(has_write)].clone();
         let is_overloaded = Arc::strong_count(&running_token) > MAX_RUNNING_COUNT
             && server.is_client_memory_exhausted();
-        if is_overloaded || command_count == 0 {
+        let has_continuation = || message.commands.iter().any(|command| command.is_continuation);
+        if (is_overloaded && !has_continuation()) || command_count == 0 {
             response.results = vec![Outcome::Refused.into(); command_count];
             return response;
         }
@@ -102,6 +103,7 @@ impl Executor {
             message: &message,
             session,
             starts,
+            is_overloaded,
             refused_slots: BTreeMap::new(),
             load_window: LoadWindow::default(),
             parser,
@@ -169,6 +171,8 @@ struct MessageRun<'a> {
     message: &'a Message,
     session: &'a mut Session,
     starts: &'a mut Vec<Start>,
+    /// Only continuations start.
+    is_overloaded: bool,
     refused_slots: BTreeMap<u32, CommandResult>,
     load_window: LoadWindow,
     parser: &'a mut RequestParser,
@@ -287,9 +291,12 @@ impl MessageRun<'_> {
         let reply_bytes = self.session.replies.get_reply_bytes() + self.output.get_length();
         if let Some(refusal) = self.refused_slots.get(&command.slot) {
             return Some(refusal.clone());
-        } else if !is_link_open || command.slot >= SLOT_COUNT as u32 {
+        } else if !is_link_open
+            || command.slot >= SLOT_COUNT as u32
+            || (self.is_overloaded && !command.is_continuation)
+        {
             return Some(Outcome::Refused.into());
-        } else if reply_bytes >= MAX_RESPONSE_BYTES {
+        } else if reply_bytes >= MAX_RESPONSE_BYTES && !command.is_continuation {
             return Some(Outcome::Deferred.into());
         }
         let epoch = self
@@ -311,14 +318,16 @@ impl MessageRun<'_> {
     ) -> Poll<Option<Outcome>> {
         let (session, hasher) = (&mut *self.session, self.executor.worker.server.key_hasher);
         let load_count = session.replies.get_loading_write_count();
-        if session.replies.get_running_cost().read_count >= DEFAULT_LIMITS.read_count
-            || !self.load_window.has_room(&session.worker.server.load_limit, batch, load_count)
+        if !command.is_continuation
+            && (session.replies.get_running_cost().read_count >= DEFAULT_LIMITS.read_count
+                || !self.load_window.has_room(&session.worker.server.load_limit, batch, load_count))
         {
             return Poll::Pending;
         } else if self.input_offset == 0 {
             self.input.clear();
             self.input.extend_from_slice(&command.request);
         }
+        session.write_gate.is_forwarded_continuation = command.is_continuation;
         session.set_client_options(
             if command.is_resp3 { Protocol::Resp3 } else { Protocol::Resp2 },
             command.read_timeout_us.map(Duration::from_micros),

@@ -1,5 +1,6 @@
 //! Runs the commands of the non-cluster endpoint on their owners (F1-F5). See `docs/design/read.md`.
 
+mod continuations;
 mod dispatcher;
 mod entry_round;
 mod executor;
@@ -21,13 +22,14 @@ use super::arrivals::Arrival;
 use crate::link::{ArrivalTimes, ClockOffset, decode_time, encode_time};
 
 fn encode_arrival(origin: Instant, arrival: Arrival) -> ArrivalTimes {
+    let earliest_close_time_ns = encode_time(origin, arrival.earliest_close_time);
     ArrivalTimes {
         time_ns: encode_time(origin, arrival.time),
         latest_time_ns: encode_time(origin, arrival.latest_time),
         is_connection_closed: arrival.is_connection_closed,
-        earliest_close_time_ns: encode_time(origin, arrival.earliest_close_time),
-        concurrency_end_time_ns: encode_time(origin, arrival.concurrency_end_time),
-        input_end_time_ns: encode_time(origin, arrival.input_end_time),
+        earliest_close_time_ns,
+        concurrency_end_time_ns: earliest_close_time_ns,
+        input_end_time_ns: earliest_close_time_ns,
     }
 }
 
@@ -47,7 +49,5 @@ fn decode_arrival(
         // The epoch that the command names takes the role of this time.
         proven_open_time: now,
         earliest_close_time: decode_lower(times.earliest_close_time_ns),
-        concurrency_end_time: decode_lower(times.concurrency_end_time_ns),
-        input_end_time: decode_upper(times.input_end_time_ns),
     }
 }

@@ -126,11 +126,13 @@ impl<T: Transport> Connection<T> {
                     self.reader.get_arrivals(),
                 )?;
             }
+            has_progress |= self.poll_client_checks(context);
             has_progress |= self.session.load_gate.poll_wait(context);
             has_progress |= self.session.reply_gate.poll_wait(context);
             has_progress |= self.runner.poll_waits(context, &mut self.session);
+            let has_write = self.session.write_gate.has_unanswered_write(&self.session.replies);
             has_progress |= self.release_replies();
-            has_progress |= self.poll_output(context);
+            has_progress |= !self.try_withhold_output(has_write) && self.poll_output(context);
             if has_progress {
                 continue;
             }
@@ -174,6 +176,15 @@ impl<T: Transport> Connection<T> {
             &self.transport,
             get_budget,
         )
+    }
+
+    #[inline]
+    fn poll_client_checks(&mut self, context: &mut Context<'_>) -> bool {
+        let Session { client_checks, write_gate, .. } = &mut self.session;
+        client_checks.take_if(|checks| checks.has_command_ended());
+        (client_checks.as_mut()).is_some_and(|checks| {
+            checks.poll_requests(context, write_gate, self.reader.get_arrivals())
+        })
     }
 
     /// Reads once, and returns whether anything happened.

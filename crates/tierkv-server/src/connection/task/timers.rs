@@ -23,6 +23,9 @@ const MAX_REDIRECT_REPETITION: Duration = Duration::from_millis(500);
 const MAX_EXTENDED_REPETITION: Duration = Duration::from_secs(3);
 /// A draining node closes a connection that has sent no command for this long.
 const DRAIN_IDLE_TIME: Duration = Duration::from_millis(500);
+/// A draining node takes a pause of this length for the end of a pipeline with writes. A client's
+/// thread can be descheduled for longer than [`PIPELINE_GAP`].
+const DRAIN_PIPELINE_GAP: Duration = Duration::from_millis(250);
 /// Replaces `client_timeout` for a connection that exceeds its share of scarce client buffers.
 const EVICTION_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -34,6 +37,9 @@ pub(super) struct Timers {
     /// The waker that both signals hold. Polling one takes a lock that all threads share.
     signal_waker: Waker,
     drain_deadline: Option<Instant>,
+    /// A write was unanswered at some time since the connection last had no unanswered command.
+    has_pipeline_write: bool,
+    is_output_withheld: bool,
     /// When a connection that takes no more writes closes although it is not idle.
     close_deadline: Option<Instant>,
     /// Since when no input has arrived, while the pipeline has refusals.
@@ -53,6 +59,8 @@ impl Timers {
             incarnation_end_signal: Box::pin(incarnation.wait_for_end()),
             signal_waker: Waker::noop().clone(),
             drain_deadline: None,
+            has_pipeline_write: false,
+            is_output_withheld: false,
             close_deadline: None,
             quiet_since: None,
             refusal_expiry: None,
@@ -64,6 +72,7 @@ impl Timers {
     #[inline]
     pub fn record_input(&mut self, is_streaming: bool) {
         (self.quiet_since, self.stalled_since) = (None, None);
+        self.is_output_withheld = false;
         if is_streaming {
             self.refusal_expiry = None;
         }
@@ -243,6 +252,21 @@ impl<T: Transport> Connection<T> {
         self.session.is_closing
     }
 
+    /// Returns whether the output must wait. Past the drain deadline, the last reply to a pipeline with
+    /// a write waits for further input or for the close, so that the client starts no other pipeline.
+    #[inline]
+    pub(super) fn try_withhold_output(&mut self, had_unanswered_write: bool) -> bool {
+        let Some(deadline) = self.timers.drain_deadline else { return false };
+        self.timers.has_pipeline_write |= had_unanswered_write;
+        if self.reader.get_length() == 0
+            && self.session.replies.is_empty()
+            && std::mem::take(&mut self.timers.has_pipeline_write)
+        {
+            self.timers.is_output_withheld = Instant::now() >= deadline;
+        }
+        self.timers.is_output_withheld && !self.session.is_closing
+    }
+
     fn check_drain(&mut self, schedule: &mut Schedule) -> bool {
         let server = &self.session.worker.server;
         if !server.is_draining() || self.session.is_closing {
@@ -251,11 +275,18 @@ impl<T: Transport> Connection<T> {
         let deadline =
             *self.timers.drain_deadline.get_or_insert(schedule.now + server.config.drain_timeout);
         let is_idle = self.reader.get_length() == 0 && self.session.replies.is_empty();
-        // Past the deadline, a connection still answers the requests that it has received.
+        let idle_time =
+            if schedule.check_deadline(deadline) { DRAIN_PIPELINE_GAP } else { DRAIN_IDLE_TIME };
+        // A client repeats the applied writes of a pipeline that is interrupted.
+        let interruption_time = match self.session.write_gate.has_had_write() {
+            true => deadline + server.config.write_timeout.get(),
+            false => deadline,
+        };
+        // An interrupted connection still answers the requests that it has received.
         self.session.is_closing = (self.runner.get_stall() == Stall::Input
-            && schedule.check_deadline(deadline))
+            && schedule.check_deadline(interruption_time))
             || (is_idle
-                && schedule.check_deadline(self.runner.get_last_command_time() + DRAIN_IDLE_TIME));
+                && schedule.check_deadline(self.runner.get_last_command_time() + idle_time));
         if self.session.is_closing && is_idle {
             self.session.write_migration_notice(&mut self.output.get_queue().buffer);
         }

@@ -7,6 +7,7 @@
 mod count;
 mod cursor;
 mod detached_clients;
+mod flush;
 mod page;
 mod scan;
 mod single_namespace;
@@ -14,8 +15,8 @@ mod single_namespace;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tierkv_cluster::{ClientSlotMap, FlushError, NamespaceGuard, Route};
-use tierkv_commands::{CommandError, Protocol, ScanOptions};
+use tierkv_cluster::{ClientSlotMap, NamespaceGuard, Route};
+use tierkv_commands::{Protocol, ScanOptions};
 use tierkv_format::NamespaceId;
 use tokio::time::{Instant, sleep};
 
@@ -23,7 +24,7 @@ use self::cursor::Cursor;
 pub(crate) use self::detached_clients::DetachedClients;
 pub(super) use self::single_namespace::parse_scan_start;
 use super::library::Library;
-use super::{Flow, HandlerResult, Refusal, Session, get_keyword};
+use super::{Flow, HandlerResult, Refusal, Session};
 use crate::connection::{Cost, OperationResult, Request};
 use crate::failure::Failure;
 use crate::monitoring::CommandLabel;
@@ -137,19 +138,6 @@ impl Session {
         let client_map = self.get_client_map();
         Ok(self.start_behind_barrier(request, |worker, _| count::count_keys(worker, client_map)))
     }
-
-    pub(super) fn start_flush(&mut self, request: &Request<'_>) -> HandlerResult {
-        let mode = get_keyword(request.arguments, 1);
-        if !matches!((request.arguments.len(), &*mode), (1, _) | (2, "sync" | "async")) {
-            return Err(CommandError::Syntax.into());
-        } else if !self.worker.server.config.allow_flush {
-            return Err(Refusal::Fixed(
-                "ERR FLUSHALL and FLUSHDB need a node started with --allow-flush",
-            ));
-        }
-        let client_map = self.get_client_map();
-        Ok(self.start_behind_barrier(request, |worker, _| delete_all_keys(worker, client_map)))
-    }
 }
 
 fn create_silent_node_error(node_id: String) -> Failure {
@@ -196,28 +184,4 @@ async fn find_stable_namespaces(
         return Err(Failure::unavailable(STALE_MAP_ERROR));
     }
     Ok(guards)
-}
-
-async fn delete_all_keys(
-    worker: Arc<Worker>,
-    client_map: Option<ClientSlotMap>,
-) -> OperationResult {
-    let (support, config) = (worker.server.cluster.get_client_support(), &worker.server.config);
-    let namespaces = if support.can_clear_remote_namespaces() {
-        (0..worker.server.slot_map.get_namespace_count()).collect()
-    } else {
-        let guards = find_stable_namespaces(&worker, client_map).await?;
-        guards.iter().map(|guard| guard.get_namespace().get_id()).collect()
-    };
-    match support
-        .clear_namespaces(namespaces, config.hold_timeout.get(), config.write_timeout.get())
-        .await
-    {
-        Ok(()) => Ok(b"+OK\r\n".to_vec()),
-        Err(error @ FlushError::NoOwner(_)) => Err(Failure::unavailable(&error.to_string())),
-        Err(error @ FlushError::NotAllowed(_)) => Err(Failure::Invalid(error.to_string())),
-        Err(FlushError::Incomplete) => Err(Failure::Indeterminate(
-            "some namespaces were not cleared in time, and each is cleared separately",
-        )),
-    }
 }

@@ -4,7 +4,7 @@ mod split;
 
 use std::sync::Arc;
 
-use tierkv_commands::{CommandError, CommandId, CommandKind, KeyRange, Role};
+use tierkv_commands::{CommandError, CommandId, CommandKind, KeyRange, Role, find_command};
 use tierkv_format::key::get_position_slot;
 
 use self::split::{
@@ -13,7 +13,7 @@ use self::split::{
 use super::keyspace::parse_scan_start;
 use super::transaction::{OpenTransaction, WATCH_OVERHEAD_BYTES, check_size};
 use super::{Flow, HandlerResult, Refusal, Session, get_common_slot, get_keyword};
-use crate::connection::{Dispatcher, Forward, Merge, Rejection, RemoteWatch, Request};
+use crate::connection::{Dispatcher, Forward, Merge, Rejection, RemoteWatch, Request, WriteKind};
 use crate::handlers::write::reject_write;
 use crate::monitoring::CommandLabel;
 
@@ -34,6 +34,12 @@ pub(super) struct ProxyWatch {
 pub(crate) struct Proxy {
     pub dispatcher: Dispatcher,
     pub(super) watch: Option<ProxyWatch>,
+}
+
+/// Returns the kind of the write `request`, or of the command that it wraps in `ONCE`.
+fn get_write_kind(request: &Request<'_>) -> WriteKind {
+    let name = (request.command.id == CommandId::Once).then(|| request.arguments.iter().nth(3));
+    WriteKind::from_command(name.flatten().and_then(find_command).unwrap_or(request.command).id)
 }
 
 impl Session {
@@ -63,11 +69,6 @@ impl Session {
             CommandId::Tierkv if get_keyword(arguments, 1) == "warm" => {
                 return Err(Refusal::Fixed("ERR TIERKV WARM needs the cluster port"));
             }
-            CommandId::FlushAll | CommandId::FlushDb
-                if !server.cluster.get_client_support().can_clear_remote_namespaces() =>
-            {
-                return Err(Refusal::Fixed("ERR this port cannot flush before `tierkv upgrade`"));
-            }
             CommandId::Watch => return self.forward_watch(request),
             CommandId::Scan | CommandId::DbSize if !self.replies.is_empty() => {
                 return Ok(Flow::Blocked);
@@ -93,10 +94,23 @@ impl Session {
             },
         };
         let is_write = command.role == Role::Write;
-        if is_write && self.is_write_window_full(request) {
+        let write_target = (request.first_key.filter(|_| is_write && parts.len() == 1))
+            .map(|key| (key.position, get_write_kind(request)));
+        let forward = Forward { parts, merge, is_write, write_target, watch: None };
+        if is_write
+            && self.is_write_window_full(request)
+            && !self.is_continuation(request, &forward)
+        {
             return Ok(Flow::Blocked);
         }
-        Ok(self.forward_command(request, Forward { parts, merge, is_write, watch: None }))
+        Ok(self.forward_command(request, forward))
+    }
+
+    fn is_continuation(&mut self, request: &Request<'_>, forward: &Forward) -> bool {
+        let (dispatcher, now) = (&self.get_proxy().dispatcher, request.batch.start_time);
+        forward
+            .write_target
+            .is_some_and(|(position, kind)| dispatcher.is_continuation(position, kind, now))
     }
 
     /// Returns the slot of all keys of `request`, or `None` if this session divides the command.
@@ -124,9 +138,11 @@ impl Session {
     }
 
     fn forward_command(&mut self, request: &Request<'_>, forward: Forward) -> Flow {
+        let is_continuation = self.is_continuation(request, &forward);
         let Self { worker, replies, write_gate, router, protocol, proxy, .. } = self;
         if forward.is_write
-            && let Err(failure) = write_gate.admit_forwarded_write(request.batch, replies)
+            && let Err(failure) =
+                write_gate.admit_forwarded_write(request.batch, replies, is_continuation)
         {
             let label = CommandLabel::new(request, None);
             return reject_write(worker, replies, label, Rejection::Refused(failure));
@@ -159,6 +175,7 @@ impl Session {
             parts: encode_command(slot, request.arguments),
             merge: Merge::First,
             is_write: false,
+            write_target: None,
             watch: Some((watch.remote.clone(), watch.command_count)),
         };
         (watch.command_count, watch.size_bytes) = (watch.command_count + 1, size_bytes);
@@ -187,7 +204,11 @@ impl Session {
             (false, None) => return Ok(None),
         };
         let watch = watch.map(|watch| (watch.remote, watch.command_count));
-        let forward = Forward { parts, merge, is_write: !script.is_read_only(), watch };
+        let mut positions = script.get_positions().iter().filter(|_| parts.len() == 1);
+        let position = positions.find_map(|(position, is_written)| is_written.then_some(*position));
+        let write_target = position.zip(script.get_write_kind());
+        let forward =
+            Forward { parts, merge, is_write: !script.is_read_only(), write_target, watch };
         Ok(Some(self.forward_command(request, forward)))
     }
 }

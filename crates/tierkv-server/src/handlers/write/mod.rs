@@ -173,25 +173,6 @@ impl Session {
             Err(rejection) => reject_write(worker, replies, label, rejection),
         }
     }
-
-    /// Runs `start`, which deletes every key of the node, unless the request is too old.
-    pub(super) fn start_node_wide_write(
-        &mut self,
-        request: &Request<'_>,
-        start: fn(&mut Self, &Request<'_>) -> HandlerResult,
-    ) -> HandlerResult {
-        let batch = request.batch;
-        if let Err(failure) = self.write_gate.check_age(batch.start_time, batch.deadline) {
-            let (label, rejection) =
-                (CommandLabel::new(request, None), Rejection::Refused(failure));
-            return Ok(reject_write(&self.worker, &mut self.replies, label, rejection));
-        }
-        let flow = start(self, request)?;
-        if let Flow::Started = flow {
-            self.worker.server.recent_writes.record_clear(batch.start_time);
-        }
-        Ok(flow)
-    }
 }
 
 /// Counts a refusal here, because the reply to a closed connection may never be released.

@@ -105,7 +105,7 @@ impl Script {
         Ok(())
     }
 
-    pub(super) fn get_positions(&self) -> &Positions {
+    pub fn get_positions(&self) -> &Positions {
         &self.positions
     }
 

@@ -1,0 +1,65 @@
+//! Both ports take or refuse a write together with the expiry command behind it.
+
+use std::time::Duration;
+
+use tierkv_server::Port;
+use tokio::time::sleep;
+
+use crate::harness::{Deployment, Node};
+
+const PORTS: [Port; 2] = [Port::Cluster, Port::Proxy];
+
+/// Ends the outage of `node`, and returns the `TTL` replies of the rows `0..row_count`.
+async fn read_final_ttls(node: &Node, row_count: usize) -> Vec<String> {
+    node.backend.set_client_faults([]);
+    sleep(Duration::from_secs(30)).await;
+    let commands = Vec::from_iter((0..row_count).map(|row| format!("TTL {row}")));
+    node.connect().run_pipeline(&commands).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn outage_does_not_separate_a_write_from_an_expiry_in_a_later_read() {
+    const ROW_COUNT: usize = 40;
+    for port in PORTS {
+        let mut deployment = Deployment::default();
+        deployment.engine_config.write_queue_bytes = 64 << 10;
+        let [node] = deployment.start_nodes().await;
+        for row in 0..ROW_COUNT {
+            node.connect()
+                .run_pipeline(&[format!("HSET {row} field 1"), format!("EXPIRE {row} 500")])
+                .await;
+        }
+        node.cut_off_store();
+        let mut clients = Vec::new();
+        for row in 0..ROW_COUNT {
+            let mut client = node.connect_to_port(port);
+            client.send(&[format!("HSET {row} field {:04000}", 0)]).await;
+            sleep(Duration::from_millis(1)).await;
+            client.send(&[format!("EXPIRE {row} 900")]).await;
+            clients.push(client);
+        }
+        let mut refusals = Vec::new();
+        for client in &mut clients {
+            let replies = client.receive_replies(2).await;
+            assert_eq!(replies[0], replies[1], "{port:?}");
+            refusals.push(replies[0].starts_with("-OOM"));
+        }
+        assert!(refusals.contains(&true) && refusals.contains(&false));
+        for (ttl, is_refused) in read_final_ttls(&node, ROW_COUNT).await.iter().zip(refusals) {
+            assert!(ttl.starts_with(if is_refused { ":4" } else { ":8" }), "{ttl}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_response_does_not_separate_a_write_from_its_expiry() {
+    for port in PORTS {
+        let [node] = Deployment::default().start_nodes().await;
+        let mut client = node.connect_to_port(port);
+        client.call(&format!("SET 0 {}", "v".repeat(2 << 20))).await;
+        node.cut_off_store();
+        client.run_pipeline(&["GETSET 0 new", "EXPIRE 0 900"]).await;
+        let ttls = read_final_ttls(&node, 1).await;
+        assert!(ttls[0].starts_with(":8"), "{ttls:?} on {port:?}");
+    }
+}
