@@ -38,7 +38,7 @@ impl Namespace {
         let oldest_queued_ms = self.writer.get_oldest_evaluation_ms();
         let page = self.rows.read_dirty_page(cursor, byte_limit)?;
         let deadline = Instant::now() + self.engine.config.read_timeout.get();
-        let (records, next) = read_page(page, cursor, byte_limit, deadline).await?;
+        let (records, next) = read_page(page, cursor, byte_limit, Some(deadline)).await?;
         let mut result = ScanResult { records: Vec::new(), next, required_clock_ms: 0 };
         for record in records {
             let (mut live_record, mut required_clock_ms) = get_live_record(&record, now_ms)?;
@@ -146,6 +146,24 @@ impl StoredSnapshot {
         byte_limit: usize,
         deadline: Instant,
     ) -> Result<(Vec<Record>, Option<Position>), ReadError> {
+        self.read_live_page(cursor, byte_limit, Some(deadline)).await
+    }
+
+    /// Is [`Self::scan`] at the priority of [`Tree::scan_in_background`].
+    pub async fn scan_in_background(
+        &self,
+        cursor: Position,
+        byte_limit: usize,
+    ) -> Result<(Vec<Record>, Option<Position>), ReadError> {
+        self.read_live_page(cursor, byte_limit, None).await
+    }
+
+    async fn read_live_page(
+        &self,
+        cursor: Position,
+        byte_limit: usize,
+        deadline: Option<Instant>,
+    ) -> Result<(Vec<Record>, Option<Position>), ReadError> {
         let start = self.logged_records.partition_point(|record| record.get_position() < cursor);
         let mut groups = self.logged_records[start..]
             .chunk_by(|left, right| left.get_position() == right.get_position());
@@ -170,9 +188,12 @@ async fn read_page(
     dirty: DirtyPage,
     cursor: Position,
     byte_limit: usize,
-    deadline: Instant,
+    deadline: Option<Instant>,
 ) -> Result<(Vec<Record>, Option<Position>), ReadError> {
-    let page = dirty.tree.scan(cursor, byte_limit, deadline).await?;
+    let page = match deadline {
+        Some(deadline) => dirty.tree.scan(cursor, byte_limit, deadline).await?,
+        None => dirty.tree.scan_in_background(cursor, byte_limit).await?,
+    };
     let next = page.next.into_iter().chain(dirty.next).min();
     let mut records = dirty.records;
     records.extend(page.records);

@@ -132,7 +132,7 @@ impl Claim {
             predecessor,
             is_released: false,
             owner_epoch: None,
-            ledger: engine.get_activation_ledger(&claim.manifest, clock_ms),
+            ledger: engine.get_activation_ledger(&claim.manifest, &recovered, clock_ms),
             clock_ms,
             // Only a manifest from `init` has no clock, and its namespace has nothing to erase.
             erased_before_ms: if claim.manifest.clock_ms > 0 {

@@ -28,6 +28,10 @@ pub struct IngestInfo {
     /// The ingest may commit although the ledger's floor is above `cutoff_ms`.
     #[prost(bool, tag = "6")]
     pub accepts_lost_deletes: bool,
+    /// The batches through this one were visible before `cutoff_ms`, so their ledger entries drop
+    /// nothing, even those without a time. A writer that omits it only makes more entries apply.
+    #[prost(uint64, tag = "7")]
+    pub last_batch_before_cutoff: u64,
 }
 
 impl IngestInfo {

@@ -94,7 +94,8 @@ impl Backend for S3Backend {
         if reply.status == StatusCode::NOT_FOUND {
             return Err(BackendError::NotFound);
         }
-        reply.require_success()?.get_metadata()
+        let reply = reply.require_success()?;
+        Ok(ObjectMetadata { checksums: reply.list_checksums(), ..reply.get_metadata()? })
     }
 
     async fn put(
@@ -171,6 +172,14 @@ impl Backend for S3Backend {
 
     fn get_clock_sample(&self) -> Option<tierkv_store::ClockSample> {
         self.client.get_clock_sample()
+    }
+
+    fn get_location(&self) -> String {
+        let S3Config { bucket, prefix, endpoint, .. } = &self.config;
+        match endpoint {
+            Some(uri) => format!("{}/{bucket}/{prefix}", uri.to_string().trim_end_matches('/')),
+            None => format!("s3://{bucket}/{prefix}"),
+        }
     }
 
     fn is_versioned(&self) -> bool {

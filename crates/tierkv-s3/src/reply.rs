@@ -8,7 +8,7 @@ use hyper::body::{Body, Incoming};
 use hyper::{HeaderMap, Response, StatusCode};
 use serde::de::DeserializeOwned;
 use tierkv_runtime::yield_if_due;
-use tierkv_store::{BackendError, ETag, ObjectMetadata};
+use tierkv_store::{BackendError, ChecksumAlgorithm, ETag, ObjectMetadata};
 
 use crate::error::{describe_error, sanitize_text};
 use crate::xml::ErrorDocument;
@@ -59,7 +59,24 @@ impl Reply {
         Ok(ObjectMetadata {
             etag: self.get_etag()?,
             crc64: self.get_header(CRC64_HEADER).and_then(decode),
+            checksums: Vec::new(),
         })
+    }
+
+    /// Omits the composite checksum of a multipart upload, which covers the checksums of its parts.
+    pub fn list_checksums(&self) -> Vec<(ChecksumAlgorithm, Vec<u8>)> {
+        let is_whole = self.get_header("x-amz-checksum-type") != Some("COMPOSITE");
+        let headers = [
+            (ChecksumAlgorithm::Crc32, "x-amz-checksum-crc32"),
+            (ChecksumAlgorithm::Crc32c, "x-amz-checksum-crc32c"),
+            (ChecksumAlgorithm::Crc64Nvme, CRC64_HEADER),
+            (ChecksumAlgorithm::Sha1, "x-amz-checksum-sha1"),
+            (ChecksumAlgorithm::Sha256, "x-amz-checksum-sha256"),
+        ];
+        // Without the type header, a composite checksum ends in `-PART_COUNT`, which is not Base64.
+        let decode =
+            |(algorithm, name)| Some((algorithm, BASE64.decode(self.get_header(name)?).ok()?));
+        headers.into_iter().filter(|_| is_whole).filter_map(decode).collect()
     }
 
     /// Returns the first offset and the object's length from `Content-Range: bytes 0-9/100`.

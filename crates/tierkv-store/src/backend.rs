@@ -44,12 +44,23 @@ impl fmt::Debug for Object {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ChecksumAlgorithm {
+    Crc32,
+    Crc32c,
+    Crc64Nvme,
+    Sha1,
+    Sha256,
+}
+
 /// The digests that the store computed when it stored an object.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ObjectMetadata {
     pub etag: ETag,
     /// CRC-64/NVME, if the store reports it.
     pub crc64: Option<u64>,
+    /// The big-endian checksums of the whole object that the reply to a HEAD states.
+    pub checksums: Vec<(ChecksumAlgorithm, Vec<u8>)>,
 }
 
 /// The body of a PUT and its CRC-64/NVME.
@@ -153,6 +164,11 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Returns the `Date` header of the latest reply. Sends no request.
     fn get_clock_sample(&self) -> Option<crate::ClockSample>;
+
+    /// Returns the bucket, prefix and server, which tell a cluster's objects from a copy of them.
+    fn get_location(&self) -> String {
+        String::new()
+    }
 
     /// Returns whether any reply has shown that the bucket keeps deleted versions. Sends no request.
     fn is_versioned(&self) -> bool {

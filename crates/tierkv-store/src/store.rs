@@ -50,10 +50,22 @@ impl Store {
         self.executor.run_call(call, |backend, key| async move { backend.get(&key).await }).await
     }
 
+    /// See [`Backend::get_location`].
+    pub fn get_location(&self) -> String {
+        self.executor.backend.get_location()
+    }
+
     /// Reads an object's ETag with a request that starts after this call.
     pub async fn get_etag(&self, key: &str, priority: Priority) -> Result<ETag, StoreError> {
-        let call = self.executor.describe_call(Method::Head, key, priority);
-        Ok(self.head_object(call).await?.etag)
+        Ok(self.get_metadata(key, priority).await?.etag)
+    }
+
+    pub async fn get_metadata(
+        &self,
+        key: &str,
+        priority: Priority,
+    ) -> Result<ObjectMetadata, StoreError> {
+        self.head_object(self.executor.describe_call(Method::Head, key, priority)).await
     }
 
     pub(crate) async fn head_object(&self, call: Call<'_>) -> Result<ObjectMetadata, StoreError> {

@@ -29,7 +29,25 @@ impl Tree {
         byte_limit: usize,
         deadline: Instant,
     ) -> Result<ScanPage, ReadError> {
-        let access = Access::for_read(deadline);
+        self.scan_with_access(from, byte_limit, Access::for_read(deadline)).await
+    }
+
+    /// Is [`Self::scan`] with requests that wait for a slow or throttled store, and are not shed.
+    pub async fn scan_in_background(
+        &self,
+        from: Position,
+        byte_limit: usize,
+    ) -> Result<ScanPage, ReadError> {
+        self.scan_with_access(from, byte_limit, Access { fills_caches: true, ..Access::WARM_UP })
+            .await
+    }
+
+    async fn scan_with_access(
+        &self,
+        from: Position,
+        byte_limit: usize,
+        access: Access,
+    ) -> Result<ScanPage, ReadError> {
         let (mut runs, mut page_ends) = (Vec::new(), Vec::new());
         for run in self.runs.iter().take_while(|run| !self.is_cleared(run)) {
             runs.push((run.clone(), false));

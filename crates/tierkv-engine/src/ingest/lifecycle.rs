@@ -110,6 +110,7 @@ impl Namespace {
             barrier_batch: 0,
             start_ms: 0,
             cutoff_ms,
+            last_batch_before_cutoff: self.ledger.find_last_batch_before(cutoff_ms),
             accepts_lost_deletes: source.accepts_lost_deletes,
         };
         Ok(self.publish_change(Change::BeginIngest { ingest, cleared_through_batch }).await?)

@@ -51,15 +51,17 @@ impl Engine {
         self.config.ledger_key.unwrap_or_else(derive_key)
     }
 
-    /// Returns the ledger state for the activation that follows `claim`.
+    /// Returns the ledger state for the activation that follows `claim`. `recovered` is `claim` with
+    /// the batches and commit times of its stream.
     pub(crate) fn get_activation_ledger(
         &self,
         claim: &Manifest,
+        recovered: &Manifest,
         clock_ms: u64,
     ) -> Option<LedgerInfo> {
         // Only a manifest from `init` has no clock, and its namespace has lost no deletion.
         if claim.clock_ms > 0 || !claim.get_features().contains(Feature::DeletionLedger) {
-            return claim.ledger.clone();
+            return recovered.ledger.clone();
         }
         let key_fingerprint = self.get_ledger_key().get_fingerprint();
         Some(LedgerInfo {
@@ -130,6 +132,10 @@ impl Ledger {
         assert!(self.barrier_count.fetch_sub(1, Ordering::SeqCst) > 0, "no barrier is open");
     }
 
+    pub fn find_last_batch_before(&self, cutoff_ms: u64) -> u64 {
+        self.timeline.lock().find_last_batch_before(cutoff_ms)
+    }
+
     pub fn is_cleared_since(&self, cutoff_ms: u64) -> bool {
         self.timeline.lock().is_cleared_since(cutoff_ms)
     }
@@ -164,6 +170,7 @@ impl Ledger {
         }
         let retention_ms = self.engine.get_settings().ledger_retention.as_millis() as u64;
         let mut timeline = self.timeline.lock();
+        timeline.record_flushed_batch(proposal.get_flushed_batch());
         let first_batch = proposal.logs.first().map_or(proposal.last_batch + 1, |log| log.batch);
         let commit_times = timeline.list_commit_times(first_batch);
         let max_floor_ms = proposal.tree.ingest.map_or(u64::MAX, |ingest| ingest.cutoff_ms);
@@ -176,7 +183,7 @@ impl Ledger {
     pub fn set_entry_times(&self, records: &mut [Record]) {
         for record in records {
             if let Ok(Some(entry)) = LedgerEntry::from_record(record.view()) {
-                let visible_ms = self.timeline.lock().get_visible_ms(entry.batch);
+                let visible_ms = self.timeline.lock().assign_entry_time(entry.batch);
                 *record = LedgerEntry { visible_ms, ..entry }.to_record(record.get_key());
             }
         }
@@ -184,6 +191,13 @@ impl Ledger {
 }
 
 impl Namespace {
+    /// Returns two numbers that change when rows are removed without a request for their keys: the
+    /// first with FLUSHALL, the second when a rollback or dropped damage sets a new floor.
+    pub fn get_generation(&self) -> [u64; 2] {
+        let cleared_batch = self.get_published().tree.cleared_through_batch;
+        [cleared_batch.map_or(0, |batch| batch + 1), self.ledger.timeline.lock().get_start_ms()]
+    }
+
     /// Starts recording deletions once the format allows it, and sets the floor if there is none.
     pub(crate) async fn start_ledger(self: Arc<Self>) -> Result<(), EngineError> {
         self.wait_until_published(|_| self.has_feature(Feature::DeletionLedger)).await?;

@@ -10,7 +10,7 @@ use tierkv_format::Manifest;
 use tierkv_format::ledger::{CommitTime, LedgerEntry, LedgerInfo};
 use tierkv_runtime::instrument::is_bug_planted;
 
-/// Far above the number of unflushed commits. An older batch gets a later time, which is safe.
+/// Above this count, the times of flushed batches are discarded, because their entries hold them.
 const MAX_COMMIT_COUNT: usize = 1024;
 /// The manifest holds only the last commit time of each such interval.
 const COMMIT_TIME_RESOLUTION_MS: u64 = 1000;
@@ -52,6 +52,10 @@ pub(super) struct Timeline {
     commits: VecDeque<(u64, u64)>,
     /// The times that former owners published. They precede `commits`.
     inherited_commits: Vec<CommitTime>,
+    /// The first commit after all entries that runs may hold without a time: those of earlier epochs,
+    /// and those that were flushed during a clock dispute.
+    covering_commit: Option<(u64, u64)>,
+    flushed_batch: u64,
 }
 
 impl Timeline {
@@ -68,17 +72,25 @@ impl Timeline {
         let inherited_commits = (info.iter().flat_map(|info| info.commit_times.iter().copied()))
             .filter(|commit| commit.last_batch <= manifest.last_batch)
             .collect();
+        let covering_commit = replay_ms.map(|time_ms| (manifest.last_batch, time_ms));
         Self {
             info,
             inherited_commits,
             key_fingerprint,
             cleared_batch,
-            commits: replay_ms.map(|time_ms| (manifest.last_batch, time_ms)).into_iter().collect(),
+            commits: covering_commit.into_iter().collect(),
+            covering_commit,
+            flushed_batch: 0,
         }
     }
 
     pub fn has_floor(&self) -> bool {
         self.info.as_ref().is_some_and(|info| info.floor_ms.is_some())
+    }
+
+    /// Returns the time at which the floor was last set, or 0 without a ledger.
+    pub fn get_start_ms(&self) -> u64 {
+        self.info.as_ref().map_or(0, |info| info.start_ms)
     }
 
     /// Declares that every deletion that becomes visible from `floor_ms` on has an entry.
@@ -101,15 +113,40 @@ impl Timeline {
 
     pub fn record_visible_batches(&mut self, last_batch: u64, now_ms: u64) {
         if self.commits.back().is_none_or(|(batch, _)| *batch < last_batch) {
-            if self.commits.len() == MAX_COMMIT_COUNT {
+            while self.commits.len() >= MAX_COMMIT_COUNT && self.commits[0].0 <= self.flushed_batch
+            {
                 self.commits.pop_front();
             }
             self.commits.push_back((last_batch, now_ms));
+            self.covering_commit.get_or_insert((last_batch, now_ms));
         }
     }
 
+    pub fn record_flushed_batch(&mut self, batch: u64) {
+        self.flushed_batch = batch;
+    }
+
     pub fn get_oldest_commit(&self) -> Option<(u64, u64)> {
-        self.commits.front().copied()
+        self.covering_commit
+    }
+
+    /// Returns the time that a flush stores in an entry of `batch`.
+    pub fn assign_entry_time(&mut self, batch: u64) -> Option<u64> {
+        let visible_ms = self.get_visible_ms(batch);
+        self.covering_commit.take_if(|_| visible_ms.is_none());
+        visible_ms
+    }
+
+    /// Returns the last batch that is known to have been visible before `cutoff_ms`, or 0.
+    pub fn find_last_batch_before(&self, cutoff_ms: u64) -> u64 {
+        let inherited =
+            self.inherited_commits.iter().map(|time| (time.last_batch, time.visible_ms));
+        let commits = inherited.chain(self.covering_commit).chain(self.commits.iter().copied());
+        commits
+            .filter(|(_, time_ms)| *time_ms < cutoff_ms)
+            .map(|(batch, _)| batch)
+            .max()
+            .unwrap_or(0)
     }
 
     /// Returns `None` if `batch` is still queued.
@@ -117,6 +154,10 @@ impl Timeline {
         let index = self.inherited_commits.partition_point(|commit| commit.last_batch < batch);
         if let Some(commit) = self.inherited_commits.get(index) {
             return Some(commit.visible_ms);
+        } else if let Some((last_batch, time_ms)) = self.covering_commit
+            && batch <= last_batch
+        {
+            return Some(time_ms);
         }
         // Each commit asks for one of the latest batches, and a binary search would miss the CPU cache.
         let is_earlier = |(last_batch, _): &(u64, u64)| *last_batch < batch;

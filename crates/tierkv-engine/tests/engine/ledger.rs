@@ -9,7 +9,7 @@ use tierkv_store::{Fault, FaultRule, MemoryBackend};
 
 use crate::harness::{Cluster, Node, get_reply, sleep_seconds};
 
-const KEEP: &str = "Keep { dropped_indexes: [] }";
+pub const KEEP: &str = "Keep { dropped_indexes: [] }";
 
 async fn create_cluster(features: FeatureSet) -> Cluster {
     let mut cluster = Cluster::create(1).await;
@@ -37,7 +37,7 @@ async fn try_filter_row(node: &Node, key: &str, source: Source) -> Result<String
     })
 }
 
-async fn filter_row(node: &Node, key: &str, time_ms: u64) -> Result<String, SourceError> {
+pub async fn filter_row(node: &Node, key: &str, time_ms: u64) -> Result<String, SourceError> {
     try_filter_row(node, key, Source { time_ms, ..Source::default() }).await
 }
 

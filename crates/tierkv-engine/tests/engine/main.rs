@@ -9,6 +9,7 @@ mod erasure_progress;
 mod following_logs;
 mod harness;
 mod ledger;
+mod ledger_times;
 mod memory;
 mod model;
 mod reads;

@@ -12,10 +12,10 @@ use tokio::time::Instant;
 
 use crate::harness::{Cluster, Node, sleep_seconds};
 
-const NAMESPACE_COUNT: u16 = 12;
+pub const NAMESPACE_COUNT: u16 = 12;
 
 /// Returns a key of the namespace of `node`.
-fn get_key(node: &Node, index: usize) -> String {
+pub fn get_key(node: &Node, index: usize) -> String {
     let slot_map = node.engine.get_cluster_record().get_slot_map();
     let is_own =
         |tag: &String| slot_map.get_namespace(get_slot(tag.as_bytes())) == node.namespace.get_id();
@@ -23,13 +23,13 @@ fn get_key(node: &Node, index: usize) -> String {
 }
 
 /// Starts one process that owns `namespaces`.
-async fn start_process(cluster: &Cluster, namespaces: Range<NamespaceId>) -> Vec<Node> {
+pub async fn start_process(cluster: &Cluster, namespaces: Range<NamespaceId>) -> Vec<Node> {
     let (engine, client) = cluster.create_engine();
     let nodes = join_all(namespaces.map(|id| cluster.activate_namespace(&engine, &client, id)));
     nodes.await.into_iter().map(Result::unwrap).collect()
 }
 
-async fn write_round(nodes: &[Node], index: usize, value: &str) {
+pub async fn write_round(nodes: &[Node], index: usize, value: &str) {
     join_all(nodes.iter().map(async |node| node.set(&get_key(node, index), value).await)).await;
 }
 
@@ -40,7 +40,7 @@ async fn assert_round(nodes: &[Node], index: usize, expected: Option<&str>) {
 }
 
 /// Returns a process whose namespaces are all attached. Key 0 of each is in its own logs.
-async fn start_attached_process(cluster: &Cluster) -> Vec<Node> {
+pub async fn start_attached_process(cluster: &Cluster) -> Vec<Node> {
     let nodes = start_process(cluster, 0..NAMESPACE_COUNT).await;
     for _ in 0..2 {
         write_round(&nodes, 0, "direct").await;
@@ -56,7 +56,7 @@ async fn read_stream(cluster: &Cluster, namespace: NamespaceId) -> StreamManifes
     StreamManifest::clone(&head.unwrap().manifest)
 }
 
-fn crash_process(nodes: Vec<Node>) {
+pub fn crash_process(nodes: Vec<Node>) {
     nodes[0].client.set_client_faults([Fault::Unavailable.into()]);
 }
 

@@ -170,12 +170,13 @@ impl Session {
                 }))
             }
             ("hotkeys", 2) => self.start_hot_key_search(request),
+            ("generation", 3) => self.start_generation_query(request),
             ("ingest", 3..) => self.start_ingest_step(request),
             ("warm", 4) => self.start_prefix_warming(request),
             (subcommand, _) => Err(refuse_subcommand(
                 "tierkv",
                 subcommand,
-                &["status", "drain", "hotkeys", "ingest", "warm"],
+                &["status", "drain", "hotkeys", "generation", "ingest", "warm"],
             )),
         }
     }

@@ -11,8 +11,9 @@ use tierkv_engine::{
 use tierkv_format::{NamespaceId, ObjectInfo, SegmentId};
 use tokio::time::timeout;
 
+use super::write::reject_write;
 use super::{Flow, HandlerResult, Refusal, Session, get_keyword, route_request};
-use crate::connection::{Cost, ReleaseCondition, Request};
+use crate::connection::{Cost, Rejection, ReleaseCondition, Request};
 use crate::failure::Failure;
 use crate::monitoring::CommandLabel;
 use crate::security::UserRole;
@@ -93,6 +94,11 @@ impl Session {
             return Ok(Flow::Blocked);
         }
         let slot = *slot_map.get_slots(id).start();
+        let (batch, label) = (request.batch, CommandLabel::new(request, Some(slot)));
+        if let Err(failure) = self.write_gate.check_age(batch.start_time, batch.deadline) {
+            let rejection = Rejection::Refused(failure);
+            return Ok(reject_write(&self.worker, &mut self.replies, label, rejection));
+        }
         let namespace = match route_request(&mut self.router, &mut self.replies, request, slot) {
             Ok(held) => held.guard.get_namespace().clone(),
             Err(flow) => return Ok(flow),
@@ -100,20 +106,25 @@ impl Session {
         let (worker, protocol) = (self.worker.clone(), self.protocol);
         let operation = async move {
             let result = timeout(COMMAND_TIMEOUT, run_step(&namespace, step)).await;
-            let (state, numbers) =
-                match result.unwrap_or(Err(EngineError::Timeout("TIERKV INGEST").into())) {
-                    Ok(reply) => reply,
-                    Err(_) if !namespace.is_serving() => {
-                        return Err(Failure::Redirect(worker.find_redirect(id).await));
-                    }
-                    Err(IngestError::Engine(error)) => {
-                        return Err(Failure::unavailable(&error.to_string()));
-                    }
-                    Err(IngestError::Source(error)) if error != SourceError::FutureTime => {
-                        return Err(Failure::LostDeletes(error.to_string()));
-                    }
-                    Err(error) => return Err(Failure::Invalid(error.to_string())),
-                };
+            let (state, numbers) = match result
+                .unwrap_or(Err(EngineError::Timeout("TIERKV INGEST").into()))
+            {
+                Ok(reply) => reply,
+                // The step continues after a timeout, and a fenced owner's swap may be published.
+                Err(IngestError::Engine(error)) => {
+                    tracing::warn!(namespace = id, %error, "a step of a bulk ingest has no result");
+                    return Err(Failure::Indeterminate(
+                        "the ingest step did not finish; the node's log has the cause",
+                    ));
+                }
+                Err(_) if !namespace.is_serving() => {
+                    return Err(Failure::Redirect(worker.find_redirect(id).await));
+                }
+                Err(IngestError::Source(error)) if error != SourceError::FutureTime => {
+                    return Err(Failure::LostDeletes(error.to_string()));
+                }
+                Err(error) => return Err(Failure::Invalid(error.to_string())),
+            };
             let mut reply = Vec::new();
             let mut writer = ReplyWriter::new(&mut reply, protocol);
             writer.write_array_header(3);
@@ -121,8 +132,7 @@ impl Session {
             numbers.iter().for_each(|number| writer.write_integer(*number as i64));
             Ok(reply)
         };
-        let (label, cost) =
-            (CommandLabel::new(request, Some(slot)), Cost { request_bytes: 0, read_count: 0 });
+        let cost = Cost { request_bytes: 0, read_count: 0 };
         self.replies.push_operation_with_condition(
             label,
             ReleaseCondition::Immediate,

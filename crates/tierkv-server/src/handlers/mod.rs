@@ -7,6 +7,7 @@ mod client;
 mod cold_rows;
 mod erasure;
 mod forwarded;
+mod generation;
 mod import;
 mod ingest;
 mod keyspace;

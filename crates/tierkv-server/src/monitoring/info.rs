@@ -63,6 +63,7 @@ impl Server {
                 add("tierkv_version", &env!("CARGO_PKG_VERSION"));
                 let cluster_id = self.engine.get_cluster_record().cluster_id;
                 add("tierkv_cluster_id", &format_args!("{cluster_id:016x}"));
+                add("tierkv_store_location", &self.engine.get_store().get_location());
                 add("redis_mode", &get_mode_name(is_proxy));
                 add("arch_bits", &usize::BITS);
                 add("process_id", &std::process::id());

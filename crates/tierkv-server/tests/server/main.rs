@@ -19,6 +19,7 @@ mod flow_control;
 mod flushes;
 mod harness;
 mod import;
+mod ingest;
 mod interleavings;
 mod keyspace;
 mod libraries;

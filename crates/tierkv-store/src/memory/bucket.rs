@@ -139,8 +139,11 @@ impl Bucket {
             true => compute_md5_etag(&bytes),
             false => format!("\"{:032x}\"", self.write_count),
         };
-        let metadata =
-            ObjectMetadata { etag, crc64: self.has_crc64.then(|| compute_crc64(&bytes)) };
+        let metadata = ObjectMetadata {
+            etag,
+            checksums: Vec::new(),
+            crc64: self.has_crc64.then(|| compute_crc64(&bytes)),
+        };
         // The copy releases the sender's buffer, as a real upload does.
         let bytes = Bytes::copy_from_slice(&bytes);
         let modified_unix_ms = self.get_unix_ms(time);

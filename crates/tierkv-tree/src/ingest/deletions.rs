@@ -101,6 +101,8 @@ impl Tree {
         cutoff_ms: u64,
     ) -> Result<BTreeSet<OwnedKey>, ReadError> {
         let (source, mut searches) = (&*self.source, Vec::new());
+        let last_earlier_batch = self.ingest.map_or(0, |ingest| ingest.last_batch_before_cutoff);
+        let cutoff = Cutoff { time_ms: cutoff_ms, last_earlier_batch };
         for run in Vec::from_iter(self.list_ledger_runs()) {
             for range in &run.damage {
                 range.load_filter(source, ACCESS).await?;
@@ -125,7 +127,7 @@ impl Tree {
                     if let Some(positions) = select_positions(segment.get_positions())
                         && segment.summary.request_count > 0
                     {
-                        searches.push(source.search_segment(segment, positions, cutoff_ms));
+                        searches.push(source.search_segment(segment, positions, cutoff));
                     }
                 }
             }
@@ -136,11 +138,21 @@ impl Tree {
     }
 }
 
-/// An entry without a time counts as recent, so that the builder and every owner agree on it. So
-/// does a record that is malformed or marked as damaged.
-fn is_recent_entry(record: RecordRef<'_>, cutoff_ms: u64) -> bool {
+/// Selects the entries that apply. The builder and every owner take it from the manifest.
+#[derive(Clone, Copy)]
+struct Cutoff {
+    time_ms: u64,
+    last_earlier_batch: u64,
+}
+
+/// An entry above `last_earlier_batch` without a time counts as recent. So does a record that is
+/// malformed or marked as damaged.
+fn is_recent_entry(record: RecordRef<'_>, cutoff: Cutoff) -> bool {
     match LedgerEntry::from_record(record) {
-        Ok(Some(entry)) => entry.visible_ms.is_none_or(|visible_ms| visible_ms >= cutoff_ms),
+        Ok(Some(entry)) => {
+            entry.batch > cutoff.last_earlier_batch
+                && entry.visible_ms.is_none_or(|visible_ms| visible_ms >= cutoff.time_ms)
+        }
         Ok(None) => record.get_kind() == RecordKind::Damaged,
         Err(_) => true,
     }
@@ -151,7 +163,7 @@ impl Source {
         &self,
         segment: &SegmentInfo,
         positions: &[Position],
-        cutoff_ms: u64,
+        cutoff: Cutoff,
     ) -> Result<Vec<OwnedKey>, ReadError> {
         let mut candidates = match &segment.request_filter {
             Some(filter) => self.apply_filter(segment, filter, positions).await?,
@@ -180,7 +192,7 @@ impl Source {
                 let blocks = [block.map_err(|error| self.convert_error(id, error))?];
                 yield_if_due(blocks[0].len()).await;
                 let entries = BlockRecords::new(&blocks).filter(|record| {
-                    is_recent_entry(*record, cutoff_ms)
+                    is_recent_entry(*record, cutoff)
                         && candidates.binary_search(&record.get_position()).is_ok()
                 });
                 Ok(Vec::from_iter(entries.map(|record| record.get_key().to_owned_key())))

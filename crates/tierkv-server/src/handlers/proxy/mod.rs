@@ -66,6 +66,9 @@ impl Session {
             CommandId::Tierkv if get_keyword(arguments, 1) == "ingest" => {
                 return Err(Refusal::Fixed("ERR TIERKV INGEST needs the cluster port"));
             }
+            CommandId::Tierkv if get_keyword(arguments, 1) == "generation" => {
+                return Err(Refusal::Fixed("ERR TIERKV GENERATION needs the cluster port"));
+            }
             CommandId::Tierkv if get_keyword(arguments, 1) == "warm" => {
                 return Err(Refusal::Fixed("ERR TIERKV WARM needs the cluster port"));
             }

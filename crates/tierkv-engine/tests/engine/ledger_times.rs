@@ -1,0 +1,92 @@
+//! Upper limits on the time of a ledger entry. A later time makes an import drop a rewritten key.
+
+use std::time::Duration;
+
+use tierkv_engine::{CommitProgress, IngestBuilder, IngestState, IngestTarget, Source};
+use tierkv_format::{Expiry, Record, RecordKind};
+use tierkv_store::{Fault, FaultRule};
+
+use crate::harness::{Cluster, Node, sleep_seconds};
+use crate::ledger::{KEEP, filter_row};
+use crate::streams::{
+    NAMESPACE_COUNT, crash_process, get_key, start_attached_process, start_process, write_round,
+};
+
+/// Asserts that the deletion of `key` applies to a source of `delete_ms`, and to none 4 s later.
+async fn assert_deletion_time(node: &Node, key: &str, delete_ms: u64) {
+    assert_eq!(filter_row(node, key, delete_ms).await.unwrap(), "Deleted");
+    assert_eq!(filter_row(node, key, delete_ms + 4000).await.unwrap(), KEEP);
+}
+
+async fn commit_many_batches(node: &Node) {
+    for _ in 0..1500 {
+        node.set("other", "value").await;
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
+/// Ingests a row for `key`, and returns the number of rows that the ledger dropped.
+async fn ingest_row(node: &Node, key: &str, time_ms: u64) -> u64 {
+    let (engine, job_id) = (&node.engine, time_ms);
+    let state = node.namespace.begin_ingest(job_id, Source { time_ms, ..Source::default() }).await;
+    let Ok(IngestState::Open { ingest_id, .. }) = state else { panic!("{state:?}") };
+    let (context, cluster) = (engine.get_tree_context().clone(), engine.get_cluster_record());
+    let target = IngestTarget { namespace: 0, job_id, ingest_id };
+    let mut builder =
+        IngestBuilder::open(context, cluster, engine.get_ledger_key(), target, 0).await.unwrap();
+    let record = Record::new(node.hash_key(key), RecordKind::String, Expiry::NEVER, b"imported");
+    builder.add_record(record.view()).await.unwrap();
+    let (request, summary) = builder.finish().await.unwrap();
+    let progress = node.namespace.commit_ingest(request, Duration::from_secs(60)).await;
+    assert_eq!(progress.unwrap(), CommitProgress::Committed);
+    summary.deleted_row_count
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletion_keeps_its_time_through_many_unflushed_commits() {
+    let mut cluster = Cluster::create(1).await;
+    cluster.config.flush_log_count = 4000;
+    let node = cluster.take_over().await;
+    let delete_ms = node.namespace.get_time_ms();
+    node.delete("key").await;
+    commit_many_batches(&node).await;
+    assert_eq!(node.engine.get_statistics().flushes_total, 0);
+    node.namespace.flush_memtable().await.unwrap();
+    assert_deletion_time(&node, "key", delete_ms).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn successor_inherits_the_commit_times_of_a_stream() {
+    let cluster = Cluster::create_with_namespaces(1, NAMESPACE_COUNT).await;
+    let nodes = start_attached_process(&cluster).await;
+    let (key, delete_ms) = (get_key(&nodes[0], 0), nodes[0].namespace.get_time_ms());
+    nodes[0].delete(&key).await;
+    for index in 1..10 {
+        write_round(&nodes, index, "value").await;
+        sleep_seconds(1).await;
+    }
+    crash_process(nodes);
+    assert_deletion_time(&start_process(&cluster, 0..1).await[0], &key, delete_ms).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn entry_that_a_takeover_flushed_applies_to_no_later_source() {
+    let cluster = Cluster::create(1).await;
+    let node = cluster.take_over().await;
+    node.set("other", "value").await;
+    sleep_seconds(1).await;
+    let unreadable_log = cluster.list_objects("/log/").pop().unwrap();
+    let delete_ms = node.namespace.get_time_ms();
+    node.delete("key").await;
+    drop(node);
+    cluster.backend.set_faults([FaultRule::new(Fault::NotFound).with_key(&unreadable_log)]);
+    let node = cluster.take_over().await;
+    assert_eq!(node.engine.get_statistics().unreadable_logs_total, 1);
+    cluster.backend.clear_faults();
+    sleep_seconds(60).await;
+    let source_ms = node.namespace.get_time_ms();
+    assert_eq!(ingest_row(&node, "key", delete_ms).await, 1);
+    assert_eq!(ingest_row(&node, "key", source_ms).await, 0);
+    commit_many_batches(&node).await;
+    assert_eq!(filter_row(&node, "key", source_ms).await.unwrap(), KEEP);
+}
