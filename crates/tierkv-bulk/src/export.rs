@@ -12,26 +12,25 @@ use parquet::basic::Compression;
 use parquet::file::metadata::KeyValue;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use tierkv_cache::{DiskCache, MetadataCache};
-use tierkv_engine::{LogReader, StoredSnapshot, read_cluster_record};
-use tierkv_format::{ClusterRecord, NamespaceId};
+use tierkv_engine::{LogReader, read_cluster_record};
+use tierkv_format::{ClusterRecord, NamespaceId, Record};
 use tierkv_runtime::{Env, MemoryPool, TaskClass};
 use tierkv_store::{Priority, Store};
 use tierkv_tree::{TreeConfig, TreeContext};
-use tokio::time::Instant;
 
 use crate::export_manifest::{ExportManifest, ExportedFile, INCOMPLETE_MARKER};
+use crate::export_scan::NamespaceScan;
 use crate::snapshot_file::{VERSION, VERSION_KEY, encode_records};
 
 const NAMESPACE_CONCURRENCY: usize = 8;
-const PAGE_BYTES: usize = 8 << 20;
-const PAGE_TIMEOUT: Duration = Duration::from_secs(60);
+const DATE_RESOLUTION: Duration = Duration::from_secs(1);
 const ROW_GROUP_BYTES: usize = 64 << 20;
-const MAX_ATTEMPT_COUNT: usize = 3;
 
 /// Exports all namespaces to `output_directory`, and returns the number of keys.
 pub async fn export_cluster(env: Env, store: Store, output_directory: &Path) -> Result<u64> {
     let ClusterRecord { cluster_id, namespace_count, .. } = read_cluster_record(&store).await?;
-    let source_time_ms = store.read_validated_time_ms().await?;
+    let (source_time_ms, store_location) =
+        (read_source_time_ms(&store).await?, Some(store.get_location()));
     let marker = output_directory.join(INCOMPLETE_MARKER);
     let prepare_directory = || {
         std::fs::create_dir_all(output_directory)?;
@@ -57,8 +56,10 @@ pub async fn export_cluster(env: Env, store: Store, output_directory: &Path) -> 
         let reader = reader.clone();
         env.spawn(TaskClass::Background, async move {
             let name = format!("namespace-{namespace:05}.parquet");
-            let file = export_namespace(context, &reader, namespace, &output_directory.join(&name))
-                .await?;
+            let file =
+                export_namespace(&context, &reader, namespace, &output_directory.join(&name))
+                    .await
+                    .with_context(|| format!("cannot export namespace {namespace}"))?;
             anyhow::Ok((name, file))
         })
     };
@@ -69,56 +70,52 @@ pub async fn export_cluster(env: Env, store: Store, output_directory: &Path) -> 
     .try_collect()
     .await?;
     progress.finish_and_clear();
-    let manifest =
-        ExportManifest { cluster_id: format!("{cluster_id:016x}"), source_time_ms, files };
+    let manifest = ExportManifest {
+        cluster_id: format!("{cluster_id:016x}"),
+        store_location,
+        source_time_ms,
+        files,
+    };
     manifest.write_to_directory(output_directory)?;
     std::fs::remove_file(marker)?;
     std::fs::File::open(output_directory)?.sync_all()?;
     Ok(manifest.files.values().map(|file| file.row_count).sum())
 }
 
-/// Starts again from a new head after an error, since compaction may have deleted an object.
-async fn export_namespace(
-    context: Arc<TreeContext>,
-    reader: &LogReader,
-    namespace: NamespaceId,
-    path: &Path,
-) -> Result<ExportedFile> {
-    let mut result = write_snapshot(&context, reader, namespace, path).await;
-    for _ in 1..MAX_ATTEMPT_COUNT {
-        if result.is_err() {
-            result = write_snapshot(&context, reader, namespace, path).await;
-        }
-    }
-    result.with_context(|| format!("cannot export namespace {namespace} (if an object is missing, raise the nodes' gc_grace above the time that one namespace takes)"))
+/// Returns a time that neither this machine's clock nor the store's is behind.
+async fn read_source_time_ms(store: &Store) -> Result<u64> {
+    let time_ms = store.read_validated_time_ms().await?;
+    // A date is rounded down. Without the wait, a restore would drop keys that were rewritten before the export.
+    tokio::time::sleep(DATE_RESOLUTION).await;
+    Ok(time_ms.min(store.read_clock().await?.unix_ms))
 }
 
-async fn write_snapshot(
+async fn export_namespace(
     context: &Arc<TreeContext>,
     reader: &LogReader,
     namespace: NamespaceId,
     path: &Path,
 ) -> Result<ExportedFile> {
-    let snapshot = StoredSnapshot::open_with_reader(context.clone(), namespace, reader).await?;
+    let directory = path.parent().context("it has no directory")?;
     let properties = WriterProperties::builder()
         .set_compression(Compression::SNAPPY)
         .set_statistics_enabled(EnabledStatistics::None)
         .set_key_value_metadata(Some(vec![KeyValue::new(VERSION_KEY.into(), VERSION.to_owned())]));
     // A temporary file is readable by its owner only.
-    let file = tempfile::NamedTempFile::new_in(path.parent().context("it has no directory")?)?;
+    let file = tempfile::NamedTempFile::new_in(directory)?;
     let file = HashingWriter { file, hasher: blake3::Hasher::new() };
     let mut writer =
         ArrowWriter::try_new(file, encode_records(&[])?.schema(), Some(properties.build()))?;
-    let (mut cursor, mut key_count) = (Some(0), 0);
-    while let Some(position) = cursor {
-        let (records, next) =
-            snapshot.scan(position, PAGE_BYTES, Instant::now() + PAGE_TIMEOUT).await?;
-        writer.write(&encode_records(&records)?)?;
+    let mut key_count = 0;
+    let write_records = |records: &[Record]| {
+        writer.write(&encode_records(records)?)?;
         if writer.memory_size() > ROW_GROUP_BYTES {
             writer.flush()?;
         }
-        (cursor, key_count) = (next, key_count + records.len() as u64);
-    }
+        key_count += records.len() as u64;
+        Ok(())
+    };
+    NamespaceScan { context, reader, namespace, directory }.visit_records(write_records).await?;
     let HashingWriter { file, hasher } = writer.into_inner()?;
     file.as_file().sync_all()?;
     let length = file.persist(path)?.metadata()?.len();
@@ -140,5 +137,28 @@ impl std::io::Write for HashingWriter {
 
     fn flush(&mut self) -> std::io::Result<()> {
         self.file.flush()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tierkv_store::MemoryBackend;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn source_time_of_a_fast_clock_precedes_the_first_read() {
+        let (env, backend) = (Env::for_test(1), MemoryBackend::new(1));
+        let store = backend.create_store(&env);
+        for lead_ms in (0..1500).step_by(70) {
+            tokio::time::sleep(Duration::from_millis(130)).await;
+            backend.set_clock_offset_ms(-(lead_ms as i64));
+            let start_ms = env.get_unix_ms() - lead_ms;
+            let source_time_ms = read_source_time_ms(&store).await.unwrap();
+            assert!(
+                (start_ms..=env.get_unix_ms() - lead_ms).contains(&source_time_ms),
+                "lead of {lead_ms} ms"
+            );
+        }
     }
 }

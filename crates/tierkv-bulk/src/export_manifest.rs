@@ -26,6 +26,8 @@ pub struct ExportedFile {
 pub struct ExportManifest {
     /// As in `INFO server`. Only this cluster's ledger has the deletes since the export.
     pub cluster_id: String,
+    /// As in `INFO server`. A copy of the bucket has the cluster's ID, but may lack earlier deletes.
+    pub store_location: Option<String>,
     /// A Unix time before the export's first read.
     pub source_time_ms: u64,
     pub files: BTreeMap<String, ExportedFile>,
@@ -51,6 +53,17 @@ impl ExportManifest {
         write_durably(&directory.join(MANIFEST_NAME), &bytes)
     }
 
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
+        let Envelope { version, blake3, export } =
+            serde_json::from_slice(bytes).context("it is damaged")?;
+        ensure!(version == VERSION, "its version is {version}; expected {VERSION}");
+        ensure!(
+            blake3::hash(export.get().as_bytes()).to_string() == blake3,
+            "it is damaged: its checksum does not match"
+        );
+        Ok(serde_json::from_str(export.get())?)
+    }
+
     /// Returns `None` if `directory` has no manifest.
     pub fn read_from_directory(directory: &Path) -> Result<Option<Self>> {
         ensure!(
@@ -59,16 +72,7 @@ impl ExportManifest {
             directory.display()
         );
         let path = directory.join(MANIFEST_NAME);
-        let parse_manifest = || {
-            let Envelope { version, blake3, export } =
-                serde_json::from_slice(&std::fs::read(&path)?).context("it is damaged")?;
-            ensure!(version == VERSION, "its version is {version}; expected {VERSION}");
-            ensure!(
-                blake3::hash(export.get().as_bytes()).to_string() == blake3,
-                "it is damaged: its checksum does not match"
-            );
-            Ok(serde_json::from_str(export.get())?)
-        };
+        let parse_manifest = || Self::from_bytes(&std::fs::read(&path)?);
         let manifest = path.try_exists()?.then(parse_manifest).transpose();
         manifest.with_context(|| format!("cannot read {}", path.display()))
     }

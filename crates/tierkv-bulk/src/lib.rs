@@ -5,6 +5,7 @@
 mod durable_file;
 mod export;
 mod export_manifest;
+mod export_scan;
 mod generate;
 mod import;
 mod ingest;
@@ -18,7 +19,7 @@ pub use export::export_cluster;
 pub use generate::{GenerateOptions, generate_runs};
 pub use import::{
     BulkOptions, Comparison, ImportOptions, ImportSummary, Migration, MigrationOptions,
-    StagedSources, import_files, ingest_files,
+    StagedSources, StateLock, import_files, ingest_files,
 };
 pub use sorter::{RecordSorter, SortedRecords};
 pub use warm::{WarmSummary, warm_prefix};

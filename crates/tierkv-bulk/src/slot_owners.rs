@@ -1,12 +1,15 @@
 //! Finding the node that owns each slot.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use redis::{Connection, RedisError, Value};
+use redis::{Connection, FromRedisValue, RedisError, Value};
 
-const RETRIED_CODES: [&str; 3] = ["MOVED", "TRYAGAIN", "UNAVAILABLE"];
+const RETRIED_CODES: [&str; 4] = ["MOVED", "TRYAGAIN", "UNAVAILABLE", "INDETERMINATE"];
+const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// Exceeds the node's own limit for one step of an ingest.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Opens a connection to an address, with a reply timeout.
@@ -37,4 +40,109 @@ pub fn is_transient(error: &anyhow::Error) -> bool {
         || error.downcast_ref::<RedisError>().is_some_and(|error| {
             error.is_io_error() || error.code().is_some_and(|code| RETRIED_CODES.contains(&code))
         })
+}
+
+/// The owners of a tierkv cluster, through failovers.
+pub struct OwnerMap<'a> {
+    connect: &'a Connect<'a>,
+    /// The owner's address by first slot.
+    owners: Mutex<BTreeMap<u16, String>>,
+    /// Every node seen so far. The one that supplied `owners` is last.
+    addresses: Mutex<VecDeque<String>>,
+}
+
+impl<'a> OwnerMap<'a> {
+    pub fn fetch(connect: &'a Connect<'a>, address: &str) -> Result<Self> {
+        let map = Self { connect, owners: Mutex::default(), addresses: Mutex::default() };
+        map.load_owners(address)?;
+        Ok(map)
+    }
+
+    fn load_owners(&self, address: &str) -> Result<()> {
+        let owners = fetch_owners(self.connect, address)?;
+        let mut addresses = self.addresses.lock().expect("no thread panics");
+        for owner in owners.values() {
+            if !addresses.contains(owner) {
+                addresses.push_back(owner.clone());
+            }
+        }
+        addresses.retain(|known| known != address);
+        addresses.push_back(address.into());
+        *self.owners.lock().expect("no thread panics") = owners;
+        Ok(())
+    }
+
+    pub fn list_addresses(&self) -> Vec<String> {
+        self.addresses.lock().expect("no thread panics").clone().into()
+    }
+
+    pub fn get_owner(&self, slot: u16) -> String {
+        let owners = self.owners.lock().expect("no thread panics");
+        owners.range(..=slot).next_back().expect("slot 0 has an owner").1.clone()
+    }
+
+    /// Waits for the retry delay, and reloads the owners. An isolated node still reports its former
+    /// slots, so the nodes are asked in rotation, and the owner of `failed_slot` last.
+    pub fn reload_after_failure(&self, failed_slot: u16) {
+        let (failed_address, mut addresses) = (self.get_owner(failed_slot), self.list_addresses());
+        addresses.sort_by_key(|address| *address == failed_address);
+        std::thread::sleep(RETRY_DELAY);
+        addresses.iter().find_map(|address| self.load_owners(address).ok());
+    }
+
+    /// Sends `command` once to the owner of `slot`. After a transient error it reloads the owners.
+    pub fn query_owner<T: FromRedisValue>(&self, slot: u16, command: &redis::Cmd) -> Result<T> {
+        let result = (self.connect)(&self.get_owner(slot), REPLY_TIMEOUT)
+            .and_then(|mut connection| Ok(command.query(&mut connection)?));
+        if result.as_ref().is_err_and(is_transient) {
+            self.reload_after_failure(slot);
+        }
+        result
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::TcpListener;
+
+    use super::*;
+
+    /// Starts a node that names `owner_port`, or else itself, as the owner of all slots. Returns its port.
+    fn start_node(owner_port: Option<u16>, ping_reply: &'static str) -> u16 {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let port = listener.local_addr().unwrap().port();
+        let slots = format!(
+            "*1\r\n*3\r\n:0\r\n:16383\r\n*2\r\n$9\r\n127.0.0.1\r\n:{}",
+            owner_port.unwrap_or(port)
+        );
+        std::thread::spawn(move || {
+            for stream in listener.incoming().map(Result::unwrap) {
+                for line in BufReader::new(&stream).lines().map_while(Result::ok) {
+                    let reply = match &*line {
+                        "SLOTS" => &slots,
+                        "PING" => ping_reply,
+                        "SETINFO" => "+OK",
+                        _ => continue,
+                    };
+                    write!(&stream, "{reply}\r\n").unwrap();
+                }
+            }
+        });
+        port
+    }
+
+    #[test]
+    fn owners_are_reloaded_from_another_node_than_the_failed_one() {
+        let isolated_port = start_node(None, "-UNAVAILABLE no witness answers");
+        let successor_port = start_node(None, "+PONG");
+        let connect = |address: &str, _| {
+            let address = address.replace("successor", &format!("127.0.0.1:{successor_port}"));
+            Ok(redis::Client::open(format!("redis://{address}"))?.get_connection()?)
+        };
+        let owners = OwnerMap::fetch(&connect, "successor").unwrap();
+        owners.load_owners(&format!("127.0.0.1:{}", start_node(Some(isolated_port), ""))).unwrap();
+        let replies = [(); 2].map(|()| owners.query_owner::<String>(0, &redis::cmd("PING")).ok());
+        assert_eq!(replies, [None, Some("PONG".into())]);
+    }
 }

@@ -13,7 +13,10 @@ use tierkv_format::{Record, RecordKind};
 
 /// The file metadata that marks an export. Its value is the layout's version.
 pub const VERSION_KEY: &str = "tierkv.export";
-pub const VERSION: &str = "1";
+/// The columns are those of version 1. An importer that reads only that version must refuse the
+/// files, because it ignores the export's source time or its store location.
+pub const VERSION: &str = "2";
+pub const READABLE_VERSIONS: [&str; 2] = ["1", VERSION];
 
 /// One exported key. A string has a `value`, and a hash has `fields`.
 pub struct SnapshotRow<'a> {

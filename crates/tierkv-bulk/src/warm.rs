@@ -12,12 +12,11 @@ use redis::Connection;
 use tierkv_format::Position;
 use tierkv_format::key::{SLOT_COUNT, get_position_slot, get_slot_positions};
 
-use crate::slot_owners::{Connect, fetch_owners, is_transient};
+use crate::slot_owners::{Connect, OwnerMap, fetch_owners, is_transient};
 
 const CONNECTIONS_PER_NODE: usize = 4;
 /// Exceeds the node's own limit for one call.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(130);
-const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// The command stops after one cursor has failed for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(300);
 
@@ -30,7 +29,7 @@ pub struct WarmSummary {
 struct Warmer<'a> {
     connect: &'a Connect<'a>,
     prefix: &'a [u8],
-    addresses: Vec<&'a str>,
+    owners: OwnerMap<'a>,
     progress: ProgressBar,
     /// Half the number of positions that are done, so that all of them fit.
     finished_span: AtomicU64,
@@ -53,7 +52,7 @@ pub fn warm_prefix(prefix: &[u8], address: &str, connect: &Connect<'_>) -> Resul
     let warmer = &Warmer {
         connect,
         prefix,
-        addresses: ranges_by_address.keys().copied().collect(),
+        owners: OwnerMap::fetch(connect, address)?,
         progress: ProgressBar::new(Position::MAX / 2).with_style(style),
         finished_span: 0.into(),
         row_count: 0.into(),
@@ -110,7 +109,7 @@ impl Warmer<'_> {
                     });
                 }
             }
-            std::thread::sleep(RETRY_DELAY);
+            self.owners.reload_after_failure(get_position_slot(cursor));
         }
     }
 
@@ -127,11 +126,7 @@ impl Warmer<'_> {
     }
 
     fn connect_to_owner(&self, slot: u16) -> Result<Connection> {
-        let mut results = self.addresses.iter().map(|address| fetch_owners(self.connect, address));
-        let first_result = results.next().expect("slot 0 has an owner");
-        let owners = first_result.or_else(|error| results.find_map(Result::ok).ok_or(error))?;
-        let (_, address) = owners.range(..=slot).next_back().expect("slot 0 has an owner");
-        (self.connect)(address, REPLY_TIMEOUT)
+        (self.connect)(&self.owners.get_owner(slot), REPLY_TIMEOUT)
     }
 
     /// Without a terminal, it prints a line for each tenth.

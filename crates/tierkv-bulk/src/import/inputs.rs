@@ -8,8 +8,11 @@ use anyhow::{Context, Result, bail, ensure};
 use percent_encoding::percent_decode_str;
 use walkdir::WalkDir;
 
+use super::name_order::sort_paths;
 use super::options::{Format, ImportOptions};
 use super::parquet_source::count_export_rows;
+use super::state::Target;
+use super::table_formats::{refuse_enclosing_table, refuse_transaction_log};
 use super::text::{Compression, open_decompressed};
 use crate::export_manifest::{ExportManifest, MANIFEST_NAME, compute_checksum};
 
@@ -112,7 +115,7 @@ impl InputFile {
         &mut self,
         manifest: Option<&ExportManifest>,
         options: &ImportOptions,
-        cluster_id: &str,
+        Target { cluster_id, store_location, .. }: &Target,
     ) -> Result<()> {
         match manifest {
             Some(manifest) => self.apply_manifest(manifest, options)?,
@@ -132,7 +135,7 @@ impl InputFile {
             "an export is restored as it is, without --key-column, --key-prefix, --value-column or --ttl"
         );
         ensure!(
-            manifest.is_some_and(|manifest| manifest.cluster_id == cluster_id)
+            manifest.is_some_and(|manifest| manifest.cluster_id == *cluster_id)
                 || options.accept_lost_deletes,
             "the export is from {}, so keys that were deleted or erased there since would return in \
              cluster {cluster_id}; repeat those deletes here, then pass --accept-lost-deletes",
@@ -140,6 +143,14 @@ impl InputFile {
                 "cluster {}",
                 manifest.cluster_id
             ))
+        );
+        let location = manifest.and_then(|manifest| manifest.store_location.as_deref());
+        ensure!(
+            location == Some(store_location) || options.accept_lost_deletes,
+            "the export was read from {}, but the cluster's store is {store_location}; an export of a \
+             copy would restore the keys that were deleted since the copy. Pass --accept-lost-deletes, \
+             and for a copy also a --source-time before it was taken",
+            location.unwrap_or("an unrecorded location")
         );
         Ok(())
     }
@@ -153,23 +164,15 @@ fn parse_partition(directory_name: &str) -> Option<Partition> {
     })
 }
 
-/// Returns the data files under `root`. Numbers sort by value, so `day=10` follows `day=9`.
-fn list_directory(root: &Path, state_file: &Path) -> Result<Vec<PathBuf>> {
-    let mut entries = (WalkDir::new(root).min_depth(1).follow_links(true))
-        .sort_by(|left, right| {
-            alphanumeric_sort::compare_os_str(left.file_name(), right.file_name())
-        })
-        .into_iter();
+/// Returns the data files under `root`, in name order.
+fn list_directory(root: &Path, options: &ImportOptions) -> Result<Vec<PathBuf>> {
+    let mut entries =
+        WalkDir::new(root).min_depth(1).follow_links(true).sort_by_file_name().into_iter();
     let mut paths: Vec<PathBuf> = Vec::new();
     while let Some(entry) = entries.next().transpose()? {
         let name = entry.file_name().to_string_lossy();
         ensure!(name != "_temporary", "it holds {name}, so the job that wrote it did not finish");
-        ensure!(
-            !["_delta_log", "_spark_metadata", ".hoodie"].contains(&&*name)
-                && !name.ends_with(".metadata.json"),
-            "it holds the transaction log {name}, so its files may include deleted rows; \
-             write the table's current rows to plain Parquet first"
-        );
+        refuse_transaction_log(entry.file_name().as_ref())?;
         let is_hidden = name.starts_with(['_', '.']);
         if entry.file_type().is_dir() {
             if is_hidden && !name.contains('=') {
@@ -177,10 +180,11 @@ fn list_directory(root: &Path, state_file: &Path) -> Result<Vec<PathBuf>> {
             }
         } else if name == MANIFEST_NAME {
             read_complete_manifest(entry.path().parent().unwrap_or(root))?;
-        } else if !is_hidden && Some(entry.file_name()) != state_file.file_name() {
+        } else if !is_hidden && Some(entry.file_name()) != options.state_file.file_name() {
             paths.push(entry.into_path());
         }
     }
+    sort_paths(&mut paths, 0, options.name_order)?;
     let first = paths.first().context("it holds no data file")?;
     let get_extension = |path: &Path| path.extension().map(|text| text.to_ascii_lowercase());
     if let Some(other) = paths.iter().find(|path| get_extension(path) != get_extension(first)) {
@@ -202,16 +206,17 @@ fn read_complete_manifest(directory: &Path) -> Result<Option<ExportManifest>> {
     Ok(manifest)
 }
 
-/// Returns the files that `options` name, in the order in which their rows apply to `cluster_id`.
-pub fn open_inputs(options: &ImportOptions, cluster_id: &str) -> Result<Vec<InputFile>> {
+/// Returns the files that `options` name, in the order in which their rows apply to `target`.
+pub fn open_inputs(options: &ImportOptions, target: &Target) -> Result<Vec<InputFile>> {
     let mut manifests = BTreeMap::new();
     let mut open_file = |path: &Path, root: &Path| -> Result<InputFile> {
         let mut file = InputFile::open(path, root, options)?;
         let directory = path.parent().context("it has no directory")?;
         if !manifests.contains_key(directory) {
+            refuse_enclosing_table(path)?;
             manifests.insert(directory.to_owned(), read_complete_manifest(directory)?);
         }
-        file.verify_export(manifests[directory].as_ref(), options, cluster_id)?;
+        file.verify_export(manifests[directory].as_ref(), options, target)?;
         Ok(file)
     };
     let describe_failure = |path: &Path| format!("cannot import {}", path.display());
@@ -219,7 +224,7 @@ pub fn open_inputs(options: &ImportOptions, cluster_id: &str) -> Result<Vec<Inpu
     for root in &options.paths {
         let paths = if root.is_dir() {
             ExportManifest::read_from_directory(root)?;
-            list_directory(root, &options.state_file).with_context(|| describe_failure(root))?
+            list_directory(root, options).with_context(|| describe_failure(root))?
         } else {
             vec![root.clone()]
         };

@@ -8,18 +8,23 @@ mod cell;
 mod chunk;
 mod columns;
 mod csv_source;
+mod generations;
 mod ingest;
 mod inputs;
 mod json_source;
 mod key;
 mod migration;
+mod name_order;
 mod options;
 mod parquet_source;
 mod parquet_values;
 mod sender;
+mod source_checksum;
 mod staging;
 mod state;
+mod state_lock;
 mod summary;
+mod table_formats;
 mod text;
 
 use std::sync::mpsc::sync_channel;
@@ -38,6 +43,7 @@ use self::options::{Format, Mapping};
 use self::sender::Sender;
 pub use self::staging::StagedSources;
 use self::state::{ImportId, ImportState};
+pub use self::state_lock::StateLock;
 pub use self::summary::ImportSummary;
 use crate::slot_owners::Connect;
 
@@ -99,9 +105,11 @@ pub fn import_files(
     connect: &Connect<'_>,
 ) -> Result<ImportSummary> {
     let mut sender = Sender::new(address, connect)?.with_max_rate(options.max_rate);
-    let files = open_inputs(options, &sender.fetch_target()?.cluster_id)?;
+    let files = open_inputs(options, &sender.fetch_target()?)?;
     // Verifying the files can take hours, so the cluster's time is read afterwards.
-    let mut state = ImportState::open(options, &files, sender.fetch_target()?, None)?;
+    let mut state = ImportState::open(options, &sender.fetch_target()?, None)?;
+    state.check_inputs(&files)?;
+    state.check_generations(&sender.owners)?;
     let progress = ProgressBar::new(files.iter().map(|file| file.content_length).sum())
         .with_style(ProgressStyle::with_template("{wide_bar} {percent}% {msg} ETA {eta}")?);
     let is_resumed = state.is_started;
@@ -132,6 +140,7 @@ pub fn import_files(
         Ok(())
     });
     progress.finish_and_clear();
+    let result = result.and_then(|()| state.check_generations(&sender.owners));
     // An import that wrote nothing leaves no state, which would refuse the corrected command.
     if result.is_ok() || !(is_resumed || sender.may_have_written()) {
         state.remove_file()?;

@@ -4,6 +4,8 @@ use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use super::name_order::NameOrder;
+
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Format {
     Parquet,
@@ -66,6 +68,9 @@ pub struct ImportOptions {
     pub(super) paths: Vec<PathBuf>,
     #[command(flatten)]
     pub(super) mapping: Mapping,
+    /// Order of the files in a directory [default: stop where it is ambiguous]
+    #[arg(long, value_name = "ORDER", ignore_case = true)]
+    pub(super) name_order: Option<NameOrder>,
     /// A time before the data was first read from its source, such as 2026-05-01T08:00:00Z. Keys
     /// and fields deleted since are dropped [default: an export's own; otherwise every delete applies]
     #[arg(long = "source-time", value_name = "TIME", value_parser = parse_unix_ms)]

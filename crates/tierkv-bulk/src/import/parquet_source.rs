@@ -18,7 +18,7 @@ use super::columns::{Columns, RowMapper};
 use super::inputs::InputFile;
 use super::options::{Format, Mapping};
 use super::parquet_values::{LeafType, ValueEncoder};
-use crate::snapshot_file::{VERSION, VERSION_KEY, decode_rows};
+use crate::snapshot_file::{READABLE_VERSIONS, VERSION_KEY, decode_rows};
 
 /// With rows of up to 16 MiB, this keeps a batch within Arrow's 32-bit offsets.
 const BATCH_ROW_COUNT: usize = 96;
@@ -36,7 +36,7 @@ fn is_export(reader: &ReaderBuilder) -> Result<bool> {
     let mut entries = reader.metadata().file_metadata().key_value_metadata().into_iter().flatten();
     let Some(version) = entries.find(|entry| entry.key == VERSION_KEY) else { return Ok(false) };
     ensure!(
-        version.value.as_deref() == Some(VERSION),
+        version.value.as_deref().is_some_and(|version| READABLE_VERSIONS.contains(&version)),
         "a later release of tierkv wrote this export"
     );
     Ok(true)

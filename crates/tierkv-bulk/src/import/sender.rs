@@ -10,14 +10,13 @@ use redis::Value;
 use super::chunk::{BadRow, Chunk, Transaction};
 use super::state::Target;
 use super::summary::{ImportSummary, RowOutcome};
-use crate::slot_owners::{Connect, fetch_owners};
+use crate::slot_owners::{Connect, OwnerMap};
 
 const CONNECTIONS_PER_NODE: u16 = 4;
 const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
 const CLOCK_TIMEOUT: Duration = Duration::from_secs(1);
-const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// The import stops after this long without one applied transaction.
-const STALL_TIMEOUT: Duration = Duration::from_secs(120);
+pub const STALL_TIMEOUT: Duration = Duration::from_secs(120);
 /// With a rate limit, one request holds the rows of this long, which exceeds a typical commit.
 const PACING_INTERVAL: Duration = Duration::from_millis(250);
 const RETRIED_CODES: [&str; 5] = ["MOVED", "TRYAGAIN", "OOM", "UNAVAILABLE", "INDETERMINATE"];
@@ -43,15 +42,19 @@ impl ClusterClock {
     }
 
     pub fn get_unix_ms(self) -> u64 {
-        self.unix_ms + self.reply_time.elapsed().as_millis() as u64
+        self.to_unix_ms(Instant::now())
+    }
+
+    /// `time` must not precede the reading of the clock.
+    pub fn to_unix_ms(self, time: Instant) -> u64 {
+        self.unix_ms + (time - self.reply_time).as_millis() as u64
     }
 }
 
 pub struct Sender<'a> {
     connect: &'a Connect<'a>,
     seed_address: String,
-    /// The owner's address by first slot.
-    owners: BTreeMap<u16, String>,
+    pub owners: OwnerMap<'a>,
     may_have_written: bool,
     /// Zero without a rate limit.
     time_per_row: Duration,
@@ -59,15 +62,13 @@ pub struct Sender<'a> {
 
 impl<'a> Sender<'a> {
     pub fn new(address: &str, connect: &'a Connect<'a>) -> Result<Self> {
-        let mut sender = Self {
+        Ok(Self {
             connect,
             seed_address: address.into(),
-            owners: BTreeMap::new(),
+            owners: OwnerMap::fetch(connect, address)?,
             may_have_written: false,
             time_per_row: Duration::ZERO,
-        };
-        sender.owners = fetch_owners(connect, address)?;
-        Ok(sender)
+        })
     }
 
     pub fn with_max_rate(self, rows_per_second: Option<NonZeroU32>) -> Self {
@@ -78,18 +79,22 @@ impl<'a> Sender<'a> {
     pub fn fetch_target(&self) -> Result<Target> {
         let mut connection = (self.connect)(&self.seed_address, REPLY_TIMEOUT)?;
         let info: redis::InfoDict = redis::cmd("INFO").arg("server").query(&mut connection)?;
-        let cluster_id = info
+        let (cluster_id, store_location) = (info
             .get("tierkv_cluster_id")
-            .with_context(|| format!("{} does not run tierkv 0.2.0 or later", self.seed_address))?;
-        Ok(Target { cluster_id, unix_ms: ClusterClock::fetch(&mut connection)?.get_unix_ms() })
+            .zip(info.get("tierkv_store_location")))
+        .with_context(|| format!("{} does not run tierkv 0.2.0 or later", self.seed_address))?;
+        Ok(Target {
+            cluster_id,
+            store_location,
+            unix_ms: ClusterClock::fetch(&mut connection)?.get_unix_ms(),
+        })
     }
 
     /// Returns the clock of the first node that answers.
     pub fn fetch_clock(&self) -> Result<ClusterClock> {
         let fetch =
             |address: &str| ClusterClock::fetch(&mut (self.connect)(address, CLOCK_TIMEOUT)?);
-        let addresses: std::collections::BTreeSet<_> = self.owners.values().collect();
-        (addresses.into_iter().find_map(|address| fetch(address).ok()))
+        (self.owners.list_addresses().iter().find_map(|address| fetch(address).ok()))
             .map_or_else(|| fetch(&self.seed_address), Ok)
     }
 
@@ -157,21 +162,14 @@ impl<'a> Sender<'a> {
                     "no write applied for {STALL_TIMEOUT:?}: {error:#}; run the same command again to resume the import"
                 );
             }
-            std::thread::sleep(RETRY_DELAY);
-            let addresses: std::collections::BTreeSet<_> =
-                self.owners.values().chain([&self.seed_address]).collect();
-            let owners =
-                addresses.into_iter().find_map(|address| fetch_owners(self.connect, address).ok());
-            if let Some(owners) = owners {
-                self.owners = owners;
-            }
+            self.owners.reload_after_failure(remaining[0]);
         }
     }
 
     fn send_once(&self, chunk: &Chunk, slots: Vec<u16>) -> Vec<(u16, Outcome)> {
         let mut pipelines: BTreeMap<_, Vec<u16>> = BTreeMap::new();
         for slot in slots {
-            let (_, address) = self.owners.range(..=slot).next_back().expect("slot 0 has an owner");
+            let address = self.owners.get_owner(slot);
             pipelines.entry((address, slot % CONNECTIONS_PER_NODE)).or_default().push(slot);
         }
         std::thread::scope(|scope| {
@@ -189,7 +187,7 @@ impl<'a> Sender<'a> {
             };
             let threads: Vec<_> = pipelines
                 .into_iter()
-                .map(|((address, _), slots)| scope.spawn(move || send(address, slots)))
+                .map(|((address, _), slots)| scope.spawn(move || send(&address, slots)))
                 .collect();
             threads
                 .into_iter()

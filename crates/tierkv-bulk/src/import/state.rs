@@ -7,14 +7,20 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tierkv_runtime::Env;
 
+use super::generations::{Generations, fetch_generations};
 use super::inputs::InputFile;
 use super::options::ImportOptions;
 use super::summary::ImportSummary;
 use crate::durable_file::write_durably;
+use crate::slot_owners::OwnerMap;
+
+/// Another release may cut other chunks, whose request IDs would then skip or repeat rows.
+const RELEASE: &str = env!("CARGO_PKG_VERSION");
 
 /// The cluster that receives the rows.
 pub struct Target {
     pub cluster_id: String,
+    pub store_location: String,
     /// Expiry times and request IDs follow this clock, because the operator's may be wrong.
     pub unix_ms: u64,
 }
@@ -58,8 +64,19 @@ pub struct ImportState {
     /// The counts of each namespace that a bulk import has built.
     #[serde(default)]
     pub namespace_summaries: BTreeMap<u16, ImportSummary>,
-    /// A digest of the cluster ID, inputs and options. A resumed import must cut the same chunks.
+    /// The ingests that a bulk import opened at its start.
+    #[serde(default)]
+    pub ingest_ids: BTreeMap<u16, u64>,
+    #[serde(default)]
+    generations: Generations,
+    #[serde(default)]
+    release: String,
+    /// A digest of the cluster and the options. A resumed import must cut the same chunks.
     fingerprint: String,
+    /// A digest of the paths, which identifies the inputs until they are verified.
+    #[serde(default)]
+    path_fingerprint: String,
+    input_fingerprint: Option<String>,
     /// Whether the state file exists.
     #[serde(skip)]
     pub is_started: bool,
@@ -67,43 +84,87 @@ pub struct ImportState {
     path: PathBuf,
 }
 
+fn compute_fingerprint(identity: impl std::fmt::Debug) -> String {
+    blake3::hash(format!("{identity:?}").as_bytes()).to_string()
+}
+
 impl ImportState {
-    /// `shard` is the index and the count of a bulk import.
+    /// `bulk` is the shard index, the shard count and the source time of a bulk import.
     pub fn open(
         options: &ImportOptions,
-        files: &[InputFile],
-        target: Target,
-        shard: Option<(u16, u16)>,
+        target: &Target,
+        bulk: Option<((u16, u16), u64)>,
     ) -> Result<Self> {
         let path = &options.state_file;
-        let inputs: Vec<_> = (files.iter())
-            .map(|file| (&file.checksum, file.format, &file.partitions, file.source_time_ms))
-            .collect();
-        let identity =
-            (env!("CARGO_PKG_VERSION"), target.cluster_id, &options.mapping, inputs, shard);
-        let fingerprint = blake3::hash(format!("{identity:?}").as_bytes()).to_string();
+        let state = Self {
+            id: ImportId::new(target.unix_ms),
+            chunk_count: 0,
+            summary: ImportSummary::default(),
+            namespace_summaries: BTreeMap::new(),
+            ingest_ids: BTreeMap::new(),
+            generations: Generations::new(),
+            release: RELEASE.into(),
+            fingerprint: compute_fingerprint((
+                &target.cluster_id,
+                &target.store_location,
+                &options.mapping,
+                bulk,
+            )),
+            path_fingerprint: compute_fingerprint(&options.paths),
+            input_fingerprint: None,
+            is_started: false,
+            path: path.into(),
+        };
         if !path.try_exists()? {
-            let id = ImportId::new(target.unix_ms);
-            let summary = ImportSummary::default();
-            return Ok(Self {
-                id,
-                chunk_count: 0,
-                summary,
-                namespace_summaries: BTreeMap::new(),
-                fingerprint,
-                is_started: false,
-                path: path.into(),
-            });
+            return Ok(state);
         }
         let saved: Self = serde_json::from_slice(&std::fs::read(path)?)
             .with_context(|| format!("{} is not an import state file", path.display()))?;
         ensure!(
-            saved.fingerprint == fingerprint,
-            "{} belongs to an unfinished import with other file contents, options or cluster; \
-             finish that import, pass another --state-file, or delete the file to start again",
+            saved.release == RELEASE,
+            "{} belongs to an unfinished import of another release than tierkv {RELEASE}; finish it \
+             with the program that started it, or delete the file to write all rows again",
             path.display()
         );
+        state.ensure_same_import(
+            saved.fingerprint == state.fingerprint
+                && (saved.input_fingerprint.is_some()
+                    || saved.path_fingerprint == state.path_fingerprint),
+        )?;
         Ok(Self { is_started: true, path: path.into(), ..saved })
+    }
+
+    fn ensure_same_import(&self, is_same: bool) -> Result<()> {
+        ensure!(
+            is_same,
+            "{} belongs to an unfinished import with other file contents, options or cluster; \
+             finish that import, pass another --state-file, or delete the file to start again",
+            self.path.display()
+        );
+        Ok(())
+    }
+
+    /// Records `files`, or fails if an earlier attempt recorded others.
+    pub fn check_inputs(&mut self, files: &[InputFile]) -> Result<()> {
+        let inputs: Vec<_> = (files.iter())
+            .map(|file| (&file.checksum, file.format, &file.partitions, file.source_time_ms))
+            .collect();
+        let fingerprint = compute_fingerprint(inputs);
+        let is_same = *self.input_fingerprint.get_or_insert(fingerprint.clone()) == fingerprint;
+        self.ensure_same_import(is_same)
+    }
+
+    /// Records the cluster's generations, or fails if they differ from the recorded ones.
+    pub fn check_generations(&mut self, owners: &OwnerMap<'_>) -> Result<()> {
+        let generations = fetch_generations(owners)?;
+        ensure!(
+            self.generations.is_empty() || self.generations == generations,
+            "a FLUSHALL, a rollback or a repair since the start of the import may have removed its \
+             rows; delete {} to start again",
+            self.path.display()
+        );
+        self.generations = generations;
+        Ok(())
     }
 
     /// Stores the state durably. It precedes each chunk, so that no request ID is ever forgotten.

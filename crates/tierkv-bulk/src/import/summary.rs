@@ -34,11 +34,11 @@ impl RowOutcome {
 pub struct ImportSummary {
     pub(super) row_count: u64,
     pub(super) bad_row_count: u64,
-    deleted_row_count: u64,
-    flushed_row_count: u64,
+    pub(super) deleted_row_count: u64,
+    pub(super) flushed_row_count: u64,
     expired_row_count: u64,
     unknown_row_count: u64,
-    deleted_field_count: u64,
+    pub(super) deleted_field_count: u64,
 }
 
 impl From<BuildSummary> for ImportSummary {

@@ -6,8 +6,8 @@ mod sink;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, bail};
@@ -29,18 +29,26 @@ use self::sink::{SortedGroup, sort_records};
 use crate::progress::Progress;
 use crate::sorter::SortedRecords;
 
-/// Each BEGIN makes its owner flush.
-const CONCURRENT_REQUEST_COUNT: usize = 16;
+/// Writes win only after the BEGIN of their namespace, so no BEGIN of a default cluster waits for another.
+const CONCURRENT_REQUEST_COUNT: usize = 512;
 const PROGRESS_STEP_BYTES: u64 = 4 << 20;
 
 #[derive(Clone, Copy)]
 pub struct OpenIngest {
-    id: u64,
+    pub id: u64,
     /// Erasure relies on no upload following it.
     expiry_time: Instant,
 }
 
 pub type OpenIngests = BTreeMap<NamespaceId, OpenIngest>;
+
+/// What BEGIN does in a namespace that has the ingest of another job.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum BusyPolicy {
+    Fail,
+    AbortOtherJob,
+    Skip,
+}
 
 /// Runs once a namespace is built, before its commit.
 type SaveSummary<'a> = dyn Fn(NamespaceId, BuildSummary) -> Result<()> + Sync + 'a;
@@ -61,11 +69,12 @@ pub struct IngestJob<'a> {
 
 /// Runs `run` for each of `items` on `thread_count` threads. After an error it starts no other
 /// item, and sets the flag that `run` receives.
-fn run_in_parallel<T>(
-    items: impl Iterator<Item = T> + Send,
+pub fn run_in_parallel<T>(
+    items: impl ExactSizeIterator<Item = T> + Send,
     thread_count: usize,
     run: impl Fn(T, &AtomicBool) -> Result<()> + Sync,
 ) -> Result<()> {
+    let thread_count = thread_count.min(items.len());
     let (items, has_failed) = (Mutex::new(items), AtomicBool::new(false));
     let take_item =
         || items.lock().expect("no thread panics").next().filter(|_| !has_failed.load(Relaxed));
@@ -81,19 +90,23 @@ fn run_in_parallel<T>(
 
 impl IngestJob<'_> {
     /// Adds each of `namespaces` that has not committed this job to `ingests`, also after an error.
+    /// Returns the number of those that have committed it.
     pub fn begin_ingests(
         &self,
         namespaces: &[NamespaceId],
         source: Source,
-        aborts_other_job: bool,
+        busy_policy: BusyPolicy,
         ingests: &mut OpenIngests,
-    ) -> Result<()> {
+    ) -> Result<usize> {
+        let committed_count = AtomicUsize::new(0);
         let (ingests, progress) =
             (Mutex::new(ingests), Progress::new("Opening", namespaces.len() as u64));
         run_in_parallel(namespaces.iter().copied(), CONCURRENT_REQUEST_COUNT, |namespace, _| {
             let start_time = Instant::now();
             let mut state = self.owners.begin_ingest(namespace, self.id, source)?;
-            if let (IngestState::Busy { ingest_id }, true) = (state, aborts_other_job) {
+            if let (IngestState::Busy { ingest_id }, BusyPolicy::AbortOtherJob) =
+                (state, busy_policy)
+            {
                 self.owners.abort_ingest(namespace, ingest_id)?;
                 state = self.owners.begin_ingest(namespace, self.id, source)?;
             }
@@ -103,14 +116,16 @@ impl IngestJob<'_> {
                         OpenIngest { id: ingest_id, expiry_time: start_time + remaining_time };
                     ingests.lock().expect("no thread panics").insert(namespace, ingest);
                 }
+                IngestState::Busy { .. } if busy_policy == BusyPolicy::Skip => {}
                 IngestState::Busy { .. } => bail!(
                     "another bulk import is open in namespace {namespace}; finish it, or pass --abort-other-import"
                 ),
-                IngestState::Committed => {}
+                IngestState::Committed => _ = committed_count.fetch_add(1, Relaxed),
             }
             progress.advance_position(1);
             Ok(())
-        })
+        })?;
+        Ok(committed_count.into_inner())
     }
 
     pub fn abort_ingests(&self, ingests: &OpenIngests) -> Result<()> {

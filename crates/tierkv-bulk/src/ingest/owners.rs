@@ -1,7 +1,5 @@
 //! Sends the steps of `TIERKV INGEST` to the owner of a namespace, through failovers and outages.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Mutex;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -10,11 +8,8 @@ use anyhow::{Context, Result, bail};
 use tierkv_engine::{CommitRequest, IngestState, Source};
 use tierkv_format::{NamespaceId, SlotMap};
 
-use crate::slot_owners::{Connect, fetch_owners, is_transient};
+use crate::slot_owners::{Connect, OwnerMap, is_transient};
 
-/// Exceeds the node's own limit for one step.
-const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
-const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// A step fails after it has failed, or its verification has not advanced, for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(300);
 
@@ -22,11 +17,8 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(300);
 type Reply = (String, u64, u64);
 
 pub struct OwnerClient<'a> {
-    connect: &'a Connect<'a>,
-    seed_address: String,
+    owners: OwnerMap<'a>,
     slot_map: SlotMap,
-    /// The owner's address by first slot.
-    owners: Mutex<BTreeMap<u16, String>>,
     has_stalled: AtomicBool,
 }
 
@@ -36,14 +28,7 @@ fn create_command(step: &str, namespace: NamespaceId, numbers: &[u64]) -> redis:
 
 impl<'a> OwnerClient<'a> {
     pub fn new(connect: &'a Connect<'a>, address: &str, slot_map: SlotMap) -> Result<Self> {
-        let owners = fetch_owners(connect, address)?.into();
-        Ok(Self {
-            connect,
-            seed_address: address.into(),
-            slot_map,
-            owners,
-            has_stalled: false.into(),
-        })
+        Ok(Self { owners: OwnerMap::fetch(connect, address)?, slot_map, has_stalled: false.into() })
     }
 
     /// Returns whether a step has ended without a reply, so that it may have applied.
@@ -90,19 +75,16 @@ impl<'a> OwnerClient<'a> {
     /// Repeats `command` until its state is final.
     fn send_step(&self, namespace: NamespaceId, command: &redis::Cmd) -> Result<Reply> {
         let (mut progress_time, mut verified_count) = (Instant::now(), 0);
+        let slot = *self.slot_map.get_slots(namespace).start();
         loop {
-            let error = match self.send_once(namespace, command) {
+            let error = match self.owners.query_owner(slot, command) {
                 Ok((state, count, _)) if state == "verifying" => {
                     if count > verified_count {
                         (progress_time, verified_count) = (Instant::now(), count);
                     }
                     anyhow::anyhow!("it has verified {count} segments")
                 }
-                Err(error) if is_transient(&error) => {
-                    std::thread::sleep(RETRY_DELAY);
-                    self.reload_owners();
-                    error
-                }
+                Err(error) if is_transient(&error) => error,
                 result => return result,
             };
             if progress_time.elapsed() > STALL_TIMEOUT {
@@ -110,26 +92,6 @@ impl<'a> OwnerClient<'a> {
                 return Err(error)
                     .context(format!("the owner made no progress for {STALL_TIMEOUT:?}"));
             }
-        }
-    }
-
-    fn send_once(&self, namespace: NamespaceId, command: &redis::Cmd) -> Result<Reply> {
-        let address = {
-            let (owners, slots) =
-                (self.owners.lock().expect("no thread panics"), self.slot_map.get_slots(namespace));
-            owners.range(..=slots.start()).next_back().expect("slot 0 has an owner").1.clone()
-        };
-        Ok(command.query(&mut (self.connect)(&address, REPLY_TIMEOUT)?)?)
-    }
-
-    fn reload_owners(&self) {
-        let mut addresses: BTreeSet<_> =
-            self.owners.lock().expect("no thread panics").values().cloned().collect();
-        addresses.insert(self.seed_address.clone());
-        if let Some(owners) =
-            addresses.iter().find_map(|address| fetch_owners(self.connect, address).ok())
-        {
-            *self.owners.lock().expect("no thread panics") = owners;
         }
     }
 }

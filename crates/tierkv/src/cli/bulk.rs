@@ -5,15 +5,15 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use tierkv_bulk::{
-    BulkOptions, ImportOptions, StagedSources, export_cluster, import_files, ingest_files,
-    warm_prefix,
+    BulkOptions, ImportOptions, StagedSources, StateLock, export_cluster, import_files,
+    ingest_files, warm_prefix,
 };
 use tierkv_runtime::Env;
 
 use super::client::ClientOptions;
 use super::ledger_key::read_ledger_key;
 use super::options::StoreOptions;
-use super::{block_on, print_line};
+use super::print_line;
 
 #[derive(clap::Args)]
 pub struct ImportArgs {
@@ -85,7 +85,10 @@ pub fn run_import(mut args: ImportArgs) -> Result<()> {
         let location = StoreOptions { store: url.into(), endpoint, ..StoreOptions::default() };
         location.open_store(&Env::for_current_runtime()).await
     };
-    let _sources = block_on(StagedSources::create(&mut args.options, open_bucket))?;
+    let _lock = StateLock::acquire(&args.options)?;
+    let runtime = tokio::runtime::Runtime::new()?;
+    let _context = runtime.enter();
+    let sources = runtime.block_on(StagedSources::create(&mut args.options, open_bucket))?;
     let prefix = args.options.get_key_prefix();
     ensure!(
         !args.warm || !prefix.is_empty(),
@@ -104,12 +107,21 @@ pub fn run_import(mut args: ImportArgs) -> Result<()> {
         } => {
             let ledger_key = ledger_key_file.as_deref().map(read_ledger_key).transpose()?;
             let location = StoreOptions { config: None, store, endpoint, region, kms_key_id };
-            let runtime = tokio::runtime::Runtime::new()?;
-            let _context = runtime.enter();
             let store = runtime.block_on(location.open_store(&Env::for_current_runtime()))?;
-            ingest_files(&args.options, &options, store, ledger_key, &args.address, &connect)?
+            ingest_files(
+                &args.options,
+                &options,
+                &sources,
+                store,
+                ledger_key,
+                &args.address,
+                &connect,
+            )?
         }
-        _ => import_files(&args.options, &args.address, &connect)?,
+        _ => {
+            runtime.block_on(sources.copy_sources())?;
+            import_files(&args.options, &args.address, &connect)?
+        }
     };
     print_line(summary)?;
     if args.warm {

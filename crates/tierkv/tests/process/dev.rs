@@ -67,3 +67,12 @@ fn occupied_port_gives_one_line_and_leaves_no_child() {
         wait_until("only the test's listener remains", || count_listeners(&addresses) == 1);
     }
 }
+
+#[test]
+fn directory_that_no_node_has_used_is_kept() {
+    let (directory, mut ports) = (tempfile::tempdir().unwrap(), PortAllocator::new(None));
+    let user_directory = directory.path().join("node-22");
+    std::fs::create_dir(&user_directory).unwrap();
+    let _dev = start_dev(directory.path(), &ports.allocate_range(2).unwrap(), 1);
+    assert!(user_directory.exists());
+}

@@ -1,14 +1,15 @@
 //! `tierkv import --bulk`: sorts the rows, and uploads one run for each namespace, which its owner
 //! verifies and publishes. See `docs/design/ingest.md`.
 //!
-//! All ingests begin before the first row is read, and none commits before the last is. So every
-//! write during the import wins, and damaged input changes nothing.
+//! All ingests begin before the input is copied or read, and none commits before the last row is read.
+//! So every write during the import wins, and damaged input changes nothing.
 
 mod encoder;
 mod options;
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
+use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
@@ -24,10 +25,11 @@ pub use self::options::BulkOptions;
 use super::inputs::{InputFile, open_inputs};
 use super::options::ImportOptions;
 use super::sender::Sender;
+use super::staging::StagedSources;
 use super::state::ImportState;
 use super::summary::ImportSummary;
 use super::{print_bad_rows, read_chunks};
-use crate::ingest::{IngestJob, OwnerClient, RecordSink};
+use crate::ingest::{BusyPolicy, IngestJob, OpenIngests, OwnerClient, RecordSink};
 use crate::progress::Progress;
 use crate::slot_owners::Connect;
 
@@ -35,6 +37,7 @@ use crate::slot_owners::Connect;
 pub fn ingest_files(
     options: &ImportOptions,
     bulk: &BulkOptions,
+    sources: &StagedSources,
     store: Store,
     ledger_key: Option<LedgerKey>,
     address: &str,
@@ -47,21 +50,19 @@ pub fn ingest_files(
     let (runtime, sender) = (Handle::current(), Sender::new(address, connect)?);
     let cluster = runtime.block_on(read_cluster_record(&store))?;
     let namespaces = bulk.list_namespaces(cluster.namespace_count)?;
-    let cluster_id = sender.fetch_target()?.cluster_id;
+    let (target, start_time) = (sender.fetch_target()?, Instant::now());
     ensure!(
-        format!("{:016x}", cluster.cluster_id) == cluster_id,
+        format!("{:016x}", cluster.cluster_id) == target.cluster_id,
         "--store and --address belong to different clusters"
     );
     EngineConfig { ledger_key, ..EngineConfig::default() }.check_ledger_key(&cluster)?;
     let temporary_directory = bulk.get_temporary_directory()?;
-    let files = open_inputs(options, &cluster_id)?;
-    let source = get_common_source(options, &files)?;
-    let target = sender.fetch_target()?;
-    let encoder = RowEncoder::new(&cluster, &namespaces, target.unix_ms);
-    let mut state = ImportState::open(options, &files, target, Some(bulk.get_shard()))?;
-    let is_resumed = state.is_started;
-    state.save_progress()?;
-
+    let source = Source {
+        time_ms: runtime.block_on(sources.read_source_time_ms(options))?,
+        accepts_lost_deletes: options.accept_lost_deletes,
+        ignores_flushall: options.undo_flushall,
+    };
+    let mut state = ImportState::open(options, &target, Some((bulk.get_shard(), source.time_ms)))?;
     let job = IngestJob {
         id: state.id.get_job_id(),
         env: Env::for_current_runtime(),
@@ -74,45 +75,67 @@ pub fn ingest_files(
         sort_memory_bytes: bulk.sort_memory.as_u64() as usize,
         temporary_directory,
     };
-    let (import_id, state, mut ingests) = (state.id, Mutex::new(state), BTreeMap::new());
-    let save_summary = |namespace: NamespaceId, summary: BuildSummary| {
-        let mut state = state.lock().expect("no thread panics");
-        state.namespace_summaries.insert(namespace, summary.into());
-        state.save_progress()
-    };
+    let (is_resumed, mut ingests) = (state.is_started, BTreeMap::new());
+    if is_resumed {
+        state.check_generations(&sender.owners)?;
+        ensure!(
+            resume_ingests(&job, &namespaces, source, &state, &mut ingests)?,
+            "an ingest of the interrupted import has expired, was aborted or did not open, so resuming \
+             would replace the writes since its start; delete {} to start a new import that replaces them",
+            options.state_file.display()
+        );
+    }
     let mut summary = ImportSummary::default();
-    let result = job
-        .begin_ingests(&namespaces, source, bulk.abort_other_import, &mut ingests)
-        .and_then(|()| {
-            if is_resumed {
-                eprintln!(
-                    "Resuming after {} of {} namespaces.",
-                    namespaces.len() - ingests.len(),
-                    namespaces.len()
-                );
-            }
+    let mut run_import = || {
+        if !is_resumed {
+            let policy =
+                if bulk.abort_other_import { BusyPolicy::AbortOtherJob } else { BusyPolicy::Fail };
+            state.save_progress()?;
+            job.begin_ingests(&namespaces, source, policy, &mut ingests)?;
+            state.ingest_ids =
+                ingests.iter().map(|(namespace, ingest)| (*namespace, ingest.id)).collect();
+            state.save_progress()?;
+            state.check_generations(&sender.owners)?;
+        }
+        job.runtime.block_on(sources.copy_sources())?;
+        let files = open_inputs(options, &target)?;
+        ensure!(
+            files.iter().all(|file| file.source_time_ms == source.time_ms),
+            "--bulk needs one source time for all files; import each export by itself, and name its own directory"
+        );
+        state.check_inputs(&files)?;
+        state.save_progress()?;
+        let encoder = RowEncoder::new(
+            &job.cluster,
+            &namespaces,
+            target.unix_ms + start_time.elapsed().as_millis() as u64,
+        );
+        let (import_id, state) = (state.id, Mutex::new(&mut state));
+        let save_summary = |namespace: NamespaceId, summary: BuildSummary| {
+            let mut state = state.lock().expect("no thread panics");
+            state.namespace_summaries.insert(namespace, summary.into());
+            state.save_progress()
+        };
+        let read_records = |sink: &mut RecordSink| {
+            let progress =
+                Progress::new("Sorting", files.iter().map(|file| file.content_length).sum());
+            read_chunks(options, &files, import_id, Some(encoder), |mut chunk| {
+                summary.add_counts(chunk.encoded_rows.summary);
+                count_bad_rows(
+                    &mut chunk.bad_rows,
+                    options,
+                    &files,
+                    progress.get_bar(),
+                    &mut summary,
+                )?;
+                progress.set_position(chunk.input_offset);
+                chunk.encoded_rows.list_records().try_for_each(|record| sink.add_record(record))
+            })
+        };
+        job.ingest_records(&ingests, read_records, &save_summary)
+    };
 
-            let read_records = |sink: &mut RecordSink| {
-                let progress =
-                    Progress::new("Sorting", files.iter().map(|file| file.content_length).sum());
-                read_chunks(options, &files, import_id, Some(encoder), |mut chunk| {
-                    summary.add_counts(chunk.encoded_rows.summary);
-                    count_bad_rows(
-                        &mut chunk.bad_rows,
-                        options,
-                        &files,
-                        progress.get_bar(),
-                        &mut summary,
-                    )?;
-                    progress.set_position(chunk.input_offset);
-                    chunk.encoded_rows.list_records().try_for_each(|record| sink.add_record(record))
-                })
-            };
-            job.ingest_records(&ingests, read_records, &save_summary)
-        });
-
-    let state = state.into_inner().expect("no thread panics");
-    match result {
+    match run_import() {
         Ok(()) => {}
         // The ingests stay open, so that writes until the next attempt still win.
         Err(error)
@@ -132,17 +155,25 @@ pub fn ingest_files(
     Ok(summary)
 }
 
-fn get_common_source(options: &ImportOptions, files: &[InputFile]) -> Result<Source> {
-    let time_ms = files[0].source_time_ms;
-    ensure!(
-        files.iter().all(|file| file.source_time_ms == time_ms),
-        "--bulk needs one source time for all files; import each export by itself"
-    );
-    Ok(Source {
-        time_ms,
-        accepts_lost_deletes: options.accept_lost_deletes,
-        ignores_flushall: options.undo_flushall,
-    })
+/// Fills `ingests`, and returns whether each namespace has committed or still has the ingest in `state`.
+/// Otherwise it aborts the job's ingests, because a new one would replace the writes since the start.
+fn resume_ingests(
+    job: &IngestJob<'_>,
+    namespaces: &[NamespaceId],
+    source: Source,
+    state: &ImportState,
+    ingests: &mut OpenIngests,
+) -> Result<bool> {
+    let committed_count = job.begin_ingests(namespaces, source, BusyPolicy::Skip, ingests)?;
+    let is_intact = committed_count + ingests.len() == namespaces.len()
+        && ingests
+            .iter()
+            .all(|(namespace, ingest)| state.ingest_ids.get(namespace) == Some(&ingest.id));
+    match is_intact {
+        true => eprintln!("Resuming after {committed_count} of {} namespaces.", namespaces.len()),
+        false => job.abort_ingests(ingests)?,
+    }
+    Ok(is_intact)
 }
 
 fn count_bad_rows(

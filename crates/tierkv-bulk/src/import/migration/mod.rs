@@ -7,11 +7,13 @@
 mod changes;
 mod comparison;
 mod server;
+mod topology;
 
 use std::collections::BTreeMap;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::mpsc::{Receiver, SyncSender, TryRecvError, sync_channel};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
@@ -20,9 +22,10 @@ use tierkv_format::hash::HashEntry;
 use self::changes::ChangeFeed;
 pub use self::comparison::Comparison;
 use self::server::{Content, KeyScan, Keys, Row, RowReader, Server};
+use self::topology::Topology;
 use super::chunk::{ChunkBuilder, WriteMode};
 use super::options::parse_unix_ms;
-use super::sender::Sender;
+use super::sender::{ClusterClock, Sender};
 use super::state::ImportId;
 use super::summary::ImportSummary;
 use crate::slot_owners::Connect;
@@ -30,9 +33,10 @@ use crate::snapshot_file::SnapshotRow;
 
 /// The scanned keys of one round, which waits for one commit.
 const ROUND_KEY_COUNT: usize = 30_000;
-const SAMPLE_KEY_COUNT: usize = 1000;
-const CUTOVER_MESSAGE: &str =
-    "All keys are copied; following changes. To cut over, stop the writers and press Ctrl-C.";
+/// The share of the cluster's keys that the whole source, or one of its nodes, may lack.
+const MAX_REMOVAL_PERCENT: usize = 50;
+const MAX_NODE_REMOVAL_PERCENT: usize = 75;
+const TOPOLOGY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Far above the time from the read of a row to its import, during which the sender stops if it stalls.
 const MAX_IMPORT_DELAY_MS: u64 = 24 * 3600 * 1000;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -57,7 +61,10 @@ pub struct MigrationOptions {
 pub struct Migration<'a> {
     options: &'a MigrationOptions,
     source: Server<'a>,
+    topology: Topology,
     target: Server<'a>,
+    /// The outcomes of all imported rows.
+    summary: Mutex<ImportSummary>,
 }
 
 impl<'a> Migration<'a> {
@@ -67,9 +74,12 @@ impl<'a> Migration<'a> {
         source: (&str, &'a Connect<'a>),
         target: (&str, &'a Connect<'a>),
     ) -> Result<Self> {
+        let source = Server::discover(source.0, source.1).context("cannot use the source")?;
         Ok(Self {
             options,
-            source: Server::discover(source.0, source.1).context("cannot use the source")?,
+            topology: Topology::fetch(&source).context("cannot use the source")?,
+            source,
+            summary: Mutex::default(),
             target: Server::discover(target.0, target.1)?,
         })
     }
@@ -78,7 +88,9 @@ impl<'a> Migration<'a> {
     /// source acknowledged before that is copied.
     pub fn copy_keys(&self, is_stopping: &AtomicBool) -> Result<()> {
         let prefix = &self.options.prefix;
-        self.check_target_keys()?;
+        if !self.options.accept_removals {
+            self.check_target_keys()?;
+        }
         let (mut inputs, mut stale_key_senders) = (Vec::new(), BTreeMap::new());
         for node in self.source.list_nodes() {
             let (sender, stale_keys) = sync_channel(1);
@@ -89,6 +101,7 @@ impl<'a> Migration<'a> {
                 stale_keys,
             ));
         }
+        self.topology.check_all_nodes(&self.source)?;
         let progress = ProgressBar::no_length()
             .with_style(ProgressStyle::with_template("{human_pos} keys and changes copied")?);
         let incomplete_count = AtomicUsize::new(inputs.len());
@@ -97,10 +110,15 @@ impl<'a> Migration<'a> {
                 let mut scan = KeyScan::new(self.source.connect(node)?, prefix);
                 let (mut reader, mut sender) =
                     (RowReader::new(&self.source), self.target.create_sender()?);
+                let (mut connection, mut check_time) = (self.source.connect(node)?, Instant::now());
                 let mut is_complete = false;
                 loop {
                     let is_last_round = is_stopping.load(Ordering::SeqCst);
                     ensure!(!is_last_round || is_complete, StoppedEarly);
+                    if check_time.elapsed() >= TOPOLOGY_CHECK_INTERVAL {
+                        self.topology.check_node(node, &mut connection)?;
+                        check_time = Instant::now();
+                    }
                     let mut keys = feed.take_changed_keys()?;
                     keys.extend(scan.take_keys(ROUND_KEY_COUNT)?);
                     let reception = stale_keys.try_recv().map(|stale_keys| keys.extend(stale_keys));
@@ -114,7 +132,7 @@ impl<'a> Migration<'a> {
                     {
                         is_complete = true;
                         if incomplete_count.fetch_sub(1, Ordering::SeqCst) == 1 {
-                            progress.suspend(|| eprintln!("{CUTOVER_MESSAGE}"));
+                            progress.suspend(|| self.print_cutover_message());
                         }
                     }
                     if is_last_round {
@@ -148,54 +166,94 @@ impl<'a> Migration<'a> {
 
     /// Reads every key of both sides.
     pub fn compare_keys(&self) -> Result<Comparison> {
-        comparison::compare_servers(&self.source, &self.target.rediscover()?, &self.options.prefix)
+        let comparison = comparison::compare_servers(
+            &self.source,
+            &self.target.rediscover()?,
+            &self.options.prefix,
+        )?;
+        self.topology.check_all_nodes(&self.source)?;
+        Ok(comparison)
     }
 
-    /// Protects the cluster's keys from a wrong source, and from one that has restarted empty.
+    fn print_cutover_message(&self) {
+        let ImportSummary { deleted_row_count, deleted_field_count, bad_row_count, .. } =
+            *self.summary.lock().expect("no thread panics");
+        let exceptions = match deleted_row_count + deleted_field_count + bad_row_count {
+            0 => String::new(),
+            _ => format!(
+                ", except {deleted_row_count} rows and {deleted_field_count} fields that were deleted in the \
+                 cluster (see --source-time), and {bad_row_count} rows of an unsupported type or size"
+            ),
+        };
+        eprintln!(
+            "All keys are copied{exceptions}; following changes. To cut over, stop the writers and press Ctrl-C."
+        );
+    }
+
+    /// Protects the cluster's keys from a wrong source, and from a source node that has restarted empty.
     fn check_target_keys(&self) -> Result<()> {
-        let mut sample = Keys::new();
-        for node in self.target.list_nodes() {
-            let mut scan = KeyScan::new(self.target.connect(node)?, &self.options.prefix);
-            while !scan.is_finished() && sample.len() < SAMPLE_KEY_COUNT {
-                sample.extend(scan.take_keys(SAMPLE_KEY_COUNT)?);
+        // The cluster's keys in the slots of each source node, and those of them that it lacks.
+        let counts = Mutex::new(BTreeMap::<&str, [usize; 2]>::new());
+        self.visit_target_keys(|keys, absent_keys| {
+            ensure!(
+                keys.is_empty() || self.options.resume,
+                "the cluster already has keys that --prefix selects; pass --resume only if an earlier \
+                 migration wrote all of them"
+            );
+            let mut counts = counts.lock().expect("no thread panics");
+            for (index, keys) in [keys, absent_keys].into_iter().enumerate() {
+                for (node, keys) in self.source.group_by_node(keys) {
+                    counts.entry(node).or_default()[index] += keys.len();
+                }
             }
+            Ok(())
+        })?;
+        let counts = counts.into_inner().expect("no thread panics");
+        let totals = [0, 1].map(|index| counts.values().map(|counts| counts[index]).sum());
+        let nodes = counts.iter().map(|(node, counts)| (*node, *counts, MAX_NODE_REMOVAL_PERCENT));
+        for (name, [key_count, absent_count], max_percent) in
+            nodes.chain([("the source", totals, MAX_REMOVAL_PERCENT)])
+        {
+            ensure!(
+                100 * absent_count <= max_percent * key_count,
+                "{name} lacks {absent_count} of the cluster's {key_count} keys in its slots; check --from, \
+                 or pass --accept-removals to remove such keys"
+            );
         }
-        ensure!(
-            sample.is_empty() || self.options.resume,
-            "the cluster already has keys that --prefix selects; pass --resume only if an earlier \
-             migration wrote all of them"
-        );
-        let sample_count = sample.len();
-        let absent_count = RowReader::new(&self.source).select_absent_keys(sample)?.len();
-        ensure!(
-            2 * absent_count <= sample_count || self.options.accept_removals,
-            "the source lacks {absent_count} of {sample_count} sampled keys of the cluster; check \
-             --from, or pass --accept-removals to remove such keys"
-        );
         Ok(())
+    }
+
+    /// Calls `visit` with each page of the cluster's keys, and those of them that the source lacks.
+    fn visit_target_keys(&self, visit: impl Fn(&Keys, &Keys) -> Result<()> + Sync) -> Result<()> {
+        let visit_node = |node: &str| {
+            let mut scan = KeyScan::new(self.target.connect(node)?, &self.options.prefix);
+            let mut reader = RowReader::new(&self.source);
+            while !scan.is_finished() {
+                let keys = scan.take_keys(ROUND_KEY_COUNT)?;
+                visit(&keys, &reader.select_absent_keys(&keys)?)?;
+            }
+            Ok(())
+        };
+        run_in_parallel(self.target.list_nodes(), visit_node).into_iter().collect()
     }
 
     /// Finds the keys that the source has deleted since an earlier run. Each goes to the thread of
     /// its source node, because two threads could write one key in the wrong order.
     fn find_stale_keys(&self, senders: &BTreeMap<&str, SyncSender<Keys>>) -> Result<()> {
-        let search_node = |node: &str| {
-            let mut scan = KeyScan::new(self.target.connect(node)?, &self.options.prefix);
-            let mut reader = RowReader::new(&self.source);
-            while !scan.is_finished() {
-                let absent_keys = reader.select_absent_keys(scan.take_keys(ROUND_KEY_COUNT)?)?;
-                let keys_by_node = self.source.group_by_node(&absent_keys);
-                for (node, sender) in senders {
-                    let keys = keys_by_node.get(node).into_iter().flatten().map(|key| key.to_vec());
-                    sender.send(keys.collect()).map_err(|_| StoppedEarly)?;
-                }
+        if !self.options.resume {
+            return Ok(());
+        }
+        self.visit_target_keys(|_, absent_keys| {
+            let keys_by_node = self.source.group_by_node(absent_keys);
+            for (node, sender) in senders {
+                let keys = keys_by_node.get(node).into_iter().flatten().map(|key| key.to_vec());
+                sender.send(keys.collect()).map_err(|_| StoppedEarly)?;
             }
             Ok(())
-        };
-        let nodes = self.target.list_nodes().into_iter().filter(|_| self.options.resume);
-        run_in_parallel(nodes, search_node).into_iter().collect()
+        })
     }
 
-    /// Gives `keys` their state in the source. The comparison reports the rows that are refused.
+    /// Gives `keys` their state in the source.
     fn import_keys(
         &self,
         keys: &Keys,
@@ -212,24 +270,33 @@ impl<'a> Migration<'a> {
         builder.start_file(0, 0, self.options.source_time_ms.unwrap_or(0));
         std::thread::scope(|scope| {
             let reading = scope.spawn(move || {
+                let mut line = 0;
                 reader.read_rows(keys, |key, row| {
+                    // Consecutive commands with one line count as one row.
+                    line += 1;
+                    if let Content::Unsupported(_) = row.content {
+                        builder.add_bad_row(line, "its type is not supported")?;
+                    }
                     // IMPORT skips a row that has expired by then, which would keep the previous copy.
                     let mut ttls_ms = row.field_ttls_ms.iter().chain([&row.ttl_ms]).flatten();
                     if ttls_ms.any(|ttl_ms| *ttl_ms < MAX_IMPORT_DELAY_MS) {
                         let removal =
                             SnapshotRow { key, value: None, fields: Vec::new(), expiry_ms: None };
-                        builder.add_row(0, &removal, WriteMode::Replace)?;
+                        builder.add_row(line, &removal, WriteMode::Replace)?;
                     }
-                    builder.add_row(
-                        0,
-                        &convert_row(key, &row, clock.get_unix_ms()),
-                        WriteMode::Replace,
-                    )
+                    builder.add_row(line, &convert_row(key, &row, clock), WriteMode::Replace)
                 })?;
                 builder.finish_chunk()
             });
             for chunk in chunks {
-                sender.send_chunk(&chunk, &mut ImportSummary::default())?;
+                let mut summary = ImportSummary::default();
+                let refused_rows = sender.send_chunk(&chunk, &mut summary)?;
+                ensure!(
+                    summary.flushed_row_count == 0,
+                    "the cluster drops the rows because of a FLUSHALL; pass a --source-time after it"
+                );
+                summary.bad_row_count = (refused_rows.len() + chunk.bad_rows.len()) as u64;
+                self.summary.lock().expect("no thread panics").add_counts(summary);
             }
             reading.join().expect("reading does not panic")
         })
@@ -241,19 +308,21 @@ impl<'a> Migration<'a> {
 struct StoppedEarly;
 
 /// A key of an unsupported type becomes a removal, so that no older value remains.
-fn convert_row<'a>(key: &'a [u8], row: &'a Row, unix_ms: u64) -> SnapshotRow<'a> {
-    let get_expiry = |ttl_ms: Option<u64>| ttl_ms.map(|ttl_ms| unix_ms + ttl_ms);
+fn convert_row<'a>(key: &'a [u8], row: &'a Row, clock: ClusterClock) -> SnapshotRow<'a> {
+    let get_expiry = |ttl_ms: Option<u64>, reply_time| {
+        ttl_ms.map(|ttl_ms| clock.to_unix_ms(reply_time) + ttl_ms)
+    };
     let (value, fields, ttl_ms) = match &row.content {
         Content::String(value) => (Some(&value[..]), Vec::new(), row.ttl_ms),
         Content::Hash(fields) => {
             let entries = fields.iter().zip(&row.field_ttls_ms).map(|((field, value), ttl_ms)| {
-                HashEntry { field, value, expiry_ms: get_expiry(*ttl_ms) }
+                HashEntry { field, value, expiry_ms: get_expiry(*ttl_ms, row.field_reply_time) }
             });
             (None, entries.collect(), row.ttl_ms)
         }
         Content::Absent | Content::Unsupported(_) => (None, Vec::new(), None),
     };
-    SnapshotRow { key, value, fields, expiry_ms: get_expiry(ttl_ms) }
+    SnapshotRow { key, value, fields, expiry_ms: get_expiry(ttl_ms, row.reply_time) }
 }
 
 fn run_in_parallel<T: Send, R: Send>(

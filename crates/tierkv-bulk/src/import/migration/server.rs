@@ -43,6 +43,10 @@ impl<'a> Server<'a> {
         results.find_map(Result::ok).context("no node answers")
     }
 
+    pub fn has_owners_of(&self, other: &Self) -> bool {
+        self.owners == other.owners
+    }
+
     pub fn list_nodes(&self) -> BTreeSet<&str> {
         self.owners.values().map(String::as_str).collect()
     }
@@ -62,6 +66,7 @@ impl<'a> Server<'a> {
 
     pub fn create_sender(&self) -> Result<Sender<'a>> {
         Sender::new(&self.owners[&0], self.connect)
+            .context("--address must be a cluster port of tierkv")
     }
 }
 
@@ -102,7 +107,8 @@ impl KeyScan {
 pub enum Content {
     Absent,
     String(Vec<u8>),
-    Hash(BTreeMap<Vec<u8>, Vec<u8>>),
+    /// Holds the fields and values in the order of HGETALL.
+    Hash(Vec<(Vec<u8>, Vec<u8>)>),
     /// Holds the name of the type.
     Unsupported(String),
 }
@@ -115,6 +121,9 @@ pub struct Row {
     pub field_ttls_ms: Vec<Option<u64>>,
     /// The TTLs were read after this time.
     pub request_time: Instant,
+    /// When `ttl_ms` and `field_ttls_ms` arrived. They count from then, however late the import is.
+    pub reply_time: Instant,
+    pub field_reply_time: Instant,
 }
 
 fn parse_ttl(reply: Value) -> Result<Option<u64>> {
@@ -146,9 +155,9 @@ impl<'a> RowReader<'a> {
         Ok(())
     }
 
-    pub fn select_absent_keys(&mut self, keys: Keys) -> Result<Keys> {
+    pub fn select_absent_keys(&mut self, keys: &Keys) -> Result<Keys> {
         let mut absent_keys = BTreeSet::new();
-        self.run_pipelines(&keys, |connection, keys| {
+        self.run_pipelines(keys, |connection, keys| {
             let mut pipeline = redis::pipe();
             for key in keys {
                 pipeline.cmd("EXISTS").arg(key);
@@ -212,6 +221,8 @@ fn read_contents(connection: &mut Connection, keys: &[&[u8]]) -> Result<Vec<Row>
             ttl_ms: parse_ttl(ttl)?,
             field_ttls_ms: vec![None; field_count],
             request_time,
+            reply_time: Instant::now(),
+            field_reply_time: request_time,
         })
     };
     keys.iter().map(receive_row).collect()
@@ -223,7 +234,12 @@ fn read_field_ttls(connection: &mut Connection, keys: &[&[u8]], rows: &mut [Row]
         if let Content::Hash(fields) = &row.content
             && !fields.is_empty()
         {
-            pipeline.cmd("HPTTL").arg((key, "FIELDS", fields.len(), Vec::from_iter(fields.keys())));
+            pipeline.cmd("HPTTL").arg((
+                key,
+                "FIELDS",
+                fields.len(),
+                Vec::from_iter(fields.iter().map(|(field, _)| field)),
+            ));
         }
     }
     if !pipeline.is_empty() {
@@ -231,6 +247,7 @@ fn read_field_ttls(connection: &mut Connection, keys: &[&[u8]], rows: &mut [Row]
     }
     for row in rows.iter_mut().filter(|row| !row.field_ttls_ms.is_empty()) {
         row.field_ttls_ms = parse_field_ttls(connection.recv_response()?, row.field_ttls_ms.len())?;
+        row.field_reply_time = Instant::now();
     }
     Ok(())
 }

@@ -164,7 +164,9 @@ impl DevArgs {
             let port = node_id.strip_prefix(NODE_ID_PREFIX).and_then(|port| port.parse().ok());
             if port.is_some_and(|port| !self.list_node_ports().contains(&port)) {
                 match forget_node(&env, &store, &record, &open_probe_network()?, &node_id).await {
-                    Ok(()) | Err(ClusterError::UnknownNode(_)) => fs::remove_dir_all(entry.path())?,
+                    Ok(()) => fs::remove_dir_all(entry.path())?,
+                    // No node has used the directory, so it holds the user's files.
+                    Err(ClusterError::UnknownNode(_)) => {}
                     Err(error) => return Err(error.into()),
                 }
             }

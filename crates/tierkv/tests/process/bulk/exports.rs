@@ -1,7 +1,7 @@
 //! The verification of exports.
 
 use super::{Fixture, format_summary};
-use crate::harness::{create_command, run_to_error};
+use crate::harness::{ObjectStore, StoreKind, create_command, run_to_error, run_to_success};
 
 const MANIFEST: &str = "_manifest.tierkv.json";
 const LAST_FILE: &str = "namespace-00002.parquet";
@@ -75,4 +75,34 @@ fn url_is_never_taken_for_a_local_path() {
     }
     fixture.assert_import_fails("gs://bucket/snapshot", "gs:// URLs are not supported");
     assert_eq!(fixture.directory.path().read_dir().unwrap().count(), 0);
+}
+
+#[test]
+fn export_of_a_backup_is_refused() {
+    let (mut fixture, backup) = (Fixture::start(), ObjectStore::start(StoreKind::StandIn));
+    fixture.run_command("HSET erased a 1");
+    fixture.cluster.kill_all_nodes();
+    backup.restore_objects(&fixture.cluster.store.read_all_objects());
+    fixture.cluster.start_all_nodes();
+    fixture.run_command("ERASE erased");
+    run_to_success(
+        backup.create_command(&["export", "--output", "export"]).current_dir(&fixture.directory),
+    );
+    fixture.assert_import_fails("export", "an export of a copy");
+    fixture.assert_bulk_import_fails("export", "an export of a copy");
+    fixture.assert_hash("erased", "");
+}
+
+/// Earlier importers refuse every version but 1.
+#[test]
+fn export_has_a_version_that_importers_without_the_ledger_refuse() {
+    let fixture = Fixture::start();
+    fixture.run_export();
+    let file =
+        std::fs::File::open(fixture.directory.path().join("export").join(LAST_FILE)).unwrap();
+    let metadata =
+        parquet::file::metadata::ParquetMetaDataReader::new().parse_and_finish(&file).unwrap();
+    let entries = metadata.file_metadata().key_value_metadata().unwrap();
+    let version = entries.iter().find(|entry| entry.key == "tierkv.export").unwrap();
+    assert_eq!(version.value.as_deref(), Some("2"));
 }

@@ -10,7 +10,7 @@ use super::{Fixture, connect, create_import, format_summary};
 use crate::harness::{Cluster, Process, Reply, wait_until};
 
 impl Fixture {
-    fn format_bulk_arguments(&self, arguments: &str) -> String {
+    pub(super) fn format_bulk_arguments(&self, arguments: &str) -> String {
         let launcher = &self.cluster.store.launcher;
         format!(
             "{arguments} --bulk --store {} --endpoint {}",
@@ -19,16 +19,16 @@ impl Fixture {
     }
 
     #[track_caller]
-    fn run_bulk_import(&self, arguments: &str) -> String {
+    pub(super) fn run_bulk_import(&self, arguments: &str) -> String {
         self.run_import(&self.format_bulk_arguments(arguments))
     }
 
     #[track_caller]
-    fn assert_bulk_import_fails(&self, arguments: &str, expected_message: &str) {
+    pub(super) fn assert_bulk_import_fails(&self, arguments: &str, expected_message: &str) {
         self.assert_import_fails(&self.format_bulk_arguments(arguments), expected_message);
     }
 
-    fn write_numbered_rows(&self, row_count: usize) {
+    pub(super) fn write_numbered_rows(&self, row_count: usize) {
         let rows: String = (0..row_count).map(|index| format!("k{index},{index},new\n")).collect();
         self.write_file("rows.csv", format!("key,a,b\n{rows}"));
     }
@@ -48,7 +48,7 @@ impl Fixture {
         import
     }
 
-    fn interrupt_bulk_import(&self) {
+    pub(super) fn interrupt_bulk_import(&self) {
         drop(self.start_blocked_import());
         self.cluster.store.set_faults(json!([]));
     }

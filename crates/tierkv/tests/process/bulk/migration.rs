@@ -13,7 +13,7 @@ use crate::harness::{
 
 const KEY_COUNT: usize = 3000;
 
-fn create_migrate_command(source: &Valkey, target: &Cluster, flags: &[&str]) -> Command {
+pub fn create_migrate_command(source: &Valkey, target: &Cluster, flags: &[&str]) -> Command {
     let mut command = create_command();
     command.args(["migrate", "--from", &format!("redis://{}", source.address)]);
     command.args(["--address", &target.get_address(0)]).args(flags);
@@ -21,7 +21,7 @@ fn create_migrate_command(source: &Valkey, target: &Cluster, flags: &[&str]) -> 
 }
 
 /// Returns once the first copy is complete.
-fn start_migration(command: Command, log_file: &Path) -> Process {
+pub fn start_migration(command: Command, log_file: &Path) -> Process {
     let mut process = Process::spawn_logged(command, log_file).unwrap();
     wait_until("all keys are copied", || {
         process.check_running().unwrap();

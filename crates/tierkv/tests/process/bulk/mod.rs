@@ -1,10 +1,14 @@
 //! `import` and `export` against real nodes.
 
 mod deletes;
+mod directories;
+mod export_faults;
 mod exports;
 mod ingest;
 mod migration;
+mod migration_guards;
 mod parquet_files;
+mod resuming;
 mod sources;
 mod text_files;
 mod warming;

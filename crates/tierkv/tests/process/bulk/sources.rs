@@ -6,6 +6,14 @@ use std::time::{Duration, Instant};
 use super::{Fixture, create_import, format_summary};
 use crate::harness::run_to_success;
 
+impl Fixture {
+    /// Returns the arguments that import `key`, which is relative to the cluster's prefix.
+    pub(super) fn format_object_arguments(&self, key: &str) -> String {
+        let launcher = &self.cluster.store.launcher;
+        format!("--source-endpoint {} {}/{key}", launcher.endpoint, launcher.store_url)
+    }
+}
+
 fn compress_gzip(text: &str) -> Vec<u8> {
     let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::none());
     encoder.write_all(text.as_bytes()).unwrap();
@@ -59,13 +67,45 @@ fn partitioned_objects_are_imported_despite_damaged_replies() {
         {"fault": "flip_download", "key_contains": "source/", "count": 2},
         {"fault": "omit_list_entry", "key_contains": "source", "count": 1},
     ]));
-    let location =
-        format!("--source-endpoint {} {}", store.launcher.endpoint, store.launcher.store_url);
-    assert_eq!(fixture.run_import(&format!("{location}/source")), format_summary(2, 0, 0));
+    assert_eq!(
+        fixture.run_import(&fixture.format_object_arguments("source")),
+        format_summary(2, 0, 0)
+    );
     fixture.assert_hash("a", "day=1 v=1");
     fixture.assert_hash("b", "day=2 v=2");
     fixture.assert_hash("c", "");
-    fixture.run_import(&format!("{location}/source-old/part.csv"));
+    fixture.run_import(&fixture.format_object_arguments("source-old/part.csv"));
     fixture.assert_hash("c", "v=3");
-    fixture.assert_import_fails(&format!("{location}/sour"), "no object has this key");
+    fixture.assert_import_fails(&fixture.format_object_arguments("sour"), "no object has this key");
+}
+
+#[test]
+fn object_that_fails_its_checksum_is_refused() {
+    let fixture = Fixture::start();
+    let store = &fixture.cluster.store;
+    store.write_object("rows.csv", format!("key,v\na,{}\n", "2".repeat(1000)).into());
+    store.set_faults(
+        serde_json::json!([{"fault": "repeated_flip_download", "key_contains": "rows.csv"}]),
+    );
+    fixture.assert_import_fails(
+        &fixture.format_object_arguments("rows.csv"),
+        "checksum does not match",
+    );
+    fixture.assert_hash("a", "");
+}
+
+#[test]
+fn bulk_import_takes_the_source_time_of_an_export_in_the_store() {
+    let fixture = Fixture::start();
+    fixture.run_command("MSET {a}kept 1 {a}deleted 2");
+    fixture.run_export();
+    fixture.run_command("DEL {a}deleted");
+    for entry in fixture.directory.path().join("export").read_dir().unwrap().map(Result::unwrap) {
+        let key = format!("export/{}", entry.file_name().display());
+        fixture.cluster.store.write_object(&key, std::fs::read(entry.path()).unwrap().into());
+    }
+    assert_eq!(
+        fixture.run_bulk_import(&fixture.format_object_arguments("export")),
+        format_summary(1, 1, 0)
+    );
 }

@@ -1,0 +1,45 @@
+//! The order of a directory's files, and files that belong to a table with a transaction log.
+
+use super::Fixture;
+
+#[test]
+fn row_of_the_last_file_wins_or_the_order_is_refused() {
+    let fixture = Fixture::start();
+    let cases = [
+        ("00000009", "0000000a", ""),
+        ("019e70b1-9f00-7000", "019e7120-7c00-7000", ""),
+        ("part-9", "part-10", ""),
+        ("2024-9-30", "2024-10-1", " --name-order numeric"),
+        ("09", "0a", " --name-order bytes"),
+        ("019e7120-9", "019e71b0-10", " --name-order bytes"),
+    ];
+    for (index, (first, last, option)) in cases.into_iter().enumerate() {
+        fixture.write_file(&format!("{index}/{first}.csv"), format!("key,v\n{index},first\n"));
+        fixture.write_file(&format!("{index}/{last}.csv"), format!("key,v\n{index},last\n"));
+        if !option.is_empty() {
+            fixture.assert_import_fails(&index.to_string(), "pass --name-order");
+        }
+        fixture.run_import(&format!("{index}{option}"));
+        fixture.assert_hash(&index.to_string(), "v=last");
+    }
+}
+
+#[test]
+fn part_of_a_table_with_a_transaction_log_is_refused() {
+    let fixture = Fixture::start();
+    let store = &fixture.cluster.store;
+    for name in [
+        "delta/_delta_log/0.json",
+        "delta/day=1/part.csv",
+        "iceberg/metadata/v1.metadata.json",
+        "iceberg/data/part.csv",
+    ] {
+        fixture.write_file(name, "key,v\na,1\n");
+        store.write_object(name, "key,v\na,1\n".into());
+    }
+    for path in ["delta/day=1", "delta/day=1/part.csv", "iceberg/data"] {
+        fixture.assert_import_fails(path, "transaction log");
+        fixture.assert_import_fails(&fixture.format_object_arguments(path), "transaction log");
+    }
+    fixture.assert_hash("a", "");
+}

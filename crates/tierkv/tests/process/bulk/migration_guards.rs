@@ -1,0 +1,138 @@
+//! The conditions under which `tierkv migrate` stops, and what it keeps of each row.
+
+use std::time::Duration;
+
+use serde_json::json;
+use tierkv_testkit::valkey::Valkey;
+
+use super::Fixture;
+use super::migration::{create_migrate_command, start_migration};
+use crate::harness::{Client, Process, WAIT_TIMEOUT, wait_until};
+
+impl Fixture {
+    fn start_migration(&self, source: &Valkey, flags: &[&str]) -> Process {
+        start_migration(
+            create_migrate_command(source, &self.cluster, flags),
+            &self.directory.path().join("log"),
+        )
+    }
+
+    /// Returns the output of the last migration, and removes it.
+    fn take_migration_log(&self) -> String {
+        let path = self.directory.path().join("log");
+        let log = std::fs::read_to_string(&path).unwrap();
+        std::fs::remove_file(path).unwrap();
+        log
+    }
+
+    #[track_caller]
+    fn assert_cutover_fails(&self, migration: Process, expected_message: &str) {
+        let (is_successful, log) = (migration.terminate(WAIT_TIMEOUT), self.take_migration_log());
+        assert!(!is_successful && log.contains(expected_message), "{log}");
+    }
+
+    #[track_caller]
+    fn assert_migration_is_refused(&self, source: &Valkey, flags: &[&str], expected_message: &str) {
+        let path = self.directory.path().join("log");
+        let _migration =
+            Process::spawn_logged(create_migrate_command(source, &self.cluster, flags), &path)
+                .unwrap();
+        wait_until("the migration prints a line", || {
+            std::fs::read_to_string(&path).unwrap().ends_with('\n')
+        });
+        let log = self.take_migration_log();
+        assert!(log.starts_with("error") && log.contains(expected_message), "{log}");
+    }
+}
+
+#[test]
+#[ignore = "needs valkey-server on PATH"]
+fn resume_is_refused_if_one_source_node_has_lost_its_keys() {
+    let (sources, fixture) = (Valkey::start_cluster(), Fixture::start());
+    let writes = (0..10_000).map(|index| vec!["SET".into(), index.to_string(), "value".into()]);
+    Client::new(&sources.each_ref().map(|source| source.address))
+        .run_commands(&Vec::from_iter(writes));
+    drop(fixture.start_migration(&sources[0], &[]));
+    fixture.take_migration_log();
+    sources[1].execute("FLUSHALL");
+    fixture.assert_migration_is_refused(&sources[0], &["--resume"], "pass --accept-removals");
+    assert_eq!(fixture.run_command("DBSIZE"), redis::Value::Int(10_000));
+}
+
+#[test]
+#[ignore = "needs valkey-server on PATH"]
+fn open_or_moved_slot_stops_the_migration() {
+    let (sources, fixture) = (Valkey::start_cluster(), Fixture::start());
+    let node_id = sources[1].execute("CLUSTER MYID").as_text().unwrap().to_owned();
+    sources[0].execute(&format!("CLUSTER SETSLOT 7 MIGRATING {node_id}"));
+    fixture.assert_migration_is_refused(&sources[1], &[], "moving a slot");
+    sources[0].execute("CLUSTER SETSLOT 7 STABLE");
+    let migration = fixture.start_migration(&sources[0], &[]);
+    for source in sources.iter().rev() {
+        source.execute(&format!("CLUSTER SETSLOT 7 NODE {node_id}"));
+    }
+    fixture.assert_cutover_fails(migration, "moved a slot");
+}
+
+#[test]
+#[ignore = "needs valkey-server on PATH"]
+fn promoted_replica_stops_the_migration() {
+    let (primary, replica, fixture) =
+        (Valkey::start(&["--repl-diskless-sync-delay", "0"]), Valkey::start(&[]), Fixture::start());
+    let has_replica =
+        || primary.execute("INFO replication").as_text().unwrap().contains("state=online");
+    replica.execute(&format!("REPLICAOF 127.0.0.1 {}", primary.address.port()));
+    wait_until("the replica is attached", has_replica);
+    fixture.assert_migration_is_refused(&replica, &[], "it is a replica");
+    let migration = fixture.start_migration(&primary, &[]);
+    replica.execute("REPLICAOF NO ONE");
+    wait_until("the replica is detached", || !has_replica());
+    fixture.assert_cutover_fails(migration, "as in a failover");
+}
+
+#[test]
+#[ignore = "needs valkey-server on PATH"]
+fn dropped_rows_are_reported_before_the_cutover() {
+    let (source, fixture) = (Valkey::start(&[]), Fixture::start());
+    source.execute("MSET {a}deleted 1 {a}kept 2");
+    source.execute("RPUSH list 1");
+    fixture.run_command("DEL {a}deleted");
+    let expected = "except 1 rows and 0 fields that were deleted in the cluster (see --source-time), and 1 rows";
+    fixture.assert_cutover_fails(fixture.start_migration(&source, &[]), expected);
+    fixture.run_command("FLUSHALL");
+    fixture.assert_migration_is_refused(&source, &[], "because of a FLUSHALL");
+}
+
+#[test]
+#[ignore = "needs valkey-server on PATH"]
+fn fields_keep_their_order() {
+    let (source, fixture) = (Valkey::start(&[]), Fixture::start());
+    source.execute("HSET hash z 1 a 2 m 3");
+    assert!(fixture.start_migration(&source, &[]).terminate(WAIT_TIMEOUT));
+    let fields: Vec<String> = redis::from_redis_value(fixture.run_command("HKEYS hash")).unwrap();
+    assert_eq!(fields, ["z", "a", "m"]);
+}
+
+#[test]
+#[ignore = "needs valkey-server on PATH"]
+fn outage_lengthens_no_ttl() {
+    const EXPIRY_MS: i64 = 4_000_000_000_000;
+    let (source, fixture) = (Valkey::start(&[]), Fixture::start());
+    let migration = fixture.start_migration(&source, &[]);
+    fixture.cluster.store.set_faults(json!([{"fault": "unavailable", "methods": ["PUT"]}]));
+    // Each value fills a chunk, so the last row waits for the commit of the first.
+    let mut writes = redis::pipe();
+    for index in 0..3 {
+        writes.cmd("SET").arg((format!("{{tag}}{index}"), "v".repeat(4 << 20), "PXAT", EXPIRY_MS));
+    }
+    writes
+        .atomic()
+        .exec(&mut redis::Client::open(format!("redis://{}", source.address)).unwrap())
+        .unwrap();
+    std::thread::sleep(Duration::from_secs(3));
+    fixture.cluster.store.set_faults(json!([]));
+    assert!(migration.terminate(WAIT_TIMEOUT), "{}", fixture.take_migration_log());
+    let expiry_ms: i64 =
+        redis::from_redis_value(fixture.run_command("PEXPIRETIME {tag}2")).unwrap();
+    assert!(expiry_ms.abs_diff(EXPIRY_MS) < 1000, "{expiry_ms}");
+}

@@ -1,0 +1,107 @@
+//! Imports beside other imports, writes and FLUSHALL, and the state files that they refuse.
+
+use std::io::Write;
+use std::process::Stdio;
+
+use serde_json::json;
+
+use super::{Fixture, create_import, format_summary};
+use crate::harness::{Process, WAIT_TIMEOUT, wait_until};
+
+const STATE_FILE: &str = "tierkv-import-state.json";
+
+impl Fixture {
+    /// Imports `text` from standard input, and calls `run_meanwhile` while the import waits for it.
+    fn import_standard_input(&self, arguments: &str, text: &str, run_meanwhile: impl FnOnce()) {
+        let mut command = create_import(&self.cluster, self.directory.path(), arguments);
+        command.stdin(Stdio::piped());
+        let mut import = Process::spawn(command).unwrap();
+        let copy = self.directory.path().join(format!("{STATE_FILE}.sources/0/stdin"));
+        wait_until("the import reads its input", || copy.exists());
+        run_meanwhile();
+        import.child.stdin.take().unwrap().write_all(text.as_bytes()).unwrap();
+        assert!(import.wait_for_exit(WAIT_TIMEOUT).unwrap().success());
+    }
+
+    fn remove_state_file(&self) {
+        std::fs::remove_file(self.directory.path().join(STATE_FILE)).unwrap();
+    }
+}
+
+#[test]
+fn write_while_a_bulk_import_copies_its_input_wins() {
+    let fixture = Fixture::start();
+    let arguments = fixture.format_bulk_arguments("- --format csv --replace");
+    fixture.import_standard_input(&arguments, "key,v\na,imported\nb,imported\n", || {
+        fixture.run_command("HSET a v written");
+    });
+    fixture.assert_hash("a", "v=written");
+    fixture.assert_hash("b", "v=imported");
+}
+
+#[test]
+fn second_import_with_the_same_state_file_is_refused() {
+    let fixture = Fixture::start();
+    fixture.import_standard_input("- --format csv", "key,v\na,1\n", || {
+        fixture.assert_import_fails("- --format csv", "another import is using");
+    });
+    fixture.assert_hash("a", "v=1");
+}
+
+#[test]
+fn bulk_import_does_not_resume_after_its_ingests_have_ended() {
+    let fixture = Fixture::start();
+    fixture.write_file("rows.csv", "key,v\n{b}first,imported\n{a}last,imported\n");
+    fixture.write_file("other.csv", "key,v\nother,1\n");
+    fixture.interrupt_bulk_import();
+    fixture.run_command("HSET {a}last v written");
+    let other_import = "other.csv --replace --state-file other.json";
+    fixture.run_bulk_import(&format!("{other_import} --abort-other-import"));
+    for _ in 0..2 {
+        fixture.assert_bulk_import_fails("rows.csv --replace", "would replace the writes");
+    }
+    fixture.assert_hash("{a}last", "v=written");
+    assert_eq!(fixture.run_bulk_import(other_import), format_summary(1, 0, 0));
+}
+
+#[test]
+fn bulk_import_does_not_resume_after_flushall() {
+    let fixture = Fixture::start();
+    fixture.write_numbered_rows(60);
+    fixture.interrupt_bulk_import();
+    fixture.run_command("FLUSHALL");
+    let arguments = "rows.csv --replace --undo-flushall";
+    fixture.assert_bulk_import_fails(arguments, "may have removed its rows");
+    fixture.remove_state_file();
+    fixture.run_bulk_import(arguments);
+    assert_eq!(fixture.run_command("DBSIZE"), redis::Value::Int(60));
+}
+
+#[test]
+fn import_resumes_only_if_no_flushall_followed_its_start() {
+    let fixture = Fixture::start();
+    // The hash tag ends each chunk after 4,096 rows, and the bad row stops the third.
+    let rows: String = (0..9000).map(|index| format!("{{tag}}{index},1\n")).collect();
+    fixture.write_file("rows.csv", format!("key,v\n{rows},1\n"));
+    let interrupt_import = || {
+        fixture.run_command("FLUSHALL");
+        fixture.assert_import_fails("rows.csv --undo-flushall --max-bad-rows 0", "--max-bad-rows");
+    };
+    interrupt_import();
+    fixture.assert_import_fails("rows.csv --undo-flushall", "Resuming after 4096 rows");
+    assert_eq!(fixture.run_command("DBSIZE"), redis::Value::Int(9000));
+    interrupt_import();
+    fixture.run_command("FLUSHALL");
+    fixture.assert_import_fails("rows.csv --undo-flushall", "may have removed its rows");
+}
+
+#[test]
+fn state_file_of_an_earlier_release_is_refused() {
+    let fixture = Fixture::start();
+    fixture.write_numbered_rows(1);
+    let state = json!({"id": {"start_ms": 1, "random": 2}, "chunk_count": 1, "summary": {}, "fingerprint": "00"});
+    fixture.write_file(STATE_FILE, state.to_string());
+    fixture.assert_import_fails("rows.csv", "of another release");
+    fixture.assert_bulk_import_fails("rows.csv --replace", "of another release");
+    fixture.assert_hash("k0", "");
+}
