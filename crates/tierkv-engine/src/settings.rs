@@ -58,6 +58,15 @@ impl ClusterSettings {
         (2 * MAX_REQUEST_LIFETIME).min(self.erasure_deadline / 16)
     }
 
+    /// Is [`Self::get_max_upload_delay`] with a whole request lifetime as its second half, unless the
+    /// erasure deadline leaves no time for that.
+    pub fn get_erasure_confirmation_delay(&self) -> Duration {
+        match self.erasure_deadline >= 8 * MAX_REQUEST_LIFETIME {
+            true => self.get_max_upload_delay() / 2 + MAX_REQUEST_LIFETIME,
+            false => self.get_max_upload_delay(),
+        }
+    }
+
     /// Returns how long compaction keeps expired data at least.
     pub(crate) fn get_expiry_lag_ms(&self) -> u64 {
         Duration::from_secs(60).min(self.erasure_deadline / 8).as_millis() as u64

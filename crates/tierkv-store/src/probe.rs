@@ -23,7 +23,7 @@ pub enum UploadProof {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ProbeError {
     #[error(
-        "the store does not enforce conditional writes: {0}; use Amazon S3, MinIO or another store that does"
+        "the store does not enforce conditional writes: {0}; use Amazon S3 or another store that does"
     )]
     ConditionIgnored(&'static str),
     #[error("the store is not strongly consistent: {0}")]

@@ -112,10 +112,15 @@ impl Store {
         if !self.unresolved_uploads.needs_fence(key) {
             return Ok(());
         }
+        // A manifest may name a stored object, and a store that ignored the condition would destroy it.
+        // Its key stays recorded, because it needs a fence after its deletion.
+        match self.get_etag(key, Priority::Warmup).await {
+            Err(StoreError::NotFound { .. }) => {}
+            result => return result.map(drop),
+        }
         let call = self.executor.describe_call(Method::Put, key, Priority::Warmup);
         let (call, fence) =
             (Call { is_repeatable: false, ..call }, Upload::new(Default::default()));
-        // After a 412 the key stays recorded, because its object will be deleted later.
         if self.put(call, &fence, &Condition::IfAbsent, None).await?.is_some() {
             record_probe("store.upload_fenced");
             self.unresolved_uploads.update_key(key, |state| state.request_count = 0);

@@ -178,7 +178,9 @@ impl Namespace {
                 {
                     // Every former owner is fenced now, because it has purged its caches. An upload
                     // that it had already sent can still apply.
-                    self.engine.sleep_by_settings(ClusterSettings::get_max_upload_delay).await;
+                    self.engine
+                        .sleep_by_settings(ClusterSettings::get_erasure_confirmation_delay)
+                        .await;
                     self.delete_unnamed_objects(&streams).await;
                     record_probe("engine.erasure_completed");
                     let _ =

@@ -14,6 +14,7 @@ mod memory;
 mod model;
 mod reads;
 mod requests;
+mod store_assumptions;
 mod streams;
 mod takeover;
 mod threads;

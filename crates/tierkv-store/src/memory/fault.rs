@@ -76,6 +76,8 @@ pub enum Fault {
     NotFound,
     /// A page of a listing lacks one random entry; the object exists.
     OmitListEntry,
+    /// A conditional PUT applies although its condition does not hold. The protocol does not tolerate it.
+    IgnoreCondition,
 }
 
 impl Fault {
@@ -96,12 +98,13 @@ impl Fault {
             Self::RepeatedFlipDownload => "repeated_flip_download",
             Self::NotFound => "not_found",
             Self::OmitListEntry => "omit_list_entry",
+            Self::IgnoreCondition => "ignore_condition",
         }
     }
 
     fn can_affect(self, request: &RequestLine) -> bool {
         match self {
-            Self::Conflict => request.is_conditional,
+            Self::Conflict | Self::IgnoreCondition => request.is_conditional,
             Self::LostAck | Self::DelayedApply(_) => !request.method.is_read(),
             Self::TornWrite { .. } | Self::FlipUpload { .. } => request.method == Method::Put,
             Self::FlipDownload | Self::TruncateDownload | Self::RepeatedFlipDownload => {

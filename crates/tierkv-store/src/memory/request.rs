@@ -193,7 +193,11 @@ impl Backend for MemoryBackend {
             }
         };
         let (reply, mut receiver) = oneshot::channel();
-        let write = Write::Put { key: key.to_owned(), bytes, condition: condition.clone(), reply };
+        let condition = match plan.fault {
+            Some(Fault::IgnoreCondition) => Condition::None,
+            _ => condition.clone(),
+        };
+        let write = Write::Put { key: key.to_owned(), bytes, condition, reply };
         self.run_write(&plan, write).await?;
         receiver.try_recv().expect("an acknowledged write applies before its reply")
     }

@@ -1,0 +1,100 @@
+//! Stores that ignore a condition, restore an object, or apply a request very late.
+
+use std::time::Duration;
+
+use tierkv_format::id::get_manifest_key;
+use tierkv_store::{Fault, FaultRule, MAX_REQUEST_LIFETIME, Method};
+
+use crate::harness::{Cluster, Node, get_reply, sleep_seconds};
+
+#[tokio::test(start_paused = true)]
+async fn erasure_sends_no_fence_for_a_stored_table() {
+    let mut cluster = Cluster::create(1).await;
+    cluster.config.default_settings.erasure_deadline = Duration::from_secs(64);
+    let node = cluster.take_over().await;
+    node.set("key", "value").await;
+    cluster.backend.set_faults([FaultRule::new(Fault::LostAck).with_key("/table/").with_count(1)]);
+    node.namespace.flush_memtable().await.unwrap();
+    cluster.backend.set_faults([FaultRule::new(Fault::IgnoreCondition).with_key("/table/")]);
+    let receipt_ms = node.namespace.get_time_ms();
+    sleep_seconds(64).await;
+    assert_eq!(cluster.take_over().await.get("key").await.unwrap(), "value");
+    assert!(node.namespace.is_erased(receipt_ms));
+}
+
+/// Returns an idle owner that has written `key`.
+async fn start_idle_owner(cluster: &Cluster) -> Node {
+    let node = cluster.take_over().await;
+    node.set("key", "value").await;
+    sleep_seconds(30).await;
+    node
+}
+
+async fn check_delete_through_former_owner(former_owner: &Node, successor: &Node) {
+    let reply = get_reply(former_owner.submit_write("key", None, None)).await;
+    let is_deleted = successor.get("key").await.is_none();
+    assert!(reply.is_err() || is_deleted, "an acknowledged delete is lost");
+}
+
+/// Known issue: journal/bugs/minio-ignores-conditional-put.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "an acknowledged delete is lost")]
+async fn former_owner_acknowledges_nothing_if_the_store_ignores_a_condition() {
+    let cluster = Cluster::create(2).await;
+    let (former_owner, successor) = (start_idle_owner(&cluster).await, cluster.take_over().await);
+    former_owner.client.set_client_faults([Fault::IgnoreCondition.into()]);
+    check_delete_through_former_owner(&former_owner, &successor).await;
+}
+
+/// Known issue: journal/bugs/restored-manifest-undoes-writes.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "an acknowledged delete is lost")]
+async fn former_owner_acknowledges_nothing_if_an_old_manifest_replaces_the_claim() {
+    let cluster = Cluster::create(3).await;
+    let former_owner = start_idle_owner(&cluster).await;
+    let key = get_manifest_key(0, former_owner.namespace.get_published_sequence() + 1);
+    let bytes = cluster.backend.read_object(&key).unwrap().bytes;
+    let successor = cluster.take_over().await;
+    cluster.backend.write_object(&key, bytes);
+    check_delete_through_former_owner(&former_owner, &successor).await;
+}
+
+/// Checks that an upload of a crashed process creates no object after its erasure is complete.
+async fn check_upload_of_crashed_process(erasure_deadline: Duration) {
+    let mut cluster = Cluster::create(4).await;
+    cluster.config.default_settings.erasure_deadline = erasure_deadline;
+    let node = cluster.take_over().await;
+    node.set("key", "value").await;
+    node.namespace.flush_memtable().await.unwrap();
+    let create_rule = |fault| FaultRule::new(fault).with_method(Method::Put).with_key("/table/");
+    // The merge of the next erasure cycle stays unfinished until the process crashes.
+    node.client.set_client_faults([create_rule(Fault::Denied)]);
+    node.delete("<marker>").await;
+    let receipt_ms = node.namespace.get_time_ms();
+    tokio::time::sleep(erasure_deadline * 3 / 4).await;
+    let delay = MAX_REQUEST_LIFETIME - Duration::from_secs(60);
+    node.client.set_client_faults([create_rule(Fault::DelayedApply(delay))]);
+    sleep_seconds(10).await;
+    assert!(cluster.backend.get_pending_write_count() > 0);
+    drop(node);
+
+    let successor = cluster.take_over().await;
+    for _ in 0..2 * MAX_REQUEST_LIFETIME.as_secs() / 5 {
+        sleep_seconds(5).await;
+        let is_complete = successor.namespace.is_erased(receipt_ms);
+        assert!(!is_complete || !cluster.contains_bytes("<marker>"), "an erased key is stored");
+    }
+    assert!(successor.namespace.is_erased(receipt_ms));
+}
+
+#[tokio::test(start_paused = true)]
+async fn erasure_outlasts_the_uploads_of_a_crashed_process() {
+    check_upload_of_crashed_process(Duration::from_secs(4 * 3600)).await;
+}
+
+/// Known issue: journal/bugs/late-upload-outlives-erasure.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "an erased key is stored")]
+async fn erasure_with_a_short_deadline_outlasts_the_uploads_of_a_crashed_process() {
+    check_upload_of_crashed_process(Duration::from_secs(3600)).await;
+}
