@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tierkv_engine::{EngineError, FollowingLogs};
-use tierkv_format::NamespaceId;
+use tierkv_format::{DamageInfo, Manifest, NamespaceId};
 
 use crate::Admin;
 use crate::manifests::ManifestPair;
@@ -18,12 +18,19 @@ pub(crate) struct Continuation {
     pub following: FollowingLogs,
     /// The key of a following log that is neither intact nor a damaged upload. It stops takeovers.
     pub unreadable_log: Option<String>,
+    /// The index of a void manifest object. A rollback guard may remember the manifest that it held.
+    pub void_index: Option<u64>,
+    /// What that manifest may have changed with logs that cannot be adopted.
+    pub uncertain: Vec<DamageInfo>,
 }
 
 impl Continuation {
     fn is_empty(&self) -> bool {
         let FollowingLogs { logs, later_owner_log, .. } = &self.following;
-        logs.is_empty() && later_owner_log.is_none() && self.unreadable_log.is_none()
+        logs.is_empty()
+            && later_owner_log.is_none()
+            && self.unreadable_log.is_none()
+            && self.void_index.is_none()
     }
 }
 
@@ -51,6 +58,7 @@ impl Admin {
             Err(_) if self.read_manifest_pair(namespace).await? != *pair => {}
             following => continuation.following = following?,
         }
+        continuation.void_index = pair.find_void();
         if continuation.is_empty() {
             return Ok(continuation);
         }
@@ -59,6 +67,16 @@ impl Admin {
             if self.read_manifest_pair(namespace).await? != *pair {
                 return Ok(Continuation::default());
             }
+        }
+        // An attached namespace acknowledges no log of its own.
+        if continuation.void_index.is_some()
+            && continuation.unreadable_log.is_none()
+            && continuation.following.later_owner_log.is_none()
+            && head.get_open_attachment().is_none()
+        {
+            let mut extended = Manifest::clone(head);
+            continuation.following.append_to(&mut extended);
+            continuation.uncertain = self.find_uncertain_ranges(namespace, &extended).await?;
         }
         Ok(continuation)
     }

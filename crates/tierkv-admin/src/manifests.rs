@@ -61,6 +61,16 @@ impl<M: PairedManifest> ManifestPair<M> {
         other.is_none_or(|other| other.get_sequence() + 1 != sequence).then_some((sequence + 1) % 2)
     }
 
+    /// Returns the index of a damaged upload beside an intact manifest.
+    pub fn find_void(&self) -> Option<u64> {
+        self.find_overwritten().filter(|index| self.0[*index as usize].state == ManifestState::Void)
+    }
+
+    pub fn list_missing_keys(&self, id: M::Id) -> Vec<String> {
+        let missing = (0..).zip(&self.0).filter(|(_, stored)| stored.etag.is_none());
+        missing.map(|(index, _)| M::get_object_key(id, index)).collect()
+    }
+
     /// Returns the index and problem of each object that stops a node from reading the head.
     pub fn list_lost(&self) -> Vec<(u64, Problem)> {
         let find_problem = |(index, stored): (u64, &StoredManifest<M>)| match stored.state {

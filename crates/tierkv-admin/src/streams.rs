@@ -29,6 +29,8 @@ pub(crate) struct StreamContent {
     pub tail: Option<StreamTail>,
     /// The stream of the open attachment shows that the manifest is an old copy.
     pub is_ahead: bool,
+    /// The number of the first log of that stream which its surviving manifest does not name.
+    pub next_log: u32,
 }
 
 impl StreamContent {
@@ -60,6 +62,7 @@ impl<'a> StreamChecker<'a> {
             let pair = admin.read_pair(stream).await?;
             if manifest.get_open_attachment().is_some_and(|open| open.stream == stream) {
                 let newest = admin.get_surviving_manifest(stream, &pair);
+                content.next_log = newest.get_next_log();
                 let mut tail = match self.reader.read_live_tail(manifest, &newest).await {
                     Err(EngineError::StreamIsAhead { .. }) => {
                         let current =

@@ -399,19 +399,22 @@ impl<'a> Verification<'a> {
     async fn check_continuation(&mut self, report: &mut VerifyReport) -> Result<()> {
         let (admin, namespace) = (self.admin, self.namespace);
         let pair = admin.read_manifest_pair(namespace).await?;
-        let Continuation { following, unreadable_log } =
+        let Continuation { following, unreadable_log, void_index, uncertain } =
             admin.read_continuation(namespace, &pair).await?;
         let all_positions = admin.cluster_record.get_slot_map().get_positions(namespace);
         let mut add_finding = |object, kind, problem, stops_takeover: bool| {
             let positions = stops_takeover.then(|| all_positions.clone());
             report.findings.push(self.create_finding(object, kind, problem, positions));
         };
-        if let Some(index) = pair.find_overwritten().filter(|_| !following.logs.is_empty()) {
+        let void_index = void_index.filter(|_| unreadable_log.is_none());
+        if let Some(index) =
+            pair.find_overwritten().filter(|_| !following.logs.is_empty()).or(void_index)
+        {
             add_finding(
                 get_manifest_key(namespace, index),
                 ObjectKind::Manifest,
                 Problem::Corrupt,
-                false,
+                !uncertain.is_empty(),
             );
         }
         if let Some(head) = pair.get_newest().filter(|_| following.later_owner_log.is_some()) {
@@ -453,7 +456,7 @@ impl<'a> Verification<'a> {
     /// after the failed download still names it.
     pub async fn repeat_until_confirmed(
         &mut self,
-        check: impl AsyncFn(&mut Self, &ManifestPair) -> Result<Vec<Finding>>,
+        mut check: impl AsyncFnMut(&mut Self, &ManifestPair) -> Result<Vec<Finding>>,
     ) -> Result<(ManifestPair, Vec<Finding>)> {
         for _ in 0..MAX_PASS_COUNT {
             self.named_ids.clear();

@@ -36,17 +36,21 @@ fn find_following_batch(id: SegmentId, manifest: &Manifest) -> Option<u64> {
     (distance > 0 && !is_superseded).then(|| manifest.last_batch + distance as u64)
 }
 
-/// Returns the batch and the ID of each log segment that follows `manifest`, from its owner or from
-/// a later one.
-pub async fn list_following_logs(
-    store: &Store,
-    manifest: &Manifest,
-) -> Result<BTreeSet<(u64, SegmentId)>, EngineError> {
-    let parse_name = |name: &str| match SegmentId::parse_object_key(name) {
+/// Selects the batch and the ID of the log segment `name` if it follows `manifest`, from its owner or
+/// from a later one.
+pub fn parse_following_log_name(name: &str, manifest: &Manifest) -> ListedName<(u64, SegmentId)> {
+    match SegmentId::parse_object_key(name) {
         Some(id) if !name.contains('/') => find_following_batch(id, manifest)
             .map_or(ListedName::Ignored, |batch| ListedName::Selected((batch, id))),
         _ => ListedName::Malformed,
-    };
+    }
+}
+
+async fn list_following_logs(
+    store: &Store,
+    manifest: &Manifest,
+) -> Result<BTreeSet<(u64, SegmentId)>, EngineError> {
+    let parse_name = |name: &str| parse_following_log_name(name, manifest);
     let prefix = get_log_prefix(manifest.namespace as NamespaceId);
     Ok(store.list_confirmed(&prefix, Priority::Commit, parse_name).await?)
 }

@@ -56,7 +56,7 @@ pub use direct_read::{DirectRead, RowLoad};
 pub use engine::Engine;
 pub use error::{EngineError, ReadError, TreeError, WriteError};
 pub use expiry::TransactionTime;
-pub use following_logs::{FollowingLogs, has_following_logs, list_following_logs};
+pub use following_logs::{FollowingLogs, has_following_logs, parse_following_log_name};
 pub use foreign_cache::ForeignCache;
 pub use ingest::{
     BuildSummary, CommitProgress, CommitRequest, IngestBuilder, IngestError, IngestState,

@@ -10,6 +10,7 @@ pub const CLUSTER_RECORD_COPY_KEY: &str = "cluster-copy";
 
 /// The start of the key of every stream log, and of no stream manifest.
 pub const STREAM_LOG_PREFIX: &str = "w";
+pub const STREAM_MANIFEST_PREFIX: &str = "s";
 
 /// The number of key prefixes over which a namespace spreads its table objects.
 const TABLE_PREFIX_COUNT: u64 = 16;
@@ -54,7 +55,7 @@ impl StreamId {
 
     /// Returns the key of the object that holds the manifest with number `sequence`.
     pub fn get_manifest_key(self, sequence: u64) -> String {
-        format!("s{self}/manifest/{}", sequence % 2)
+        format!("{STREAM_MANIFEST_PREFIX}{self}/manifest/{}", sequence % 2)
     }
 }
 

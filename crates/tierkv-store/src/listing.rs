@@ -2,7 +2,7 @@
 //!
 //! A listing has no checksum, so one reply can omit or misspell any name.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
@@ -14,6 +14,7 @@ use crate::store::Store;
 /// A result counts once this many more listings have returned it than any other results together.
 const AGREEMENT_MARGIN: usize = 2;
 const MAX_LISTING_COUNT: usize = 12;
+const UNION_CONCURRENCY: usize = 4;
 
 /// What a listed name means to the caller of [`Store::list_confirmed`].
 pub enum ListedName<T> {
@@ -48,6 +49,40 @@ impl Store {
         }
         let cause = format!("{MAX_LISTING_COUNT} listings disagreed or had malformed names");
         Err(StoreError::from_cause(prefix, cause))
+    }
+
+    /// Returns every selected name that any of many listings of `prefix` shows, for a caller that
+    /// publishes an irreversible result. `parse_name` is as for [`Self::list_confirmed`].
+    pub async fn list_union<T: Ord>(
+        &self,
+        prefix: &str,
+        priority: Priority,
+        parse_name: impl Fn(&str) -> ListedName<T>,
+    ) -> Result<BTreeSet<T>, StoreError> {
+        let mut listing_counts = BTreeMap::<_, usize>::new();
+        for _ in 0..MAX_LISTING_COUNT / UNION_CONCURRENCY {
+            let round =
+                Vec::from_iter((0..UNION_CONCURRENCY).map(|_| self.list_all(prefix, priority)));
+            for entry in try_join_all(round).await?.into_iter().flatten() {
+                if let Some(ListedName::Selected(name)) =
+                    entry.key.strip_prefix(prefix).map(&parse_name)
+                {
+                    *listing_counts.entry((name, entry.key)).or_default() += 1;
+                }
+            }
+        }
+        let mut names = BTreeSet::new();
+        for ((name, key), listing_count) in listing_counts {
+            // A name that only one listing shows may be misspelled.
+            if listing_count == 1 {
+                match self.get_etag(&key, priority).await {
+                    Err(StoreError::NotFound { .. }) => continue,
+                    result => result?,
+                };
+            }
+            names.insert(name);
+        }
+        Ok(names)
     }
 
     /// Returns the selected names of one listing, or `None` if a name in it is damaged.

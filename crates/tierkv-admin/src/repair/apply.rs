@@ -8,12 +8,13 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use tierkv_cache::{DiskCache, MetadataCache};
 use tierkv_engine::{EpochAllocator, read_logs, rebuild_provisional_runs};
-use tierkv_format::{Manifest, NamespaceId, SegmentId};
+use tierkv_format::{Manifest, NamespaceId, SegmentId, StreamId};
 use tierkv_runtime::MemoryPool;
 use tierkv_store::Priority;
 use tierkv_tree::{FlushInput, Tree, TreeConfig, TreeContext};
 
 use super::loss_check::RETRY_ADVICE;
+use super::unnamed_streams::add_attachments;
 use super::{NamespacePlan, RepairOptions, RepairPlan};
 use crate::finding::{ObjectKind, Problem};
 use crate::{Admin, store_record_copies};
@@ -26,21 +27,23 @@ impl Admin {
     /// owner or witnesses that the repaired one does not, and nobody would revoke them.
     pub async fn apply_repair(&self, plan: &RepairPlan) -> Result<()> {
         store_record_copies(&self.store, &self.cluster_record).await?;
-        for (stream, pair) in plan.lost_streams.iter().filter(|_| plan.options.accepts_lost_logs())
-        {
-            let result = self.rebuild_stream(*stream, pair).await;
-            result.with_context(|| format!("cannot repair stream {stream}"))?;
-        }
         let mut unfinished_namespaces = Vec::new();
         for namespace_plan in plan.namespaces.iter().filter(|each| each.has_changes(&plan.options))
         {
             let namespace = namespace_plan.namespace;
-            let result = self.repair_namespace(namespace_plan, &plan.options).await;
+            let result =
+                self.repair_namespace(namespace_plan, &plan.options, &plan.streams_with_data).await;
             let has_damage =
                 result.with_context(|| format!("cannot repair namespace {namespace}"))?;
             if has_damage && (plan.options.drops_damaged || !namespace_plan.has_loss()) {
                 unfinished_namespaces.push(namespace);
             }
+        }
+        // A rebuilt stream no longer shows that it may have lost batches, so it follows its namespaces.
+        for (stream, pair) in plan.lost_streams.iter().filter(|_| plan.options.accepts_lost_logs())
+        {
+            let result = self.rebuild_stream(*stream, pair).await;
+            result.with_context(|| format!("cannot repair stream {stream}"))?;
         }
         ensure!(
             unfinished_namespaces.is_empty(),
@@ -54,6 +57,7 @@ impl Admin {
         &self,
         plan: &NamespacePlan,
         options: &RepairOptions,
+        streams_with_data: &[StreamId],
     ) -> Result<bool> {
         let namespace = plan.namespace;
         ensure!(
@@ -73,7 +77,8 @@ impl Admin {
         manifest.epoch += 2;
         manifest.owner_epoch = None;
         plan.continuation.following.append_to(&mut manifest);
-        if options.accepts_rollback || plan.base.is_none() {
+        if plan.is_rollback(options) {
+            add_attachments(&mut manifest, streams_with_data);
             // Nodes remember unknown later numbers. No namespace has an epoch for each millisecond
             // since 1970, nor a manifest for each microsecond. The sequence keeps its parity.
             manifest.epoch = manifest.epoch.max(now_ms);
@@ -142,7 +147,7 @@ impl Admin {
             tree = tree.restore_damage(allocator.clone(), &plan.restorable).await?;
         }
         // Only runs can record damage, and a run is older than every log.
-        if has_finding(ObjectKind::LogSegment) || !plan.uncertain.is_empty() {
+        if has_finding(ObjectKind::LogSegment) || plan.is_salvaged || !plan.uncertain.is_empty() {
             let logs = std::mem::take(&mut manifest.logs);
             let logs = read_logs(&self.store, plan.namespace, &logs, Priority::Compaction).await?;
             tree = tree.apply(&tree.flush_logs(allocator.clone(), logs).await?)?;

@@ -8,7 +8,7 @@ use tierkv_format::{Manifest, SegmentId};
 use tierkv_store::{Download, Priority};
 use tierkv_tree::{Tree, is_log_id_shared};
 
-use super::NamespacePlan;
+use super::{NamespacePlan, RepairPlan};
 use crate::Admin;
 use crate::damage_bound::DamageBound;
 use crate::finding::{ObjectKind, Problem};
@@ -93,8 +93,20 @@ impl Admin {
         Ok(())
     }
 
+    /// Fails if a manifest object that `plan` takes for missing appears in a listing.
+    pub(super) async fn check_missing_manifests(&self, plan: &RepairPlan) -> Result<()> {
+        let namespace_keys =
+            plan.namespaces.iter().flat_map(|each| each.stored.list_missing_keys(each.namespace));
+        let stream_keys =
+            plan.lost_streams.iter().flat_map(|(stream, pair)| pair.list_missing_keys(*stream));
+        for key in namespace_keys.chain(stream_keys) {
+            self.check_absence(&key).await?;
+        }
+        Ok(())
+    }
+
     /// Fails if a listing shows `key`, whose download got 404.
-    pub(super) async fn check_absence(&self, key: &str) -> Result<()> {
+    async fn check_absence(&self, key: &str) -> Result<()> {
         let entries = self.store.list_all(key, Priority::Compaction).await?;
         ensure!(
             entries.iter().all(|entry| entry.key != key),

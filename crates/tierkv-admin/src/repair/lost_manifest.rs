@@ -10,9 +10,10 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, bail};
-use tierkv_engine::list_following_logs;
+use tierkv_engine::parse_following_log_name;
+use tierkv_format::id::get_log_prefix;
 use tierkv_format::{DamageInfo, Manifest, NamespaceId, SegmentInfo, SegmentKind, decode_segment};
-use tierkv_store::Download;
+use tierkv_store::{Download, Priority};
 
 use crate::{Admin, download_object};
 
@@ -38,14 +39,16 @@ fn limit_range_count(mut ranges: Vec<DamageInfo>, max_count: usize) -> Vec<Damag
 }
 
 impl Admin {
-    pub(super) async fn find_uncertain_ranges(
+    pub(crate) async fn find_uncertain_ranges(
         &self,
         namespace: NamespaceId,
         survivor: &Manifest,
     ) -> Result<Vec<DamageInfo>> {
         let all_positions = self.cluster_record.get_slot_map().get_positions(namespace);
         let (mut ranges, mut previous_batch) = (BTreeMap::new(), survivor.last_batch);
-        for (batch, id) in list_following_logs(&self.store, survivor).await? {
+        let parse_name = |name: &str| parse_following_log_name(name, survivor);
+        let prefix = get_log_prefix(namespace);
+        for (batch, id) in self.store.list_union(&prefix, Priority::Commit, parse_name).await? {
             if batch - std::mem::replace(&mut previous_batch, batch) > 1 {
                 ranges.insert(all_positions.clone().into_inner(), id);
             }

@@ -7,21 +7,24 @@ mod apply;
 mod clock_reset;
 mod loss_check;
 mod lost_manifest;
+mod stream_salvage;
+mod unnamed_streams;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use tierkv_engine::{LogReread, reread_source_logs};
+use tierkv_engine::{LogReread, MAX_CLOCK_LEAD_MS, reread_source_logs};
 use tierkv_format::id::get_manifest_key;
 use tierkv_format::{
     DamageInfo, Manifest, NamespaceId, SegmentId, SegmentKind, StreamId, StreamManifest,
 };
 
 use self::loss_check::RETRY_ADVICE;
+use self::stream_salvage::StreamSalvager;
 use crate::Admin;
 use crate::continuation::Continuation;
 use crate::damage_bound::DamageBound;
@@ -61,6 +64,8 @@ struct NamespacePlan {
     /// The newest intact manifest, with the batches of its open attachment.
     base: Option<Arc<Manifest>>,
     streams: StreamContent,
+    /// `base` may name stream logs that their stream does not.
+    is_salvaged: bool,
     continuation: Continuation,
     /// What a lost manifest may have changed.
     uncertain: Vec<DamageInfo>,
@@ -81,6 +86,11 @@ impl NamespacePlan {
         self.base.is_none()
             || !self.uncertain.is_empty()
             || self.findings.iter().any(|finding| !finding.slots.is_empty())
+    }
+
+    /// Returns whether the repaired manifest may follow any number of unknown later ones.
+    fn is_rollback(&self, options: &RepairOptions) -> bool {
+        options.accepts_rollback || self.base.is_none()
     }
 
     /// Returns whether the repair gives keys up, so that restoring their objects no longer helps.
@@ -104,7 +114,9 @@ impl NamespacePlan {
 
     /// Returns whether an object that may hold the last commit is unreadable.
     fn has_lost_commit(&self) -> bool {
-        !self.stored.list_lost().is_empty() || self.continuation.unreadable_log.is_some()
+        !self.stored.list_lost().is_empty()
+            || self.continuation.unreadable_log.is_some()
+            || !self.continuation.uncertain.is_empty()
     }
 
     fn needs_accepted_rollback(&self, options: &RepairOptions) -> bool {
@@ -124,6 +136,8 @@ impl NamespacePlan {
                 options.accepts_rollback
                     || (options.resets_clock && self.clock_lead_ms.is_some())
                     || self.has_lost_commit()
+                    || self.is_salvaged
+                    || self.continuation.void_index.is_some()
                     || !self.continuation.following.logs.is_empty()
                     || !self.restorable_keys.is_empty()
                     || self.list_treated_findings(options).next().is_some()
@@ -158,13 +172,22 @@ impl NamespacePlan {
                     "{step}: the namespace stays unavailable unless you restore it, or --trust-logs gives it up"
                 )];
             }
-            steps.push(format!("{step}: give it up"));
+            steps.push(format!("{step}: give up what is unreadable of it"));
         }
         for log in &self.continuation.following.logs {
             let object = log.entry.segment.id.get_object_key(self.namespace, SegmentKind::Log);
             steps.push(format!("{object} follows the newest manifest: publish its writes"));
         }
-        for (index, _) in self.stored.list_lost() {
+        let mut lost_indexes =
+            Vec::from_iter(self.stored.list_lost().iter().map(|(index, _)| *index));
+        match self.continuation.void_index {
+            Some(index) if self.continuation.uncertain.is_empty() => {
+                let object = get_manifest_key(self.namespace, index);
+                steps.push(format!("{object} is a damaged upload: replace it"));
+            }
+            index => lost_indexes.extend(index),
+        }
+        for index in lost_indexes {
             let object = get_manifest_key(self.namespace, index);
             if self.needs_trusted_logs(options) {
                 return vec![format!(
@@ -215,6 +238,15 @@ impl NamespacePlan {
                 base.sequence
             ));
         }
+        if self.streams.is_ahead {
+            let lead_ms = self.clock_lead_ms.unwrap_or(MAX_CLOCK_LEAD_MS);
+            let time = UNIX_EPOCH + Duration::from_millis(base.clock_ms.saturating_sub(lead_ms));
+            steps.push(format!(
+                "its commit stream is newer than that manifest: repeat the deletes made since {}, \
+                 also if the copy was taken later",
+                humantime::format_rfc3339_seconds(time)
+            ));
+        }
         steps
     }
 }
@@ -224,6 +256,8 @@ pub struct RepairPlan {
     options: RepairOptions,
     lost_cluster_records: Vec<&'static str>,
     lost_streams: BTreeMap<StreamId, ManifestPair<StreamManifest>>,
+    /// Empty unless a namespace is rolled back.
+    streams_with_data: Vec<StreamId>,
     namespaces: Vec<NamespacePlan>,
 }
 
@@ -282,32 +316,22 @@ impl Admin {
         &self,
         namespace: NamespaceId,
         options: &RepairOptions,
-        checker: &StreamChecker<'_>,
+        salvager: &StreamSalvager<'_>,
         verification: &mut Verification<'_>,
     ) -> Result<NamespacePlan> {
-        let slot_map = self.cluster_record.get_slot_map();
-        let confirmation =
-            verification.repeat_until_confirmed(async |verification, pair| {
-                match pair.get_newest() {
-                    Some(newest) => {
-                        let base =
-                            checker.read_content(newest).await?.extend_manifest(newest, slot_map);
-                        verification.check_manifest(&base).await
-                    }
-                    None => Ok(Vec::new()),
-                }
-            });
+        let mut salvaged = None;
+        let confirmation = verification.repeat_until_confirmed(async |verification, pair| {
+            salvaged = None;
+            let Some(newest) = pair.get_newest() else { return Ok(Vec::new()) };
+            let salvaged = salvaged.insert(salvager.extend_manifest(newest).await?);
+            verification.check_manifest(&salvaged.manifest).await
+        });
         let (stored, findings) = confirmation.await?;
-        let streams = match stored.get_newest() {
-            Some(newest) => checker.read_content(newest).await?,
-            None => StreamContent::default(),
-        };
         let mut plan = NamespacePlan {
             namespace,
-            base: stored
-                .get_newest()
-                .map(|newest| streams.extend_manifest(newest, slot_map).into()),
-            streams,
+            base: None,
+            streams: StreamContent::default(),
+            is_salvaged: false,
             continuation: self.read_continuation(namespace, &stored).await?,
             stored,
             uncertain: Vec::new(),
@@ -317,7 +341,10 @@ impl Admin {
             damage_bounds: verification.damage_bounds.clone(),
             clock_lead_ms: None,
         };
-        let Some(base) = &plan.base.clone() else { return Ok(plan) };
+        let Some(salvaged) = salvaged else { return Ok(plan) };
+        let base = &Arc::new(salvaged.manifest);
+        (plan.base, plan.streams) = (Some(base.clone()), salvaged.streams);
+        plan.is_salvaged = salvaged.is_salvaged;
         plan.clock_lead_ms = self.measure_clock_lead_ms(base).await?;
         let tree = self.open_tree(namespace, base);
         plan.restorable = tree.list_restorable_objects().await?;
@@ -344,48 +371,44 @@ impl Admin {
         });
         plan.restorable_keys = restored.map(|finding| finding.object).collect();
         if !plan.stored.list_lost().is_empty()
-            || (plan.has_lost_commit() && !options.accepts_rollback)
+            || (plan.continuation.unreadable_log.is_some() && !options.accepts_rollback)
         {
             plan.uncertain = self.find_uncertain_ranges(namespace, base).await?;
         }
+        plan.uncertain
+            .extend(plan.continuation.uncertain.iter().copied().chain(salvaged.uncertain));
         if let Some(id) = plan.streams.tail.as_ref().and_then(|tail| tail.unreadable_log) {
             plan.continuation.unreadable_log = Some(id.get_object_key(namespace, SegmentKind::Log));
-            let positions = self.cluster_record.get_slot_map().get_positions(namespace);
-            let range = DamageInfo {
-                is_uncertain: true,
-                ..DamageInfo::new(positions, id, SegmentKind::Log)
-            };
-            plan.uncertain.extend((!options.accepts_rollback).then_some(range));
         }
         Ok(plan)
     }
 
-    /// Reads every object of the selected namespaces, and changes nothing.
-    pub async fn plan_repair(&self, options: RepairOptions) -> Result<RepairPlan> {
-        ensure!(
-            !options.drops_damaged || !options.namespaces.is_empty(),
-            "--drop-damaged deletes data, so it needs an explicit --namespace"
-        );
+    /// Plans the selected namespaces. Fails unless later reads confirm each irreversible loss.
+    async fn plan_namespaces(&self, options: &RepairOptions) -> Result<Vec<NamespacePlan>> {
         let checker = StreamChecker::new(self);
+        let salvager = StreamSalvager::new(self, &checker, options);
         let plans =
             stream::iter(self.select_namespaces(&options.namespaces)?).map(async |namespace| {
                 let mut verification = Verification::new(self, &checker, namespace);
                 let plan =
-                    self.plan_namespace(namespace, &options, &checker, &mut verification).await?;
-                anyhow::Ok((plan.is_irreversible(&options).then_some(verification), plan))
+                    self.plan_namespace(namespace, options, &salvager, &mut verification).await?;
+                anyhow::Ok((plan.is_irreversible(options).then_some(verification), plan))
             });
-        let (mut verifications, namespaces): (Vec<_>, Vec<NamespacePlan>) =
+        let (mut verifications, plans): (Vec<_>, Vec<NamespacePlan>) =
             plans.buffered(NAMESPACE_CONCURRENCY).try_collect().await?;
-        let is_irreversible = verifications.iter().any(Option::is_some);
-        for _ in (0..CONFIRMATION_COUNT).filter(|_| is_irreversible) {
+        if verifications.iter().all(Option::is_none) {
+            return Ok(plans);
+        }
+        for _ in 0..CONFIRMATION_COUNT {
             tokio::time::sleep(CONFIRMATION_DELAY).await;
-            let checks = stream::iter(verifications.iter_mut().zip(&namespaces));
+            let salvager = StreamSalvager::new(self, &checker, options);
+            let checks = stream::iter(verifications.iter_mut().zip(&plans));
             let checks = checks.map(async |(verification, plan)| {
                 let Some(verification) = verification else { return Ok(()) };
                 verification.forget_damage();
                 let namespace = plan.namespace;
                 let later =
-                    self.plan_namespace(namespace, &options, &checker, verification).await?;
+                    self.plan_namespace(namespace, options, &salvager, verification).await?;
                 ensure!(
                     later.has_same_loss(plan),
                     "the damage of namespace {namespace} differs between two reads; {RETRY_ADVICE}"
@@ -394,13 +417,55 @@ impl Admin {
             });
             checks.buffered(NAMESPACE_CONCURRENCY).try_collect::<()>().await?;
         }
-        let lost_streams =
-            namespaces.iter().flat_map(|plan| plan.streams.lost_manifests.clone()).collect();
-        Ok(RepairPlan {
+        Ok(plans)
+    }
+
+    /// Fails if rebuilding the streams of `plan` would hide a lost batch of a namespace that it omits.
+    async fn check_omitted_namespaces(&self, plan: &RepairPlan) -> Result<()> {
+        let checker = StreamChecker::new(self);
+        let salvager = StreamSalvager::new(self, &checker, &plan.options);
+        for namespace in self.select_namespaces(&[])? {
+            if plan.namespaces.iter().all(|each| each.namespace != namespace)
+                && let Some(newest) = self.read_manifest_pair(namespace).await?.get_newest()
+                && let Some(attachment) = newest.get_open_attachment()
+                && plan.lost_streams.contains_key(&attachment.stream)
+            {
+                ensure!(
+                    salvager.extend_manifest(newest).await?.uncertain.is_none(),
+                    "stream {} may have lost a batch of namespace {namespace}; include that namespace, or omit --namespace",
+                    attachment.stream
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads every object of the selected namespaces, and changes nothing.
+    pub async fn plan_repair(&self, options: RepairOptions) -> Result<RepairPlan> {
+        ensure!(
+            !options.drops_damaged || !options.namespaces.is_empty(),
+            "--drop-damaged deletes data, so it needs an explicit --namespace"
+        );
+        let namespaces = self.plan_namespaces(&options).await?;
+        let mut lost_streams = match namespaces.iter().any(|plan| plan.is_rollback(&options)) {
+            true => self.list_streams_with_data().await?,
+            false => BTreeMap::new(),
+        };
+        let streams_with_data = lost_streams.keys().copied().collect();
+        lost_streams.retain(|_, pair| !pair.list_lost().is_empty());
+        lost_streams.extend(namespaces.iter().flat_map(|plan| plan.streams.lost_manifests.clone()));
+        let lost_cluster_records = self.list_lost_records().await?;
+        let plan = RepairPlan {
             options,
+            lost_cluster_records,
             lost_streams,
-            lost_cluster_records: self.list_lost_records().await?,
+            streams_with_data,
             namespaces,
-        })
+        };
+        if !plan.lost_streams.is_empty() {
+            self.check_omitted_namespaces(&plan).await?;
+        }
+        self.check_missing_manifests(&plan).await?;
+        Ok(plan)
     }
 }

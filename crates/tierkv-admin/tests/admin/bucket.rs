@@ -7,8 +7,8 @@ use bytes::Bytes;
 use tierkv_admin::{Admin, RepairOptions};
 use tierkv_cache::{DiskCache, MetadataCache, RowCache};
 use tierkv_engine::{
-    Activation, Engine, EngineConfig, Namespace, PeerPurger, ReadError, Ticket, WriteRequest,
-    initialize_cluster, read_cluster_record, read_head,
+    Activation, ClusterSettings, Engine, EngineConfig, Namespace, PeerPurger, ReadError, Ticket,
+    WriteRequest, initialize_cluster, read_cluster_record, read_head,
 };
 use tierkv_format::{Expiry, KeyHasher, NamespaceId, RecordKind};
 use tierkv_runtime::{Env, MemoryPool};
@@ -41,6 +41,7 @@ pub struct Bucket {
     pub min_stream_namespace_count: usize,
     pub batch_bytes: usize,
     pub gc_grace: std::time::Duration,
+    pub erasure_deadline: std::time::Duration,
 }
 
 impl Bucket {
@@ -66,6 +67,7 @@ impl Bucket {
             min_stream_namespace_count: 2,
             batch_bytes,
             gc_grace: Default::default(),
+            erasure_deadline: ClusterSettings::default().erasure_deadline,
         }
     }
 
@@ -90,14 +92,39 @@ impl Bucket {
         keys.map(|key| (key.clone(), self.backend.read_object(&key).unwrap().bytes)).collect()
     }
 
+    /// Returns the sorted keys of stream objects that contain `infix`.
+    pub fn list_stream_keys(&self, infix: &str) -> Vec<String> {
+        let keys = self.backend.list_keys(infix).into_iter();
+        keys.filter(|key| key.starts_with(['s', 'w'])).collect()
+    }
+
+    /// Starts an owner, and writes `round_count` rounds. All but the first two are in a stream.
+    pub async fn write_to_stream(
+        &mut self,
+        round_count: usize,
+        values: &mut Values,
+    ) -> NamedProcess {
+        self.min_stream_namespace_count = 1;
+        let owner = self.start_owner(1 << 20).await;
+        for round in 0..round_count {
+            tokio::time::sleep(std::time::Duration::from_millis(700)).await;
+            owner.write_round(round, values).await;
+        }
+        owner
+    }
+
     pub async fn open_admin(&self) -> Admin {
         Admin::open(self.env.clone(), self.backend.create_store(&self.env)).await.unwrap()
     }
 
     /// Plans and applies a repair, and returns the plan's text.
     pub async fn repair(&self, drops_damaged: bool) -> String {
+        self.repair_with_options(create_options(drops_damaged)).await
+    }
+
+    pub async fn repair_with_options(&self, options: RepairOptions) -> String {
         let admin = self.open_admin().await;
-        let plan = admin.plan_repair(create_options(drops_damaged)).await.unwrap();
+        let plan = admin.plan_repair(options).await.unwrap();
         admin.apply_repair(&plan).await.unwrap();
         plan.to_string()
     }
@@ -120,6 +147,10 @@ impl Bucket {
             min_stream_namespace_count: self.min_stream_namespace_count,
             gc_grace: self.gc_grace.into(),
             max_merge_delay: std::time::Duration::ZERO,
+            default_settings: ClusterSettings {
+                erasure_deadline: self.erasure_deadline,
+                ..Default::default()
+            },
             scrub_bytes_per_second: 0.into(),
             ..Default::default()
         };

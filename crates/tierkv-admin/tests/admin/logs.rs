@@ -8,7 +8,7 @@ use crate::bucket::{Bucket, KEY_COUNT, Values};
 
 /// Returns a bucket whose last commit is in only one manifest object, and the keys of that object
 /// and of the commit's log.
-async fn create_crashed_bucket(seed: u64) -> (Bucket, Values, String, String) {
+pub async fn create_crashed_bucket(seed: u64) -> (Bucket, Values, String, String) {
     let (bucket, mut values) = (Bucket::create().await, vec![None; KEY_COUNT]);
     let owner = bucket.start_owner(1 << 20).await;
     for round in 0..4 {
@@ -31,7 +31,7 @@ pub async fn count_corrupt_keys(bucket: &Bucket, values: &Values) -> usize {
     actual.iter().filter(|value| value.is_none()).count()
 }
 
-const ROUND_KEY_COUNT: usize = KEY_COUNT.div_ceil(3);
+pub const ROUND_KEY_COUNT: usize = KEY_COUNT.div_ceil(3);
 
 #[tokio::test(start_paused = true)]
 async fn overwritten_head_is_reported_and_every_repair_keeps_its_commit() {
@@ -104,4 +104,16 @@ async fn plan_finds_no_damage_in_objects_that_the_owner_replaced_meanwhile() {
     let (plan, ()) = tokio::join!(admin.plan_repair(RepairOptions::default()), flush);
     assert!(bucket.backend.list_keys("/log/").is_empty());
     assert_eq!(plan.unwrap().to_string(), "");
+}
+
+#[tokio::test(start_paused = true)]
+async fn agreeing_incomplete_listings_do_not_make_repair_undo_a_commit() {
+    for seed in 1..40 {
+        let (bucket, values, head, _) = create_crashed_bucket(seed).await;
+        bucket.backend.remove_object(&head);
+        let rule = FaultRule::new(Fault::OmitListEntry).with_key("/log/");
+        bucket.backend.set_faults([rule.with_count(4)]);
+        bucket.repair(false).await;
+        assert_eq!(count_corrupt_keys(&bucket, &values).await, ROUND_KEY_COUNT, "seed {seed}");
+    }
 }

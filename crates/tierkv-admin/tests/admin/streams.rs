@@ -1,28 +1,16 @@
 //! The tools on a namespace whose newest batches are in a commit stream.
 
-use std::time::Duration;
-
 use tierkv_admin::{ObjectKind, Problem, RepairOptions};
 use tierkv_format::StreamManifest;
 
 use crate::bucket::{Bucket, KEY_COUNT, Values};
-use crate::logs::count_corrupt_keys;
+use crate::logs::{ROUND_KEY_COUNT, count_corrupt_keys};
 
 /// Returns a bucket whose owner crashed just after a commit, and the keys of its stream's objects.
-async fn create_crashed_bucket() -> (Bucket, Values, Vec<String>, Vec<String>) {
+pub async fn create_crashed_bucket() -> (Bucket, Values, Vec<String>, Vec<String>) {
     let (mut bucket, mut values) = (Bucket::create().await, vec![None; KEY_COUNT]);
-    bucket.min_stream_namespace_count = 1;
-    let owner = bucket.start_owner(1 << 20).await;
-    for round in 0..5 {
-        tokio::time::sleep(Duration::from_millis(700)).await;
-        owner.write_round(round, &mut values).await;
-    }
-    let list_keys = |infix| {
-        Vec::from_iter(
-            bucket.backend.list_keys(infix).into_iter().filter(|key| key.starts_with(['s', 'w'])),
-        )
-    };
-    let (manifests, logs) = (list_keys("/manifest/"), list_keys("/log/"));
+    let _owner = bucket.write_to_stream(5, &mut values).await;
+    let [manifests, logs] = ["/manifest/", "/log/"].map(|infix| bucket.list_stream_keys(infix));
     assert_eq!((manifests.len(), logs.len()), (2, 3));
     (Bucket::restore(&bucket.take_snapshot(), 1), values, manifests, logs)
 }
@@ -100,5 +88,5 @@ async fn corrupt_log_after_an_overwritten_stream_head_shows_no_older_value() {
     assert_eq!((&finding.object, finding.kind), (&logs[2], ObjectKind::LogSegment));
     assert!(admin.plan_repair(RepairOptions::default()).await.unwrap().needs_trusted_logs());
     bucket.repair(false).await;
-    assert_eq!(count_corrupt_keys(&bucket, &values).await, KEY_COUNT);
+    assert_eq!(count_corrupt_keys(&bucket, &values).await, ROUND_KEY_COUNT);
 }

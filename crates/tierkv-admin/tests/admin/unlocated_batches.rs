@@ -17,10 +17,7 @@ async fn create_reattached_bucket() -> (Bucket, Values, Vec<String>) {
     let (mut bucket, mut values) = (Bucket::create().await, vec![None; KEY_COUNT]);
     (bucket.min_stream_namespace_count, bucket.batch_bytes) = (1, 64 << 10);
     let owner = bucket.start_owner(1 << 20).await;
-    let list_stream_logs = || {
-        let keys = bucket.backend.list_keys("/log/").into_iter();
-        Vec::from_iter(keys.filter(|key| key.starts_with('w')))
-    };
+    let list_stream_logs = || bucket.list_stream_keys("/log/");
     for round in [1, 2, 3] {
         owner.write_round(round, &mut values).await;
         sleep(Duration::from_secs(2)).await;

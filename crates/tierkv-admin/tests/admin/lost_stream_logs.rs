@@ -1,0 +1,41 @@
+//! Streams that have lost a log together with their manifests.
+
+use crate::bucket::KEY_COUNT;
+use crate::logs::{ROUND_KEY_COUNT, count_corrupt_keys};
+use crate::streams::create_crashed_bucket;
+
+/// Returns the number of corrupt keys after the repair of a stream without manifests, in which the log
+/// with `log_index` is missing or, with `get_offset`, corrupt at the offset for its length.
+async fn repair_without_log(log_index: usize, get_offset: Option<fn(usize) -> usize>) -> usize {
+    let (bucket, values, manifests, logs) = create_crashed_bucket().await;
+    manifests.iter().for_each(|key| assert!(bucket.backend.remove_object(key)));
+    let (key, backend) = (&logs[log_index], &bucket.backend);
+    match get_offset {
+        None => assert!(backend.remove_object(key)),
+        Some(get_offset) => {
+            backend.corrupt_object(key, get_offset(bucket.take_snapshot()[key].len()))
+        }
+    }
+    bucket.repair(false).await;
+    count_corrupt_keys(&bucket, &values).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn missing_log_before_a_stored_one_makes_every_key_uncertain() {
+    for log_index in [0, 1] {
+        assert_eq!(repair_without_log(log_index, None).await, KEY_COUNT);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn corrupt_log_affects_only_its_keys_if_its_directory_is_intact() {
+    assert_eq!(repair_without_log(1, Some(|_| 30)).await, ROUND_KEY_COUNT);
+    assert_eq!(repair_without_log(2, Some(|length| length - 20)).await, KEY_COUNT);
+}
+
+/// Known issue: journal/bugs/restored-manifest-undoes-writes.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = " is not ")]
+async fn loss_of_the_newest_log_shows_no_older_value() {
+    repair_without_log(2, None).await;
+}

@@ -1,0 +1,48 @@
+//! `--accept-rollback` on copies whose streams are newer than their namespace manifests.
+
+use std::time::Duration;
+
+use tierkv_admin::RepairOptions;
+
+use crate::bucket::{Bucket, KEY_COUNT};
+use crate::logs::count_corrupt_keys;
+
+async fn accept_rollback(bucket: &Bucket) -> String {
+    bucket.repair_with_options(RepairOptions { accepts_rollback: true, ..Default::default() }).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_that_spans_a_flush_keeps_the_writes_from_before_it() {
+    let (mut bucket, mut values) = (Bucket::create().await, vec![None; KEY_COUNT]);
+    let owner = bucket.write_to_stream(5, &mut values).await;
+    let mut copy = bucket.take_snapshot();
+    owner.namespace.flush_memtable().await.unwrap();
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    owner.write_round(5, &mut values).await;
+    copy.extend(bucket.take_snapshot().into_iter().filter(|(key, _)| key.starts_with(['s', 'w'])));
+
+    let bucket = Bucket::restore(&copy, 1);
+    let plan = accept_rollback(&bucket).await;
+    assert_eq!(count_corrupt_keys(&bucket, &values).await, 0);
+    assert!(plan.contains("repeat the deletes made since 20"), "{plan}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn erasure_waits_for_streams_that_are_newer_than_the_copy() {
+    let (mut bucket, mut values) = Bucket::create_with_data().await;
+    let copy = bucket.take_snapshot();
+    let _owner = bucket.write_to_stream(5, &mut values).await;
+    let mut objects = bucket.take_snapshot();
+    objects.extend(copy);
+
+    let mut bucket = Bucket::restore(&objects, 1);
+    bucket.erasure_deadline = Duration::from_secs(64);
+    // The clocks of a new bucket start before the times in the copy.
+    tokio::time::sleep(Duration::from_secs(60)).await;
+    accept_rollback(&bucket).await;
+    let owner = bucket.start_owner(1 << 20).await;
+    let receipt_ms = owner.namespace.get_time_ms();
+    tokio::time::sleep(bucket.erasure_deadline).await;
+    assert!(owner.namespace.is_erased(receipt_ms));
+    assert_eq!(bucket.list_stream_keys("/log/").len(), 0);
+}

@@ -1,0 +1,22 @@
+# A manifest that is lost with its log, or an old one put back over a claim, undoes writes
+
+- ID: K9
+- State: open
+- Found by: the project's own models
+- Test: the expected failures `loss_of_the_newest_log_shows_no_older_value` in `crates/tierkv-admin/tests/admin/lost_stream_logs.rs` and `former_owner_acknowledges_nothing_if_an_old_manifest_replaces_the_claim` in `crates/tierkv-engine/tests/engine/store_assumptions.rs`
+
+## Symptom
+
+`repair --trust-logs` undoes a commit whose manifest and log are both lost. If something outside the cluster puts the previous version of a manifest object back over a claim, a replaced owner that still runs acknowledges a write that is lost.
+
+## Cause
+
+In the first case the bucket equals, byte for byte, one in which the commit never happened. In the second, the object has the ETag again on which the former owner's swap is conditional.
+
+## Fix
+
+No rule can separate two equal buckets, so the first case has no fix; a repair without `--trust-logs` refuses it. The second needs a read of the other manifest object after every swap, which fails in turn if both objects are put back. It was not implemented.
+
+## Cost
+
+None
