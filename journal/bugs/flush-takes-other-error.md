@@ -1,6 +1,6 @@
 # One task's flush took the failure of another task's write
 
-- ID: clients-3
+- ID: clients-3, test-python-1, test-python-2, test-python-5, test-python-6
 - State: fixed
 - Found by: an independent model tester of the clients and connectors
 - Test: `test_a_flush_does_not_take_the_failure_of_another_consumer` in `tests/clients/test_async_failures.py`
@@ -15,16 +15,17 @@ The client kept one unreported error. The first `flush` cleared it for all tasks
 
 ## Fix
 
-`failure_reports.py` keeps each failure for its submitting task, until that task's `flush`, or one in a task that it started, has raised it.
-If the submitter never flushes, as with `gather` over `submit` calls, its consumer is unknown, so the next `flush` of every running task raises.
-`submit` is refused until the tasks that are known to flush have been told.
+Every `flush` raises while a submitted write with a stored ID has no result ([that rule](write-overtakes-failed-submit.md)). Other failures
+are kept for the task that called `submit`, until its own `flush` has raised them. If that task never flushes, its consumer is unknown,
+so the next `flush` of every running task raises.
 
-Rejected: raising until each failed ID is repeated never ends for a consumer that replays with new IDs. A counter in a context variable
-blocks a server's request tasks for good, because none of them flushes.
+The first fix passed a consumer's identity to its child tasks in a context variable, and refused `submit` until each known consumer had flushed.
+A second model tester broke it in four ways. A child consumer took its parent's error, and `wait_for` hid the task on Python 3.11. A reader whose
+`flush` runs in another task was refused for good, and an idle consumer blocked all others. Now the methods note the calling task before they
+return their coroutine, and no refusal depends on a task.
 
-A consumer that has neither submitted nor flushed by itself is unknown until its first `flush`. That call raises, but the tasks that it
-starts are not refused before it.
+Also rejected: raising until each failed ID is repeated never ends for a consumer that replays with new IDs.
 
 ## Cost
 
-A `flush` can raise for another task's write, which causes a needless replay. A task whose write must be repeated has to call `flush` itself before it submits again.
+A `flush` can raise for another task's write, which causes a needless replay. `submit` and `flush` are plain functions that return coroutines.

@@ -1,9 +1,9 @@
 # AsyncClient.write overtook a failed submit, so the replay restored an erased key
 
-- ID: test-clients-3
+- ID: test-clients-3, test-python-3, test-python-4
 - State: fixed
 - Found by: an independent model tester of the clients and connectors
-- Test: `test_a_write_does_not_overtake_an_unreported_failure` in `tests/clients/test_async_failures.py`
+- Test: `test_no_write_overtakes_a_failed_submit` in `tests/clients/test_async_failures.py`
 
 ## Symptom
 
@@ -15,8 +15,14 @@ Only `submit` was refused while a failure was unreported.
 
 ## Fix
 
-`write` is refused too, if one of its keys has such a failure with another request ID. It can still repeat the failed write, and write other keys.
+The client retains a failed submit that has the caller's request ID, with any failed write that must precede it, and sends them again
+before the next write or `flush`. The replay then finds them applied.
+
+The first fix refused a `write` of the key until `flush` had raised. A second model tester showed that this ends before the replay, and
+that it admitted a repeat of the later of two failed writes. Refusing until the replay would block a key for good if its partition moves
+to another process. A write with a generated ID is not retained: its replay has a new ID, so a resend could undo that replay.
 
 ## Cost
 
-None.
+An application that passes `request_id` to `submit`, and gives up on the write, must close the client, or the write can still apply.
+At most twice `max_pending_writes` writes are retained.

@@ -40,7 +40,10 @@ async def client(url: str) -> AsyncIterator[tierkv.AsyncClient]:
 
 
 async def submit_in_new_task(client: tierkv.AsyncClient, command: tierkv.Command) -> Any:
-    return await asyncio.create_task(client.submit(command))
+    async def handle_event() -> Any:
+        return await client.submit(command)
+
+    return await asyncio.create_task(handle_event())
 
 
 @pytest.mark.parametrize("submit", [tierkv.AsyncClient.submit, submit_in_new_task])
@@ -50,15 +53,12 @@ async def test_a_flush_does_not_take_the_failure_of_another_consumer(
     has_failed, has_other_flushed = asyncio.Event(), asyncio.Event()
 
     async def consume_partition() -> None:
-        await client.flush()
         batch_errors.append(redis.ConnectionError())
         await asyncio.wait([await submit(client, ("HSET", "shared", "name", "value"))])
         has_failed.set()
         await has_other_flushed.wait()
         with pytest.raises(tierkv.IndeterminateError):
-            await submit(client, ("ERASE", "shared"))
-        with pytest.raises(tierkv.IndeterminateError):
-            await client.flush()
+            await asyncio.create_task(client.flush())
         await submit(client, ("ERASE", "shared"))
         await client.flush()
 
@@ -69,18 +69,6 @@ async def test_a_flush_does_not_take_the_failure_of_another_consumer(
         has_other_flushed.set()
 
     await asyncio.gather(consume_partition(), consume_other_partition())
-
-
-async def test_a_flush_in_a_child_task_lets_its_consumer_replay(
-    client: tierkv.AsyncClient, batch_errors: list[Exception]
-) -> None:
-    batch_errors.append(redis.ConnectionError())
-    await client.submit(("INCR", "child"), request_id="child")
-    with pytest.raises(tierkv.IndeterminateError):
-        await asyncio.create_task(client.flush())
-    reply = await client.submit(("INCR", "child"), request_id="child")
-    await asyncio.create_task(client.flush())
-    assert reply.result() == 1
 
 
 @pytest.mark.parametrize(
@@ -117,16 +105,63 @@ async def test_a_denied_repeat_keeps_its_request_id(
     assert "personal" not in repr(error.value)
 
 
-async def test_a_write_does_not_overtake_an_unreported_failure(
+@pytest.mark.parametrize(
+    ("method_name", "is_reported"), [("write", False), ("write", True), ("submit", True)]
+)
+async def test_no_write_overtakes_a_failed_submit(
+    client: tierkv.AsyncClient, batch_errors: list[Exception], method_name: str, is_reported: bool
+) -> None:
+    command, request_id = ("HSET", "overtaken", "name", "value"), tierkv.create_request_id()
+    batch_errors.append(redis.ConnectionError())
+    await asyncio.wait([await client.submit(command, request_id=request_id)])
+    if is_reported:
+        with pytest.raises(tierkv.IndeterminateError):
+            await client.flush()
+    await getattr(client, method_name)(("ERASE", "overtaken"))
+    await client.write(command, request_id=request_id)
+    assert await client.fetch([("EXISTS", "overtaken")], timeout=30) == [0]
+
+
+async def test_a_resent_submit_does_not_overtake_a_failed_write(
     client: tierkv.AsyncClient, batch_errors: list[Exception]
 ) -> None:
     batch_errors.append(redis.ConnectionError())
-    await asyncio.wait([await client.submit(("INCR", "overtaken"), request_id="first")])
-    assert await client.write(("INCR", "unrelated")) == 1
-    with pytest.raises(tierkv.IndeterminateError, match="not sent"):
-        await client.write(("DEL", "overtaken"))
-    assert await client.write(("INCR", "overtaken"), request_id="first") == 1
-    assert await client.write(("DEL", "overtaken")) == 1
+    command = ("HSET", "preceding", "name", "value")
+    with pytest.raises(tierkv.IndeterminateError) as error:
+        await asyncio.gather(
+            client.write(command), client.submit(("ERASE", "preceding"), request_id="erase")
+        )
+    await client.write(command, request_id=error.value.request_id)
+    await client.write(("ERASE", "preceding"), request_id="erase")
+    assert await client.fetch([("EXISTS", "preceding")], timeout=30) == [0]
+
+
+async def test_every_flush_raises_until_a_write_with_a_stored_id_has_run(
+    client: tierkv.AsyncClient, batch_errors: list[Exception]
+) -> None:
+    batch_errors += [redis.ConnectionError()] * 3
+    await client.submit(("INCR", "stored"), request_id="stored")
+    await client.submit(("INCR", "generated"))
+    for _ in range(3):
+        with pytest.raises(tierkv.IndeterminateError):
+            await client.flush()
+    await client.flush()
+    assert await client.fetch([("GET", "stored"), ("GET", "generated")], timeout=30) == [b"1", None]
+
+
+async def test_a_task_that_never_flushes_can_replay(
+    client: tierkv.AsyncClient, batch_errors: list[Exception]
+) -> None:
+    async def commit_offset() -> None:
+        await client.flush()
+
+    batch_errors.append(redis.ConnectionError())
+    await client.submit(("INCR", "reader"))
+    with pytest.raises(tierkv.IndeterminateError):
+        await asyncio.create_task(commit_offset())
+    reply = await client.submit(("INCR", "reader"))
+    await asyncio.create_task(commit_offset())
+    assert reply.result() == 1
 
 
 async def test_a_refused_submit_raises_its_own_request_id(

@@ -1,11 +1,12 @@
 """The asyncio client, for the non-cluster endpoint."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Coroutine, Sequence
 from typing import Any
 
-from tierkv.batch_writer import BatchWriter
+from tierkv.batch_writer import BatchWriter, Submission
 from tierkv.errors import DeadlineExceededError
+from tierkv.failure_reports import get_calling_task
 from tierkv.pipeline_pool import PipelinePool
 from tierkv.requests import Command, check_retry_timeout, create_request_id, get_name
 
@@ -83,26 +84,29 @@ class AsyncClient:
         Several commands form a transaction in one slot, whose reply is a list. Concurrent calls
         share a batch. Cancelling the call does not withdraw a queued write.
         """
-        return await (await self._add_write(commands, request_id, is_reported_by_flush=False))
+        return await (await self._add_write(commands, request_id, None))
 
-    async def submit(
+    # `submit` and `flush` identify their task before they return the coroutine, because
+    # `asyncio.gather` and `asyncio.wait_for` run it in another one.
+    def submit(
         self, *commands: Command, request_id: str | None = None
-    ) -> "asyncio.Future[Any]":
+    ) -> "Coroutine[Any, Any, asyncio.Future[Any]]":
         """Like `write`, but return the reply's future at once. Call `flush` to learn of failures.
 
         The call waits only while `max_pending_writes` writes have no outcome. Once a submitted write
-        must be repeated, this method queues nothing and raises `IndeterminateError` until `flush`
-        has reported that write to its task.
+        must be repeated, this method queues nothing and raises `IndeterminateError` until `flush`.
+        If that write has a `request_id`, the next write or flush first sends it again.
         """
-        return await self._add_write(commands, request_id, is_reported_by_flush=True)
+        submission = Submission(get_calling_task(), has_stored_id=request_id is not None)
+        return self._add_write(commands, request_id, submission)
 
-    async def flush(self) -> None:
+    def flush(self) -> Coroutine[Any, Any, None]:
         """Wait for the submitted writes, and raise an error if any failed since the previous call.
 
         A failed command inside a transaction counts. `AlreadyAppliedError` does not. The error can
         be that of another task's write, whose own `flush` raises too.
         """
-        await self._writer.flush()
+        return self._writer.flush(get_calling_task())
 
     async def aclose(self) -> None:
         """Flush, and close all connections."""
@@ -126,8 +130,8 @@ class AsyncClient:
             replies += [error] * (reply_count - len(replies))
 
     async def _add_write(
-        self, commands: Sequence[Command], request_id: str | None, *, is_reported_by_flush: bool
+        self, commands: Sequence[Command], request_id: str | None, submission: Submission | None
     ) -> "asyncio.Future[Any]":
         self._check_open()
         once_id = create_request_id() if request_id is None else request_id
-        return await self._writer.add_write(commands, once_id, is_reported_by_flush)
+        return await self._writer.add_write(commands, once_id, submission)

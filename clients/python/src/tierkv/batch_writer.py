@@ -2,12 +2,16 @@
 
 One batch is in flight at a time. A node can refuse a write and apply the next one, so two writes
 of one key share a batch only if their order does not matter.
+
+A submitted write with the caller's request ID belongs to a stream that is replayed after a failure.
+The replay skips the writes that ran, so none may run ahead of a failed one. Such a write is
+therefore retained until it has a result, and is sent again before any later write or flush.
 """
 
 import asyncio
 import time
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import islice
 from typing import Any
 
@@ -16,10 +20,11 @@ from tierkv.errors import (
     IndeterminateError,
     NotSentError,
     get_outcome_error,
+    has_error_code,
     is_transient,
     is_write_result,
 )
-from tierkv.failure_reports import FailureReports, Task
+from tierkv.failure_reports import FailureReports, Task, get_calling_task
 from tierkv.pipeline_pool import PipelinePool, yield_if_due
 from tierkv.requests import BACKOFF, Command, get_name
 
@@ -33,6 +38,14 @@ _KEY_RANGES = {
 }
 
 
+@dataclass(frozen=True, slots=True)
+class Submission:
+    """The call of `submit` that queued a write."""
+
+    task: Task | None
+    has_stored_id: bool
+
+
 @dataclass(slots=True)
 class _Write:
     request_id: str
@@ -43,10 +56,13 @@ class _Write:
     commutation_class: object
     future: "asyncio.Future[Any]"
     # None unless `flush` reports the write's failure.
-    submitter: Task | None
+    submission: Submission | None
+    # The write is a copy of a retained one, so its failure is reported and it holds no capacity.
+    is_resend: bool = False
     attempt_count: int = 0
     first_failure_time: float | None = None
     is_finished: bool = False
+    retained_error: Exception | None = None
 
 
 def _get_commutation_class(commands: Sequence[Command], names: Sequence[str]) -> object:
@@ -84,14 +100,16 @@ class BatchWriter:
         self._sender: asyncio.Task[None] | None = None
         self._batch_finished = asyncio.Event()
         self._reports = FailureReports()
-        # The request IDs of submitted writes that must be repeated, by key.
-        self._unresolved_ids: dict[bytes, set[str]] = {}
-        self._unresolved_total = 0
+        # By request, in the order of each key's writes.
+        self._retained_writes: dict[bytes, _Write] = {}
+        self._max_retained_writes = max_pending_writes
+        self._has_idle_retained_writes = False
+        self._replay_count = 0
         self._capacity_waiter_count = 0
         self._is_closed = False
 
     async def add_write(
-        self, commands: Sequence[Command], request_id: str, is_reported_by_flush: bool
+        self, commands: Sequence[Command], request_id: str, submission: Submission | None
     ) -> "asyncio.Future[Any]":
         """Queue one command or one transaction, after waiting for capacity."""
         names = [get_name(command) for command in commands]
@@ -108,7 +126,8 @@ class BatchWriter:
             frames = [("MULTI",), once, *commands, ("EXEC",)]
         request = self._pool.pack_commands(frames)
         commutation_class = _get_commutation_class(commands, names)
-        await self._acquire_capacity(request_id, keys, is_reported_by_flush)
+        await self._acquire_capacity(request_id, is_submit=submission is not None)
+        self._resend_retained_writes()
         future = asyncio.get_running_loop().create_future()
         self._queue.append(
             _Write(
@@ -118,18 +137,25 @@ class BatchWriter:
                 keys,
                 commutation_class,
                 future,
-                self._reports.register_submit() if is_reported_by_flush else None,
+                submission,
             )
         )
         self._start_sender()
         await yield_if_due(len(self._queue))
         return future
 
-    async def flush(self) -> None:
+    async def flush(self, task: Task | None) -> None:
         """Wait for the outcome of each write that is queued now, and raise any unreported error."""
-        self._reports.register_flush()
-        await self._wait_for_queued_writes()
-        self._reports.raise_for_flush()
+        self._reports.register_flush(task)
+        await self._wait_for_writes(self._queue)
+        self._reports.raise_for_flush(task)
+        self._resend_retained_writes()
+        retained_writes = list(self._retained_writes.values())
+        await self._wait_for_writes(retained_writes)
+        self._reports.raise_for_flush(task)
+        for write in retained_writes:
+            if write.retained_error is not None:
+                raise write.retained_error
 
     async def close(self) -> None:
         """Finish the writes that are queued or wait for capacity, and raise any unreported error.
@@ -138,7 +164,7 @@ class BatchWriter:
         """
         try:
             while self._queue or self._capacity_waiter_count:
-                await self._wait_for_queued_writes()
+                await self._wait_for_writes(self._queue)
                 await asyncio.sleep(0)
         finally:
             self._is_closed = True
@@ -150,23 +176,21 @@ class BatchWriter:
             if self._sender is not None:
                 await asyncio.wait([self._sender])
             await self._pool.close()
-        self._reports.raise_for_close()
+        self._reports.raise_for_close(get_calling_task())
 
-    async def _acquire_capacity(self, request_id: str, keys: set[bytes], is_submit: bool) -> None:
+    async def _acquire_capacity(self, request_id: str, *, is_submit: bool) -> None:
         """Wait for capacity, and raise if the write would overtake one that must be repeated."""
-        earlier_unresolved_total = self._unresolved_total
+        earlier_replay_count = self._replay_count
         self._capacity_waiter_count += 1
         try:
             await self._capacity.acquire()
         finally:
             self._capacity_waiter_count -= 1
         # A `flush` can have reported a failure during the wait.
-        is_replay_pending = (
-            self._unresolved_total > earlier_unresolved_total or self._reports.is_replay_pending()
-        )
-        is_withheld = is_replay_pending and (
-            is_submit
-            or any((ids := self._unresolved_ids.get(key)) and request_id not in ids for key in keys)
+        is_withheld = is_submit and (
+            self._replay_count > earlier_replay_count
+            or self._reports.is_replay_pending()
+            or len(self._retained_writes) > self._max_retained_writes
         )
         if self._is_closed or is_withheld:
             self._capacity.release()
@@ -176,10 +200,30 @@ class BatchWriter:
                 else NotSentError(request_id)
             )
 
-    async def _wait_for_queued_writes(self) -> None:
-        for write in list(self._queue):
+    async def _wait_for_writes(self, writes: Sequence[_Write]) -> None:
+        for write in list(writes):
             while not write.is_finished:
                 await self._batch_finished.wait()
+
+    def _resend_retained_writes(self) -> None:
+        if not self._has_idle_retained_writes or self._is_closed:
+            return
+        self._has_idle_retained_writes = False
+        copies = {
+            request: replace(
+                write,
+                is_resend=True,
+                first_failure_time=None,
+                is_finished=False,
+                retained_error=None,
+            )
+            for request, write in self._retained_writes.items()
+            if write.is_finished
+        }
+        self._retained_writes.update(copies)
+        # A failure ends all queued writes of its keys, so none of those is ahead of its copy.
+        self._queue += copies.values()
+        self._start_sender()
 
     def _start_sender(self) -> None:
         if self._queue and not self._is_closed and (self._sender is None or self._sender.done()):
@@ -216,7 +260,7 @@ class BatchWriter:
             replies += [error] * (reply_count - len(replies))
 
         remaining_replies = iter(replies)
-        uncertain_keys: set[bytes] = set()
+        failures: list[tuple[_Write, Exception]] = []
         for write_count, write in enumerate(batch, 1):
             await yield_if_due(write_count)
             own_replies = list(islice(remaining_replies, write.reply_count))
@@ -228,14 +272,43 @@ class BatchWriter:
                 is_repeat = write.attempt_count > 1
                 result = get_outcome_error(result, write.request_id, is_repeat=is_repeat) or result
                 if not is_write_result(result):
-                    uncertain_keys |= write.keys
+                    failures.append((write, result))
+                    continue
+            self._retained_writes.pop(write.request, None)
             self._finish_write(write, result)
+        if failures:
+            self._fail_writes(failures)
 
-        # The caller repeats a write without a result, so later writes of its keys must not run first.
-        for write in self._queue if uncertain_keys else ():
+    def _fail_writes(self, failures: list[tuple[_Write, Exception]]) -> None:
+        """Finish writes that have no result, and all queued writes of their keys."""
+        uncertain_keys: set[bytes] = set()
+        for write, error in failures:
+            uncertain_keys |= write.keys
+            self._finish_write(write, error)
+        # The caller repeats such a write, so later writes of its keys must not run first.
+        for write in self._queue:
             if not write.is_finished and write.keys & uncertain_keys:
                 uncertain_keys |= write.keys
-                self._finish_write(write, IndeterminateError(write.request_id))
+                failures.append((write, IndeterminateError(write.request_id)))
+                self._finish_write(*failures[-1])
+        self._replay_count += self._reports.is_replay_pending()
+        self._retain_writes(failures)
+
+    def _retain_writes(self, failures: Sequence[tuple[_Write, Exception]]) -> None:
+        """Retain the submitted writes with stored IDs, and the failed writes that must precede them."""
+        retained_keys: set[bytes] = set()
+        for write, error in reversed(failures):
+            has_stored_id = write.submission is not None and write.submission.has_stored_id
+            if has_stored_id or write.is_resend or write.keys & retained_keys:
+                retained_keys |= write.keys
+                write.retained_error = error
+        for write, error in failures:
+            if has_error_code(error.__cause__ or error, ["EXPIREDID"]):
+                # No repeat can apply it.
+                self._retained_writes.pop(write.request, None)
+            elif write.retained_error is not None:
+                self._retained_writes[write.request] = write
+                self._has_idle_retained_writes = True
 
     def _record_failure(self, write: _Write) -> float:
         """Return the seconds since the first failure of `write`."""
@@ -248,10 +321,14 @@ class BatchWriter:
         if write.is_finished:
             return
         write.is_finished = True
+        has_result = not isinstance(result, Exception) or is_write_result(result)
+        if write.submission is not None and (has_result or not write.is_resend):
+            self._record_errors(
+                write.submission.task, result if isinstance(result, list) else [result]
+            )
+        if write.is_resend:
+            return
         self._capacity.release()
-        self._update_unresolved_ids(write, result)
-        if write.submitter is not None:
-            self._record_errors(write.submitter, result if isinstance(result, list) else [result])
         if write.future.cancelled():
             return
         if isinstance(result, Exception):
@@ -261,18 +338,7 @@ class BatchWriter:
         else:
             write.future.set_result(result)
 
-    def _update_unresolved_ids(self, write: _Write, result: Any) -> None:
-        if not isinstance(result, Exception) or is_write_result(result):
-            for key in self._unresolved_ids.keys() & write.keys:
-                self._unresolved_ids[key].discard(write.request_id)
-        elif write.submitter is not None:
-            if not self._reports.has_unreported_replay():
-                self._unresolved_ids.clear()
-            self._unresolved_total += 1
-            for key in write.keys:
-                self._unresolved_ids.setdefault(key, set()).add(write.request_id)
-
-    def _record_errors(self, submitter: Task, replies: Sequence[Any]) -> None:
+    def _record_errors(self, submitter: Task | None, replies: Sequence[Any]) -> None:
         for reply in replies:
             if isinstance(reply, Exception) and not isinstance(reply, AlreadyAppliedError):
                 self._reports.record_failure(submitter, reply)

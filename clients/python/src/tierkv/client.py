@@ -101,7 +101,7 @@ class Client:
         replies: dict[int, Any] = {}
 
         def send_unanswered(batch_id: str, is_repeat: bool) -> list[Any]:
-            indexes = [index for index in range(len(commands)) if index not in replies]
+            indexes = [index for index in range(len(keys)) if index not in replies]
             results = run_pipelines(self.redis, [requests[index] for index in indexes])
             unresolved = None
             for index, result in zip(indexes, results, strict=True):
@@ -116,7 +116,7 @@ class Client:
                     replies[index] = outcome or result
             if unresolved is not None:
                 raise unresolved
-            return [replies[index] for index in range(len(commands))]
+            return [replies[index] for index in range(len(keys))]
 
         return self._run_once(batch_id, send_unanswered)
 

@@ -27,10 +27,7 @@ class NotSentError(IndeterminateError):
     """
 
     def __str__(self) -> str:
-        return (
-            "the write was not sent, because an earlier one failed; call flush in this task and in "
-            "every task that only flushes, repeat the earlier write, and then repeat this one"
-        )
+        return "the write was not sent, because an earlier one failed; call flush, and repeat both"
 
 
 class AlreadyAppliedError(exceptions.RedisError):

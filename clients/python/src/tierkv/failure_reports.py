@@ -1,15 +1,9 @@
 """Decides which calls of `flush` raise the failure of a submitted write.
 
-A consumer replays its stream after `flush` has raised. If it commits its offset instead, the write
-is lost; if it first submits a later write of the key, the replay applies the two in reverse order.
 Several consumers can share a client, so one task's `flush` reports nothing to the others.
 """
 
 import asyncio
-from collections.abc import Iterable
-from contextvars import ContextVar
-from functools import reduce
-from itertools import chain
 from typing import Any
 from weakref import WeakKeyDictionary, WeakSet
 
@@ -17,15 +11,13 @@ from tierkv.errors import is_write_result
 
 Task = asyncio.Task[Any]
 
-# The last task to call `submit` in this context. A task that it starts inherits the value, so a
-# `flush` inside `asyncio.wait_for` counts as its own.
-_SUBMITTER: ContextVar[Task] = ContextVar("tierkv_submitter")
 
-
-def _get_current_task() -> Task:
-    task = asyncio.current_task()
-    assert task is not None
-    return task
+def get_calling_task() -> Task | None:
+    """Return None outside an event loop, as for `asyncio.run_coroutine_threadsafe`."""
+    try:
+        return asyncio.current_task()
+    except RuntimeError:
+        return None
 
 
 def _needs_replay(error: Exception | None) -> bool:
@@ -41,75 +33,46 @@ class FailureReports:
     def __init__(self) -> None:
         # The failures since the last `flush` of any task.
         self._new_error: Exception | None = None
-        # Those of them whose consumer is unknown, because their submitter never calls `flush`.
-        self._unattributed_error: Exception | None = None
+        self._new_submitters: set[Task | None] = set()
         self._task_errors: WeakKeyDictionary[Task, Exception] = WeakKeyDictionary()
+        self._flushing_tasks: WeakSet[Task] = WeakSet()
         self._failed_submitters: WeakSet[Task] = WeakSet()
-        self._flushing_submitters: WeakSet[Task] = WeakSet()
-        # Tasks that call `flush` for the writes of other tasks.
-        self._supervisors: WeakSet[Task] = WeakSet()
 
-    def register_submit(self) -> Task:
-        """Return the current task, as the `submitter` for `record_failure`."""
-        _SUBMITTER.set(task := _get_current_task())
-        self._supervisors.discard(task)
-        return task
+    def register_flush(self, task: Task | None) -> None:
+        if task is not None:
+            self._flushing_tasks.add(task)
 
-    def register_flush(self) -> None:
-        task, submitter = _get_current_task(), _SUBMITTER.get(None)
-        if submitter is not None:
-            self._flushing_submitters.add(submitter)
-        if submitter is not task:
-            self._supervisors.add(task)
-
-    def record_failure(self, submitter: Task, error: Exception) -> None:
+    def record_failure(self, submitter: Task | None, error: Exception) -> None:
         self._new_error = _merge_errors(self._new_error, error)
-        self._add_task_error(submitter, error)
-        self._failed_submitters.add(submitter)
-        if submitter.done() or submitter not in self._flushing_submitters:
-            self._unattributed_error = _merge_errors(self._unattributed_error, error)
+        if submitter is None or submitter.done():
+            self._new_submitters.add(None)
+        else:
+            self._new_submitters.add(submitter)
+            self._failed_submitters.add(submitter)
+            self._add_task_error(submitter, error)
 
     def is_replay_pending(self) -> bool:
-        """Return whether the current task's consumer may not yet know that it must replay a write."""
-        if self._new_error is None and not self._task_errors:
-            return False
-        task = _get_current_task()
-        return self._must_any_replay(
-            submitter
-            for submitter in (task, _SUBMITTER.get(task))
-            if submitter in self._failed_submitters or submitter in self._flushing_submitters
-        )
+        """Return whether a write must be repeated, and no `flush` has raised since it failed."""
+        return _needs_replay(self._new_error)
 
-    def has_unreported_replay(self) -> bool:
-        """Return whether `is_replay_pending` holds in any task."""
-        return self._must_any_replay(chain(self._failed_submitters, self._flushing_submitters))
+    def raise_for_flush(self, task: Task | None) -> None:
+        """Raise a failure that no `flush` has raised, or none of `task` if the write can be its own."""
+        error, self._new_error = self._new_error, None
+        submitters, self._new_submitters = self._new_submitters, set()
+        if error is not None and not submitters.issubset(self._flushing_tasks):
+            # Any task can be the one that flushes for such a submitter.
+            for running_task in asyncio.all_tasks():
+                self._add_task_error(running_task, error)
+        own_error = None if task is None else self._task_errors.pop(task, None)
+        if error is not None:
+            raise _merge_errors(own_error, error)
+        if own_error is not None:
+            raise own_error
 
-    def raise_for_flush(self) -> None:
-        """Raise a failure that no `flush` has raised, or none of the current task."""
-        task = _get_current_task()
-        self._raise_errors([task, _SUBMITTER.get(task)])
-
-    def raise_for_close(self) -> None:
-        """Raise a failure that no `flush` has raised, or one that the current task must replay."""
-        task = _get_current_task()
-        consumers = self._failed_submitters | self._supervisors
-        self._raise_errors(list(consumers & {task, _SUBMITTER.get(task)}))
-
-    def _must_any_replay(self, submitters: Iterable[Task]) -> bool:
-        return _needs_replay(self._new_error) or any(
-            _needs_replay(self._task_errors.get(task)) and not task.done()
-            for task in (*submitters, *self._supervisors)
-        )
+    def raise_for_close(self, task: Task | None) -> None:
+        """Like `raise_for_flush`, but a task that only closes the client is no consumer."""
+        is_consumer = task in self._failed_submitters or task in self._flushing_tasks
+        self.raise_for_flush(task if is_consumer else None)
 
     def _add_task_error(self, task: Task, error: Exception) -> None:
         self._task_errors[task] = _merge_errors(self._task_errors.get(task), error)
-
-    def _raise_errors(self, tasks: list[Task]) -> None:
-        if self._unattributed_error is not None:
-            for task in asyncio.all_tasks():
-                self._add_task_error(task, self._unattributed_error)
-        errors = [*(self._task_errors.pop(task, None) for task in tasks), self._new_error]
-        self._failed_submitters -= set(tasks)
-        self._new_error = self._unattributed_error = None
-        if any(errors):
-            raise reduce(_merge_errors, filter(None, errors))
