@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Mutex;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use redis::{Connection, FromRedisValue, RedisError, Value};
 
-const RETRIED_CODES: [&str; 4] = ["MOVED", "TRYAGAIN", "UNAVAILABLE", "INDETERMINATE"];
+pub const RETRIED_CODES: [&str; 5] = ["MOVED", "TRYAGAIN", "OOM", "UNAVAILABLE", "INDETERMINATE"];
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// Exceeds the node's own limit for one step of an ingest.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
@@ -98,6 +98,22 @@ impl<'a> OwnerMap<'a> {
             self.reload_after_failure(slot);
         }
         result
+    }
+
+    /// Repeats [`Self::query_owner`] after transient errors, for up to `timeout`.
+    pub fn query_with_retries<T: FromRedisValue>(
+        &self,
+        slot: u16,
+        command: &redis::Cmd,
+        timeout: Duration,
+    ) -> Result<T> {
+        let start_time = Instant::now();
+        loop {
+            match self.query_owner(slot, command) {
+                Err(error) if is_transient(&error) && start_time.elapsed() < timeout => {}
+                result => return result,
+            }
+        }
     }
 }
 

@@ -95,5 +95,6 @@ pub fn decode_rows(batch: &RecordBatch) -> Result<impl Iterator<Item = SnapshotR
             }
         }))
     };
-    decode().context("the file is marked as a tierkv export, but has other columns")
+    decode()
+        .context("the columns of the export have other names or types than `tierkv export` writes")
 }

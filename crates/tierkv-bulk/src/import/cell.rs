@@ -3,9 +3,9 @@
 /// What the file says about a value, as far as it matters to a key.
 #[derive(Clone, Copy)]
 pub enum CellType {
-    /// A value with one spelling, such as text or an integer.
+    /// A value with one spelling, such as binary data or an integer.
     Exact,
-    /// Text of a format without types.
+    /// Text, which may be a formatted number.
     Untyped,
     Decimal,
     Float {

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::mpsc::SyncSender;
 
 use anyhow::{Context, Result};
-use tierkv_commands::{Protocol, ReplyWriter};
+use tierkv_commands::{CommandError, Protocol, ReplyWriter};
 use tierkv_format::get_slot;
+use tierkv_format::hash::{HashEditor, HashEntry, HashView};
 use tierkv_format::record::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 
 use super::ingest::{EncodedRows, RowEncoder};
@@ -17,6 +18,7 @@ const CHUNK_BYTES: usize = 96 << 20;
 const ENCODED_CHUNK_BYTES: usize = 1 << 20;
 const TRANSACTION_COMMAND_COUNT: usize = 4096;
 const TRANSACTION_BYTES: usize = 4 << 20;
+/// A row with more fields is sent as an encoded hash, because each argument takes memory in the node.
 const FIELDS_PER_COMMAND: usize = 100_000;
 
 /// A line of a text file, or a row of a Parquet file. Both count from 1.
@@ -41,6 +43,37 @@ pub enum WriteMode<'a> {
     Merge { null_fields: &'a [&'a [u8]] },
 }
 
+impl<'a> WriteMode<'a> {
+    fn get_null_fields(self) -> &'a [&'a [u8]] {
+        match self {
+            Self::Merge { null_fields } => null_fields,
+            Self::Replace => &[],
+        }
+    }
+}
+
+/// The null fields and the other fields of a row, each as an encoded hash unless there are none.
+type WideRow = [Option<Vec<u8>>; 2];
+
+fn encode_hash<'a>(
+    entries: impl ExactSizeIterator<Item = HashEntry<'a>>,
+) -> Result<Option<Vec<u8>>> {
+    let mut editor = HashEditor::new(HashView::default(), entries.len());
+    for entry in entries {
+        editor.set_field(entry)?;
+    }
+    Ok(editor.finish()?.map(|hash| hash.bytes.to_vec()))
+}
+
+fn encode_wide_row(row: &SnapshotRow<'_>, null_fields: &[&[u8]]) -> Result<Option<WideRow>> {
+    if row.fields.len().max(null_fields.len()) <= FIELDS_PER_COMMAND {
+        return Ok(None);
+    }
+    let null_entries =
+        null_fields.iter().map(|field| HashEntry { field, value: b"", expiry_ms: None });
+    Ok(Some([encode_hash(null_entries)?, encode_hash(row.fields.iter().copied())?]))
+}
+
 /// The commands from MULTI up to, but without, EXEC.
 #[derive(Default)]
 pub struct Transaction {
@@ -56,53 +89,53 @@ impl Transaction {
         arguments.iter().for_each(|argument| writer.write_bulk(argument));
     }
 
-    /// Encodes `row` as one IMPORT command, or as several if it is too wide.
+    /// Encodes `row` as one IMPORT command.
     fn add_row(
         &mut self,
         origin: Origin,
         row: &SnapshotRow<'_>,
         mode: WriteMode<'_>,
+        wide_row: Option<&WideRow>,
         filter: &Filter,
     ) {
         let expiry_ms = row.expiry_ms.map(|time| time.to_string());
-        let null_fields = match mode {
-            WriteMode::Merge { null_fields } => null_fields,
-            WriteMode::Replace => &[],
+        let (entries, null_fields, encoded_fields) = match wide_row {
+            Some([null_fields, fields]) => {
+                (&[][..], &Vec::from_iter(null_fields.as_deref())[..], fields.as_deref())
+            }
+            None => (&row.fields[..], mode.get_null_fields(), None),
         };
-        let mut entry_groups = row.fields.chunks(FIELDS_PER_COMMAND);
-        let mut null_groups = null_fields.chunks(FIELDS_PER_COMMAND);
-        for index in 0..entry_groups.len().max(null_groups.len()).max(1) {
-            let entries = entry_groups.next().unwrap_or_default();
-            let mut arguments: Vec<&[u8]> = Vec::with_capacity(12 + 2 * entries.len());
-            arguments.extend([b"IMPORT", row.key, filter.source_time_ms.as_bytes()]);
-            arguments.extend(&filter.keywords);
-            if let Some(expiry_ms) = &expiry_ms {
-                arguments.extend([b"PXAT", expiry_ms.as_bytes()]);
-            }
-            let mut field_expiries = Vec::new();
-            if entries.iter().any(|entry| entry.expiry_ms.is_some()) {
-                arguments.push(b"FIELDPXAT");
-                field_expiries
-                    .extend(entries.iter().map(|entry| entry.expiry_ms.unwrap_or(0).to_string()));
-            }
-            let null_count;
-            if let Some(fields) = null_groups.next() {
-                null_count = fields.len().to_string();
-                arguments.extend([b"REMOVE", null_count.as_bytes()]);
-                arguments.extend(fields);
-            }
-            match (row.value, mode) {
-                (Some(value), _) => arguments.extend([b"STRING", value]),
-                (None, WriteMode::Replace) if index == 0 => arguments.push(b"REPLACE"),
-                (None, _) => arguments.push(b"MERGE"),
-            }
-            for (entry_index, entry) in entries.iter().enumerate() {
-                arguments.extend([entry.field, entry.value]);
-                arguments.extend(field_expiries.get(entry_index).map(String::as_bytes));
-            }
-            self.encode_command(&arguments);
-            self.origins.push(origin);
+        let mut arguments: Vec<&[u8]> = Vec::with_capacity(12 + 2 * entries.len());
+        arguments.extend([b"IMPORT", row.key, filter.source_time_ms.as_bytes()]);
+        arguments.extend(&filter.keywords);
+        arguments.extend(wide_row.map(|_| &b"ENCODED"[..]));
+        if let Some(expiry_ms) = &expiry_ms {
+            arguments.extend([b"PXAT", expiry_ms.as_bytes()]);
         }
+        let mut field_expiries = Vec::new();
+        if entries.iter().any(|entry| entry.expiry_ms.is_some()) {
+            arguments.push(b"FIELDPXAT");
+            field_expiries
+                .extend(entries.iter().map(|entry| entry.expiry_ms.unwrap_or(0).to_string()));
+        }
+        let null_count;
+        if !null_fields.is_empty() {
+            null_count = null_fields.len().to_string();
+            arguments.extend([b"REMOVE", null_count.as_bytes()]);
+            arguments.extend(null_fields);
+        }
+        match (row.value, mode) {
+            (Some(value), _) => arguments.extend([b"STRING", value]),
+            (None, WriteMode::Replace) => arguments.push(b"REPLACE"),
+            (None, _) => arguments.push(b"MERGE"),
+        }
+        for (entry_index, entry) in entries.iter().enumerate() {
+            arguments.extend([entry.field, entry.value]);
+            arguments.extend(field_expiries.get(entry_index).map(String::as_bytes));
+        }
+        arguments.extend(encoded_fields);
+        self.encode_command(&arguments);
+        self.origins.push(origin);
     }
 }
 
@@ -201,6 +234,10 @@ impl ChunkBuilder {
                 None => Ok(()),
             };
         }
+        let wide_row = encode_wide_row(row, mode.get_null_fields())?;
+        if wide_row.iter().flatten().flatten().any(|hash| hash.len() > MAX_VALUE_BYTES) {
+            return self.add_bad_row(line, CommandError::HashTooLarge);
+        }
         let (key, origin) = (row.key, Origin { file_index: self.file_index, line });
         let transaction = self.chunk.transactions.entry(get_slot(key)).or_default();
         let start_length = transaction.bytes.len();
@@ -208,7 +245,7 @@ impl ChunkBuilder {
             transaction.encode_command(&[b"MULTI"]);
             transaction.encode_command(&[b"ONCE", key, self.request_id.as_bytes()]);
         }
-        transaction.add_row(origin, row, mode, &self.filter);
+        transaction.add_row(origin, row, mode, wide_row.as_ref(), &self.filter);
 
         self.chunk.row_count += 1;
         self.chunk.byte_count += transaction.bytes.len() - start_length;

@@ -2,34 +2,25 @@
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
-use std::time::Instant;
 
 use anyhow::{Context, Result};
 use tierkv_format::{NamespaceId, SlotMap};
 
 use super::sender::STALL_TIMEOUT;
 use crate::ingest::run_in_parallel;
-use crate::slot_owners::{OwnerMap, is_transient};
+use crate::slot_owners::OwnerMap;
 
-const CONCURRENT_REQUEST_COUNT: usize = 64;
+pub const CONCURRENT_REQUEST_COUNT: usize = 64;
 
 /// The numbers of `TIERKV GENERATION`.
 pub type Generations = BTreeMap<NamespaceId, [u64; 2]>;
 
 /// Returns the namespace count, and the generation of `slot`.
 fn fetch_generation(owners: &OwnerMap<'_>, slot: u16) -> Result<(u16, [u64; 2])> {
-    let start_time = Instant::now();
-    loop {
-        match owners.query_owner(slot, redis::cmd("TIERKV").arg("GENERATION").arg(slot)) {
-            Ok((namespace_count, cleared_batch, start_ms)) => {
-                return Ok((namespace_count, [cleared_batch, start_ms]));
-            }
-            Err(error) if is_transient(&error) && start_time.elapsed() < STALL_TIMEOUT => {}
-            Err(error) => {
-                return Err(error).context(format!("TIERKV GENERATION failed for slot {slot}"));
-            }
-        }
-    }
+    let (namespace_count, cleared_batch, start_ms) = owners
+        .query_with_retries(slot, redis::cmd("TIERKV").arg("GENERATION").arg(slot), STALL_TIMEOUT)
+        .with_context(|| format!("TIERKV GENERATION failed for slot {slot}"))?;
+    Ok((namespace_count, [cleared_batch, start_ms]))
 }
 
 pub fn fetch_generations(owners: &OwnerMap<'_>) -> Result<Generations> {

@@ -13,7 +13,7 @@ use super::options::{Format, ImportOptions};
 use super::parquet_source::count_export_rows;
 use super::state::Target;
 use super::table_formats::{refuse_enclosing_table, refuse_transaction_log};
-use super::text::{Compression, open_decompressed};
+use super::text::{Compression, open_decompressed, verify_utf_16};
 use crate::export_manifest::{ExportManifest, MANIFEST_NAME, compute_checksum};
 
 /// A column whose value is in a directory name of the form `name=value`.
@@ -62,6 +62,9 @@ impl InputFile {
             // The checksum of a compressed stream is at its end.
             content_length = std::io::copy(&mut open_decompressed(path)?, &mut std::io::sink())
                 .context("it cannot be decompressed")?;
+        }
+        if format != Format::Parquet {
+            verify_utf_16(path)?;
         }
         let directories = path.strip_prefix(root)?.parent().into_iter().flatten();
         Ok(Self {

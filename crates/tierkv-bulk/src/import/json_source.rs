@@ -47,7 +47,7 @@ fn parse_members(text: &str) -> serde_json::Result<Vec<Member<'_>>> {
         let text = value.get();
         let value = match text.as_bytes()[0] {
             b'n' => None,
-            b'"' => Some((serde_json::from_str::<JsonString<'_>>(text)?.0, CellType::Exact)),
+            b'"' => Some((serde_json::from_str::<JsonString<'_>>(text)?.0, CellType::Untyped)),
             b'[' | b'{' => Some((text.into(), CellType::Nested)),
             b'-' | b'0'..=b'9' if text.bytes().any(|byte| matches!(byte, b'.' | b'e' | b'E')) => {
                 Some((text.into(), CellType::Float { mantissa_bits: f64::MANTISSA_DIGITS }))

@@ -20,6 +20,7 @@ mod parquet_source;
 mod parquet_values;
 mod sender;
 mod source_checksum;
+mod source_time;
 mod staging;
 mod state;
 mod state_lock;
@@ -110,6 +111,14 @@ pub fn import_files(
     let mut state = ImportState::open(options, &sender.fetch_target()?, None)?;
     state.check_inputs(&files)?;
     state.check_generations(&sender.owners)?;
+    if !options.accept_lost_deletes {
+        let source_time_ms = files.iter().map(|file| file.source_time_ms).min().unwrap_or(0);
+        source_time::check_source_time(
+            &sender.owners,
+            state.get_namespace_count(),
+            source_time_ms,
+        )?;
+    }
     let progress = ProgressBar::new(files.iter().map(|file| file.content_length).sum())
         .with_style(ProgressStyle::with_template("{wide_bar} {percent}% {msg} ETA {eta}")?);
     let is_resumed = state.is_started;

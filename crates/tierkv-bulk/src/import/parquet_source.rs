@@ -34,7 +34,15 @@ fn open_reader(file: &InputFile) -> Result<ReaderBuilder> {
 
 fn is_export(reader: &ReaderBuilder) -> Result<bool> {
     let mut entries = reader.metadata().file_metadata().key_value_metadata().into_iter().flatten();
-    let Some(version) = entries.find(|entry| entry.key == VERSION_KEY) else { return Ok(false) };
+    let Some(version) = entries.find(|entry| entry.key == VERSION_KEY) else {
+        // A program that saves an export again drops the metadata. As a table, its rows would be garbage.
+        let get_type =
+            |name| reader.schema().field_with_name(name).ok().map(|field| field.data_type());
+        return Ok(["key", "value", "expires_at_ms"]
+            .into_iter()
+            .all(|name| get_type(name).is_some())
+            && matches!(get_type("fields"), Some(DataType::List(_))));
+    };
     ensure!(
         version.value.as_deref().is_some_and(|version| READABLE_VERSIONS.contains(&version)),
         "a later release of tierkv wrote this export"

@@ -87,6 +87,7 @@ impl<'a> ValueEncoder<'a> {
             DataType::Float32 => CellType::Float { mantissa_bits: f32::MANTISSA_DIGITS },
             DataType::Float64 => CellType::Float { mantissa_bits: f64::MANTISSA_DIGITS },
             DataType::Decimal128(..) | DataType::Decimal256(..) => CellType::Decimal,
+            DataType::Utf8 => CellType::Untyped,
             data_type if data_type.is_nested() => CellType::Nested,
             _ => CellType::Exact,
         };

@@ -10,7 +10,7 @@ use redis::Value;
 use super::chunk::{BadRow, Chunk, Transaction};
 use super::state::Target;
 use super::summary::{ImportSummary, RowOutcome};
-use crate::slot_owners::{Connect, OwnerMap};
+use crate::slot_owners::{Connect, OwnerMap, RETRIED_CODES};
 
 const CONNECTIONS_PER_NODE: u16 = 4;
 const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
@@ -19,7 +19,6 @@ const CLOCK_TIMEOUT: Duration = Duration::from_secs(1);
 pub const STALL_TIMEOUT: Duration = Duration::from_secs(120);
 /// With a rate limit, one request holds the rows of this long, which exceeds a typical commit.
 const PACING_INTERVAL: Duration = Duration::from_millis(250);
-const RETRIED_CODES: [&str; 5] = ["MOVED", "TRYAGAIN", "OOM", "UNAVAILABLE", "INDETERMINATE"];
 
 enum Outcome {
     /// Holds the reply to each IMPORT command, or nil if the cluster no longer has it.
@@ -245,7 +244,7 @@ fn interpret_replies(transaction: &Transaction, mut replies: Vec<Value>) -> Outc
 /// Counts the rows of `transaction` in `summary`, except the refused ones, which it returns.
 fn count_rows(
     transaction: &Transaction,
-    mut replies: &[Value],
+    replies: &[Value],
     summary: &mut ImportSummary,
 ) -> Vec<BadRow> {
     let parse_reply = |reply: &Value| match reply {
@@ -258,13 +257,10 @@ fn count_rows(
         _ => Err("the reply to IMPORT is malformed".to_owned()),
     };
     let mut refused_rows = Vec::new();
-    for origins in transaction.origins.chunk_by(|left, right| left == right) {
-        let row_replies = replies.split_off(..origins.len()).expect("each command has a reply");
-        let outcome = (row_replies.iter().map(parse_reply))
-            .reduce(|left, right| Ok(left?.combine_with(right?)));
-        match outcome.expect("each row has a command") {
+    for (origin, reply) in transaction.origins.iter().zip(replies) {
+        match parse_reply(reply) {
             Ok(outcome) => summary.count_row(outcome),
-            Err(cause) => refused_rows.push(BadRow { origin: origins[0], cause }),
+            Err(cause) => refused_rows.push(BadRow { origin: *origin, cause }),
         }
     }
     refused_rows

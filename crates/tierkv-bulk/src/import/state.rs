@@ -108,6 +108,7 @@ impl ImportState {
                 &target.cluster_id,
                 &target.store_location,
                 &options.mapping,
+                bulk.is_none().then(|| options.list_filter_keywords()),
                 bulk,
             )),
             path_fingerprint: compute_fingerprint(&options.paths),
@@ -165,6 +166,11 @@ impl ImportState {
         );
         self.generations = generations;
         Ok(())
+    }
+
+    /// Call it after [`Self::check_generations`].
+    pub fn get_namespace_count(&self) -> u16 {
+        self.generations.len() as u16
     }
 
     /// Stores the state durably. It precedes each chunk, so that no request ID is ever forgotten.

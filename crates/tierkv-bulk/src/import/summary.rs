@@ -15,20 +15,6 @@ pub enum RowOutcome {
     Unknown,
 }
 
-impl RowOutcome {
-    /// Combines the outcomes of two commands of one wide row.
-    pub fn combine_with(self, other: Self) -> Self {
-        match (self, other) {
-            (
-                Self::Written { dropped_field_count: left },
-                Self::Written { dropped_field_count: right },
-            ) => Self::Written { dropped_field_count: left + right },
-            (Self::Written { .. }, _) => self,
-            _ => other,
-        }
-    }
-}
-
 #[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
 #[serde(default)]
 pub struct ImportSummary {

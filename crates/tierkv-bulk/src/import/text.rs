@@ -1,9 +1,10 @@
 //! What the text formats share.
 
 use std::fs::File;
-use std::io::{self, Read};
+use std::io::{self, BufRead, BufReader, Read};
 use std::path::Path;
 
+use anyhow::{Context, Result, ensure};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 
 pub const MAX_ROW_BYTES: usize = 64 << 20;
@@ -41,4 +42,32 @@ pub fn open_text(path: &Path) -> io::Result<impl Read> {
         .utf8_passthru(true)
         .strip_bom(true)
         .build(open_decompressed(path)?))
+}
+
+/// Fails if the file is malformed UTF-16, in which [`open_text`] would substitute characters.
+pub fn verify_utf_16(path: &Path) -> Result<()> {
+    let mut reader = BufReader::with_capacity(BUFFER_BYTES, open_decompressed(path)?);
+    let mut read_unit = || -> io::Result<Option<[u8; 2]>> {
+        let mut unit = [0; 2];
+        if reader.fill_buf()?.is_empty() {
+            Ok(None)
+        } else {
+            reader.read_exact(&mut unit).map(|()| Some(unit))
+        }
+    };
+    let decode_unit = match read_unit() {
+        Ok(Some([0xff, 0xfe])) => u16::from_le_bytes,
+        Ok(Some([0xfe, 0xff])) => u16::from_be_bytes,
+        _ => return Ok(()),
+    };
+    let mut follows_high_surrogate = false;
+    loop {
+        let unit = read_unit().context("its UTF-16 text is truncated")?.map(decode_unit);
+        ensure!(
+            matches!(unit, Some(0xdc00..=0xdfff)) == follows_high_surrogate,
+            "its UTF-16 text has an unpaired surrogate"
+        );
+        let Some(unit) = unit else { return Ok(()) };
+        follows_high_surrogate = matches!(unit, 0xd800..=0xdbff);
+    }
 }

@@ -3,7 +3,7 @@
 //! Invariant: it reports no deletion to the keyspace, even if it removes a key or fields. Otherwise
 //! one row would drop the later rows of its own source.
 
-use tierkv_format::hash::{HashEditor, HashEntry};
+use tierkv_format::hash::{HashEditor, HashEntry, HashView};
 use tierkv_format::record::MAX_VALUE_BYTES;
 use tierkv_format::{Expiry, RecordKind};
 
@@ -51,10 +51,51 @@ pub struct ImportRow<'a> {
     pub ignores_flushall: bool,
     mode: Mode,
     expiry_ms: Option<u64>,
-    removed_fields: Arguments<'a>,
-    /// The string, or the fields.
+    removed_fields: Fields<'a>,
+    /// The arguments after the mode.
     operands: Arguments<'a>,
+    fields: Fields<'a>,
+}
+
+/// Fields as separate arguments, or as one encoded hash. The other of the two is empty.
+#[derive(Clone, Copy)]
+struct Fields<'a> {
+    arguments: Arguments<'a>,
     arguments_per_field: usize,
+    hash: HashView<'a>,
+}
+
+impl<'a> Fields<'a> {
+    fn parse(
+        arguments: Arguments<'a>,
+        arguments_per_field: usize,
+        is_encoded: bool,
+    ) -> CommandResult<Self> {
+        let (arguments, hash) = match (is_encoded, arguments.len()) {
+            (true, 1) => (arguments.take(0), HashView::parse(arguments.get(0)).ok()),
+            (true, 2..) => (arguments, None),
+            (_, count) => {
+                (arguments, count.is_multiple_of(arguments_per_field).then(HashView::default))
+            }
+        };
+        Ok(Self { arguments, arguments_per_field, hash: hash.ok_or(CommandError::Syntax)? })
+    }
+
+    fn get_count(&self) -> usize {
+        self.arguments.len() / self.arguments_per_field + self.hash.get_field_count()
+    }
+
+    fn list_entries(&self) -> impl Iterator<Item = CommandResult<HashEntry<'a>>> + use<'a> {
+        let (arguments, width) = (self.arguments, self.arguments_per_field);
+        let entries = (0..arguments.len() / width).map(move |index| {
+            let mut parts = arguments.skip(index * width).take(width).iter();
+            let (field, value) =
+                (parts.next().unwrap_or_default(), parts.next().unwrap_or_default());
+            let expiry_ms = parts.next().map(parse_unsigned).transpose()?;
+            Ok(HashEntry { field, value, expiry_ms: expiry_ms.filter(|expiry_ms| *expiry_ms != 0) })
+        });
+        entries.chain(self.hash.iter().map(|entry| entry.map_err(|_| CommandError::Syntax)))
+    }
 }
 
 fn parse_unsigned(text: &[u8]) -> CommandResult<u64> {
@@ -78,6 +119,7 @@ impl<'a> ImportRow<'a> {
         let source_ms = take_unsigned(&mut rest)?;
         let (mut accepts_lost_deletes, mut ignores_flushall, mut expiry_ms) = (false, false, None);
         let (mut removed_fields, mut arguments_per_field) = (rest.take(0), 2);
+        let mut is_encoded = false;
         let mode = loop {
             let keyword = take_arguments(&mut rest, 1)?.get(0);
             let is_keyword = |name: &str| keyword.eq_ignore_ascii_case(name.as_bytes());
@@ -91,6 +133,8 @@ impl<'a> ImportRow<'a> {
                 accepts_lost_deletes = true;
             } else if is_keyword("ignoreflush") {
                 ignores_flushall = true;
+            } else if is_keyword("encoded") {
+                is_encoded = true;
             } else if is_keyword("fieldpxat") {
                 arguments_per_field = 3;
             } else if is_keyword("pxat") && expiry_ms.is_none() {
@@ -102,11 +146,9 @@ impl<'a> ImportRow<'a> {
                 return Err(CommandError::Syntax);
             }
         };
-        let has_valid_count = match mode {
-            Mode::String => rest.len() == 1,
-            _ => rest.len().is_multiple_of(arguments_per_field),
-        };
-        if !has_valid_count || (mode != Mode::Merge && !removed_fields.is_empty()) {
+        if (mode == Mode::String && rest.len() != 1)
+            || (mode != Mode::Merge && !removed_fields.is_empty())
+        {
             return Err(CommandError::Syntax);
         }
         Ok(Self {
@@ -116,9 +158,13 @@ impl<'a> ImportRow<'a> {
             ignores_flushall,
             mode,
             expiry_ms,
-            removed_fields,
+            removed_fields: Fields::parse(removed_fields, 1, is_encoded)?,
             operands: rest,
-            arguments_per_field,
+            fields: Fields::parse(
+                rest.skip(usize::from(mode == Mode::String)),
+                arguments_per_field,
+                is_encoded,
+            )?,
         })
     }
 
@@ -126,15 +172,10 @@ impl<'a> ImportRow<'a> {
         self.mode == Mode::Merge
     }
 
-    /// Iterates over the arguments of each field. A string has no field.
-    fn list_field_arguments(&self) -> impl ExactSizeIterator<Item = Arguments<'a>> + use<'a> {
-        let (operands, width) = (self.operands, self.arguments_per_field);
-        (0..operands.len() / width).map(move |index| operands.skip(index * width).take(width))
-    }
-
     /// Iterates over the names of the fields that the row sets.
     pub fn list_fields(&self) -> impl Iterator<Item = &'a [u8]> + use<'a> {
-        self.list_field_arguments().map(|arguments| arguments.get(0))
+        // `write_row` reports a malformed entry.
+        self.fields.list_entries().map_while(|entry| Some(entry.ok()?.field))
     }
 
     /// Writes the row, without the fields at `dropped_indexes` (ascending) of [`Self::list_fields`].
@@ -162,27 +203,31 @@ impl<'a> ImportRow<'a> {
     ) -> CommandResult<ImportOutcome> {
         let old = OldValue(if self.needs_old_value() { keyspace.get(self.key) } else { None });
         old.view().map_or(Ok(()), check_record)?;
-        let (field_count, now_ms) = (self.list_field_arguments().len(), keyspace.get_time_ms());
+        let (field_count, now_ms) = (self.fields.get_count(), keyspace.get_time_ms());
         let mut editor = HashEditor::new(old.get_hash()?, field_count);
-        for field in self.removed_fields.iter() {
-            editor.update_field(field, |_| None)?;
+        for entry in self.removed_fields.list_entries() {
+            editor.update_field(entry?.field, |_| None)?;
         }
-        let mut is_changed = field_count == 0 || !self.removed_fields.is_empty();
-        for (index, arguments) in self.list_field_arguments().enumerate() {
-            let expiry_ms = arguments.iter().nth(2).map(parse_unsigned).transpose()?;
-            let expiry_ms = expiry_ms.filter(|expiry_ms| *expiry_ms != 0);
-            if expiry_ms.is_none_or(|expiry_ms| expiry_ms > now_ms)
+        let mut is_changed = field_count == 0 || self.removed_fields.get_count() > 0;
+        for (index, entry) in self.fields.list_entries().enumerate() {
+            let entry = entry?;
+            if entry.expiry_ms.is_none_or(|expiry_ms| expiry_ms > now_ms)
                 && dropped_indexes.binary_search(&index).is_err()
             {
-                let (field, value) = (arguments.get(0), arguments.get(1));
-                editor.set_field(HashEntry { field, value, expiry_ms })?;
+                editor.set_field(entry)?;
                 is_changed = true;
             }
         }
         match (is_changed, dropped_indexes) {
             (true, _) => {}
             (false, []) => return Ok(ImportOutcome::Expired),
-            (false, _) => return Ok(ImportOutcome::Deleted),
+            (false, _) => {
+                // The row still removes the fields that it lacks.
+                if self.mode == Mode::Replace {
+                    keyspace.put(self.key, RecordKind::Tombstone, Expiry::NEVER, &[]);
+                }
+                return Ok(ImportOutcome::Deleted);
+            }
         }
         match editor.finish()? {
             Some(hash) if hash.bytes.len() > MAX_VALUE_BYTES => {

@@ -157,15 +157,20 @@ impl IngestBuilder {
                 continue;
             };
             record_probe("engine.ingested_data_dropped");
-            if let DeletedData::Fields(fields) = data
-                && let Some(record) = remove_fields(record, &fields).map_err(VerifyError::from)?
-            {
+            let DeletedData::Fields(fields) = data else {
+                self.summary.deleted_row_count += 1;
+                continue;
+            };
+            let remainder = remove_fields(record, &fields).map_err(VerifyError::from)?;
+            if remainder.is_some() {
                 self.summary.row_count += 1;
                 self.summary.deleted_field_count += fields.len() as u64;
-                self.run.add_record(record.view()).await?;
             } else {
                 self.summary.deleted_row_count += 1;
             }
+            // A row without remaining fields still removes those that it lacks.
+            let remainder = remainder.unwrap_or_else(|| Record::new_tombstone(record.get_key()));
+            self.run.add_record(remainder.view()).await?;
         }
         Ok(())
     }

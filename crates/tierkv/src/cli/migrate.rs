@@ -54,6 +54,12 @@ pub async fn run_migrate(args: MigrateArgs) -> Result<()> {
         (&format!("{host}:{port}"), &connect_source),
         (&args.address, &connect_target),
     )?;
+    let url = redis::parse_redis_url(&args.from).context(INVALID_URL)?;
+    let check_databases = || match url.path().trim_matches('/') {
+        "" => migration.refuse_other_databases(),
+        _ => Ok(()),
+    };
+    check_databases()?;
     if !args.compare {
         let (mut signals, is_stopping) =
             (StopSignals::install()?, Arc::new(AtomicBool::new(false)));
@@ -70,5 +76,6 @@ pub async fn run_migrate(args: MigrateArgs) -> Result<()> {
     }
     let comparison = migration.compare_keys().context("cannot compare; repeat with --compare")?;
     print_line(&comparison)?;
+    check_databases()?;
     comparison.check_equality()
 }

@@ -164,6 +164,22 @@ impl<'a> Migration<'a> {
             .context("the copy is incomplete; repeat the command with --resume")
     }
 
+    /// Fails if the source has keys outside database 0, which the copy and the comparison would omit.
+    pub fn refuse_other_databases(&self) -> Result<()> {
+        for node in self.source.list_nodes() {
+            let info: String =
+                redis::cmd("INFO").arg("keyspace").query(&mut self.source.connect(node)?)?;
+            let names = info.lines().filter_map(|line| Some(line.split_once(":keys=")?.0));
+            let other_names = Vec::from_iter(names.filter(|name| *name != "db0"));
+            ensure!(
+                other_names.is_empty(),
+                "{node} also has keys in {}; name the one database to migrate, as in redis://HOST:PORT/0",
+                other_names.join(", ")
+            );
+        }
+        Ok(())
+    }
+
     /// Reads every key of both sides.
     pub fn compare_keys(&self) -> Result<Comparison> {
         let comparison = comparison::compare_servers(
@@ -270,21 +286,18 @@ impl<'a> Migration<'a> {
         builder.start_file(0, 0, self.options.source_time_ms.unwrap_or(0));
         std::thread::scope(|scope| {
             let reading = scope.spawn(move || {
-                let mut line = 0;
                 reader.read_rows(keys, |key, row| {
-                    // Consecutive commands with one line count as one row.
-                    line += 1;
                     if let Content::Unsupported(_) = row.content {
-                        builder.add_bad_row(line, "its type is not supported")?;
+                        builder.add_bad_row(0, "its type is not supported")?;
                     }
                     // IMPORT skips a row that has expired by then, which would keep the previous copy.
                     let mut ttls_ms = row.field_ttls_ms.iter().chain([&row.ttl_ms]).flatten();
                     if ttls_ms.any(|ttl_ms| *ttl_ms < MAX_IMPORT_DELAY_MS) {
                         let removal =
                             SnapshotRow { key, value: None, fields: Vec::new(), expiry_ms: None };
-                        builder.add_row(line, &removal, WriteMode::Replace)?;
+                        builder.add_row(0, &removal, WriteMode::Replace)?;
                     }
-                    builder.add_row(line, &convert_row(key, &row, clock), WriteMode::Replace)
+                    builder.add_row(0, &convert_row(key, &row, clock), WriteMode::Replace)
                 })?;
                 builder.finish_chunk()
             });

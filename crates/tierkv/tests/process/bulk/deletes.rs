@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use super::{Fixture, format_summary};
-use crate::harness::wait_until;
+use crate::harness::{run_to_success, wait_until};
 
 fn format_source_time(time: SystemTime) -> String {
     format!("--source-time {}", humantime::format_rfc3339_millis(time))
@@ -81,4 +81,36 @@ fn export_of_another_cluster_needs_its_deletes_repeated() {
     let summary = target.run_import(&format!("{export} --accept-lost-deletes"));
     assert_eq!(summary, format_summary(1, 1, 0));
     target.assert_hash("erased", "");
+}
+
+#[test]
+fn row_whose_fields_are_all_deleted_still_replaces_its_key() {
+    let fixture = Fixture::start();
+    fixture.write_file("rows.csv", "key,email,phone\ncard,a,555\ncard,b,\n");
+    for run_import in [Fixture::run_import, Fixture::run_bulk_import] {
+        fixture.run_command("HSET card phone 1");
+        fixture.run_command("HDEL card email");
+        run_import(&fixture, "rows.csv --replace");
+        fixture.assert_hash("card", "");
+    }
+}
+
+#[test]
+fn source_below_one_floor_writes_nothing_until_it_is_accepted() {
+    let mut fixture = Fixture::start();
+    fixture.write_numbered_rows(60);
+    fixture.cluster.stop_node(0);
+    let store = &fixture.cluster.store;
+    store.list_keys("00001/manifest/").iter().for_each(|key| store.delete_object(key));
+    run_to_success(&mut store.create_command(&[
+        "repair",
+        "--drop-damaged",
+        "--namespace",
+        "1",
+        "--apply",
+    ]));
+    fixture.cluster.start_all_nodes();
+    fixture.assert_import_fails("rows.csv", "--accept-lost-deletes");
+    assert_eq!(fixture.run_command("DBSIZE"), redis::Value::Int(0));
+    assert_eq!(fixture.run_import("rows.csv --accept-lost-deletes"), format_summary(60, 0, 0));
 }

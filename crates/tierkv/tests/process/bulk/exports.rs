@@ -1,5 +1,7 @@
 //! The verification of exports.
 
+use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
+
 use super::{Fixture, format_summary};
 use crate::harness::{ObjectStore, StoreKind, create_command, run_to_error, run_to_success};
 
@@ -48,7 +50,7 @@ fn incomplete_or_damaged_export_writes_nothing() {
 }
 
 #[test]
-fn hash_that_needs_several_commands_is_one_row() {
+fn hash_that_is_too_wide_for_separate_arguments_is_one_row() {
     let fixture = Fixture::start();
     let members: String = (0..100_001).map(|index| format!(",\"{index}\":1")).collect();
     fixture.write_file("rows.jsonl", format!("{{\"key\":\"a\"{members}}}"));
@@ -105,4 +107,18 @@ fn export_has_a_version_that_importers_without_the_ledger_refuse() {
     let entries = metadata.file_metadata().key_value_metadata().unwrap();
     let version = entries.iter().find(|entry| entry.key == "tierkv.export").unwrap();
     assert_eq!(version.value.as_deref(), Some("2"));
+}
+
+#[test]
+fn export_that_another_program_saved_is_not_taken_for_a_table() {
+    let fixture = Fixture::start();
+    fixture.run_command("HSET {a}card email a");
+    fixture.run_export();
+    let file = std::fs::File::open(fixture.directory.path().join("export").join(LAST_FILE));
+    let batch =
+        ParquetRecordBatchReader::try_new(file.unwrap(), 10).unwrap().next().unwrap().unwrap();
+    fixture.write_batch("subset.parquet", &batch);
+    fixture.assert_import_fails("subset.parquet --replace", "--accept-unverified-export");
+    fixture.run_import("subset.parquet --accept-unverified-export --accept-lost-deletes");
+    fixture.assert_hash("{a}card", "email=a");
 }

@@ -7,7 +7,7 @@ use tierkv_testkit::valkey::Valkey;
 
 use super::Fixture;
 use super::migration::{create_migrate_command, start_migration};
-use crate::harness::{Client, Process, WAIT_TIMEOUT, wait_until};
+use crate::harness::{Client, Process, WAIT_TIMEOUT, create_command, run_to_success, wait_until};
 
 impl Fixture {
     fn start_migration(&self, source: &Valkey, flags: &[&str]) -> Process {
@@ -135,4 +135,22 @@ fn outage_lengthens_no_ttl() {
     let expiry_ms: i64 =
         redis::from_redis_value(fixture.run_command("PEXPIRETIME {tag}2")).unwrap();
     assert!(expiry_ms.abs_diff(EXPIRY_MS) < 1000, "{expiry_ms}");
+}
+
+#[test]
+#[ignore = "needs valkey-server on PATH"]
+fn source_with_several_databases_must_name_one() {
+    let (source, fixture) = (Valkey::start(&[]), Fixture::start());
+    source.execute("SET key 1");
+    source.execute("MOVE key 1");
+    fixture.assert_migration_is_refused(&source, &[], "also has keys in db1");
+    let (url, address) = (format!("redis://{}/0", source.address), fixture.cluster.get_address(0));
+    run_to_success(create_command().args([
+        "migrate",
+        "--compare",
+        "--from",
+        &url,
+        "--address",
+        &address,
+    ]));
 }

@@ -12,6 +12,7 @@ mod resuming;
 mod sources;
 mod text_files;
 mod warming;
+mod wide_rows;
 
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -72,6 +73,13 @@ impl Fixture {
         let path = self.directory.path().join(name);
         std::fs::create_dir_all(path.parent().unwrap()).unwrap();
         std::fs::write(path, bytes).unwrap();
+    }
+
+    fn write_batch(&self, name: &str, batch: &RecordBatch) {
+        let mut writer =
+            parquet::arrow::ArrowWriter::try_new(Vec::new(), batch.schema(), None).unwrap();
+        writer.write(batch).unwrap();
+        self.write_file(name, writer.into_inner().unwrap());
     }
 
     #[track_caller]

@@ -1,5 +1,9 @@
 //! CSV, TSV and JSON Lines files, and directories of them.
 
+use std::sync::Arc;
+
+use arrow_array::{ArrayRef, RecordBatch, StringArray};
+
 use super::{Fixture, format_summary};
 
 #[test]
@@ -119,4 +123,31 @@ fn partitions_become_columns_and_the_last_row_wins_across_chunks_and_files() {
     fixture.assert_import_fails("table", "different extensions");
     fixture.write_file("table/_delta_log/0.json", "");
     fixture.assert_import_fails("table", "may include deleted rows");
+}
+
+#[test]
+fn text_key_in_floating_point_notation_is_refused_in_typed_formats() {
+    let fixture = Fixture::start();
+    fixture.write_file("rows.jsonl", r#"{"key":"42.0","v":1}"#);
+    let column: ArrayRef = Arc::new(StringArray::from(vec!["42.0"]));
+    let batch = RecordBatch::try_from_iter([("key", column.clone()), ("v", column)]).unwrap();
+    fixture.write_batch("rows.parquet", &batch);
+    for name in ["rows.jsonl", "rows.parquet"] {
+        fixture.assert_import_fails(name, "--verbatim-keys");
+    }
+    fixture.assert_hash("42.0", "");
+}
+
+#[test]
+fn malformed_utf_16_is_refused() {
+    let fixture = Fixture::start();
+    let bytes =
+        Vec::from_iter("\u{feff}key,v\na,\u{1f600}".encode_utf16().flat_map(u16::to_be_bytes));
+    for missing_byte_count in 1..=3 {
+        fixture.write_file("rows.csv", &bytes[..bytes.len() - missing_byte_count]);
+        fixture.assert_import_fails("rows.csv", "its UTF-16 text");
+    }
+    fixture.write_file("rows.csv", bytes);
+    fixture.run_import("rows.csv");
+    fixture.assert_hash("a", "v=\u{1f600}");
 }
