@@ -6,7 +6,7 @@
 use crate::checker::{ENVIRONMENT, Protocol, Steps, find_first_violation};
 
 const PROCESS_COUNT: usize = 3;
-const MAX_WRITE_COUNT: u8 = 2;
+const MAX_WRITE_COUNT: u8 = 3;
 const MAX_SEQUENCE: u8 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq)]

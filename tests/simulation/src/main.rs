@@ -35,7 +35,7 @@ struct Arguments {
     /// Injects these kinds of faults, instead of those that each seed draws.
     #[arg(long, value_delimiter = ',')]
     faults: Option<Vec<FaultKind>>,
-    /// Also runs bulk ingests.
+    /// Runs bulk ingests in every seed, instead of one in five.
     #[arg(long)]
     ingests: bool,
     /// Runs each seed twice, and fails if the runs differ.
@@ -85,7 +85,7 @@ fn main() -> ExitCode {
     let run_seed = |seed| {
         let mut parameters = Parameters::draw(seed);
         parameters.fault_kinds = arguments.faults.clone().unwrap_or(parameters.fault_kinds);
-        parameters.has_ingests = arguments.ingests;
+        parameters.has_ingests |= arguments.ingests;
         run_scenario(seed, parameters, bug, run_random_scenario)
     };
     let (next_seed, end_seed) =

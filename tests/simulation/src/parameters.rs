@@ -199,7 +199,7 @@ impl Parameters {
             max_padding_bytes: random.choose(&[0, 0, 100, 600, 5000]),
             max_think_time: random.draw_duration(40, 400) / if is_busy { 20 } else { 1 },
             has_markers,
-
+            has_ingests: seed % 5 == 3,
             fault_kinds,
             fault_duration: Duration::from_millis(random.draw(1500..4000) * scale as u64),
             mean_fault_interval: random.draw_duration(150, 1000),
