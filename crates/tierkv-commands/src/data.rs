@@ -170,7 +170,10 @@ impl WriteContext<'_> {
                 self.keyspace.put(self.arguments.get(1), RecordKind::Hash, expiry, &hash.bytes);
                 self.keyspace.record_edit(self.arguments.get(1), Some(&editor));
             }
-            None if old.is_present() => self.delete_key(),
+            // The client deleted only fields, so the ledger must get no entry for the whole key.
+            None if old.is_present() => {
+                self.keyspace.put(self.arguments.get(1), RecordKind::Tombstone, Expiry::NEVER, &[])
+            }
             None => {}
         }
         Ok(())

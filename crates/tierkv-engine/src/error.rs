@@ -46,6 +46,9 @@ pub enum WriteError {
     NotOwner,
     #[error("the write queue is full")]
     QueueFull,
+    /// The request exceeds a fixed limit, so a repeat fails too.
+    #[error("{0}")]
+    TooLarge(&'static str),
     #[error(transparent)]
     Read(ReadError),
     #[error("ownership was lost during the commit")]

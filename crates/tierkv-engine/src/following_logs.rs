@@ -140,7 +140,7 @@ async fn read_upload(
 ) -> Result<Option<(LogContent, LogMetadata)>, EngineError> {
     let key = id.get_object_key(namespace, SegmentKind::Log);
     let is_intact = |bytes: &[u8]| SegmentInfo::from_intact_object(id, bytes).is_some();
-    let download = store.get_uploaded_object(&key, Priority::Commit, is_intact).await?;
+    let download = store.get_uploaded_log(&key, Priority::Commit, is_intact).await?;
     let Download::Intact(object) = download else {
         return Err(EngineError::UnreadableFollowingLog { object: key });
     };

@@ -367,10 +367,17 @@ impl LogReader {
         }
         let slice = |bytes: &Bytes| slice_segment(bytes, range.start, range.end - range.start);
         let is_intact = |object: &Object| verify(&slice(&object.bytes));
-        Ok(match self.store.get_verified_object(&key, self.priority, is_intact).await? {
-            Download::Intact(object) => (slice(&object.bytes), true),
-            Download::Invalid(object) => (slice(&object.bytes), false),
-            Download::NotFound => (Bytes::new(), false),
-        })
+        Ok(
+            match self
+                .store
+                .with_object_length(range.end)
+                .get_verified_object(&key, self.priority, is_intact)
+                .await?
+            {
+                Download::Intact(object) => (slice(&object.bytes), true),
+                Download::Invalid(object) => (slice(&object.bytes), false),
+                Download::NotFound => (Bytes::new(), false),
+            },
+        )
     }
 }

@@ -207,8 +207,15 @@ impl Namespace {
         read.records = match sources.into_inner() {
             Ok([source]) => SmallVec::from_buf([load(source).await?]),
             Err(sources) => {
-                let loads = stream::iter(sources).map(load).buffered(MAX_CONCURRENT_LOAD_COUNT);
-                loads.try_collect().await?
+                let has_many_keys = sources.len() > MAX_CONCURRENT_LOAD_COUNT;
+                let loads = stream::iter(sources).map(|source| {
+                    let is_reserved = has_many_keys && matches!(source, Source::Tree(_));
+                    let rows = &self.rows;
+                    load(source).map(
+                        move |row| if is_reserved { rows.reserve_short_row(row?) } else { row },
+                    )
+                });
+                loads.buffered(MAX_CONCURRENT_LOAD_COUNT).try_collect().await?
             }
         };
         Ok(LoadedRead { published_clock_ms: self.get_published_clock_ms(), ..read })

@@ -146,7 +146,7 @@ impl Claim {
         mask_unlocated_batches(&mut proposal, engine.get_cluster_record().get_slot_map());
         let upload_copies = upload_embedded_copies(&engine, &claim.manifest, &mut proposal.logs);
         let (replaced_logs, adopted) =
-            run_step("the adoption of logs", try_join(upload_copies, adoption)).await?;
+            try_join(run_step("the adoption of logs", upload_copies), adoption).await?;
         adopted.append_to(&mut proposal);
         let publish = async {
             if is_bug_planted("serve_before_activation") {

@@ -126,11 +126,14 @@ impl MemoryBudget {
             return Err(MemoryError::PoolsTooLarge { required_bytes, limit_name, limit_bytes });
         }
         budget.limit_bytes = limit_bytes.max(required_bytes);
-        let spare_bytes = budget.limit_bytes - required_bytes;
-        // The write buffer works at any size, so it is not part of `required_bytes`.
-        let max_buffer_bytes = overrides.row_cache_bytes.map_or(spare_bytes / 5, |_| spare_bytes);
-        budget.disk_write_buffer_bytes = get_share(5, 512 * MIB).min(max_buffer_bytes);
-        let spare_bytes = spare_bytes - budget.disk_write_buffer_bytes;
+        let mut spare_bytes = budget.limit_bytes - required_bytes;
+        if current.is_none() {
+            // The write buffer works at any size, so it is not part of `required_bytes`.
+            let max_buffer_bytes =
+                overrides.row_cache_bytes.map_or(spare_bytes / 5, |_| spare_bytes);
+            budget.disk_write_buffer_bytes = get_share(5, 512 * MIB).min(max_buffer_bytes);
+            spare_bytes -= budget.disk_write_buffer_bytes;
+        }
         budget.row_cache_bytes = overrides.row_cache_bytes.unwrap_or(spare_bytes);
         // A missing filter costs a large SSD read for each lookup, and a missing row a small one.
         let lendable_bytes = match (overrides.metadata_cache_bytes, overrides.row_cache_bytes) {
@@ -215,6 +218,16 @@ mod tests {
         }
         let budget = MemoryBudget::divide(8 * GIB, MemoryOverrides::default()).unwrap();
         assert_eq!(budget.write_queue_bytes, 1_000_000_000);
+    }
+
+    #[test]
+    fn resizing_to_the_initial_limit_restores_the_initial_budget() {
+        let with_limit = |limit| MemoryOverrides { limit_bytes: Some(limit), ..Default::default() };
+        let initial = MemoryBudget::divide(8 * GIB, with_limit(512 * MIB)).unwrap();
+        for limit_bytes in [512 * MIB, 1024 * GIB] {
+            let resized = initial.resize(8 * GIB, with_limit(limit_bytes)).unwrap();
+            assert_eq!(resized.resize(8 * GIB, with_limit(512 * MIB)), Ok(initial));
+        }
     }
 
     #[test]

@@ -14,7 +14,8 @@ use crate::error::{describe_error, sanitize_text};
 use crate::xml::ErrorDocument;
 
 pub(crate) const CRC64_HEADER: &str = "x-amz-checksum-crc64nvme";
-const MAX_BODY_BYTES: u64 = 1 << 30;
+/// The largest object that one PUT can store, so that every uploaded object can be downloaded.
+const MAX_BODY_BYTES: u64 = 5 << 30;
 
 pub(crate) struct Reply {
     pub status: StatusCode,
@@ -32,7 +33,7 @@ impl Reply {
         let (head, mut incoming) = response.into_parts();
         let check_length = |length: u64| match length <= MAX_BODY_BYTES {
             true => Ok(length as usize),
-            false => Err(report_invalid_reply("the body exceeds 1 GiB")),
+            false => Err(report_invalid_reply("the body exceeds 5 GiB")),
         };
         let mut body = Vec::with_capacity(check_length(incoming.size_hint().lower())?);
         while let Some(frame) = incoming.frame().await {

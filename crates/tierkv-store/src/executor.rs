@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use crate::backend::{Backend, BackendError, Method};
 use crate::config::{HedgePolicy, Priority, StoreConfig};
 use crate::error::StoreError;
+use crate::large_transfers::{TimeoutFactor, is_large_transfer};
 use crate::traffic::{Outcome, Permit, Refusal, RequestInfo, Ticket, Traffic};
 
 /// The times of adaptive hedges, as multiples of the hedge delay. The late ones cover hung requests.
@@ -22,6 +23,8 @@ const HEDGE_MULTIPLES: [u32; 4] = [1, 3, 6, 20];
 const EARLY_HEDGE_COUNT: usize = 2;
 /// A read that has waited this long for a permit has too little time left to be useful.
 const MAX_READ_QUEUE_TIME: Duration = Duration::from_secs(1);
+/// A call outlasts its one large request by this much, so that it sees that request's result.
+const LARGE_CALL_MARGIN: Duration = Duration::from_secs(1);
 const MIN_BULK_COMMIT_BYTES: u64 = 256 << 10;
 
 #[derive(Clone)]
@@ -58,11 +61,13 @@ pub(crate) struct Executor {
     pub backend: Arc<dyn Backend>,
     pub config: StoreConfig,
     pub traffic: Arc<Traffic>,
+    timeout_factor: Arc<TimeoutFactor>,
 }
 
 impl Executor {
     pub fn new(env: Env, backend: Arc<dyn Backend>, config: StoreConfig) -> Self {
-        Self { traffic: Traffic::new(env.clone(), &config), env, backend, config }
+        let timeout_factor = Arc::new(TimeoutFactor::new());
+        Self { traffic: Traffic::new(env.clone(), &config), env, backend, config, timeout_factor }
     }
 
     /// Returns a repeatable call with the priority's default deadline.
@@ -77,6 +82,16 @@ impl Executor {
             is_repeatable: true,
             hedge_policy: None,
         }
+    }
+
+    /// Returns `call` with a deadline that leaves time for one request of `byte_count`, unless a client
+    /// waits for it.
+    pub fn extend_deadline<'a>(&self, mut call: Call<'a>, byte_count: u64) -> Call<'a> {
+        if !matches!(call.priority, Priority::Read | Priority::Load) {
+            let timeout = self.timeout_factor.get_timeout(&self.config, call.priority, byte_count);
+            call.deadline = call.deadline.max(Instant::now() + timeout + LARGE_CALL_MARGIN);
+        }
+        call
     }
 
     /// Runs `call`. `send` makes one request from the backend and the key.
@@ -132,9 +147,12 @@ impl Executor {
         let mut attempt_count = 0;
         loop {
             attempt_count += 1;
-            let error = match timeout_at(call.deadline, self.run_attempt(&call, permit, &send))
-                .await
-            {
+            // A large request that the call abandons would keep the link from the next one.
+            let deadline = match is_large_transfer(call.priority, call.byte_count) {
+                true => self.extend_deadline(call.clone(), call.byte_count).deadline,
+                false => call.deadline,
+            };
+            let error = match timeout_at(deadline, self.run_attempt(&call, permit, &send)).await {
                 Ok(Ok(reply)) => return Ok(reply),
                 Ok(Err(error)) => error,
                 Err(_) => {
@@ -231,7 +249,10 @@ impl Executor {
 
     fn plan_hedges(&self, call: &Call) -> Vec<Instant> {
         let now = Instant::now();
-        if !call.is_repeatable || call.priority > Priority::Load {
+        if !call.is_repeatable
+            || call.priority > Priority::Load
+            || is_large_transfer(call.priority, call.byte_count)
+        {
             return Vec::new();
         }
         if let Some(HedgePolicy { delay, max_count }) = call.hedge_policy {
@@ -255,7 +276,11 @@ impl Executor {
         request: impl Future<Output = Result<T, BackendError>> + Send + 'static,
         results: mpsc::UnboundedSender<Result<T, BackendError>>,
     ) {
-        let duration = self.config.get_request_timeout(call.priority, call.byte_count);
+        let duration =
+            self.timeout_factor.get_timeout(&self.config, call.priority, call.byte_count);
+        let usual_timeout = self.config.get_request_timeout(call.priority, call.byte_count);
+        let factor =
+            is_large_transfer(call.priority, call.byte_count).then(|| self.timeout_factor.clone());
         self.traffic.update_statistics(|statistics| {
             statistics.record_request(call.method, call.byte_count)
         });
@@ -269,6 +294,9 @@ impl Executor {
                 Ok(_) => Outcome::Answered,
                 Err(_) => Outcome::TimedOut,
             };
+            if let (Some(factor), Ok(Ok(_)) | Err(_)) = (factor, &result) {
+                factor.record_duration(sent_at.elapsed(), usual_timeout);
+            }
             permit.record_outcome(sent_at, outcome);
             drop(permit);
             let timed_out = |_| Err(BackendError::Failed(format!("no reply within {duration:?}")));

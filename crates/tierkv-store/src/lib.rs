@@ -15,6 +15,7 @@ mod error;
 mod evidence;
 mod executor;
 mod gap_budget;
+mod large_transfers;
 mod listing;
 mod memory;
 mod merge;

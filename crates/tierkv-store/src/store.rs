@@ -26,6 +26,8 @@ pub struct Store {
     pub(crate) unresolved_uploads: Arc<UnresolvedUploads>,
     /// See [`Self::hide_fences`].
     pub(crate) hides_fences: bool,
+    /// See [`Self::with_object_length`]. Zero if it is unknown.
+    pub(crate) object_length: u64,
     /// How many more ETags that differ from an upload's MD5 overrule its read-back.
     pub(crate) md5_mismatch_budget: Arc<AtomicU8>,
 }
@@ -39,14 +41,22 @@ impl Store {
             upload_gate: Arc::default(),
             unresolved_uploads: Arc::default(),
             hides_fences: false,
+            object_length: 0,
             md5_mismatch_budget: Arc::default(),
         }
+    }
+
+    /// Returns a handle whose reads of whole objects have the timeouts for `object_length` bytes.
+    pub fn with_object_length(&self, object_length: u64) -> Self {
+        Self { object_length, ..self.clone() }
     }
 
     /// Reads a whole object with a request that starts after this call. Never merged with another.
     /// It retries neither a 404 nor a damaged download; [`Self::get_verified_object`] does.
     pub async fn get_object(&self, key: &str, priority: Priority) -> Result<Object, StoreError> {
         let call = self.executor.describe_call(Method::Get, key, priority);
+        let byte_count = self.object_length;
+        let call = Call { byte_count, ..self.executor.extend_deadline(call, byte_count) };
         self.executor.run_call(call, |backend, key| async move { backend.get(&key).await }).await
     }
 

@@ -14,6 +14,7 @@ use crate::config::{HedgePolicy, Priority};
 use crate::digest::is_md5_etag_in_slices;
 use crate::error::StoreError;
 use crate::executor::Call;
+use crate::large_transfers::is_large_transfer;
 use crate::store::Store;
 use crate::verified_read::Download;
 
@@ -59,6 +60,7 @@ impl Store {
     }
 
     async fn create_object(&self, call: Call<'_>, bytes: Bytes) -> Result<(), StoreError> {
+        let call = self.executor.extend_deadline(call, bytes.len() as u64);
         let Call { key, priority, deadline, .. } = call;
         let _guard = self.unresolved_uploads.start_call(key);
         let upload = Upload::create_in_slices(bytes).await;
@@ -71,8 +73,14 @@ impl Store {
         if is_bug_planted("no_segment_verification") {
             return Ok(());
         }
-        let describe_call =
-            |method| Call { deadline, ..self.executor.describe_call(method, key, priority) };
+        let describe_call = |method| {
+            let call = self.executor.describe_call(method, key, priority);
+            // A large upload can succeed after `deadline`.
+            match is_large_transfer(priority, upload.bytes.len() as u64) {
+                true => call,
+                false => Call { deadline, ..call },
+            }
+        };
         let proof = async {
             let metadata = match reply {
                 Some(metadata) => metadata,
@@ -155,6 +163,25 @@ impl Store {
             }
         };
         self.executor.run_call(Call { byte_count: upload.bytes.len() as u64, ..call }, send).await
+    }
+
+    /// Is [`Self::get_uploaded_object`] for an object of any length, which it first requests.
+    pub async fn get_uploaded_log(
+        &self,
+        key: &str,
+        priority: Priority,
+        is_intact: impl Fn(&[u8]) -> bool,
+    ) -> Result<Download, StoreError> {
+        let call = self.executor.describe_call(Method::Get, key, priority);
+        let send = |backend: Arc<dyn Backend>, key: String| async move {
+            backend.get_range(&key, 0..1).await
+        };
+        let length = match self.executor.run_call(call, send).await {
+            // The download confirms a 404.
+            Err(StoreError::NotFound { .. }) => 0,
+            reply => reply?.object_length,
+        };
+        self.with_object_length(length).get_uploaded_object(key, priority, is_intact).await
     }
 
     /// Reads an object whose upload nobody may have proven. Here [`Download::Intact`] has the bytes

@@ -49,9 +49,10 @@ impl Store {
         deadline: impl Into<Option<Instant>>,
         verify: impl Fn(&[u8]) -> bool,
     ) -> Result<Bytes, StoreError> {
-        let mut call = self.executor.describe_call(Method::Get, key, priority);
-        call.deadline = deadline.into().unwrap_or(call.deadline);
         let Range { start, end } = range;
+        let call = self.executor.describe_call(Method::Get, key, priority);
+        let mut call = self.executor.extend_deadline(call, end.saturating_sub(start));
+        call.deadline = deadline.into().unwrap_or(call.deadline);
         let download = self.retry_download(
             &call,
             || self.merger.fetch_range(&call, start..end),

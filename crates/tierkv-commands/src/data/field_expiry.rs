@@ -1,7 +1,7 @@
 //! The hash commands with a `FIELDS count field ...` clause: per-field expiry, and `HGETDEL`.
 
 use tierkv_format::RecordRef;
-use tierkv_format::hash::{HashEditor, HashEntry};
+use tierkv_format::hash::{HashEditor, HashEntry, HashView};
 
 use super::options::{ExpireConditions, ExpiryOption, SetOptions};
 use super::time::{ABSENT, NO_EXPIRY, TimeFormat};
@@ -188,6 +188,22 @@ pub(crate) fn get_values_and_set_expiry(
     })
 }
 
+/// Records the absent fields of `pairs` as deleted if `expiry_ms` is not in the future, because an
+/// older copy may hold them.
+fn delete_absent_fields(
+    context: &mut WriteContext<'_>,
+    hash: HashView<'_>,
+    pairs: Arguments<'_>,
+    expiry_ms: Option<u64>,
+) -> CommandResult {
+    let mut absent_fields = Vec::new();
+    for (field, _) in pairs.iter_pairs().filter(|_| context.is_elapsed(expiry_ms)) {
+        absent_fields.extend(hash.get_value(field)?.is_none().then_some(field));
+    }
+    context.record_field_deletions(absent_fields);
+    Ok(())
+}
+
 /// `HSETEX`
 pub(crate) fn set_expiring_fields(
     context: &mut WriteContext<'_>,
@@ -198,14 +214,16 @@ pub(crate) fn set_expiring_fields(
     let hash = old.get_hash()?;
     if !options.key_condition.accepts_presence(old.is_present()) {
         writer.write_integer(0);
-        return Ok(());
+        // Valkey reports no invalid time here.
+        let expiry_ms = context.parse_expiry_option(options.expiry, 0).unwrap_or(None);
+        return delete_absent_fields(context, hash, fields, expiry_ms);
     }
     let expiry_ms = context.parse_expiry_option(options.expiry, 0)?;
     let mut editor = HashEditor::new(hash, fields.len() / 2);
     for (field, value) in fields.iter_pairs() {
         if !options.field_condition.accepts_presence(hash.get_value(field)?.is_some()) {
             writer.write_integer(0);
-            return Ok(());
+            return delete_absent_fields(context, hash, fields, expiry_ms);
         }
         editor.update_field(field, |current| {
             let entry =

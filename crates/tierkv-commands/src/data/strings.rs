@@ -78,6 +78,9 @@ pub(crate) fn set_value(
     } else {
         writer.write_null();
     }
+    if !should_set && !old.is_present() && context.is_elapsed(expiry_ms) {
+        context.delete_absent_key();
+    }
     let value = context.arguments.get(2);
     match options.expiry {
         _ if !should_set => Ok(()),

@@ -15,6 +15,7 @@ use crate::engine::Engine;
 /// Batches that are stored as one object.
 pub(crate) trait Log: Send + 'static {
     fn encode(&mut self) -> impl Future<Output = ()> + Send;
+    fn get_encoded_length(&self) -> usize;
     /// Uploads the encoded log until its stored bytes are proven, under a new name after each
     /// damaged upload.
     fn upload(&mut self) -> impl Future<Output = ()> + Send;
@@ -78,18 +79,18 @@ impl<S: LogSource> Driver<S> {
                         record_probe("engine.full_batch_sent_early");
                     }
                     let mut log = self.take_log(plan).await;
-                    let upload = async move {
+                    self.start_upload(async move {
                         log.encode().await;
-                        log.upload().await;
                         log
-                    };
-                    let task = self.source.get_engine().env.spawn(TaskClass::Control, upload);
-                    self.uploads.push_back(task);
+                    });
                 }
                 Action::SwapWithCopy(plan) => {
                     let mut log = self.take_log(plan).await;
                     log.encode().await;
-                    return Some(SwapInput { logs: vec![log], is_embedded: true });
+                    if self.sequencer.confirm_embedding(log.get_encoded_length()) {
+                        return Some(SwapInput { logs: vec![log], is_embedded: true });
+                    }
+                    self.start_upload(std::future::ready(log));
                 }
                 Action::Swap { log_count } => {
                     let logs = self.proven_logs.drain(..log_count).collect();
@@ -129,6 +130,15 @@ impl<S: LogSource> Driver<S> {
             Some(log) => log,
             None => std::future::pending().await,
         }
+    }
+
+    fn start_upload(&mut self, encoded_log: impl Future<Output = S::Log> + Send + 'static) {
+        let upload = async move {
+            let mut log = encoded_log.await;
+            log.upload().await;
+            log
+        };
+        self.uploads.push_back(self.source.get_engine().env.spawn(TaskClass::Control, upload));
     }
 
     fn record_upload(&mut self, log: S::Log) {

@@ -87,6 +87,10 @@ impl Log for OwnLog {
         self.encoded = Some((segment, digest, reservation));
     }
 
+    fn get_encoded_length(&self) -> usize {
+        self.get_segment().map_or(0, |segment| segment.bytes.len())
+    }
+
     async fn upload(&mut self) {
         if let Some((segment, ..)) = &mut self.encoded {
             let allocate_id = || self.uploads.allocate_log(self.batch.number);

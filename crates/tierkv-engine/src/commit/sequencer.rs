@@ -253,6 +253,16 @@ impl Sequencer {
         log_count
     }
 
+    /// Call it with the encoded length of the log of [`Action::SwapWithCopy`], which is far above the
+    /// planned one if a flush has turned its edits into whole rows. If it returns false, the action has
+    /// become [`Action::Upload`].
+    pub fn confirm_embedding(&mut self, log_bytes: usize) -> bool {
+        if log_bytes > MAX_EMBEDDED_BYTES {
+            (self.swap, self.nameable_count) = (None, 0);
+        }
+        self.swap.is_some()
+    }
+
     /// Records that the oldest running upload is proven.
     pub fn record_upload(&mut self) {
         self.nameable_count += 1;

@@ -46,61 +46,66 @@ impl Ledger {
 }
 
 impl Namespace {
-    /// Returns what `receipt` proves about `key`. It ends within `read_timeout`.
-    pub async fn check_erasure(
+    /// Returns what `receipt` proves about `key` as of this call, so that no later write changes the
+    /// result. It ends within `read_timeout`.
+    pub fn check_erasure(
         &self,
         key: Key<'_>,
         receipt: &[u8],
-    ) -> Result<ErasureState, ReadError> {
+    ) -> impl Future<Output = Result<ErasureState, ReadError>> + use<> {
         let deadline = Instant::now() + self.engine.config.read_timeout.get();
         let signed_ms = self.ledger.get_signer().verify_receipt(receipt, key.bytes);
-        let erase_ms = match (signed_ms, parse_unbound_receipt(receipt)) {
-            (Some(receipt_ms), _) => match self.load_last_erase_ms(key, deadline).await {
-                // A later ERASE may have followed a restore, so only its completion is evidence.
-                Ok(Some(erase_ms)) if erase_ms >= receipt_ms => erase_ms,
-                Ok(_) => return Ok(ErasureState::Lost),
-                Err(ReadError::Tree(_)) if !self.is_erased(receipt_ms) => {
-                    return Ok(ErasureState::Pending);
-                }
-                Err(error) => return Err(error),
-            },
-            (None, Some(receipt_ms)) if self.ledger.get_recording_key().is_none() => receipt_ms,
-            (None, Some(_)) => return Ok(ErasureState::UnboundReceipt),
-            (None, None) => return Ok(ErasureState::InvalidReceipt),
-        };
-        if !self.is_erased(erase_ms) {
-            return Ok(ErasureState::Pending);
-        }
-        Ok(match self.load_stored_record(key, deadline).await?.map(|record| record.get_kind()) {
-            None => ErasureState::Complete,
-            // It hides a later version, whose bytes still exist.
-            Some(RecordKind::Tombstone) => ErasureState::Pending,
-            Some(_) => ErasureState::Rewritten,
-        })
-    }
-
-    async fn load_last_erase_ms(
-        &self,
-        key: Key<'_>,
-        deadline: Instant,
-    ) -> Result<Option<u64>, ReadError> {
+        let unbound_ms = parse_unbound_receipt(receipt);
+        let has_ledger = self.ledger.get_recording_key().is_some();
         let entry_key = self.ledger.key.compute_entry_key(key, Deletion::Erase);
-        let Some(record) = self.load_stored_record(entry_key.view(), deadline).await? else {
-            return Ok(None);
-        };
-        Ok(LedgerEntry::from_record(record.view())?.and_then(|entry| entry.receipt_ms))
+        let entry = self.load_stored_record(entry_key.view(), deadline);
+        let erased_before_ms = self.get_published().erased_before_ms;
+        let record = self.load_stored_record(key, deadline);
+        async move {
+            let erase_ms = match (signed_ms, unbound_ms) {
+                (Some(receipt_ms), _) => match entry.await.and_then(get_erase_time_ms) {
+                    // A later ERASE may have followed a restore, so only its completion is evidence.
+                    Ok(Some(erase_ms)) if erase_ms >= receipt_ms => erase_ms,
+                    Ok(_) => return Ok(ErasureState::Lost),
+                    Err(ReadError::Tree(_)) if receipt_ms >= erased_before_ms => {
+                        return Ok(ErasureState::Pending);
+                    }
+                    Err(error) => return Err(error),
+                },
+                (None, Some(receipt_ms)) if !has_ledger => receipt_ms,
+                (None, Some(_)) => return Ok(ErasureState::UnboundReceipt),
+                (None, None) => return Ok(ErasureState::InvalidReceipt),
+            };
+            if erase_ms >= erased_before_ms {
+                return Ok(ErasureState::Pending);
+            }
+            Ok(match record.await?.map(|record| record.get_kind()) {
+                None => ErasureState::Complete,
+                // It hides a later version, whose bytes still exist.
+                Some(RecordKind::Tombstone) => ErasureState::Pending,
+                Some(_) => ErasureState::Rewritten,
+            })
+        }
     }
 
-    /// Returns the newest record of `key`, even a tombstone. Unlike a read, it does not put an erased
-    /// key into the row cache.
-    async fn load_stored_record(
+    /// Returns the newest record of `key` as of this call, even a tombstone. Unlike a read, it does not
+    /// put an erased key into the row cache.
+    fn load_stored_record(
         &self,
         key: Key<'_>,
         deadline: Instant,
-    ) -> Result<Option<Record>, ReadError> {
-        match self.rows.get_logged_record(key)? {
-            (None, tree) => Ok(tree.get(key, deadline).await?),
-            (record, _) => Ok(record),
+    ) -> impl Future<Output = Result<Option<Record>, ReadError>> + use<> {
+        let (logged, key) = (self.rows.get_logged_record(key), key.to_owned_key());
+        async move {
+            match logged? {
+                (None, tree) => Ok(tree.get(key.view(), deadline).await?),
+                (record, _) => Ok(record),
+            }
         }
     }
+}
+
+fn get_erase_time_ms(entry: Option<Record>) -> Result<Option<u64>, ReadError> {
+    let Some(record) = entry else { return Ok(None) };
+    Ok(LedgerEntry::from_record(record.view())?.and_then(|entry| entry.receipt_ms))
 }

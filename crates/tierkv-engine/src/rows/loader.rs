@@ -17,8 +17,12 @@ use tokio::time::Instant;
 use super::{RowState, Runs};
 use crate::error::{ReadError, TreeError};
 
-/// The limit on the number of pending reads bounds the memory of shorter rows.
+/// The limit on the number of pending reads bounds the memory of shorter rows, unless a read has many keys.
 const MIN_RESERVED_BYTES: usize = 4 << 10;
+
+fn is_short(record: &Record) -> bool {
+    record.as_bytes().len() < MIN_RESERVED_BYTES
+}
 
 type Load = BoxFuture<'static, Result<Record, ReadError>>;
 type LoadKey = Arc<(OwnedKey, FillVersion)>;
@@ -76,9 +80,7 @@ impl Loader {
     /// Charges `record` to the pool until its last copy is dropped. One row may exceed the limit.
     fn reserve_record(&self, record: Record) -> Result<Record, ReadError> {
         let length = record.as_bytes().len();
-        if length < MIN_RESERVED_BYTES {
-            return Ok(record);
-        } else if self.pool.get_used_bytes() >= self.pool.get_limit_bytes() {
+        if self.pool.get_used_bytes() >= self.pool.get_limit_bytes() {
             let reason = "pending reads of large rows have used up their share of memory_limit";
             return Err(TreeError::Unavailable(reason.into()).into());
         }
@@ -88,6 +90,11 @@ impl Loader {
 }
 
 impl RowState {
+    /// Charges a result of [`Self::load_row`] to the read pool even if it is short.
+    pub fn reserve_short_row(&self, record: Record) -> Result<Record, ReadError> {
+        if is_short(&record) { self.loader.reserve_record(record) } else { Ok(record) }
+    }
+
     /// Reads `key` from `runs`, and caches it. An absent key has a tombstone.
     pub fn load_row(
         self: &Arc<Self>,
@@ -147,7 +154,7 @@ impl RowState {
             let record =
                 read_from_tree(&runs.tree, key.0.view(), deadline, kind, started_read).await?;
             rows.fill_row(&runs, record.view());
-            rows.loader.reserve_record(record)
+            if is_short(&record) { Ok(record) } else { rows.loader.reserve_record(record) }
         };
         let load = load.boxed().shared();
         running.insert(key.clone(), (load.downgrade().expect("the load has not run"), deadline));

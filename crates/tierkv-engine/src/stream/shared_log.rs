@@ -107,6 +107,10 @@ impl Log for SharedLog {
         self.reservation = Some(self.engine.queue_memory.force_reserve(self.bytes.len()));
     }
 
+    fn get_encoded_length(&self) -> usize {
+        self.bytes.len()
+    }
+
     async fn upload(&mut self) {
         let mut backoff = Backoff::new(MAX_UPLOAD_RETRY_DELAY);
         loop {

@@ -40,7 +40,7 @@ impl FollowingStreamLogs {
             let is_intact = move |bytes: &[u8]| {
                 StreamLogFooter::from_intact_log(id, &Bytes::copy_from_slice(bytes)).is_some()
             };
-            async move { Ok(store.get_uploaded_object(&key, Priority::Commit, is_intact).await?) }
+            async move { Ok(store.get_uploaded_log(&key, Priority::Commit, is_intact).await?) }
         };
         let mut following = Self::default();
         for (download, id) in download_all(ids.len(), download).await?.into_iter().zip(&ids) {

@@ -10,6 +10,8 @@ use crate::Engine;
 /// The space below the queue limit that is left for batches that are already admitted.
 const MAX_HEADROOM_BYTES: usize = 8 << 20;
 const LARGE_WRITE_BYTES: usize = 16 << 10;
+/// The loaded row, the command's buffer, the new version and the log.
+const LARGE_ROW_COPY_COUNT: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Admission {
@@ -53,6 +55,13 @@ impl Engine {
     pub(super) fn is_large_write_refused(&self, byte_count: usize) -> bool {
         byte_count > LARGE_WRITE_BYTES
             && self.get_queued_bytes() > self.queue_memory.get_limit_bytes()
+    }
+
+    /// Returns whether a write may keep a loaded row of `byte_count`. A nearly empty queue takes any row.
+    pub(super) fn has_room_for_large_row(&self, byte_count: usize) -> bool {
+        let limit_bytes = self.queue_memory.get_limit_bytes();
+        let headroom_bytes = (byte_count * LARGE_ROW_COPY_COUNT).min(limit_bytes / 4 * 3);
+        self.get_queued_bytes() + headroom_bytes <= limit_bytes
     }
 
     /// Returns the admission of a batch of requests that starts now.

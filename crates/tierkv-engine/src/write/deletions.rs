@@ -18,14 +18,13 @@ const MAX_FIELD_ENTRY_COUNT: usize = 65_536;
 /// The ledger state of one transaction.
 pub(super) struct Deletions<'a> {
     ledger: &'a Ledger,
-    has_key_entry: bool,
     field_entry_count: usize,
     source_error: Option<SourceError>,
 }
 
 impl<'a> Deletions<'a> {
     pub fn new(ledger: &'a Ledger) -> Self {
-        Self { ledger, has_key_entry: false, field_entry_count: 0, source_error: None }
+        Self { ledger, field_entry_count: 0, source_error: None }
     }
 
     pub fn get_source_error(&self) -> Option<SourceError> {
@@ -141,7 +140,7 @@ impl Transaction<'_> {
 
     pub fn delete(&mut self, key: Key<'_>) {
         self.put(key, RecordKind::Tombstone, Expiry::NEVER, &[]);
-        self.deletions.has_key_entry |= self.add_entry(key, Deletion::Key);
+        self.add_entry(key, Deletion::Key);
     }
 
     /// An ingest's builder has not seen this deletion, so a record of `key` must hide the ingested row.
@@ -155,7 +154,7 @@ impl Transaction<'_> {
     pub fn record_key_deletion(&mut self, key: Key<'_>) {
         self.write_above_barrier(key);
         if !is_bug_planted("absent_delete_has_no_entry") {
-            self.deletions.has_key_entry |= self.add_entry(key, Deletion::Key);
+            self.add_entry(key, Deletion::Key);
         }
     }
 
@@ -180,15 +179,6 @@ impl Transaction<'_> {
             true => self.deletions.ledger.create_receipt(self.get_time_ms(), keys),
             // A node of format version 1 may have to check it.
             false => self.get_time_ms().to_string(),
-        }
-    }
-
-    /// A transaction that deletes `key` and writes it again replaces a row, which is no deletion.
-    #[inline]
-    pub(super) fn cancel_key_entry(&mut self, key: Key<'_>) {
-        let Deletions { ledger, has_key_entry, field_entry_count, .. } = &self.deletions;
-        if *has_key_entry && *field_entry_count <= MAX_FIELD_ENTRY_COUNT {
-            self.cancel_write(ledger.get_key().compute_entry_key(key, Deletion::Key).view());
         }
     }
 

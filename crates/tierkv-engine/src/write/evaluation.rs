@@ -131,8 +131,8 @@ impl Writer {
             transaction.get(watch.key.view());
         }
         let reply = evaluate(transaction);
-        if transaction.is_too_large {
-            return Err(WriteError::QueueFull);
+        if let Some(error) = transaction.limit_error.take() {
+            return Err(error);
         } else if let Some(misuse) = transaction.misuse.get() {
             return Err(WriteError::Internal(misuse));
         } else if let Some(error) = transaction.deletions.get_source_error() {

@@ -6,18 +6,19 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use tierkv_cache::AccessKind;
 use tierkv_format::key::is_request;
 use tierkv_format::{Key, OwnedKey, Record};
 use tierkv_runtime::instrument::record_probe;
 use tierkv_runtime::{Reservation, Task, TaskClass};
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 use tokio::time::Instant;
 
 use super::admission::Admission;
 use super::batch::get_memory_bytes;
-use super::inputs::{Input, InputReader, collect_inputs};
+use super::inputs::{Input, InputReader, collect_inputs, is_repeat};
 use super::submit::WriteRequest;
 use super::ticket::{Evaluation, Stage};
 use super::writer::{WriteState, Writer};
@@ -25,8 +26,12 @@ use crate::error::{ReadError, TreeError, WriteError};
 
 /// The memory of a waiting request and of its read, beyond `size_bytes`.
 pub(super) const REQUEST_OVERHEAD_BYTES: usize = 2048;
-/// A longer row is loaded only below the queue limit, because its write makes several copies of it.
+/// A longer row is loaded only if the queue has room for the copies that its write makes.
 const LARGE_ROW_BYTES: usize = 256 << 10;
+/// One request loads this many records at a time.
+const MAX_CONCURRENT_LOAD_COUNT: usize = 512;
+/// How long those loads together may exceed `read_timeout`.
+const MAX_LOAD_DELAY: Duration = Duration::from_secs(10);
 
 enum LoadState {
     Loading { load_id: u64, _task: Task<()> },
@@ -45,6 +50,8 @@ struct WaitingRequest {
     admission: Admission,
     sender: oneshot::Sender<Evaluation>,
     reservation: Reservation,
+    /// The loads of this many of the request's first keys are known to have ended.
+    loaded_key_count: usize,
 }
 
 #[derive(Default)]
@@ -67,6 +74,21 @@ impl SlotQueue {
             LoadState::Loading { .. } => Ok(None),
             LoadState::Finished(result) => Ok(Some(Input::from_visible_record(result.clone()?))),
         }
+    }
+
+    /// Returns whether the first request needs no further load. It examines each key once.
+    fn is_first_request_loaded(&mut self) -> bool {
+        while let index = self.requests[0].loaded_key_count
+            && let Some(key) = self.requests[0].request.get_key(index)
+        {
+            match self.get_input(key) {
+                Ok(None) => return false,
+                Ok(Some(input)) if index > 0 || !is_repeat(&input) => {}
+                _ => break,
+            }
+            self.requests[0].loaded_key_count += 1;
+        }
+        true
     }
 
     fn release_keys(&mut self, request: &WriteRequest) {
@@ -146,7 +168,13 @@ impl Writer {
     ) {
         let slot = request.slot;
         let slot_queue = self.start_loads(state, &request, request.get_keys());
-        slot_queue.requests.push_back(WaitingRequest { request, admission, sender, reservation });
+        slot_queue.requests.push_back(WaitingRequest {
+            request,
+            admission,
+            sender,
+            reservation,
+            loaded_key_count: 0,
+        });
         self.evaluate_loaded_requests(state, slot);
     }
 
@@ -158,9 +186,11 @@ impl Writer {
     ) -> &'w mut SlotQueue {
         let slot = request.slot;
         let mut slot_queue = state.slot_queues.remove(&slot).unwrap_or_default();
+        let permits = (request.get_key(MAX_CONCURRENT_LOAD_COUNT))
+            .map(|_| Arc::new(Semaphore::new(MAX_CONCURRENT_LOAD_COUNT)));
         for key in keys {
             let create_loaded_key = || LoadedKey {
-                state: self.start_load(state, key, request),
+                state: self.start_load(state, key, request, permits.clone()),
                 use_count: 0,
                 reservation: self.context.engine.queue_memory.force_reserve(0),
             };
@@ -178,6 +208,7 @@ impl Writer {
         state: &mut WriteState,
         key: Key<'_>,
         request: &WriteRequest,
+        permits: Option<Arc<Semaphore>>,
     ) -> LoadState {
         // The key has no queued write, so every tree from now on holds its newest record, or a newer
         // one that `update_record` has already delivered.
@@ -187,15 +218,22 @@ impl Writer {
         };
         state.next_load_id += 1;
         let (writer, key, load_id) = (self.clone(), key.to_owned_key(), state.next_load_id);
-        let deadline = Instant::now() + self.context.engine.config.read_timeout.get();
+        let (mut start_time, timeout) =
+            (Instant::now(), self.context.engine.config.read_timeout.get());
         let is_replaced = request.replaces_records && !is_request(key.view().position);
         let kind = if is_replaced { AccessKind::Overwrite } else { AccessKind::Load };
         let task = self.context.engine.env.spawn(TaskClass::Current, async move {
+            let mut _permit = None;
+            if let Some(permits) = &permits {
+                _permit = Some(permits.acquire().await);
+                start_time = Instant::now().min(start_time + MAX_LOAD_DELAY);
+            }
             let load = async {
-                let record = tree?.load(key.view(), deadline, kind).await?;
+                let record = tree?.load(key.view(), start_time + timeout, kind).await?;
                 Ok(record.unwrap_or_else(|| Record::new_tombstone(key.view())))
             };
-            let result = load.await;
+            // Boxed, so that a task is small while it waits for a permit.
+            let result = Box::pin(load).await;
             writer.finish_load(&key, load_id, result);
         });
         LoadState::Loading { load_id, _task: task }
@@ -218,7 +256,7 @@ impl Writer {
             loaded.state = LoadState::Finished(
                 match length <= REQUEST_OVERHEAD_BYTES / 2
                     || ((length < LARGE_ROW_BYTES
-                        || pool.get_used_bytes() < pool.get_limit_bytes())
+                        || self.context.engine.has_room_for_large_row(byte_count))
                         && Admission::Continued.try_grow(pool, &mut loaded.reservation, byte_count))
                 {
                     true => result,
@@ -239,7 +277,7 @@ impl Writer {
     pub(super) fn restart_all_loads(self: &Arc<Self>, state: &mut WriteState) {
         let queues = std::mem::take(&mut state.slot_queues).into_values();
         for waiting in queues.flat_map(|queue| queue.requests) {
-            let WaitingRequest { request, admission, sender, reservation } = waiting;
+            let WaitingRequest { request, admission, sender, reservation, .. } = waiting;
             self.add_waiting_request(state, request, admission, sender, reservation);
         }
     }
@@ -247,12 +285,16 @@ impl Writer {
     /// Evaluates the requests of `slot` up to the first that still lacks a record.
     fn evaluate_loaded_requests(self: &Arc<Self>, state: &mut WriteState, slot: u16) {
         while !state.is_paused
-            && let Some(slot_queue) = state.slot_queues.get(&slot)
+            && let Some(slot_queue) = state.slot_queues.get_mut(&slot)
         {
-            let Some(waiting) = slot_queue.requests.front() else {
+            if slot_queue.requests.is_empty() {
                 state.slot_queues.remove(&slot);
                 return;
-            };
+            } else if !slot_queue.is_first_request_loaded() {
+                return;
+            }
+            let waiting = &slot_queue.requests[0];
+            record_probe("engine.loaded_inputs_collected");
             let get_input = |key: Key<'_>| {
                 state
                     .inputs
@@ -264,7 +306,6 @@ impl Writer {
                 return;
             };
 
-            let slot_queue = state.slot_queues.get_mut(&slot).expect("the queue was found above");
             let mut waiting = slot_queue.requests.pop_front().expect("the request was found above");
             if let Ok(inputs) = &inputs
                 && let added_count @ 1.. = self.add_field_entry_keys(&mut waiting.request, inputs)

@@ -40,6 +40,16 @@ impl WriteRequest {
             .map(RequestId::get_key)
             .chain(watched_keys.chain(&self.read_keys).map(OwnedKey::view))
     }
+
+    /// Returns element `index` of [`Self::get_keys`] in constant time.
+    pub(super) fn get_key(&self, index: usize) -> Option<Key<'_>> {
+        let first_read_index = usize::from(self.request_id.is_some()) + self.watches.len();
+        match (index.checked_sub(first_read_index), &self.request_id) {
+            (Some(index), _) => self.read_keys.get(index).map(OwnedKey::view),
+            (None, Some(request_id)) if index == 0 => Some(request_id.get_key()),
+            (None, id) => Some(self.watches[index - usize::from(id.is_some())].key.view()),
+        }
+    }
 }
 
 impl Namespace {

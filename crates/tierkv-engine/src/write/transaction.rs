@@ -15,6 +15,7 @@ use tierkv_runtime::MemoryPool;
 use super::batch::{MAX_COPIED_BYTES, get_memory_bytes};
 use super::deletions::Deletions;
 use crate::clock::TimeBounds;
+use crate::error::WriteError;
 use crate::expiry::TransactionTime;
 use crate::ledger::Ledger;
 
@@ -22,6 +23,9 @@ use crate::ledger::Ledger;
 const UNINDEXED_VERSION_COUNT: usize = 8;
 /// A larger transaction is compared with the free memory of the write queue as it grows.
 const MAX_UNCHECKED_BYTES: usize = 1 << 20;
+/// Bounds the log of one batch, which is uploaded in one request and which every successor must download.
+const MAX_WRITTEN_BYTES: usize = 256 << 20;
+const WRITTEN_BYTES_ERROR: &str = "the request needs over 256 MiB of the write queue; split it";
 
 pub(super) enum Content {
     Record(Record),
@@ -108,8 +112,8 @@ pub struct Transaction<'a> {
     /// The memory that the written versions need in the write queue.
     memory_bytes: usize,
     queue_memory: &'a MemoryPool,
-    /// A write was dropped for lack of memory, so the request must fail.
-    pub(super) is_too_large: bool,
+    /// The request has exceeded a limit, so it must fail as a whole.
+    pub(super) limit_error: Option<WriteError>,
     pub(super) deletions: Deletions<'a>,
     pub(super) has_watch_failed: bool,
     /// Set if the caller broke a rule. The request then fails as a whole.
@@ -132,7 +136,7 @@ impl<'a> Transaction<'a> {
             changes: Vec::new(),
             memory_bytes: 0,
             queue_memory,
-            is_too_large: false,
+            limit_error: None,
             deletions: Deletions::new(ledger),
             has_watch_failed: false,
             misuse: None.into(),
@@ -211,9 +215,24 @@ impl<'a> Transaction<'a> {
     #[inline]
     fn has_memory_for_write(&mut self) -> bool {
         let pool = self.queue_memory;
-        self.is_too_large |= self.memory_bytes > MAX_UNCHECKED_BYTES
-            && self.memory_bytes + pool.get_used_bytes() / 2 > pool.get_limit_bytes();
-        !self.is_too_large
+        if self.memory_bytes > MAX_WRITTEN_BYTES {
+            self.refuse_request(WriteError::TooLarge(WRITTEN_BYTES_ERROR));
+        } else if self.memory_bytes > MAX_UNCHECKED_BYTES
+            && self.memory_bytes + pool.get_used_bytes() / 2 > pool.get_limit_bytes()
+        {
+            self.refuse_request(WriteError::QueueFull);
+        }
+        !self.is_refused()
+    }
+
+    /// Discards all writes, and makes the request fail with `error` unless it is already refused.
+    pub fn refuse_request(&mut self, error: WriteError) {
+        self.limit_error.get_or_insert(error);
+    }
+
+    #[inline]
+    pub fn is_refused(&self) -> bool {
+        self.limit_error.is_some()
     }
 
     /// Returns the positions of the data keys that the transaction reads or writes.
@@ -262,14 +281,6 @@ impl<'a> Transaction<'a> {
             && !version.is_written
         {
             self.add_write(version.content.view().to_record());
-        }
-    }
-
-    /// Keeps the written record of `key`, if there is one, out of the batch.
-    pub(super) fn cancel_write(&mut self, key: Key<'_>) {
-        if let Some(index) = self.try_find_version(key) {
-            self.memory_bytes -= self.versions[index].get_memory_bytes();
-            self.versions[index].is_written = false;
         }
     }
 
@@ -363,8 +374,6 @@ impl<'a> Transaction<'a> {
         }
         if !self.has_memory_for_write() {
             return;
-        } else if kind != RecordKind::Tombstone {
-            self.cancel_key_entry(key);
         }
         let row = OwnedRow::new(key, kind, expiry, value);
         if expiry.get_earliest_ms().is_none_or(|expiry_ms| expiry_ms >= self.get_time_ms()) {

@@ -8,6 +8,7 @@ mod erasure;
 mod erasure_progress;
 mod following_logs;
 mod harness;
+mod large_requests;
 mod ledger;
 mod ledger_times;
 mod memory;

@@ -53,13 +53,13 @@ impl Session {
             Ok(held) => held.guard.clone(),
             Err(flow) => return Ok(flow),
         };
-        let (worker, arguments) = (self.worker.clone(), request.arguments.to_owned_arguments());
+        let (worker, arguments) = (self.worker.clone(), request.arguments);
         let cost = Cost { request_bytes: arguments.get_size_bytes(), read_count: 1 };
         let label = CommandLabel::new(request, Some(slot));
+        let key = worker.server.key_hasher.hash_key(arguments.get(1));
+        let check = guard.get_namespace().check_erasure(key, arguments.get(2));
         self.replies.push_operation(label, cost, async move {
-            let (key, receipt) = (arguments.view().get(1), arguments.view().get(2));
-            let key = worker.server.key_hasher.hash_key(key);
-            let state = match guard.get_namespace().check_erasure(key, receipt).await {
+            let state = match check.await {
                 Ok(state) => state,
                 Err(error) => return Err(worker.convert_read_error(&guard, error).await),
             };

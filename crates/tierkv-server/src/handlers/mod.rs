@@ -18,6 +18,7 @@ mod read_transaction;
 mod split_pipeline;
 mod topology;
 mod transaction;
+mod transaction_work;
 mod wait;
 mod write;
 

@@ -6,6 +6,7 @@ use tierkv_format::OwnedKey;
 
 use super::client::run_stateless_command;
 use super::read::{StartedRead, render_records};
+use super::transaction_work::{MAX_WORK_BYTES, TOO_MUCH_WORK, estimate_work_bytes};
 use super::write::{REPLY_TOO_LARGE, Script};
 use super::{Flow, Session, route_request};
 use crate::connection::{Cost, KeyUse, Request};
@@ -45,6 +46,7 @@ impl Session {
 }
 
 fn render_script(script: &Script, snapshot: &Snapshot, wall_ms: u64, writer: &mut ReplyWriter<'_>) {
+    let (start, mut work_bytes) = (writer.get_length(), 0);
     writer.write_array_header(script.list_commands().len());
     let mut remaining_records = &snapshot.records[..];
     for (command, arguments) in script.list_commands() {
@@ -54,6 +56,12 @@ fn render_script(script: &Script, snapshot: &Snapshot, wall_ms: u64, writer: &mu
         if writer.get_length() > writer.get_max_reply_bytes() {
             writer.write_error(REPLY_TOO_LARGE);
         } else if command.kind == CommandKind::Read {
+            let row_bytes = records.iter().flatten().map(|row| row.get_value().len()).sum();
+            work_bytes += estimate_work_bytes(command, row_bytes);
+            if work_bytes > MAX_WORK_BYTES {
+                writer.truncate(start);
+                return writer.write_error(format_args!("ERR {TOO_MUCH_WORK}"));
+            }
             render_records(command, arguments, records, snapshot.now_ms, writer);
         } else if let Err(refusal) = run_stateless_command(command.id, arguments, wall_ms, writer) {
             writer.write_error(refusal);

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tierkv_runtime::Env;
+use tierkv_store::{Fault, FaultRule};
 use tokio::time::sleep;
 
 use crate::harness::Deployment;
@@ -43,4 +44,19 @@ async fn receipt_is_evidence_only_for_its_own_absent_keys() {
         client.check_pipeline(&[("SET {k}a 1", "+OK"), (&format_query("a"), "-NOTERASED")]).await;
         receipts.push(receipt);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn query_does_not_see_the_write_behind_it_in_a_pipeline() {
+    let mut deployment = Deployment::default();
+    deployment.engine_config.default_settings.erasure_deadline = DEADLINE;
+    let [node] = deployment.start_nodes().await;
+    let mut client = node.connect();
+    let query = format!("ERASURE key {}", &client.call("ERASE key").await[1..]);
+    sleep(DEADLINE).await;
+    let delay = FaultRule::new(Fault::Latency(Duration::from_millis(500)));
+    node.backend.set_client_faults([delay.with_key("/table/")]);
+    client
+        .check_pipeline(&[(&query, "+complete"), ("SET key 1", "+OK"), (&query, "-NOTERASED")])
+        .await;
 }

@@ -58,6 +58,8 @@ async fn every_key_deletion_drops_the_row_of_an_earlier_source() {
         "PEXPIREAT K 1",
         "GETEX K PXAT 1",
         "SET K w EXAT 1",
+        "SET K w XX PXAT 1",
+        "SET K w IFEQ v PXAT 1",
         "ONCE K id DEL K",
     ];
     check_deletions("STRING v", &deletions, ":-1", ("GET K", "$null")).await;
@@ -72,11 +74,26 @@ async fn every_field_deletion_drops_the_field_of_an_earlier_source() {
         "HPEXPIREAT K 1 FIELDS 1 a",
         "HGETEX K PXAT 1 FIELDS 1 a",
         "HSETEX K PXAT 1 FIELDS 1 a 3",
+        "HSETEX K XX PXAT 1 FIELDS 1 a 3",
+        "HSETEX K FXX PXAT 1 FIELDS 1 a 3",
     ];
     for row in ["MERGE a 1 b 2", "REPLACE b 2 a 1"] {
         check_deletions(row, &deletions, ":1", ("HGETALL K", "*[$b $2]")).await;
     }
     check_deletions("MERGE a 1", &deletions[..1], ":-1", ("EXISTS K", ":0")).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletion_of_the_last_field_drops_only_that_field() {
+    let node = start_single_node(ServerConfig::default()).await;
+    let steps = [
+        ("HSET k a 1", ":1"),
+        ("HDEL k a", ":1"),
+        ("EXISTS k", ":0"),
+        ("IMPORT k 0 MERGE a 1 b 2", ":1"),
+        ("HGETALL k", "*[$b $2]"),
+    ];
+    node.connect().check_steps(false, &steps).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -92,11 +109,11 @@ async fn deletion_of_very_many_fields_drops_the_whole_row() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn transaction_sees_its_own_deletions_and_a_rewrite_adds_no_entry() {
+async fn transaction_sees_its_own_deletions_and_a_rewrite_keeps_their_entries() {
     let node = start_single_node(ServerConfig::default()).await;
     let mut client = node.connect();
     for (commands, expected, import, import_reply) in [
-        (["DEL a", "HSET a f 1"], "*[:0 :1]", "IMPORT a 0 MERGE g 2", ":0"),
+        (["DEL a", "HSET a f 1"], "*[:0 :1]", "IMPORT a 0 MERGE g 2", ":-1"),
         (["SET b 1", "DEL b"], "*[+OK :1]", "IMPORT b 0 STRING 2", ":-1"),
         (["DEL c", "IMPORT c 0 STRING 1"], "*[:0 :-1]", "IMPORT c 0 STRING 2", ":-1"),
         (["HDEL d f", "IMPORT d 0 MERGE f 1 g 2"], "*[:0 :1]", "IMPORT d 0 MERGE g 2", ":0"),

@@ -33,6 +33,7 @@ mod security;
 mod sockets;
 mod ssd_reads;
 mod threads;
+mod transaction_work;
 mod transactions;
 mod wait;
 mod warm_up;

@@ -48,6 +48,8 @@ struct State {
     latency: Latency,
     /// The bytes per second that range downloads share, and the time at which the link is idle again.
     link: Option<(f64, tokio::time::Instant)>,
+    /// Uploads and whole downloads also use `link`.
+    limits_all_transfers: bool,
     rules: Vec<ActiveRule>,
     statistics: MemoryStatistics,
 }
@@ -70,6 +72,7 @@ impl MemoryBackend {
             random: StdRng::seed_from_u64(seed),
             latency: Latency::None,
             link: None,
+            limits_all_transfers: false,
             rules: Vec::new(),
             statistics: MemoryStatistics::default(),
         };
@@ -106,6 +109,12 @@ impl MemoryBackend {
     /// Makes all range downloads share one link.
     pub fn set_download_rate(&self, bytes_per_second: f64) {
         self.lock_state().link = Some((bytes_per_second, tokio::time::Instant::now()));
+    }
+
+    /// Makes all uploads and downloads share one link.
+    pub fn set_transfer_rate(&self, bytes_per_second: f64) {
+        self.set_download_rate(bytes_per_second);
+        self.lock_state().limits_all_transfers = true;
     }
 
     /// Replaces the rules that affect all clients.

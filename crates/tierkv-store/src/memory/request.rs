@@ -111,6 +111,14 @@ impl MemoryBackend {
         }
     }
 
+    async fn transfer_bytes(&self, bytes: &[u8]) {
+        // In slices, so that a large transfer does not block small ones.
+        for slice in bytes.chunks(256 << 10) {
+            let Some(end) = self.lock_state().reserve_link(slice.len()) else { break };
+            wait_until(end).await;
+        }
+    }
+
     async fn run_read<T>(
         &self,
         method: Method,
@@ -145,11 +153,15 @@ impl MemoryBackend {
 #[async_trait]
 impl Backend for MemoryBackend {
     async fn get(&self, key: &str) -> Result<Object, BackendError> {
-        self.run_read(Method::Get, key, |state, fault| {
+        let read = self.run_read(Method::Get, key, |state, fault| {
             let object = state.bucket.objects.read_object(key).ok_or(BackendError::NotFound)?;
             Ok(Object { bytes: state.download_bytes(&object.bytes, fault), ..object })
-        })
-        .await
+        });
+        let object = read.await?;
+        if self.state.lock().limits_all_transfers {
+            self.transfer_bytes(&object.bytes).await;
+        }
+        Ok(object)
     }
 
     async fn get_range(&self, key: &str, range: Range<u64>) -> Result<RangeReply, BackendError> {
@@ -161,11 +173,7 @@ impl Backend for MemoryBackend {
             Ok(RangeReply { bytes: state.download_bytes(&bytes, fault), object_length })
         });
         let reply = read.await?;
-        // In slices, so that a large download does not block small ones.
-        for slice in reply.bytes.chunks(256 << 10) {
-            let Some(end) = self.lock_state().reserve_link(slice.len()) else { break };
-            wait_until(end).await;
-        }
+        self.transfer_bytes(&reply.bytes).await;
         Ok(reply)
     }
 
@@ -180,6 +188,9 @@ impl Backend for MemoryBackend {
         upload: &Upload,
         condition: &Condition,
     ) -> Result<ObjectMetadata, BackendError> {
+        if self.state.lock().limits_all_transfers {
+            self.transfer_bytes(&upload.bytes).await;
+        }
         let is_conditional = *condition != Condition::None;
         let request = RequestLine { method: Method::Put, keys: &[key], is_conditional };
         let plan = self.accept_request(request).await?;

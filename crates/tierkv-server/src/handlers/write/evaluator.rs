@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use tierkv_commands::{
     Command, CommandId, CommandKind, Keyspace, OwnedArguments, Protocol, ReplyWriter, execute,
 };
-use tierkv_engine::Transaction;
+use tierkv_engine::{Transaction, WriteError};
 use tierkv_format::{KeyHasher, RequestId};
 use tierkv_runtime::{MemoryPool, Reservation};
 
@@ -17,6 +17,7 @@ use crate::handlers::client::run_stateless_command;
 use crate::handlers::erasure::run_erase;
 use crate::handlers::import::run_import;
 use crate::handlers::read::get_max_reply_bytes;
+use crate::handlers::transaction_work::{MAX_WORK_BYTES, TOO_MUCH_WORK, estimate_work_bytes};
 
 /// A reply above this size counts against the client buffers while it waits for its commit.
 const LARGE_REPLY_BYTES: usize = 4 * 1024;
@@ -145,6 +146,7 @@ impl Evaluator {
             writer.write_array_header(self.steps.len());
         }
         let mut keyspace = TransactionKeyspace::new(transaction, self.hasher, None);
+        let mut work_bytes = 0;
         for step in &self.steps {
             let start = writer.get_length();
             let is_full = start > writer.get_max_reply_bytes();
@@ -154,6 +156,14 @@ impl Evaluator {
             if is_full {
                 writer.truncate(start);
                 writer.write_error(REPLY_TOO_LARGE);
+            }
+            work_bytes +=
+                estimate_work_bytes(step.command, std::mem::take(&mut keyspace.max_row_bytes));
+            if work_bytes > MAX_WORK_BYTES {
+                keyspace.transaction.refuse_request(WriteError::TooLarge(TOO_MUCH_WORK));
+            }
+            if keyspace.transaction.is_refused() {
+                return;
             }
         }
     }

@@ -11,6 +11,8 @@ pub(crate) struct TransactionKeyspace<'a, 't> {
     pub hasher: KeyHasher,
     /// A key whose position is already computed.
     known_key: Option<Key<'a>>,
+    /// The length of the longest value that was read or written since this was last reset.
+    pub(super) max_row_bytes: usize,
 }
 
 impl<'a, 't> TransactionKeyspace<'a, 't> {
@@ -20,7 +22,12 @@ impl<'a, 't> TransactionKeyspace<'a, 't> {
         hasher: KeyHasher,
         known_key: Option<Key<'a>>,
     ) -> Self {
-        Self { transaction, hasher, known_key }
+        Self { transaction, hasher, known_key, max_row_bytes: 0 }
+    }
+
+    #[inline]
+    fn measure_row(&mut self, value: &[u8]) {
+        self.max_row_bytes = self.max_row_bytes.max(value.len());
     }
 
     #[inline]
@@ -46,7 +53,9 @@ impl Keyspace for TransactionKeyspace<'_, '_> {
     }
 
     fn get(&mut self, key: &[u8]) -> Option<Record> {
-        self.transaction.share_record(self.hash_key(key))
+        self.transaction
+            .share_record(self.hash_key(key))
+            .inspect(|row| self.measure_row(row.get_value()))
     }
 
     fn get_for_command(
@@ -56,10 +65,13 @@ impl Keyspace for TransactionKeyspace<'_, '_> {
         arguments: Arguments<'_>,
     ) -> Option<Record> {
         let key = self.hash_key(key);
-        self.transaction.share_record_part(key, |row| command.get_used_expiry_ms(arguments, row))
+        self.transaction
+            .share_record_part(key, |row| command.get_used_expiry_ms(arguments, row))
+            .inspect(|row| self.measure_row(row.get_value()))
     }
 
     fn put(&mut self, key: &[u8], kind: RecordKind, expiry: Expiry, value: &[u8]) {
+        self.measure_row(value);
         self.transaction.put(self.hash_key(key), kind, expiry, value);
     }
 

@@ -1,0 +1,19 @@
+//! Bounds the time for which one transaction occupies its thread, by the stored bytes that it processes.
+
+use tierkv_commands::{Command, CommandId};
+
+/// Copying this much takes about a second.
+pub(super) const MAX_WORK_BYTES: u64 = 4 << 30;
+pub(super) const TOO_MUCH_WORK: &str = "the transaction processes too much stored data; split it";
+/// Visiting each field of a hash takes about this many times as long as copying the hash.
+const FIELD_SCAN_FACTOR: u64 = 8;
+
+/// Returns the work of `command` on a row of `row_bytes`, as a number of copied bytes.
+pub(super) fn estimate_work_bytes(command: &Command, row_bytes: usize) -> u64 {
+    use CommandId::*;
+    let factor = match command.id {
+        HGetAll | HKeys | HVals | HScan => FIELD_SCAN_FACTOR,
+        _ => command.is_write().into(),
+    };
+    factor * row_bytes as u64
+}

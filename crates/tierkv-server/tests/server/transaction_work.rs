@@ -1,0 +1,24 @@
+//! The limit on the stored bytes that the commands of one transaction process.
+
+use tierkv_server::ServerConfig;
+
+use crate::harness::start_single_node;
+
+#[tokio::test(start_paused = true)]
+async fn transaction_that_processes_too_many_bytes_is_refused_whole() {
+    const REFUSED: &str = "-ERR the transaction processes too much stored data";
+    let node = start_single_node(ServerConfig::default()).await;
+    let mut client = node.connect();
+    assert_eq!(client.call(&format!("HSET row large {}", "v".repeat(8 << 20))).await, ":1");
+    for (command, command_count, expected, expected_count) in [
+        ("HINCRBY row count 1", 100, "*[:1 :2", "$100"),
+        ("HINCRBY row count 1", 600, REFUSED, "$100"),
+        ("HGET row count", 600, "*[$100 $100", "$100"),
+        ("HSCAN row 0 MATCH absent", 600, REFUSED, "$100"),
+    ] {
+        let commands = [vec!["MULTI"], vec![command; command_count], vec!["EXEC"]].concat();
+        let reply = client.run_pipeline(&commands).await.pop().unwrap();
+        assert!(reply.starts_with(expected), "{command_count} of {command}: {reply:.80}");
+        assert_eq!(client.call("HGET row count").await, expected_count);
+    }
+}

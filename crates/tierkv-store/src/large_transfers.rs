@@ -1,0 +1,43 @@
+//! The timeouts of large logs. Commits and takeovers cannot continue without them, so they must
+//! finish on a slow link too.
+
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use crate::config::{Priority, StoreConfig};
+
+/// Only a single large write makes a longer log.
+const MIN_LARGE_BYTES: u64 = 8 << 20;
+/// The longest timeout suffices for a link of 2 Mbit/s.
+const MAX_TIMEOUT_FACTOR: u32 = 16;
+
+/// Such a request is not hedged, because the copies would share the link and all time out.
+pub(crate) fn is_large_transfer(priority: Priority, byte_count: u64) -> bool {
+    priority == Priority::Commit && byte_count > MIN_LARGE_BYTES
+}
+
+/// The multiple of the usual request timeout that large transfers get.
+pub(crate) struct TimeoutFactor(AtomicU32);
+
+impl TimeoutFactor {
+    pub fn new() -> Self {
+        Self(1.into())
+    }
+
+    pub fn get_timeout(
+        &self,
+        config: &StoreConfig,
+        priority: Priority,
+        byte_count: u64,
+    ) -> Duration {
+        let factor = if is_large_transfer(priority, byte_count) { self.0.load(Relaxed) } else { 1 };
+        config.get_request_timeout(priority, byte_count) * factor
+    }
+
+    /// Allows the next large transfer twice the `duration` of one that has finished or timed out.
+    pub fn record_duration(&self, duration: Duration, usual_timeout: Duration) {
+        let factor = (2.0 * duration.div_duration_f64(usual_timeout)) as u32;
+        self.0.store(factor.clamp(1, MAX_TIMEOUT_FACTOR), Relaxed);
+    }
+}
