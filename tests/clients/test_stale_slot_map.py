@@ -4,6 +4,7 @@ import itertools
 import signal
 from pathlib import Path
 
+import pytest
 import redis
 
 from cluster import run_cluster
@@ -49,7 +50,8 @@ def test_redis_py_covers_a_node_that_its_slot_map_lacks(tmp_path: Path) -> None:
         cluster.start_node(2)
         cluster.wait_until_converged()
 
-        assert sorted(scanner.scan_iter()) == KEYS
-        assert counter.dbsize(target_nodes=counter.PRIMARIES) == len(KEYS)
+        assert sorted(set(scanner.scan_iter())) == KEYS
+        with pytest.raises(redis.ResponseError, match="UNAVAILABLE slots may have moved"):
+            counter.dbsize(target_nodes=counter.PRIMARIES)
         assert flusher.flushall()
         assert list(scanner.scan_iter()) == []

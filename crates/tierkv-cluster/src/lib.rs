@@ -40,9 +40,7 @@ mod statistics;
 mod status;
 mod transport;
 
-pub use clients::{
-    ClearGuard, ClientSlotMap, ClientSupport, FlushError, ScanScope, SlotHealth, SlotMapVersion,
-};
+pub use clients::{ClearGuard, ClientSupport, FlushError, ScanScope, SlotHealth, SlotMapVersion};
 pub use cluster::{Cluster, ClusterContext};
 pub use config::ClusterConfig;
 pub use confirmation::{

@@ -11,7 +11,6 @@ use tierkv_format::NamespaceId;
 use tokio::time::timeout;
 
 use crate::config::split_address;
-use crate::hash::hash_node_id;
 use crate::membership::{Member, NodeState};
 use crate::ownership::LocalState;
 use crate::parts::Parts;
@@ -125,14 +124,12 @@ pub(crate) fn get_topology(parts: &Parts) -> Topology {
     };
     let local_index = nodes.iter().position(|info| info.is_local).expect("the view has this node");
     let mut ranges: Vec<SlotRange> = Vec::new();
-    let mut listed_nodes = Vec::new();
     for namespace in parts.node.list_namespaces() {
         let other_owner = view.get_owner(namespace).filter(|owner| *owner != parts.node.key);
         let node_index = (handled_here[usize::from(namespace)].then_some(local_index))
             .or_else(|| other_owner.and_then(find_live_node))
             .or_else(|| layout.get_target(namespace).and_then(find_live_node))
             .unwrap_or(local_index);
-        listed_nodes.push(hash_node_id(&nodes[node_index].node_id));
         let slots = parts.node.slot_map.get_slots(namespace);
         match ranges.last_mut() {
             Some(last) if last.node_index == node_index => {
@@ -142,9 +139,6 @@ pub(crate) fn get_topology(parts: &Parts) -> Topology {
         }
     }
     drop(view);
-    if parts.membership.is_known_to_peers() {
-        parts.clients.record_sent_map(&listed_nodes);
-    }
     Topology { nodes, ranges }
 }
 

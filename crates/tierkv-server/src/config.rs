@@ -30,8 +30,8 @@ pub struct ServerConfig {
     /// Enables `FLUSHALL` and `FLUSHDB`. It is off because one command then deletes all keys of the
     /// cluster, irreversibly. Turn it on for test clusters. See `journal/safe-defaults.md`.
     pub allow_flush: bool,
-    /// Lets the non-cluster endpoint run `MSET` and `MULTI` slot by slot, for users without a setting
-    /// of their own. It is off because that is not atomic. Turn it on for programs that use `MULTI`
+    /// Lets the non-cluster endpoint run deletes, `MSET` and `MULTI` slot by slot, for users without a
+    /// setting of their own. It is off because that is not atomic. Turn it on for programs that use `MULTI`
     /// only to batch unrelated keys. See `journal/endpoint.md`.
     pub split_transactions: bool,
     /// The memory of all connections' buffers.

@@ -65,6 +65,10 @@ impl Failure {
         Self::Unavailable(reason.into())
     }
 
+    pub fn for_lost_watch() -> Self {
+        Self::unavailable("the watched slot has moved; start again with WATCH")
+    }
+
     pub fn for_commit_timeout(has_own_write: bool) -> Self {
         match has_own_write {
             true => Self::Indeterminate("the commit did not finish within write_timeout"),

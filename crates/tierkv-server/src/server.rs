@@ -11,7 +11,6 @@ use tierkv_cluster::{Cluster, NodeState};
 use tierkv_engine::Engine;
 use tierkv_format::{KeyHasher, SlotMap};
 use tierkv_runtime::{Env, MemoryPool, TaskClass};
-use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -20,7 +19,7 @@ use crate::config::ServerConfig;
 use crate::connection::{
     LoadLimit, PollMonitor, RecentWrites, SlotReservations, WriteScheduler, create_commit_window,
 };
-use crate::handlers::{ClientInfo, DetachedClients};
+use crate::handlers::ClientInfo;
 use crate::link::{LinkState, accept_links};
 use crate::monitoring::{
     KeySampler, ReadHistory, RecentInterval, SlowLog, WorkerMetrics, sample_statistics,
@@ -59,8 +58,6 @@ pub struct Server {
     /// Orders the fetches that wait for room in the queue of the SSD.
     pub(crate) load_queue: tokio::sync::Mutex<()>,
     pub(crate) load_limit: Arc<LoadLimit>,
-    /// Limits the memory of the logs that scans of other nodes' namespaces replay.
-    pub(crate) stored_scan_permits: Semaphore,
     pub(crate) draining: CancellationToken,
     /// Mirrors `draining`, whose state is behind a lock that all threads would share.
     is_draining: AtomicBool,
@@ -73,7 +70,6 @@ pub struct Server {
     pub(crate) refused_connection_count: AtomicU64,
     pub(crate) last_client_id: AtomicU64,
     pub(crate) clients: Mutex<BTreeMap<u64, ClientInfo>>,
-    pub(crate) detached_clients: Mutex<DetachedClients>,
     pub(crate) read_history: Mutex<ReadHistory>,
     pub(crate) recent_interval: Mutex<RecentInterval>,
     pub(crate) key_sampler: KeySampler,
@@ -104,7 +100,6 @@ impl Server {
             client_memory: MemoryPool::new(config.client_buffer_bytes),
             load_queue: Default::default(),
             load_limit: Arc::default(),
-            stored_scan_permits: Semaphore::new(1),
             draining: CancellationToken::new(),
             is_draining: AtomicBool::new(false),
             drain_request: CancellationToken::new(),
@@ -114,7 +109,6 @@ impl Server {
             refused_connection_count: AtomicU64::new(0),
             last_client_id: AtomicU64::new(0),
             clients: Mutex::default(),
-            detached_clients: Mutex::default(),
             read_history: Mutex::default(),
             recent_interval: Mutex::default(),
             key_sampler: KeySampler::default(),

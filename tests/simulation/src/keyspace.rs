@@ -11,7 +11,7 @@ use crate::client::Client;
 use crate::failure::Check;
 use crate::parameters::parse_node_index;
 use crate::process::Process;
-use crate::request::{KeyKind, get_key_name};
+use crate::request::get_key_name;
 use crate::resp::Reply;
 
 /// Returns the processes of the nodes that have slots according to `seed`, unless one is down.
@@ -65,16 +65,13 @@ impl ClusterScan {
         self.listed_names.contains(name)
     }
 
-    /// Records that each unlisted key was absent at some time during the scan. Keys that can expire
-    /// are left out, because a node scans the namespace of an unreachable owner by its own clock.
+    /// Records that each unlisted key was absent at some time during the scan.
     pub fn record_absent_keys(self, client: &Client) {
         record_probe("simulation.cluster_scan_finished");
         let (world, absent) = (&client.world, Outcome::Completed(Response::Value(None)));
         let end_us = world.take_timestamp_us();
-        let keys = (0..world.parameters.key_count).filter(|key| {
-            KeyKind::from_key(*key) != KeyKind::String
-                && !self.is_listed(&get_key_name(&world.parameters, *key))
-        });
+        let keys = (0..world.parameters.key_count)
+            .filter(|key| !self.is_listed(&get_key_name(&world.parameters, *key)));
         world.history.lock().extend(keys.map(|key| Event {
             note: "SCAN".into(),
             ..Event::new(key, self.start_us, end_us, Operation::Read, absent)
@@ -91,9 +88,6 @@ pub async fn scan_cluster(client: &mut Client, seed: &Process) -> Option<()> {
         return Some(());
     }
     let processes = load_slot_map(client, seed).await?;
-    // A stock client has a connection to one of the nodes as soon as it has their addresses.
-    let first_process = client.random.choose(&processes);
-    client.send_commands(&first_process, &["PING".into()]).await?.pop()?;
     let mut scan = ClusterScan::new(client);
     for process in processes {
         tokio::time::sleep(client.random.draw_duration(1, 500)).await;

@@ -9,13 +9,11 @@ use tokio::time::Instant;
 
 use super::{ClientState, ScanScope};
 use crate::hash::NodeKey;
+use crate::membership::Member;
 use crate::placement::Layout;
 
 /// Calls of `SCAN` on any nodes that are at most this far apart may belong to one scan.
 pub(super) const MAX_SCAN_GAP: Duration = Duration::from_secs(70);
-/// A new connection's client may use a slot map that is this much older, because it loaded the map
-/// earlier, or from a node that had not heard of a change yet.
-pub(super) const MAX_SLOT_MAP_AGE: Duration = Duration::from_secs(5);
 /// A node that has had no reply for this many ticks has lost contact with its peers.
 const CUT_OFF_TICK_COUNT: u32 = 2;
 
@@ -48,8 +46,6 @@ pub(super) struct NamespaceHistory {
     /// For each node that was listed earlier, the first later version that does not list it.
     former_nodes: BTreeMap<NodeKey, SlotMapVersion>,
     pub change_time: Option<Instant>,
-    /// When this node, expecting to take over, last sent a map with itself and without the owner.
-    substitution_time: Option<Instant>,
     /// When the owner was last seen failed, or replaced by a new process of the same node.
     pub crash_time: Option<Instant>,
     /// No peer answered when the listed node changed, so the store was the evidence for it.
@@ -63,8 +59,8 @@ pub(super) struct SlotMapHistory {
     namespaces: Vec<NamespaceHistory>,
     /// For each node, the version in which it last entered the map.
     entry_versions: BTreeMap<NodeKey, SlotMapVersion>,
-    /// The version before the latest consecutive returns of nodes, and the time of the last return.
-    recent_return: Option<(SlotMapVersion, Instant)>,
+    /// A process of this or another node has ended, and with it the record of the maps that it sent.
+    pub has_lost_process: bool,
     /// The version at the first of the latest consecutive calls of `SCAN`, and the time of the last.
     scan: Option<(SlotMapVersion, Instant)>,
 }
@@ -78,7 +74,7 @@ impl SlotMapHistory {
             version: first_version,
             namespaces: vec![NamespaceHistory::default(); namespace_count.into()],
             entry_versions: BTreeMap::new(),
-            recent_return: None,
+            has_lost_process: false,
             scan: None,
         }
     }
@@ -87,15 +83,22 @@ impl SlotMapHistory {
         self.version
     }
 
-    /// Records that clients may still have maps that only this node's previous process saw.
-    pub fn record_restart(&mut self, now: Instant) {
-        self.recent_return = Some((self.first_version, now));
+    /// Returns when the latest namespace was assigned to its current node.
+    pub fn get_change_time(&self) -> Option<Instant> {
+        self.namespaces.iter().filter_map(|history| history.change_time).max()
     }
 
-    /// Returns the oldest version whose nodes a client that connects at `now` is sure to know.
-    pub fn get_oldest_client_version(&self, now: Instant) -> SlotMapVersion {
-        let recent_return = self.recent_return.filter(|(_, time)| now < *time + MAX_SLOT_MAP_AGE);
-        recent_return.map_or(self.version, |(version, _)| version)
+    /// Returns whether no other node has been in any version.
+    pub fn has_only_local_node(&self) -> bool {
+        self.entry_versions.keys().all(|node| *node == self.local_node)
+    }
+
+    /// Returns whether the latest move of `namespace` took it from this node.
+    pub fn was_previous_node(&self, namespace: NamespaceId) -> bool {
+        let former_nodes = self.get_namespace(namespace).former_nodes.iter();
+        former_nodes
+            .max_by_key(|(_, version)| **version)
+            .is_some_and(|(node, _)| *node == self.local_node)
     }
 
     pub fn get_namespace(&self, namespace: NamespaceId) -> &NamespaceHistory {
@@ -118,10 +121,8 @@ impl SlotMapHistory {
         let next_version = SlotMapVersion(self.version.0 + 1);
         let listed_nodes: BTreeSet<_> =
             self.namespaces.iter().filter_map(|history| Some(history.current?.node)).collect();
-        let (oldest_version, mut has_returned) = (self.get_oldest_client_version(now), false);
         for (history, new) in self.namespaces.iter_mut().zip(assignments) {
             let old = history.current.replace(*new);
-            history.substitution_time.take_if(|_| new.node == self.local_node);
             let has_restarted =
                 old.is_some_and(|old| old.node == new.node && old.process_id != new.process_id);
             if new.has_owner_failed || has_restarted {
@@ -135,23 +136,7 @@ impl SlotMapHistory {
             // Other nodes may have removed a restarted node from their maps, even if this one did not.
             if has_restarted || !listed_nodes.contains(&new.node) {
                 self.version = next_version;
-                let previous_entry = self.entry_versions.insert(new.node, next_version);
-                has_returned |= previous_entry.is_some_and(|version| version < next_version);
-            }
-        }
-        if has_returned {
-            self.recent_return = Some((oldest_version, now));
-        }
-    }
-
-    /// Records that this node sent a map that assigns each namespace to its entry in `nodes`.
-    pub fn record_sent_map(&mut self, nodes: &[NodeKey], now: Instant) {
-        let listed_nodes = BTreeSet::from_iter(nodes);
-        for (history, node) in self.namespaces.iter_mut().zip(nodes) {
-            if *node == self.local_node
-                && history.current.is_some_and(|current| !listed_nodes.contains(&current.node))
-            {
-                history.substitution_time = Some(now);
+                self.entry_versions.insert(new.node, next_version);
             }
         }
     }
@@ -176,19 +161,9 @@ impl SlotMapHistory {
         assignments.any(|assignment| self.may_lack_node(client_version, assignment.node))
     }
 
-    /// Returns the other owners that have been in every map since `client_version`.
-    pub fn list_known_owners(&self, client_version: SlotMapVersion) -> Vec<NodeKey> {
+    pub fn list_other_owners(&self) -> Vec<NodeKey> {
         let owners = self.namespaces.iter().filter_map(|history| Some(history.current?.node));
-        let is_known =
-            |node: &NodeKey| *node != self.local_node && !self.may_lack_node(client_version, *node);
-        BTreeSet::from_iter(owners).into_iter().filter(is_known).collect()
-    }
-
-    /// Returns the latest version that lacks one of [`Self::list_known_owners`].
-    pub fn get_version_before_last_entry(&self, client_version: SlotMapVersion) -> SlotMapVersion {
-        let owners = self.list_known_owners(client_version);
-        let last_entry = owners.iter().map(|node| self.entry_versions[node]).max();
-        last_entry.map_or(client_version, |version| SlotMapVersion(version.0 - 1))
+        Vec::from_iter(BTreeSet::from_iter(owners.filter(|node| *node != self.local_node)))
     }
 
     /// Returns the version that has no node.
@@ -200,9 +175,6 @@ impl SlotMapHistory {
     /// not visit. Otherwise another node lists its keys.
     pub fn is_in_scope(&self, scope: ScanScope, namespace: NamespaceId) -> bool {
         let history = self.get_namespace(namespace);
-        if history.substitution_time.is_some_and(|time| time.elapsed() < MAX_SCAN_GAP) {
-            return true;
-        }
         let former_nodes = history.former_nodes.iter().filter(|(_, end_version)| {
             **end_version > scope.start_version && !is_bug_planted("scan_current_owner_only")
         });
@@ -228,7 +200,10 @@ pub(crate) fn record_slot_map(clients: &ClientState, layout: &Layout) {
     let assignments: Vec<_> = clients.node.list_namespaces().map(create_assignment).collect();
     drop(view);
     let is_cut_off = clients.membership.get_unanswered_tick_count() >= CUT_OFF_TICK_COUNT;
-    clients.history.lock().record_map(&assignments, is_cut_off, Instant::now());
+    let has_stopped_peer = !clients.membership.list_peers(Member::is_terminated).is_empty();
+    let mut history = clients.history.lock();
+    history.has_lost_process |= has_stopped_peer;
+    history.record_map(&assignments, is_cut_off, Instant::now());
 }
 
 #[cfg(test)]
@@ -257,37 +232,6 @@ mod tests {
             let scope = ScanScope { client_version, start_version };
             assert_eq!([0, 1, 2].map(|namespace| history.is_in_scope(scope, namespace)), expected);
         }
-    }
-
-    #[test]
-    fn new_connection_may_lack_a_node_shortly_after_a_return_or_restart() {
-        let mut returned = SlotMapHistory::new(1, 0, 3);
-        let mut restarted = SlotMapHistory::new(1, 0, 3);
-        restarted.record_restart(Instant::now());
-        record_nodes(&mut restarted, [1, 2, 3]);
-        for nodes in [[1, 2, 3], [1, 2, 2], [1, 2, 3]] {
-            record_nodes(&mut returned, nodes);
-        }
-        let mut peer_restarted = SlotMapHistory::new(1, 0, 1);
-        for process_id in [1, 2] {
-            let assignment = Assignment { node: 2, process_id, has_owner_failed: false };
-            peer_restarted.record_map(&[assignment], false, Instant::now());
-        }
-        for history in [returned, restarted, peer_restarted] {
-            let may_lack_an_owner = [Duration::ZERO, MAX_SLOT_MAP_AGE].map(|delay| {
-                history.may_lack_an_owner(history.get_oldest_client_version(Instant::now() + delay))
-            });
-            assert_eq!(may_lack_an_owner, [true, false]);
-        }
-    }
-
-    #[test]
-    fn scope_has_a_namespace_whose_takeover_was_announced_but_abandoned() {
-        let mut history = SlotMapHistory::new(1, 0, 3);
-        let version = record_nodes(&mut history, [1, 2, 3]);
-        history.record_sent_map(&[1, 1, 3], Instant::now());
-        let scope = ScanScope { client_version: version, start_version: version };
-        assert_eq!([1, 2].map(|namespace| history.is_in_scope(scope, namespace)), [true, false]);
     }
 
     #[test]

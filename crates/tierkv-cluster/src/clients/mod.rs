@@ -22,9 +22,7 @@ use self::history::SlotMapHistory;
 pub use self::history::SlotMapVersion;
 pub(crate) use self::history::record_slot_map;
 pub use self::scan::ScanScope;
-pub use self::sent_maps::ClientSlotMap;
 pub use self::slot_health::SlotHealth;
-use crate::hash::NodeKey;
 use crate::local_node::LocalNode;
 use crate::membership::Membership;
 use crate::ownership::Ownership;
@@ -39,7 +37,7 @@ pub(crate) struct ClientState {
     ownership: Arc<Ownership>,
 
     history: Mutex<SlotMapHistory>,
-    sent_maps: Mutex<sent_maps::SentMaps>,
+    sent_maps: Mutex<Option<sent_maps::SentMaps>>,
     announcer: scan::Announcer,
     clears: flush::Clears,
     liveness: redirect::LivenessCache,
@@ -47,17 +45,11 @@ pub(crate) struct ClientState {
 }
 
 impl ClientState {
-    pub fn record_sent_map(&self, nodes: &[NodeKey]) {
-        self.history.lock().record_sent_map(nodes, Instant::now());
-    }
-
     pub fn new(ownership: Arc<Ownership>, is_restart: bool) -> Self {
         let node = ownership.node.clone();
         let mut history =
             SlotMapHistory::new(node.key, node.process_id, node.slot_map.get_namespace_count());
-        if is_restart {
-            history.record_restart(Instant::now());
-        }
+        history.has_lost_process = is_restart;
         Self {
             node,
             transport: ownership.transport.clone(),
@@ -77,6 +69,12 @@ impl ClientState {
 /// The operations of this module, from [`Cluster::get_client_support`](crate::Cluster::get_client_support).
 #[derive(Clone, Copy)]
 pub struct ClientSupport<'a>(pub(crate) &'a ClientState);
+
+impl ClientSupport<'_> {
+    pub fn has_replica_port(self) -> bool {
+        self.0.node.config.replica_port.is_some()
+    }
+}
 
 /// Returns whether every node understands a [`ClientRequest`]. Release 0.1.0 does not.
 fn has_client_requests(clients: &ClientState) -> bool {
@@ -113,7 +111,7 @@ pub(crate) fn handle_request(
             Body::Outcome(true)
         }
         RequestKind::CheckSlotMaps(check) => {
-            Body::Outcome(clients.sent_maps.lock().has_sent_nodes(&check, Instant::now()))
+            Body::Outcome(sent_maps::check_sent_maps(clients, &check))
         }
         RequestKind::PrepareClear(number) => {
             flush::prepare_clear(clients, clients.node.parse_namespace(number)?)

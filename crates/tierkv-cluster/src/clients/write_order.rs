@@ -165,9 +165,13 @@ impl ClientSupport<'_> {
     pub const SLOT_MAP_LIFETIME: Duration = Duration::from_secs(120);
 
     /// Returns whether [`Self::report_redirected_write`] must precede a redirect in `namespace`.
-    pub fn has_owner_crashed_recently(self, namespace: NamespaceId) -> bool {
-        let crash_time = self.0.history.lock().get_namespace(namespace).crash_time;
-        crash_time.is_some_and(|time| time.elapsed() < Self::SLOT_MAP_LIFETIME)
+    ///
+    /// A write at a node that no recent map names was sent at random, also if no node saw a crash.
+    pub fn needs_redirect_report(self, namespace: NamespaceId) -> bool {
+        let history = self.0.history.lock();
+        let crash_time = history.get_namespace(namespace).crash_time;
+        (crash_time.is_some_and(|time| time.elapsed() < Self::SLOT_MAP_LIFETIME)
+            || !history.was_previous_node(namespace))
             && has_client_requests(self.0)
     }
 

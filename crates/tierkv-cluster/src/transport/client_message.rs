@@ -23,7 +23,7 @@ pub(crate) enum RequestKind {
     /// The sender is about to redirect this write to the recipient.
     #[prost(message, tag = "4")]
     RedirectedWrite(WriteSummary),
-    /// The `Outcome` says whether the recipient's recent slot maps all gave slots to these nodes.
+    /// The `Outcome` says whether the recipient's slot maps all gave slots to these nodes.
     #[prost(message, tag = "5")]
     CheckSlotMaps(SlotMapCheck),
 }
@@ -32,9 +32,12 @@ pub(crate) enum RequestKind {
 pub(crate) struct SlotMapCheck {
     #[prost(fixed64, repeated, tag = "1")]
     pub nodes: Vec<u64>,
-    /// Maps that were sent to clients longer ago do not count.
+    /// Earlier builds ignore the maps that they sent longer ago. This build sends the maximum.
     #[prost(uint64, tag = "2")]
     pub max_age_ms: u64,
+    /// The time since the sender's own map changed. An older map fails the check.
+    #[prost(uint64, optional, tag = "3")]
+    pub unchanged_ms: Option<u64>,
 }
 
 /// Permits one clear of a namespace, in one epoch and for a short time.

@@ -1,11 +1,13 @@
 //! Replaces the redirects that a client cannot follow safely with `UNAVAILABLE`.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use tierkv_commands::{CommandKind, Role};
 use tierkv_runtime::instrument::record_probe;
 
 use crate::failure::{Failure, Redirect};
+use crate::monitoring::CommandLabel;
 
 /// The commands from a `WATCH` to the one that ends it, by their sequence numbers in the reply queue.
 struct WatchSpan {
@@ -23,18 +25,22 @@ pub(crate) struct RedirectFilter {
     pub refuses_try_again: bool,
     /// If present, a connection that predates a failover is redirected to this node itself.
     pub local_address: Option<Arc<str>>,
+    /// The client may resend a read to a replica port, where it passes an earlier write.
+    pub has_separate_read_port: bool,
+    /// With `has_separate_read_port`, the slots on which the current pipeline has a redirected write.
+    written_slots: BTreeSet<u16>,
     /// In the order of their sequence numbers.
     spans: VecDeque<WatchSpan>,
 }
 
 impl RedirectFilter {
-    pub fn begin_watch(&mut self, slot: u16, first_sequence: u64, refuses_next_redirect: bool) {
+    pub fn begin_watch(&mut self, slot: u16, first_sequence: u64) {
         let last_sequence = u64::MAX;
         self.spans.push_back(WatchSpan {
             slot,
             first_sequence,
             last_sequence,
-            refuses_next_redirect,
+            refuses_next_redirect: true,
         });
     }
 
@@ -54,9 +60,30 @@ impl RedirectFilter {
     pub(super) fn filter_failure(
         &mut self,
         sequence: u64,
-        slot: Option<u16>,
+        label: CommandLabel,
         failure: Failure,
     ) -> Failure {
+        let failure = self.filter_redirect(sequence, label.slot, failure);
+        if self.has_separate_read_port
+            && let (Failure::Redirect(_), Some(slot), Some(command)) =
+                (&failure, label.slot, label.get_command())
+        {
+            if command.role == Role::Write {
+                self.written_slots.insert(slot);
+            } else if command.kind == CommandKind::Read && self.written_slots.contains(&slot) {
+                return Failure::unavailable(
+                    "an earlier write to the slot was redirected; await it first",
+                );
+            }
+        }
+        failure
+    }
+
+    pub(super) fn end_pipeline(&mut self) {
+        self.written_slots.clear();
+    }
+
+    fn filter_redirect(&mut self, sequence: u64, slot: Option<u16>, failure: Failure) -> Failure {
         self.remove_spans_before(sequence);
         let redirect = match &failure {
             Failure::Redirect(redirect) => redirect,
@@ -79,7 +106,7 @@ impl RedirectFilter {
             && (std::mem::take(&mut span.refuses_next_redirect) || sequence == span.last_sequence)
         {
             record_probe("server.watched_redirect_refused");
-            return Failure::unavailable("the watched slot has moved; start again with WATCH");
+            return Failure::for_lost_watch();
         }
         match redirect {
             Redirect::TryAgain if self.refuses_try_again => {

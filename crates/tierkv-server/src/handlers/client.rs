@@ -94,7 +94,6 @@ pub(super) fn register_client(worker: &Worker, peer_address: &Arc<str>) -> u64 {
 
 impl Drop for Session {
     fn drop(&mut self) {
-        self.record_detached_client();
         self.worker.server.clients.lock().remove(&self.client_id);
     }
 }
@@ -305,6 +304,9 @@ impl Session {
                     self.library.needs_redirect_to_reconnect().then(|| {
                         self.worker.server.cluster.get_client_support().get_local_address().into()
                     });
+                self.replies.redirect_filter.has_separate_read_port =
+                    self.library.reorders_retries()
+                        && self.worker.server.cluster.get_client_support().has_replica_port();
                 self.router.has_extended_hold = self.library.reorders_retries();
                 self.replies.redirect_filter.refuses_try_again = self.library.reorders_retries();
                 self.get_writer().write_ok();

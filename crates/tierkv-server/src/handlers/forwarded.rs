@@ -86,8 +86,8 @@ impl Session {
                     _ if is_bug_planted("lost_forwarded_watch_passes") => {}
                     _ => {
                         record_probe("server.forwarded_watch_lost");
-                        self.get_writer().write_null_array();
-                        return self.finish_immediate(request);
+                        let transaction = self.transaction.take().unwrap_or_default();
+                        return self.refuse_lost_watch(request, &transaction);
                     }
                 }
                 self.start_command(request, cache_guard)

@@ -41,33 +41,9 @@ impl Library {
         self == Self::Glide
     }
 
-    /// Returns whether it fails a watched transaction after a redirect of any of its commands.
-    pub fn detects_lost_watch(self) -> bool {
-        self == Self::RedisPy
-    }
-
-    /// Returns whether, after `CLUSTERDOWN`, it reloads its slot map and starts again on all nodes.
-    pub fn reloads_after_cluster_down(self) -> bool {
-        self == Self::RedisPy
-    }
-
-    /// Returns whether a new cluster client may close all its connections until its first use.
-    pub fn detaches_after_start(self) -> bool {
-        self == Self::RedisPy
-    }
-
-    /// Returns whether its cluster scan reloads the slot map after each node, until it has all slots.
-    pub fn tracks_scanned_slots(self) -> bool {
-        self == Self::Glide
-    }
-
     /// Returns whether it forgets a node that closes its connection, until a redirect names that node.
     pub fn needs_redirect_to_reconnect(self) -> bool {
         self == Self::IoRedis
-    }
-
-    pub fn reloads_periodically(self) -> bool {
-        self == Self::Glide
     }
 
     /// Returns whether it uses no slot at all while `CLUSTER INFO` reports `cluster_state:fail`.

@@ -27,7 +27,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tierkv_cache::Guard;
-use tierkv_cluster::ClientSlotMap;
+use tierkv_cluster::SlotMapVersion;
 use tierkv_commands::{
     Arguments, CommandError, CommandId, CommandKind, Protocol, ProtocolError, ReplyWriter, Role,
 };
@@ -36,7 +36,6 @@ use tokio::time::Instant;
 
 pub(crate) use self::client::ClientInfo;
 pub(crate) use self::forwarded::LinkWatches;
-pub(crate) use self::keyspace::DetachedClients;
 use self::library::Library;
 use self::proxy::Proxy;
 use self::transaction::{OpenTransaction, WatchedKeys};
@@ -94,13 +93,8 @@ pub(crate) struct Session {
     authentication_failure_count: u32,
     protocol: Protocol,
     library: Library,
-    /// The client may have loaded its slot map at any time since this version.
-    client_map: ClientSlotMap,
-    /// The current map when the connection opened. `client_map` can start older.
-    initial_client_map: ClientSlotMap,
-    has_sent_cluster_command: bool,
-    /// The sequence number of the latest `COMMAND`.
-    introspection_sequence: Option<u64>,
+    /// The version when the connection opened, or last loaded the slot map.
+    slot_map_version: SlotMapVersion,
     /// Set by `CLIENT MAINT_NOTIFICATIONS ON`.
     accepts_notifications: bool,
     transaction: Option<Box<OpenTransaction>>,
@@ -130,8 +124,7 @@ impl Session {
             client_id,
             write_gate: WriteGate::new(client_id, connect_time, incarnation),
             router: Router::new(worker.clone()),
-            client_map: worker.server.cluster.get_client_support().get_oldest_client_map(),
-            initial_client_map: worker.server.cluster.get_client_support().get_current_client_map(),
+            slot_map_version: worker.server.cluster.get_client_support().get_slot_map_version(),
             replies: ReplyQueue::new(read::get_max_reply_bytes(&worker.server.client_memory)),
             worker,
             peer_address,
@@ -146,8 +139,6 @@ impl Session {
             authentication_failure_count: 0,
             protocol: Protocol::Resp2,
             library: Library::Unnamed,
-            has_sent_cluster_command: false,
-            introspection_sequence: None,
             accepts_notifications: false,
             transaction: None,
             watched_keys: WatchedKeys::default(),
@@ -282,7 +273,6 @@ impl Session {
                 self.get_writer().write_verbatim(text);
             }
             CommandId::Command => {
-                self.introspection_sequence = Some(self.replies.get_next_sequence());
                 tierkv_commands::execute_command_introspection(arguments, &mut self.get_writer());
             }
             CommandId::Quit => {

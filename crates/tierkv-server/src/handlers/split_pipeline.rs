@@ -36,7 +36,7 @@ impl Session {
                 self.replies.push_failure(label, Failure::unavailable(UNORDERED_WRITE_ERROR));
             }
             None => return self.start_other_command(request),
-            Some(Failure::Redirect(redirect)) if support.has_owner_crashed_recently(namespace) => {
+            Some(Failure::Redirect(redirect)) if support.needs_redirect_report(namespace) => {
                 let cost = Cost { request_bytes: size_of_val(&*write.positions), read_count: 0 };
                 // The router already knows this redirect, as it does that of an immediate reply.
                 let (condition, report) =

@@ -23,9 +23,8 @@ impl Session {
     pub(super) fn run_cluster_command(&mut self, arguments: Arguments<'_>) -> HandlerResult<()> {
         let (cluster, subcommand) = (&self.worker.server.cluster, get_keyword(arguments, 1));
         let support = cluster.get_client_support();
-        self.has_sent_cluster_command = true;
         if matches!((&*subcommand, arguments.len()), ("slots" | "shards", 2)) {
-            self.client_map = support.get_current_client_map();
+            self.slot_map_version = support.get_slot_map_version();
         }
         let writer = &mut self.replies.get_writer(self.protocol);
         match (&*subcommand, arguments.len()) {

@@ -145,7 +145,7 @@ impl Session {
             return Err(Refusal::CrossSlot);
         }
         match transaction.slot {
-            _ if is_watch_lost => self.get_writer().write_null_array(),
+            _ if is_watch_lost => return Ok(self.refuse_lost_watch(request, &transaction)),
             None => {
                 let now_ms = self.worker.server.env.get_unix_ms();
                 transaction.script.run_without_keys(now_ms, &mut self.get_writer());
@@ -162,6 +162,21 @@ impl Session {
             }
         }
         Ok(self.finish_immediate(request))
+    }
+
+    /// Answers the `EXEC` of `transaction`, whose watches are lost.
+    pub(super) fn refuse_lost_watch(
+        &mut self,
+        request: &Request<'_>,
+        transaction: &OpenTransaction,
+    ) -> Flow {
+        // A null reply would state that the request ID has never run.
+        if transaction.script.once.is_some() {
+            self.replies.push_failure(CommandLabel::new(request, None), Failure::for_lost_watch());
+            return Flow::Started;
+        }
+        self.get_writer().write_null_array();
+        self.finish_immediate(request)
     }
 
     /// Ends the connection's watches with the command that is starting.
@@ -192,11 +207,7 @@ impl Session {
         };
         if watched_keys.watches.is_empty() {
             let sequence = self.replies.get_next_sequence();
-            self.replies.redirect_filter.begin_watch(
-                slot,
-                sequence,
-                !self.library.detects_lost_watch(),
-            );
+            self.replies.redirect_filter.begin_watch(slot, sequence);
         }
         let namespace = held.guard.get_namespace();
         watched_keys.watches.extend(keys.iter().map(|key| namespace.watch(*key)));

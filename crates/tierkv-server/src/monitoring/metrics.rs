@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::MutexGuard;
-use tierkv_commands::{COMMANDS, CommandKind};
+use tierkv_commands::{COMMANDS, Command, CommandKind};
 use tierkv_runtime::define_statistics;
 use tokio::time::Instant;
 
@@ -57,6 +57,10 @@ impl CommandLabel {
     #[inline]
     pub fn new(request: &Request<'_>, slot: Option<u16>) -> Self {
         Self { command_index: request.command.id as u16, slot }
+    }
+
+    pub fn get_command(self) -> Option<&'static Command> {
+        COMMANDS.get(usize::from(self.command_index))
     }
 }
 

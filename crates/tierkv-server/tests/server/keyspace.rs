@@ -3,15 +3,16 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::future::join_all;
 use tierkv_runtime::Env;
-use tierkv_server::ServerConfig;
+use tierkv_server::{Port, ServerConfig};
+use tierkv_store::{Fault, FaultRule, Method};
 use tokio::time::sleep;
 
 use crate::client::Client;
 use crate::harness::{Deployment, Node, wait_until};
 
 const KEY_COUNT: usize = 600;
+const STALE_MAP_ERROR: &str = "-UNAVAILABLE slots may have moved";
 
 fn create_deployment() -> Deployment {
     let server_config = ServerConfig { allow_flush: true, ..ServerConfig::default() };
@@ -108,64 +109,83 @@ async fn client_whose_map_lacks_a_node_gets_all_keys_and_no_partial_count() {
     finish_scan(&mut nodes[1].connect(), 0, &mut keys).await;
     assert_eq!(sort_distinct(keys), expected);
 
-    old_connection.check_pipeline(&[("DBSIZE", "-UNAVAILABLE a node has joined"); 2]).await;
-    old_connection.call("CLUSTER SLOTS").await;
-    assert!(old_connection.call("DBSIZE").await.starts_with(':'));
+    old_connection.check_pipeline(&[("DBSIZE", STALE_MAP_ERROR); 2]).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn scans_that_wait_for_the_store_reserve_the_memory_of_one_page() {
-    const PAGE_RESERVATION_BYTES: u64 = 32 << 20;
+async fn client_that_kept_its_map_but_no_connection_gets_all_keys_and_no_partial_count() {
     let deployment = create_deployment();
-    let nodes: [_; 1] = deployment.start_nodes().await;
-    let expected = write_keys(&nodes).await;
-    let mut clients = [(); 4].map(|()| nodes[0].connect());
-    join_all(clients.iter_mut().map(|client| client.call("CLUSTER SLOTS"))).await;
-    let _added = add_node(&deployment, &nodes).await;
-    let scans = join_all(clients.iter_mut().map(async |client| {
-        let mut keys = Vec::new();
-        finish_scan(client, 0, &mut keys).await;
-        assert_eq!(sort_distinct(keys), expected);
-    }));
-    let (mut observer, mut peak_bytes) = (nodes[0].connect(), 0);
-    let observe_memory = async {
-        loop {
-            let status = observer.call("TIERKV STATUS").await;
-            let status: serde_json::Value = serde_json::from_str(&status[1..]).unwrap();
-            peak_bytes = peak_bytes.max(status["server"]["client_buffer_bytes"].as_u64().unwrap());
-            sleep(Duration::from_millis(20)).await;
-        }
-    };
-    tokio::select! {
-        biased;
-        _ = scans => {}
-        () = observe_memory => {}
-    }
-    assert_eq!(peak_bytes / PAGE_RESERVATION_BYTES, 1);
-}
-
-#[tokio::test(start_paused = true)]
-async fn redis_py_is_told_once_to_reload_its_map() {
-    let deployment = create_deployment();
-    let nodes: [_; 1] = deployment.start_nodes().await;
-    let mut client = nodes[0].connect();
-    let steps = [("CLIENT SETINFO LIB-NAME redis-py", "+OK"), ("SCAN 0", "*[$0 *[]]")];
-    client.check_pipeline(&steps).await;
-    let _added = add_node(&deployment, &nodes).await;
-    client.check_pipeline(&[("SCAN 0", "-CLUSTERDOWN"), ("DBSIZE", ":0")]).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn redis_py_that_kept_no_connection_gets_all_keys() {
-    let deployment = create_deployment();
-    let nodes: [_; 1] = deployment.start_nodes().await;
+    let nodes: [_; 2] = deployment.start_nodes().await;
     let (expected, mut keys) = (write_keys(&nodes).await, Vec::new());
-    nodes[0].connect().run_pipeline(&["CLIENT SETINFO LIB-NAME redis-py", "COMMAND"]).await;
+    nodes[0].connect().call("CLUSTER SLOTS").await;
     let _added = add_node(&deployment, &nodes).await;
-    let mut client = nodes[0].connect();
-    client.call("CLIENT SETINFO LIB-NAME redis-py").await;
-    finish_scan(&mut client, 0, &mut keys).await;
+    sleep(Duration::from_secs(200)).await;
+    for node in &nodes {
+        finish_scan(&mut node.connect(), 0, &mut keys).await;
+        node.connect().check_pipeline(&[("DBSIZE", STALE_MAP_ERROR)]).await;
+    }
     assert_eq!(sort_distinct(keys), expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn client_whose_map_came_from_a_stopped_node_gets_all_keys() {
+    let deployment = create_deployment();
+    let nodes: [_; 2] = deployment.start_nodes().await;
+    let (expected, mut keys) = (write_keys(&nodes).await, Vec::new());
+    nodes[1].cluster.shut_down().await;
+    assert!(nodes[1].connect().call("CLUSTER SLOTS").await.starts_with("*[*[:0 :16383 "));
+    let added = deployment.start_node(2).await;
+    sleep(Duration::from_secs(200)).await;
+    assert!(!added.cluster.list_owned_namespaces().is_empty());
+    finish_scan(&mut nodes[0].connect(), 0, &mut keys).await;
+    assert_eq!(sort_distinct(keys), expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn count_fails_on_both_sides_of_a_drain() {
+    let nodes: [_; 2] = create_deployment().start_nodes().await;
+    let mut clients = nodes.each_ref().map(Node::connect);
+    for client in &mut clients {
+        assert_eq!(client.call("DBSIZE").await, ":0");
+    }
+    nodes[1].cluster.drain().await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    for client in &mut clients {
+        client.check_pipeline(&[("DBSIZE", STALE_MAP_ERROR)]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn scan_of_a_former_owner_lists_a_key_whose_renewal_is_queued() {
+    let [former, owner] = create_deployment().start_nodes().await;
+    let (key, mut scanner) = (former.find_owned_key(), former.connect());
+    scanner.call("SCAN 0").await;
+    former.cluster.drain().await.unwrap();
+    let (mut writer, mut keys) = (owner.connect(), Vec::new());
+    assert_eq!(writer.call(&format!("SET {key} 1 PX 300")).await, "+OK");
+    owner.backend.set_client_faults([FaultRule::new(Fault::Unavailable).with_method(Method::Put)]);
+    writer.send(&[format!("EXPIRE {key} 900")]).await;
+    sleep(Duration::from_millis(400)).await;
+    let end_outage = async {
+        sleep(Duration::from_millis(300)).await;
+        owner.backend.set_client_faults([]);
+    };
+    tokio::join!(biased; finish_scan(&mut scanner, 0, &mut keys), end_outage);
+    assert_eq!((writer.receive().await, keys), (":1".into(), vec![key]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn scan_and_count_fit_into_small_client_buffers() {
+    let mut deployment = create_deployment();
+    deployment.server_config.client_buffer_bytes = 16 << 20;
+    let [node] = deployment.start_nodes().await;
+    for port in [Port::Cluster, Port::Proxy] {
+        let steps = [("DBSIZE", ":0"), ("SCAN 0 COUNT 1000000", "*[$")];
+        for (command, expected) in steps {
+            let reply = node.connect_to_port(port).call(command).await;
+            assert!(reply.starts_with(expected), "{command}: {reply}");
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -178,18 +198,16 @@ async fn count_fails_while_a_move_is_pending() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn partition_gives_all_keys_or_an_error() {
+async fn scan_fails_if_it_cannot_reach_an_owner() {
     let deployment = create_deployment();
     let nodes: [_; 2] = deployment.start_nodes().await;
-    let expected = write_keys(&nodes).await;
     deployment.network.partition(&[nodes[0].peer_address], &[nodes[1].peer_address]);
     sleep(Duration::from_secs(12)).await;
     for node in &nodes {
-        let (mut client, mut keys) = (node.connect(), Vec::new());
+        let mut client = node.connect();
         assert!(client.call("CLUSTER SLOTS").await.starts_with("*[*[:0 :16383 "));
         client.check_pipeline(&[("DBSIZE", "-UNAVAILABLE"), ("FLUSHALL", "-UNAVAILABLE")]).await;
-        finish_scan(&mut client, 0, &mut keys).await;
-        assert_eq!(sort_distinct(keys), expected);
+        client.check_pipeline(&[("SCAN 0", "-UNAVAILABLE")]).await;
     }
 }
 

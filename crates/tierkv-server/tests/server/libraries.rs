@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tierkv_server::Port;
 use tokio::time::sleep;
 
 use crate::client::{CLOSED, Client};
@@ -179,7 +180,7 @@ async fn watched_transaction_is_aborted_instead_of_redirected() {
     let key = node.find_owned_key();
     let [watch, read, write] =
         ["WATCH {}", "GET {}", "SET {} 1"].map(|text| text.replace("{}", &key));
-    let (mut writer, mut reader) = (node.connect(), node.connect());
+    let (mut writer, mut reader) = (node.connect(), connect_as(&node, "redis-py").await);
     assert_eq!([writer.call(&watch).await, reader.call(&watch).await], ["+OK"; 2]);
     node.cluster.drain().await.unwrap();
     let steps = [("MULTI", "+OK"), (&write, "+QUEUED"), ("EXEC", "*null"), (&watch, "-MOVED")];
@@ -215,4 +216,47 @@ async fn glide_pipeline_that_is_split_over_nodes_fails_and_one_that_is_whole_suc
         );
         assert_eq!(owner.run_pipeline(&pipeline).await, ["+OK", ":1"]);
     }
+}
+
+/// A null reply would say that the transaction has not run, which only the new owner can know.
+#[tokio::test(start_paused = true)]
+async fn lost_watch_is_an_error_for_a_transaction_with_a_request_id() {
+    for port in [Port::Cluster, Port::Proxy] {
+        let [node, _successor] = Deployment::default().start_nodes().await;
+        let (key, mut client) = (node.find_owned_key(), node.connect_to_port(port));
+        let transaction = ["MULTI", &format!("ONCE {key} id"), &format!("INCR {key}"), "EXEC"];
+        assert_eq!(client.run_pipeline(&transaction).await[3], "*[:1]");
+        assert_eq!(client.call(&format!("WATCH {key}")).await, "+OK");
+        node.cluster.drain().await.unwrap();
+        let replies = client.run_pipeline(&transaction).await;
+        assert!(replies[3].starts_with("-UNAVAILABLE the watched slot"), "{replies:?}");
+    }
+}
+
+/// ioredis would resend the write to the owner's cluster port, and the read to its replica port.
+#[tokio::test(start_paused = true)]
+async fn read_behind_a_redirected_write_is_not_redirected_if_nodes_have_replica_ports() {
+    let deployment = Deployment { replica_port: Some(11000), ..Deployment::default() };
+    let [node, owner] = deployment.start_nodes().await;
+    let [read, write] = ["GET", "DEL"].map(|name| format!("{name} {}", owner.find_owned_key()));
+    let mut client = connect_as(&node, "ioredis").await;
+    for _ in 0..2 {
+        client
+            .check_pipeline(&[(&read, "-MOVED"), (&write, "-MOVED"), (&read, "-UNAVAILABLE")])
+            .await;
+        sleep(Duration::from_secs(1)).await;
+    }
+}
+
+/// No other node can tell whether the stopped one still redirects its clients, or has been killed.
+#[tokio::test(start_paused = true)]
+async fn glide_pipeline_that_is_split_after_a_graceful_stop_fails() {
+    let [stopped, mut nodes @ ..] = Deployment::default().start_nodes::<3>().await;
+    let key = stopped.find_owned_key();
+    stopped.cluster.shut_down().await;
+    nodes.sort_by_key(|node| !is_owner(node, &key));
+    let (write, delete) = (format!("SET {key} 1"), format!("DEL {key}"));
+    connect_as(&nodes[1], "GlideJS").await.check_pipeline(&[(&write, "-MOVED")]).await;
+    let steps = [(&*delete, ":0"), (&write, "-UNAVAILABLE")];
+    connect_as(&nodes[0], "GlideJS").await.check_pipeline(&steps).await;
 }

@@ -10,6 +10,10 @@ use tokio::time::{Instant, sleep};
 use crate::client::{CLOSED, Client};
 use crate::harness::{Deployment, Node, wait_until};
 
+fn create_splitting_config() -> ServerConfig {
+    ServerConfig { split_transactions: true, ..ServerConfig::default() }
+}
+
 async fn start_cluster(server_config: ServerConfig) -> ([Node; 3], Client) {
     let deployment = Deployment { server_config, ..Deployment::default() };
     let latency = Duration::from_millis(1);
@@ -37,7 +41,10 @@ async fn commands_span_slots_and_keep_their_order() {
         ("MSET a 1 b 2 c", "-ERR wrong number"),
         ("ONCE a id DEL a b", "-CROSSSLOT Keys"),
         ("ONCE d id INCR d", ":1"),
-        ("DEL a b c e", ":3"),
+        ("DEL a b c e", "-CROSSSLOT MSET"),
+        ("UNLINK a b", "-CROSSSLOT MSET"),
+        ("ERASE a b", "-CROSSSLOT MSET"),
+        ("DEL a {a}2", ":1"),
         (
             "HELLO 3",
             "%[$server $tierkv $version $7.4.0 $proto :3 $id :1 $mode $standalone $role $master $modules *[]]",
@@ -135,8 +142,16 @@ async fn keyspace_commands_cover_all_nodes_and_any_node_continues_a_scan() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn split_write_that_fails_in_one_slot_is_indeterminate() {
+    let (_nodes, mut client) = start_cluster(create_splitting_config()).await;
+    let write = format!("MSET a 1 b {}", "v".repeat(17 << 20));
+    let replies = client.run_pipeline(&["MULTI", &write, "EXEC", "GET a"]).await;
+    assert!(replies[2].starts_with("*[-INDETERMINATE") && replies[3] == "$1", "{replies:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn receipt_of_several_slots_is_valid_for_each_erased_key() {
-    let (_nodes, mut client) = start_cluster(ServerConfig::default()).await;
+    let (_nodes, mut client) = start_cluster(create_splitting_config()).await;
     let receipt = client.call("ERASE a b").await.split_off(1);
     for (key, expected) in [("a", "+"), ("b", "+"), ("c", "-ERR invalid receipt")] {
         let reply = client.call(&format!("ERASURE {key} {receipt}")).await;
@@ -178,7 +193,7 @@ async fn contended_key_takes_every_write_from_every_node() {
 async fn deletes_apply_after_their_client_closed_without_reading() {
     let (nodes, mut client) = start_cluster(ServerConfig::default()).await;
     client.run_pipeline(&["SET a 1", "SET b 1", "SET c 1"]).await;
-    nodes[1].connect_to_port(Port::Proxy).send(&["PING", "DEL a", "DEL b c"]).await;
+    nodes[1].connect_to_port(Port::Proxy).send(&["PING", "DEL a", "DEL b", "DEL c"]).await;
     sleep(Duration::from_secs(1)).await;
     assert_eq!(client.call("EXISTS a b c").await, ":0");
 }

@@ -175,7 +175,7 @@ pub struct ServeOptions {
     /// Enable FLUSHALL and FLUSHDB
     #[arg(long, help_heading = "Security")]
     pub allow_flush: bool,
-    /// On --proxy-listen, run MSET and MULTI with several slots as one transaction for each slot
+    /// On --proxy-listen, run deletes, MSET and MULTI with several slots as one transaction for each
     #[arg(long, help_heading = "Security")]
     pub split_transactions: bool,
 

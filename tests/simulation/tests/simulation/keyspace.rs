@@ -69,9 +69,8 @@ fn scan_with_a_stale_slot_map_is_complete() {
     check_scenario(create_keyspace_parameters(6), |world| {
         scan_around_a_failback(world, 0, Duration::ZERO)
     });
-    // The second node's connection must be new, or that node lists its former namespaces itself.
     let run = |world| scan_around_a_failback(world, 0, 6 * SECOND);
-    check_rule("trust_client_slot_map", create_keyspace_parameters(6), run);
+    check_scenario(create_keyspace_parameters(6), run);
 }
 
 #[test]
@@ -79,11 +78,26 @@ fn scan_across_a_failback_is_complete() {
     check_scenario(create_keyspace_parameters(6), |world| {
         scan_around_a_failback(world, 1, Duration::ZERO)
     });
-    // For 5 s after a return a new connection counts as stale, which hides these bugs.
+    check_scenario(create_keyspace_parameters(6), |world| {
+        scan_around_a_failback(world, 1, 6 * SECOND)
+    });
+}
+
+/// The client has the addresses of the nodes without a slot map, so only its scan shows what it has seen.
+#[test]
+fn scan_of_configured_nodes_across_a_drain_is_complete() {
+    async fn run(world: Arc<World>) {
+        start_without_a_node(&world).await;
+        let (mut client, second) = (Client::new(&world), world.get_process(1));
+        let mut scan = ClusterScan::new(&client);
+        scan.scan_node(&mut client, &world.get_process(0)).await.unwrap();
+        second.get_node().unwrap().cluster.drain().await.unwrap();
+        sleep(SECOND).await;
+        scan.scan_node(&mut client, &second).await.unwrap();
+        scan.record_absent_keys(&client);
+    }
     for bug in ["no_scan_announcement", "scan_current_owner_only"] {
-        check_rule(bug, create_keyspace_parameters(6), |world| {
-            scan_around_a_failback(world, 1, 6 * SECOND)
-        });
+        check_rule(bug, create_keyspace_parameters(6), run);
     }
 }
 
@@ -166,7 +180,9 @@ fn scan_with_the_map_of_an_unrecognized_node_is_complete() {
         let replies = client.send_commands(&process, &["DBSIZE".into()]).await.unwrap();
         assert!(matches!(replies[0].0, Reply::Error(_)) || is_bug_planted("ignore_sent_slot_maps"));
     }
-    check_rule("ignore_sent_slot_maps", create_keyspace_parameters(6), run);
+    for bug in ["ignore_sent_slot_maps", "trust_client_slot_map"] {
+        check_rule(bug, create_keyspace_parameters(6), run);
+    }
 }
 
 /// The client opens its connections only after a node has joined for the first time.
@@ -205,7 +221,7 @@ fn scan_with_a_long_pause_across_a_drain_is_complete() {
     });
 }
 
-/// Drains `scanner`, and returns a client for which it scans its former namespaces from the store.
+/// Drains `scanner`, and returns a client for which it scans its former namespaces.
 async fn drain_during_a_scan(world: &Arc<World>, scanner: &Process) -> Client {
     sleep(6 * SECOND).await;
     let mut client = Client::new(world);
@@ -238,7 +254,7 @@ fn scan_does_not_see_a_delete_before_reads_at_the_owner_do() {
         let delete = stage.client.run_request(&owner, Request::new(hash_key, Operation::Delete));
         tokio::join!(biased; delete, scan_and_read);
     }
-    check_rule("scan_sees_invisible_batch", create_parameters(4), run);
+    check_scenario(create_parameters(4), run);
 }
 
 /// Scans a former owner whose wall clock is `offset_ms` ahead of the owner's, while a key expires.
@@ -270,14 +286,10 @@ fn create_skewed_parameters() -> Parameters {
 
 #[test]
 fn scan_with_a_slow_clock_omits_a_key_that_expired_at_its_owner() {
-    check_rule("scan_uses_local_clock", create_skewed_parameters(), |world| {
-        scan_during_an_expiry(world, -200)
-    });
+    check_scenario(create_skewed_parameters(), |world| scan_during_an_expiry(world, -200));
 }
 
 #[test]
 fn scan_with_a_fast_clock_lists_a_key_that_its_owner_still_serves() {
-    check_rule("scan_uses_local_clock", create_skewed_parameters(), |world| {
-        scan_during_an_expiry(world, 200)
-    });
+    check_scenario(create_skewed_parameters(), |world| scan_during_an_expiry(world, 200));
 }

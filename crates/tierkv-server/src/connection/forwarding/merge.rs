@@ -18,13 +18,13 @@ pub(crate) enum Merge {
 }
 
 /// Returns the number in the first line of `reply`, and what follows that line.
-fn split_header(reply: &[u8]) -> (Option<i64>, &[u8]) {
+pub(crate) fn split_header(reply: &[u8]) -> (Option<i64>, &[u8]) {
     let length = reply.iter().position(|byte| *byte == b'\r').unwrap_or(reply.len());
     (reply.get(1..length).and_then(parse_integer), reply.get(length + 2..).unwrap_or_default())
 }
 
 /// Removes the first reply from `replies`, which a node has rendered.
-pub(super) fn take_reply<'a>(replies: &mut &'a [u8]) -> &'a [u8] {
+pub(crate) fn take_reply<'a>(replies: &mut &'a [u8]) -> &'a [u8] {
     let (all_replies, mut remaining_count) = (*replies, 1);
     while let (1.., Some(marker)) = (remaining_count, replies.first()) {
         let (number, rest) = split_header(replies);
@@ -66,6 +66,13 @@ impl Merge {
 
     fn write_reply(&self, replies: &[&[u8]], output: &mut Vec<u8>) {
         if let Some(error) = replies.iter().find(|reply| reply.starts_with(b"-")) {
+            // Of the commands in a split transaction, only `MGET` can fail in one slot without writing.
+            if !matches!(self, Self::Elements(_))
+                && replies.iter().any(|reply| !reply.starts_with(b"-"))
+            {
+                let mut writer = ReplyWriter::new(output, Protocol::Resp2);
+                return writer.write_error(Failure::PartialWrite.describe(0));
+            }
             return output.extend_from_slice(error);
         }
         let mut bodies: Vec<_> = replies.iter().map(|reply| split_header(reply).1).collect();

@@ -534,8 +534,8 @@ impl ReplyQueue {
             }
         }
         recorder.record_command(label, condition);
-        let failure = failure
-            .map(|failure| self.redirect_filter.filter_failure(sequence, label.slot, failure));
+        let failure =
+            failure.map(|failure| self.redirect_filter.filter_failure(sequence, label, failure));
         failure.iter().for_each(|failure| recorder.record_failure(failure));
         let reply_offset = output.buffer.len();
         self.entries.release_first(&mut output.buffer, failure);

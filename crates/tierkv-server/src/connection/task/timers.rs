@@ -219,6 +219,7 @@ impl<T: Transport> Connection<T> {
         if is_expired || (is_quiet && self.session.replies.is_empty()) {
             record_probe("server.pipeline_refusals_cleared");
             self.session.router.end_pipeline();
+            self.session.replies.redirect_filter.end_pipeline();
         }
         if is_expired || !self.has_refusals() {
             let Timers { quiet_since, refusal_expiry, first_refusal_time, .. } = &mut self.timers;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use tierkv_cluster::{ClientSlotMap, NamespaceGuard};
+use tierkv_cluster::{NamespaceGuard, SlotMapVersion};
 use tierkv_commands::{Protocol, ReplyWriter};
 use tierkv_format::Record;
 use tokio::time::timeout;
@@ -22,9 +22,9 @@ const TIMEOUT_ERROR: &str = "counting took longer than read_timeout; INFO keyspa
 
 pub(super) async fn count_keys(
     worker: Arc<Worker>,
-    client_map: Option<ClientSlotMap>,
+    connection_version: SlotMapVersion,
 ) -> OperationResult {
-    let guards = find_stable_namespaces(&worker, client_map).await?;
+    let guards = find_stable_namespaces(&worker, connection_version).await?;
     count_namespace_keys(&worker, &guards, MAX_COUNTED_BYTES).await
 }
 

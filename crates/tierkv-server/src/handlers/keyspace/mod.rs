@@ -6,24 +6,22 @@
 
 mod count;
 mod cursor;
-mod detached_clients;
 mod flush;
 mod page;
+mod remote_page;
 mod scan;
 mod single_namespace;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use tierkv_cluster::{ClientSlotMap, NamespaceGuard, Route};
+use tierkv_cluster::{NamespaceGuard, Route, SlotMapVersion};
 use tierkv_commands::{Protocol, ScanOptions};
 use tierkv_format::NamespaceId;
 use tokio::time::{Instant, sleep};
 
 use self::cursor::Cursor;
-pub(crate) use self::detached_clients::DetachedClients;
 pub(super) use self::single_namespace::parse_scan_start;
-use super::library::Library;
 use super::{Flow, HandlerResult, Refusal, Session};
 use crate::connection::{Cost, OperationResult, Request};
 use crate::failure::Failure;
@@ -33,9 +31,8 @@ use crate::worker::Worker;
 const MAX_PAGE_BYTES: usize = 8 << 20;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const MOVE_PENDING_ERROR: &str = "namespaces are moving between nodes; start again on all nodes";
-const STALE_MAP_ERROR: &str = "a node has joined since this connection opened, so the client's slot \
-    map may lack it; connect a new client";
-const RELOAD_REQUEST: &str = "CLUSTERDOWN a node has joined since this connection opened; reload the slot map and start again";
+const STALE_MAP_ERROR: &str = "slots may have moved since the client loaded its slot map, so a sum over \
+    its nodes could be wrong; send DBSIZE to the non-cluster endpoint";
 
 impl Session {
     /// Starts `create_operation` once the earlier commands are answered.
@@ -56,87 +53,23 @@ impl Session {
         Flow::Started
     }
 
-    /// Advances `client_map` for a client that has reloaded its map, or that does so on the
-    /// returned error.
-    fn update_client_map(&mut self) -> HandlerResult<()> {
-        let support = self.worker.server.cluster.get_client_support();
-        if self.library.reloads_after_cluster_down() {
-            // It reconnects after each reload, so distrusting new connections would exhaust its retries.
-            self.client_map.version = self.client_map.version.max(self.initial_client_map.version);
-        }
-        if !support.may_lack_an_owner(self.client_map.version) {
-            return Ok(());
-        }
-        if self.library.reloads_after_cluster_down() {
-            self.client_map = support.get_current_client_map();
-            return Err(Refusal::Fixed(RELOAD_REQUEST));
-        }
-        let mut namespaces = 0..self.worker.server.slot_map.get_namespace_count();
-        if self.library.reloads_periodically()
-            && !namespaces.any(|namespace| support.has_owner_changed_recently(namespace))
-        {
-            self.client_map = support.get_current_client_map();
-        }
-        Ok(())
-    }
-
-    /// Returns `None` for a connection that shows no sign of a slot map, such as that of `valkey-cli`.
-    fn get_client_map(&self) -> Option<ClientSlotMap> {
-        let mut map = self.client_map;
-        if self.library.reloads_after_cluster_down() {
-            map.load_time = map.load_time.max(self.initial_client_map.load_time);
-        }
-        (self.library != Library::Unnamed || self.has_sent_cluster_command).then_some(map)
-    }
-
-    fn get_scan_client_map(&self, is_first_page: bool) -> ClientSlotMap {
-        let server = &self.worker.server;
-        if self.library.tracks_scanned_slots() {
-            server.cluster.get_client_support().get_current_client_map()
-        } else if is_first_page && self.library.detaches_after_start() {
-            let topology = server.cluster.get_topology();
-            let version =
-                server.detached_clients.lock().find_stale_version(&self.peer_address, &topology);
-            ClientSlotMap { version: version.unwrap_or(self.client_map.version), ..self.client_map }
-        } else {
-            self.client_map
-        }
-    }
-
-    /// Called when the connection closes.
-    pub(super) fn record_detached_client(&self) {
-        let server = &self.worker.server;
-        let has_just_started = self
-            .introspection_sequence
-            .is_some_and(|sequence| sequence + 1 == self.replies.get_next_sequence());
-        if self.library.detaches_after_start() && has_just_started {
-            let topology = server.cluster.get_topology();
-            server.detached_clients.lock().record_client(
-                &self.peer_address,
-                &topology,
-                self.client_map.version,
-            );
-        }
-    }
-
     pub(super) fn start_scan(&mut self, request: &Request<'_>) -> HandlerResult {
         let options = ScanOptions::parse(request.arguments)?;
-        let cursor = if options.cursor == 0 {
-            self.update_client_map()?;
-            None
-        } else {
-            Some(Cursor::from_number(options.cursor).ok_or(Refusal::Fixed("ERR invalid cursor"))?)
+        let cursor = match options.cursor {
+            0 => None,
+            number => {
+                Some(Cursor::from_number(number).ok_or(Refusal::Fixed("ERR invalid cursor"))?)
+            }
         };
-        let client_map = self.get_scan_client_map(cursor.is_none());
+        let (version, arguments) = (self.slot_map_version, request.arguments.to_owned_arguments());
         Ok(self.start_behind_barrier(request, |worker, protocol| {
-            scan::scan_keys(worker, protocol, Arc::new(options), cursor, client_map)
+            scan::scan_keys(worker, protocol, arguments, Arc::new(options), cursor, version)
         }))
     }
 
     pub(super) fn start_key_count(&mut self, request: &Request<'_>) -> HandlerResult {
-        self.update_client_map()?;
-        let client_map = self.get_client_map();
-        Ok(self.start_behind_barrier(request, |worker, _| count::count_keys(worker, client_map)))
+        let version = self.slot_map_version;
+        Ok(self.start_behind_barrier(request, |worker, _| count::count_keys(worker, version)))
     }
 }
 
@@ -165,7 +98,7 @@ async fn find_local_namespace(
 /// Returns this node's namespaces, if the client's other nodes have exactly the remaining ones.
 async fn find_stable_namespaces(
     worker: &Worker,
-    client_map: Option<ClientSlotMap>,
+    connection_version: SlotMapVersion,
 ) -> Result<Vec<NamespaceGuard>, Failure> {
     let support = worker.server.cluster.get_client_support();
     let deadline = Instant::now() + worker.server.config.hold_timeout.get();
@@ -177,9 +110,12 @@ async fn find_stable_namespaces(
     for namespace in 0..worker.server.slot_map.get_namespace_count() {
         guards.extend(find_local_namespace(worker, namespace, deadline).await?);
     }
-    if let Some(map) = client_map
-        && (!support.confirm_client_map(map).await.map_err(create_silent_node_error)?
-            || support.may_lack_an_owner(map.version))
+    let has_all_namespaces =
+        guards.len() == usize::from(worker.server.slot_map.get_namespace_count());
+    if has_all_namespaces && support.is_only_node() {
+        return Ok(guards);
+    } else if !support.confirm_client_maps().await.map_err(create_silent_node_error)?
+        || support.get_slot_map_version() != connection_version
     {
         return Err(Failure::unavailable(STALE_MAP_ERROR));
     }

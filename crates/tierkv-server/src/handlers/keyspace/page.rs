@@ -1,11 +1,10 @@
-//! Reads one page of a namespace, as its owner or from the object store.
+//! Reads one page of a namespace as its owner.
 
 use tierkv_cluster::NamespaceGuard;
 use tierkv_engine::{ReadError, ScanResult};
-use tierkv_format::{NamespaceId, Position, Record};
-use tierkv_runtime::instrument::record_probe;
+use tierkv_format::{Position, Record};
 use tierkv_runtime::{Reservation, TaskClass};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::timeout;
 
 use super::cursor::round_position;
 use crate::failure::Failure;
@@ -21,8 +20,14 @@ pub(super) struct PageRequest {
 /// A summary of the page's records, and the start of the namespace's next page.
 pub(super) type Page<T> = (T, Option<Position>);
 
-async fn reserve_memory(server: &Server, request: PageRequest) -> Result<Reservation, Failure> {
+/// Also reduces `request.byte_limit`, so that the reservation is at most half of the client buffers.
+async fn reserve_memory(
+    server: &Server,
+    request: &mut PageRequest,
+) -> Result<Reservation, Failure> {
     const MEMORY_PER_PAGE_BYTE: usize = 4;
+    let max_bytes = server.client_memory.get_limit_bytes() / (2 * MEMORY_PER_PAGE_BYTE);
+    request.byte_limit = request.byte_limit.min(max_bytes.max(1));
     let reserve = server.client_memory.reserve(MEMORY_PER_PAGE_BYTE * request.byte_limit);
     timeout(server.config.read_timeout.get(), reserve).await.map_err(|_| Failure::ClientBuffersFull)
 }
@@ -49,10 +54,10 @@ async fn read_to_boundary<F: Future<Output = Result<ScanResult, ReadError>>>(
 pub(super) async fn read_owned_page<T: Send + 'static>(
     worker: &Worker,
     guard: &NamespaceGuard,
-    request: PageRequest,
+    mut request: PageRequest,
     summarize: impl FnOnce(&[Record]) -> T + Send + 'static,
 ) -> Result<Page<T>, Failure> {
-    let _reservation = reserve_memory(&worker.server, request).await?;
+    let _reservation = reserve_memory(&worker.server, &mut request).await?;
     let namespace = guard.get_namespace().clone();
     let scan = worker.server.env.spawn(TaskClass::Background, async move {
         let read = |start| namespace.scan(start, request.byte_limit);
@@ -65,45 +70,6 @@ pub(super) async fn read_owned_page<T: Send + 'static>(
     };
     worker.confirm_ownership(guard, required_clock_ms).await?;
     Ok((summary, next))
-}
-
-/// Reads one page of another node's namespace. Each page starts from the current head, which has
-/// every acknowledged write, so it needs no confirmation.
-pub(super) async fn read_stored_page<T: Send + 'static>(
-    server: &Server,
-    namespace: NamespaceId,
-    request: PageRequest,
-    summarize: impl FnOnce(&[Record]) -> T + Send + 'static,
-) -> Result<Page<T>, Failure> {
-    record_probe("server.stored_page_scanned");
-    // One `read_timeout` each for the head, the logs and the page.
-    let deadline = Instant::now() + 3 * server.config.read_timeout.get();
-    let cluster = server.cluster.clone();
-    let scan = async move {
-        let snapshot = &cluster.get_client_support().open_published_snapshot(namespace).await?;
-        let read = |start| async move {
-            let (records, next) = snapshot.scan(start, request.byte_limit, deadline).await?;
-            Ok(ScanResult { records, next, required_clock_ms: 0 })
-        };
-        let page =
-            read_to_boundary(request.start, read).await.map_err(|error| error.to_string())?;
-        Ok::<_, String>((summarize(&page.records), page.next))
-    };
-    let scan = async {
-        let _permit = server.stored_scan_permits.acquire().await;
-        // A few waiting scans would otherwise reserve all client buffers.
-        let _reservation = reserve_memory(server, request).await?;
-        Ok::<_, Failure>(server.env.spawn(TaskClass::Background, scan).await)
-    };
-    // Nothing pins the objects, so a missing one is no evidence of damage.
-    let reason = match timeout_at(deadline, scan).await.ok().transpose()? {
-        Some(Ok(page)) => return Ok(page),
-        Some(Err(reason)) => reason,
-        None => "timeout".into(),
-    };
-    Err(Failure::unavailable(&format!(
-        "cannot read namespace {namespace} from the store: {reason}"
-    )))
 }
 
 #[cfg(test)]

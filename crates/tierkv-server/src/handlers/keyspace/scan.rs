@@ -3,14 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tierkv_cluster::{ClientSlotMap, ScanScope};
-use tierkv_commands::{Protocol, ReplyWriter, ScanOptions, write_scan_header};
+use tierkv_cluster::{ScanScope, SlotMapVersion};
+use tierkv_commands::{OwnedArguments, Protocol, ReplyWriter, ScanOptions, write_scan_header};
 use tierkv_format::Record;
 use tierkv_format::key::get_position_slot;
 use tokio::time::Instant;
 
 use super::cursor::Cursor;
-use super::page::{PageRequest, read_owned_page, read_stored_page};
+use super::page::{PageRequest, read_owned_page};
+use super::remote_page::read_remote_page;
 use super::{MAX_PAGE_BYTES, create_silent_node_error, find_local_namespace};
 use crate::connection::OperationResult;
 use crate::failure::Failure;
@@ -32,7 +33,7 @@ pub(super) struct RenderedKeys {
     pub elements: Vec<u8>,
     pub key_count: usize,
     /// The size of all records, also of those that did not match.
-    record_bytes: usize,
+    pub record_bytes: usize,
 }
 
 pub(super) fn get_page_bytes(options: &ScanOptions) -> usize {
@@ -61,15 +62,14 @@ pub(super) fn render_keys(
 async fn find_scope(
     server: &Server,
     cursor: Option<Cursor>,
-    client_map: ClientSlotMap,
+    mut connection_version: SlotMapVersion,
 ) -> Result<(ScanScope, bool), Failure> {
     let support = server.cluster.get_client_support();
     let running_version =
         support.announce_scan(cursor.is_none()).await.map_err(create_silent_node_error)?;
-    let connection_version = match cursor {
-        None => support.find_client_version(client_map).await.map_err(create_silent_node_error)?,
-        Some(_) => client_map.version,
-    };
+    if cursor.is_none() && !support.confirm_client_maps().await.map_err(create_silent_node_error)? {
+        connection_version = support.get_first_slot_map_version();
+    }
     let (start_version, is_client_stale) = match cursor {
         // The client may have scanned other nodes at any time since the connection opened.
         None => {
@@ -90,14 +90,15 @@ async fn find_scope(
 pub(super) async fn scan_keys(
     worker: Arc<Worker>,
     protocol: Protocol,
+    arguments: OwnedArguments,
     options: Arc<ScanOptions>,
     cursor: Option<Cursor>,
-    client_map: ClientSlotMap,
+    connection_version: SlotMapVersion,
 ) -> OperationResult {
     let (server, start_time) = (&worker.server, Instant::now());
     let (slot_map, hold_deadline) =
         (server.slot_map, start_time + server.config.hold_timeout.get());
-    let (scope, is_client_stale) = find_scope(server, cursor, client_map).await?;
+    let (scope, is_client_stale) = find_scope(server, cursor, connection_version).await?;
     let mut byte_limit = get_page_bytes(&options);
     let render = move |records: &[Record]| render_keys(records, &options, protocol);
     let first_position = cursor.map_or(0, |cursor| cursor.position);
@@ -122,9 +123,7 @@ pub(super) async fn scan_keys(
         };
         let (keys, next) = match owned_page {
             None | Some(Err(Failure::Redirect(_))) => {
-                // Each page replays the namespace's logs, so it has the largest size.
-                let request = PageRequest { start, byte_limit: MAX_PAGE_BYTES };
-                read_stored_page(server, namespace, request, render.clone()).await?
+                read_remote_page(&worker, start, &arguments, hold_deadline).await?
             }
             Some(result) => result?,
         };

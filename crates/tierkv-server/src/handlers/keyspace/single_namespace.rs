@@ -18,7 +18,7 @@ use crate::handlers::{Flow, HandlerResult, Refusal, Session, route_request};
 use crate::monitoring::CommandLabel;
 use crate::worker::Worker;
 
-fn create_cursor(position: Position) -> Cursor {
+pub(super) fn create_cursor(position: Position) -> Cursor {
     Cursor { position, version_tag: 0, is_client_stale: false }
 }
 

@@ -17,8 +17,9 @@ use crate::connection::{Dispatcher, Forward, Merge, Rejection, RemoteWatch, Requ
 use crate::handlers::write::reject_write;
 use crate::monitoring::CommandLabel;
 
-const NOT_ATOMIC_ERROR: &str = "CROSSSLOT MSET and MULTI are atomic only within one slot; use a \
-    pipeline without MULTI or a {hash tag}, or set split_transactions for this user to run them slot by slot";
+const NOT_ATOMIC_ERROR: &str = "CROSSSLOT MSET and MULTI are atomic only within one slot, as are \
+    deletes; use a pipeline without MULTI or a {hash tag}, or set split_transactions for this user to run \
+    them slot by slot";
 /// Clients that detect the mode compare this text.
 const NO_CLUSTER_ERROR: &str = "ERR This instance has cluster support disabled";
 
@@ -90,7 +91,7 @@ impl Session {
             _ if request.key_count == 0 => return self.start_other_command(request),
             _ => match self.find_single_slot(request)? {
                 Some(slot) => (encode_command(slot, arguments), Merge::First),
-                None if command.id == CommandId::MSet && !self.may_split_transactions() => {
+                None if command.role == Role::Write && !self.may_split_transactions() => {
                     return Err(Refusal::Fixed(NOT_ATOMIC_ERROR));
                 }
                 None => split_command(command, arguments),
