@@ -11,7 +11,7 @@ from tierkv import IndeterminateError, create_request_id
 RETRY_TIMEOUT_SECONDS = 30
 # GLIDE raises `RequestError` for its own failures too, so only these replies end the attempts.
 FINAL_REPLY = re.compile(
-    r"\b(ResponseError|WRONGTYPE|CrossSlot|NOPERM|PermissionDenied|APPLIED|EXPIREDID|CORRUPT|LOSTDELETES)\b"
+    r"\b(ResponseError|WRONGTYPE|CrossSlot|NOPERM|PermissionDenied|APPLIED|LOSTDELETES)\b"
 )
 
 

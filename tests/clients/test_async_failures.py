@@ -221,3 +221,28 @@ def test_aclose_finishes_its_writes_at_the_end_of_asyncio_run(url: str) -> None:
     assert asyncio.run(run_service()).cancelled()
     with redis.Redis.from_url(url) as observer:
         assert observer.get("shutdown") == b"2"
+
+
+async def test_a_write_that_waits_for_capacity_does_not_overtake_a_failed_one(
+    url: str, batch_errors: list[Exception]
+) -> None:
+    batch_errors.append(redis.ConnectionError())
+    async with tierkv.AsyncClient(url, retry_timeout=0, max_pending_writes=1) as client:
+        commands = [("INCR", "capacity"), ("ERASE", "capacity"), ("INCR", "capacity:other")]
+        _, erase, other = await asyncio.gather(*map(client.write, commands), return_exceptions=True)
+    assert isinstance(erase, tierkv.IndeterminateError)
+    assert other == 1
+
+
+def test_a_shutdown_can_cancel_all_tasks(url: str) -> None:
+    async def count_remaining_tasks() -> int:
+        async with tierkv.AsyncClient(url) as client:
+            await client.submit(("INCR", "cancelled"))
+            for _ in range(5):
+                tasks = asyncio.all_tasks() - {asyncio.current_task()}
+                for task in tasks:
+                    task.cancel()
+                await asyncio.gather(*tasks, return_exceptions=True)
+            return len(asyncio.all_tasks()) - 1
+
+    assert asyncio.run(count_remaining_tasks()) == 0

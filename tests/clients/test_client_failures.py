@@ -58,12 +58,45 @@ def test_a_batch_with_a_stale_slot_map_is_resent_as_a_pipeline(
         requests.append(b"".join(chunks))
         send_request(connection, chunks, **options)
 
-    with tierkv.Client.from_url(cluster.url) as client:
+    with tierkv.Client.from_url(cluster.url, retry_timeout=0) as client:
         slot_map = client.redis.nodes_manager.slots_cache
         slot_map.update({slot: list(slot_map[0]) for slot in slot_map})
         monkeypatch.setattr(redis.Connection, "send_packed_command", record_request)
         assert client.execute_batch(commands) == [1] * len(commands)
     assert sum(b"ONCE" in request for request in requests) < 10
+
+
+@pytest.mark.parametrize("method_name", ["execute_once", "execute_batch"])
+def test_a_write_leaves_an_isolated_node(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch, method_name: str
+) -> None:
+    read_reply: Callable[..., Any] = redis.Connection.read_response
+
+    def read_isolated_reply(connection: redis.Connection, **options: Any) -> Any:
+        """Make one node keep an old slot map, and fail the writes that it would redirect."""
+        if connection.port != isolated.port:
+            return read_reply(connection, **options)
+        try:
+            reply = read_reply(connection, **options)
+        except redis.exceptions.MovedError:
+            raise redis.ResponseError("UNAVAILABLE the node is isolated") from None
+        for first_slot, last_slot, owner, *_ in reply if isinstance(reply, list) else ():
+            if first_slot <= slot <= last_slot:
+                owner[1] = isolated.port
+        return reply
+
+    with tierkv.Client.from_url(cluster.url) as client:
+        manager = client.redis.nodes_manager
+        isolated = next(iter(manager.startup_nodes.values()))
+        keys = (f"{method_name}{tag}" for tag in HASH_TAGS)
+        key = next(key for key in keys if client.redis.get_node_from_key(key) != isolated)
+        slot = client.redis.keyslot(key)
+        manager.slots_cache[slot] = [isolated]
+        monkeypatch.setattr(redis.Connection, "read_response", read_isolated_reply)
+        if method_name == "execute_once":
+            assert client.execute_once("INCR", key) == 1
+        else:
+            assert client.execute_batch([("INCR", key)]) == [1]
 
 
 def test_a_write_is_repeated_while_no_node_is_reachable(tmp_path: Path) -> None:

@@ -46,6 +46,13 @@ class Submission:
     has_stored_id: bool
 
 
+@dataclass(eq=False, slots=True)
+class _CapacityWaiter:
+    keys: set[bytes]
+    is_submit: bool
+    follows_failure: bool = False
+
+
 @dataclass(slots=True)
 class _Write:
     request_id: str
@@ -104,8 +111,9 @@ class BatchWriter:
         self._retained_writes: dict[bytes, _Write] = {}
         self._max_retained_writes = max_pending_writes
         self._has_idle_retained_writes = False
-        self._replay_count = 0
-        self._capacity_waiter_count = 0
+        # An ordered set.
+        self._capacity_waiters: dict[_CapacityWaiter, None] = {}
+        self._is_restart_requested = False
         self._is_closed = False
 
     async def add_write(
@@ -126,7 +134,7 @@ class BatchWriter:
             frames = [("MULTI",), once, *commands, ("EXEC",)]
         request = self._pool.pack_commands(frames)
         commutation_class = _get_commutation_class(commands, names)
-        await self._acquire_capacity(request_id, is_submit=submission is not None)
+        await self._acquire_capacity(request_id, _CapacityWaiter(keys, submission is not None))
         self._resend_retained_writes()
         future = asyncio.get_running_loop().create_future()
         self._queue.append(
@@ -163,7 +171,7 @@ class BatchWriter:
         If the call is cancelled, writes that have no outcome yet get `IndeterminateError`.
         """
         try:
-            while self._queue or self._capacity_waiter_count:
+            while self._queue or self._capacity_waiters:
                 await self._wait_for_writes(self._queue)
                 await asyncio.sleep(0)
         finally:
@@ -178,21 +186,19 @@ class BatchWriter:
             await self._pool.close()
         self._reports.raise_for_close(get_calling_task())
 
-    async def _acquire_capacity(self, request_id: str, *, is_submit: bool) -> None:
+    async def _acquire_capacity(self, request_id: str, waiter: _CapacityWaiter) -> None:
         """Wait for capacity, and raise if the write would overtake one that must be repeated."""
-        earlier_replay_count = self._replay_count
-        self._capacity_waiter_count += 1
+        self._capacity_waiters[waiter] = None
         try:
             await self._capacity.acquire()
         finally:
-            self._capacity_waiter_count -= 1
+            del self._capacity_waiters[waiter]
         # A `flush` can have reported a failure during the wait.
-        is_withheld = is_submit and (
-            self._replay_count > earlier_replay_count
-            or self._reports.is_replay_pending()
+        is_withheld = waiter.is_submit and (
+            self._reports.is_replay_pending()
             or len(self._retained_writes) > self._max_retained_writes
         )
-        if self._is_closed or is_withheld:
+        if self._is_closed or waiter.follows_failure or is_withheld:
             self._capacity.release()
             raise (
                 RuntimeError("the client is closed")
@@ -203,6 +209,7 @@ class BatchWriter:
     async def _wait_for_writes(self, writes: Sequence[_Write]) -> None:
         for write in list(writes):
             while not write.is_finished:
+                self._start_sender()
                 await self._batch_finished.wait()
 
     def _resend_retained_writes(self) -> None:
@@ -226,14 +233,18 @@ class BatchWriter:
         self._start_sender()
 
     def _start_sender(self) -> None:
-        if self._queue and not self._is_closed and (self._sender is None or self._sender.done()):
+        # A running sender can be cancelled already.
+        self._is_restart_requested = self._sender is not None and not self._sender.done()
+        if self._queue and not self._is_closed and not self._is_restart_requested:
             self._sender = asyncio.create_task(self._send_queue())
             self._sender.add_done_callback(self._restart_cancelled_sender)
 
     def _restart_cancelled_sender(self, sender: Task) -> None:
         """`asyncio.run` cancels all tasks at its end, and their cleanup can still wait for writes."""
         if sender.cancelled():
-            self._start_sender()
+            self._remove_finished_writes()
+            if self._is_restart_requested:
+                self._start_sender()
 
     async def _send_queue(self) -> None:
         failure_count = 0
@@ -291,7 +302,11 @@ class BatchWriter:
                 uncertain_keys |= write.keys
                 failures.append((write, IndeterminateError(write.request_id)))
                 self._finish_write(*failures[-1])
-        self._replay_count += self._reports.is_replay_pending()
+        is_replay_pending = self._reports.is_replay_pending()
+        for waiter in self._capacity_waiters:
+            if waiter.keys & uncertain_keys or (waiter.is_submit and is_replay_pending):
+                uncertain_keys |= waiter.keys
+                waiter.follows_failure = True
         self._retain_writes(failures)
 
     def _retain_writes(self, failures: Sequence[tuple[_Write, Exception]]) -> None:

@@ -8,7 +8,7 @@ from itertools import chain
 from typing import Any, TypeVar
 
 from redis.cluster import RedisCluster
-from redis.exceptions import AuthenticationError
+from redis.exceptions import AuthenticationError, MovedError
 from redis.typing import EncodableT, KeyT
 
 from tierkv.errors import (
@@ -19,10 +19,12 @@ from tierkv.errors import (
     has_error_code,
     is_transient,
 )
-from tierkv.node_pipelines import run_pipelines
+from tierkv.node_pipelines import reload_slot_map, run_pipelines
 from tierkv.requests import BACKOFF, Command, check_retry_timeout, create_request_id, get_key
 
 _Reply = TypeVar("_Reply")
+# This many redirects are followed even after `retry_timeout`.
+_MIN_REDIRECT_COUNT = 3
 
 
 class Client:
@@ -61,9 +63,7 @@ class Client:
         arguments = self._encode_command(command)
         return self._run_once(
             request_id,
-            lambda once_id, _: self.redis.execute_command(
-                "ONCE", arguments[1], once_id, *arguments
-            ),
+            lambda once_id, _: self._send_command("ONCE", arguments[1], once_id, *arguments),
         )
 
     def execute_transaction(
@@ -156,7 +156,7 @@ class Client:
         Raise `NotErasedError` if the key was written again or restored since `receipt`.
         """
         try:
-            state = self._retry(lambda: self.redis.execute_command("ERASURE", key, receipt))
+            state = self._retry(lambda: self._send_command("ERASURE", key, receipt))
         except CLIENT_ERRORS as error:
             if has_error_code(error, ["NOTERASED"]):
                 raise NotErasedError(str(error)) from error
@@ -171,6 +171,15 @@ class Client:
         get_key(command)
         encoder = self.redis.get_encoder()
         return [bytes(encoder.encode(argument)) for argument in command]
+
+    def _send_command(self, name: str, key: KeyT, *arguments: EncodableT) -> Any:
+        try:
+            return self.redis.execute_command(name, key, *arguments)
+        except CLIENT_ERRORS as error:
+            # redis-py keeps its slot map after the errors of an isolated node.
+            if is_transient(error):
+                reload_slot_map(self.redis, [self.redis.get_node_from_key(key).name])
+            raise
 
     def _send_transaction(self, key: bytes, once_id: str, commands: Sequence[Command]) -> list[Any]:
         frames: list[Command] = [("MULTI",), ("ONCE", key, once_id), *commands, ("EXEC",)]
@@ -187,8 +196,9 @@ class Client:
             try:
                 return send()
             except CLIENT_ERRORS as error:
-                remaining_seconds = deadline - time.monotonic()
-                if not is_transient(error) or remaining_seconds <= 0:
+                remaining_seconds = max(deadline - time.monotonic(), 0)
+                is_redirect = isinstance(error, MovedError) and failure_count < _MIN_REDIRECT_COUNT
+                if not is_transient(error) or (remaining_seconds == 0 and not is_redirect):
                     raise
             time.sleep(min(BACKOFF.compute(failure_count), remaining_seconds))
             failure_count = min(failure_count + 1, 16)

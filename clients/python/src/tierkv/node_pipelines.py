@@ -4,13 +4,13 @@ Unlike those of redis-py, they are never resent, convert no reply, and copy no k
 an exception.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import ExitStack, closing, suppress
 from typing import Any
 
 from redis.cluster import ClusterNode, RedisCluster
 from redis.connection import Connection
-from redis.exceptions import ResponseError, SlotNotCoveredError
+from redis.exceptions import MovedError, ResponseError, SlotNotCoveredError
 
 from tierkv.errors import CLIENT_ERRORS, is_transient
 from tierkv.requests import Command
@@ -55,7 +55,10 @@ class _NodePipeline:
         self.replies += [error] * (len(self.commands) - len(self.replies))
 
 
-def _reload_slot_map(redis: RedisCluster) -> None:
+def reload_slot_map(redis: RedisCluster, failed_node_names: Iterable[str]) -> None:
+    """An isolated node answers with its old map. redis-py 7 asks in order, and 8 at random."""
+    for name in failed_node_names:
+        redis.nodes_manager.move_node_to_end_of_cached_nodes(name)
     # A failed reload says nothing about the writes, and the next attempt repeats it.
     with suppress(*CLIENT_ERRORS):
         redis.nodes_manager.initialize(disconnect_startup_nodes_pools=False)
@@ -70,7 +73,7 @@ def run_pipelines(redis: RedisCluster, requests: Sequence[tuple[bytes, Command]]
         # Another thread can reload the map, so the commands of one key share one result.
         owners = {key: redis.get_node_from_key(key) for key, _ in requests}
     except SlotNotCoveredError:
-        _reload_slot_map(redis)
+        reload_slot_map(redis, [])
         raise
     nodes = {node.name: node for node in owners.values()}
     pipelines = {name: _NodePipeline(redis, node) for name, node in nodes.items()}
@@ -84,9 +87,14 @@ def run_pipelines(redis: RedisCluster, requests: Sequence[tuple[bytes, Command]]
 
     remaining_replies = {name: iter(pipeline.replies) for name, pipeline in pipelines.items()}
     replies = [next(remaining_replies[owners[key].name]) for key, _ in requests]
-    if any(isinstance(reply, Exception) and is_transient(reply) for reply in replies):
-        for name, pipeline in pipelines.items():
-            if not pipeline.has_read_all_replies:
-                redis.nodes_manager.move_node_to_end_of_cached_nodes(name)
-        _reload_slot_map(redis)
+    errors = {
+        name: reply
+        for name, pipeline in pipelines.items()
+        for reply in pipeline.replies
+        if isinstance(reply, Exception) and is_transient(reply)
+    }
+    if redirecting := {name for name, error in errors.items() if isinstance(error, MovedError)}:
+        reload_slot_map(redis, {node.name for node in redis.get_nodes()} - redirecting)
+    elif errors:
+        reload_slot_map(redis, errors)
     return replies
