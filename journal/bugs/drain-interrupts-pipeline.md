@@ -15,9 +15,9 @@ At the drain deadline a connection closed as soon as its socket was empty.
 
 ## Fix
 
-Past the deadline, a connection that has written closes only when all its commands are answered and none has come for 250 ms. The last reply waits for that moment, so a synchronous client cannot start another pipeline.
+Past the deadline, a connection with a large pipeline of writes closes only when all its commands are answered and none has come for 100 ms. The last reply waits for that moment, so a synchronous client cannot start another pipeline.
 A connection that never pauses is still closed `write_timeout` later.
 
 ## Cost
 
-One reply of a busy connection is up to 250 ms late, and a stop can take 3 s longer.
+One reply of a busy connection is up to 100 ms late, and a stop can take 3 s longer.

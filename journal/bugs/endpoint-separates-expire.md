@@ -1,6 +1,6 @@
 # In an outage the endpoint took an `HSET` and refused its `EXPIRE`
 
-- ID: history-4, clients-5
+- ID: history-4, clients-5, test-core-5
 - State: fixed
 - Found by: two independent model testers
 - Test: `outage_does_not_separate_a_write_from_an_expiry_in_a_later_read` and `full_response_does_not_separate_a_write_from_its_expiry` in `crates/tierkv-server/tests/server/expiry_continuations.rs`

@@ -13,14 +13,14 @@ pub enum CommandError {
     /// Unlike Valkey's, this text omits the arguments: they are keys and values, and clients log errors.
     #[error("ERR unknown command '{0}'")]
     UnknownCommand(String),
-    #[error("ERR unknown subcommand '{subcommand}'. Try {} HELP.", .command.to_ascii_uppercase())]
-    UnknownSubcommand { command: &'static str, subcommand: String },
+    #[error("ERR unknown subcommand. Try {} HELP.", .command.to_ascii_uppercase())]
+    UnknownSubcommand { command: &'static str },
     #[error("ERR wrong number of arguments for '{0}' command")]
     WrongArity(&'static str),
     #[error("ERR syntax error")]
     Syntax,
-    #[error("ERR Unsupported option {0}")]
-    UnsupportedOption(String),
+    #[error("ERR Unsupported option")]
+    UnsupportedOption,
     #[error("WRONGTYPE Operation against a key holding the wrong kind of value")]
     WrongType,
     #[error("ERR value is not an integer or out of range")]
@@ -35,8 +35,8 @@ pub enum CommandError {
     InvalidExpireTime(&'static str),
     #[error("ERR numfields should be greater than 0 and match the provided number of fields")]
     FieldCountMismatch,
-    #[error("ERR unknown type name '{0}'")]
-    UnknownType(String),
+    #[error("ERR unknown type name")]
+    UnknownType,
     /// An error that only one command gives. The text excludes the code.
     #[error("ERR {0}")]
     Other(&'static str),
@@ -59,7 +59,7 @@ pub enum CommandError {
 }
 
 impl CommandError {
-    /// Returns a bounded form of a command or option name, for an error text.
+    /// Returns a bounded form of a command name, for an error text.
     /// As in Valkey, it ends at the first NUL.
     pub fn quote_name(name: &[u8]) -> String {
         let name = name.split(|byte| *byte == 0).next().unwrap_or_default();

@@ -53,8 +53,7 @@ fn execute_subcommand(arguments: Arguments<'_>, writer: &mut ReplyWriter<'_>) ->
             HELP_LINES.iter().for_each(|line| writer.write_simple(line));
         }
         _ => {
-            let subcommand = CommandError::quote_name(subcommand);
-            return Err(CommandError::UnknownSubcommand { command: "command", subcommand });
+            return Err(CommandError::UnknownSubcommand { command: "command" });
         }
     }
     Ok(())

@@ -83,7 +83,7 @@ pub(crate) fn parse_cursor(text: &[u8]) -> CommandResult<u64> {
 
 fn parse_type_name(text: &[u8]) -> CommandResult<&'static str> {
     let name = TYPE_NAMES.into_iter().find(|name| text.eq_ignore_ascii_case(name.as_bytes()));
-    name.ok_or_else(|| CommandError::UnknownType(CommandError::quote_name(text)))
+    name.ok_or(CommandError::UnknownType)
 }
 
 /// Starts a reply; the caller then writes `element_count` bulk strings.

@@ -85,7 +85,8 @@ impl Server {
         self.client_memory.set_limit_bytes(limit_bytes);
     }
 
-    /// The connections of a user that is removed, or changes in more than its passwords, close at their next command.
+    /// The connections of a user that is removed, or changes in more than its passwords, close at their next
+    /// command, or after `authentication_timeout`.
     pub fn replace_users(&self, users: Users) {
         self.users.lock().replace_with(users);
     }

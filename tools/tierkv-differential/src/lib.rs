@@ -65,6 +65,10 @@ pub fn compare_targets(
 fn are_equivalent(comparison: &Comparison, expected: &Reply, actual: &Reply) -> bool {
     match (expected, actual) {
         _ if expected == actual => true,
+        // Only Valkey repeats the argument.
+        (Reply::Text(b'-', expected), Reply::Text(b'-', actual)) => {
+            actual[..] == *b"ERR Unsupported option" && expected.starts_with(actual)
+        }
         (Reply::Integer(expected), Reply::Integer(actual)) => {
             matches!(comparison, Comparison::Approximate { tolerance }
                 if *expected.min(actual) >= 0 && expected.abs_diff(*actual) <= *tolerance)

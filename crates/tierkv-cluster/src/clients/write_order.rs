@@ -4,6 +4,7 @@
 //! node, and resends the redirected ones in any order. So a node tells the owner of each such write
 //! before it redirects it. The owner refuses the resent write if another write of its key came
 //! through a different node. The redirect has corrected the client's map, so a retry is in order.
+//! Threads that share a redis-py client split a pipeline in the same way, in any move.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -46,6 +47,8 @@ struct KeyWrites {
     time: Instant,
     /// The time of the latest write whose source was not `source`.
     other_source_time: Option<Instant>,
+    /// When a write arrived that is no increment. Increments alone can run in any order.
+    replacement_time: Option<Instant>,
     /// The writes that have not been resent yet.
     redirected: Vec<RedirectedWrite>,
 }
@@ -77,8 +80,13 @@ impl RecentWrites {
     }
 
     fn record_write(&mut self, position: Position, source: Source, now: Instant) -> &mut KeyWrites {
-        let create_key =
-            || KeyWrites { source, time: now, other_source_time: None, redirected: Vec::new() };
+        let create_key = || KeyWrites {
+            source,
+            time: now,
+            other_source_time: None,
+            replacement_time: None,
+            redirected: Vec::new(),
+        };
         let key = self.keys.entry(position).or_insert_with(create_key);
         if key.source != source {
             key.other_source_time = Some(key.time);
@@ -118,7 +126,7 @@ impl RecentWrites {
     }
 
     /// Returns whether a write that arrived from a client is in order.
-    fn record_arrival(&mut self, write: &WriteSummary, now: Instant) -> bool {
+    fn record_arrival(&mut self, write: &WriteSummary, is_increment: bool, now: Instant) -> bool {
         self.remove_old_writes(now);
         let mut is_unordered = false;
         for position in &write.positions {
@@ -127,11 +135,16 @@ impl RecentWrites {
                 Some(key.redirected.remove(index))
             });
             if let Some(resent) = resent {
-                is_unordered |= resent.is_unordered;
+                let replacement_time = self.keys[position].replacement_time.max(self.overflow_time);
+                is_unordered |= resent.is_unordered
+                    && (!is_increment || replacement_time.is_some_and(|time| is_recent(time, now)));
             } else if self.keys.len() < MAX_TRACKED_KEY_COUNT || self.keys.contains_key(position) {
                 self.record_write(*position, None, now);
             } else {
                 self.overflow_time = Some(now);
+            }
+            if !is_increment && let Some(key) = self.keys.get_mut(position) {
+                key.replacement_time = Some(now);
             }
         }
         !is_unordered
@@ -167,10 +180,11 @@ impl ClientSupport<'_> {
     /// Returns whether [`Self::report_redirected_write`] must precede a redirect in `namespace`.
     ///
     /// A write at a node that no recent map names was sent at random, also if no node saw a crash.
-    pub fn needs_redirect_report(self, namespace: NamespaceId) -> bool {
+    pub fn needs_redirect_report(self, namespace: NamespaceId, splits_in_any_move: bool) -> bool {
         let history = self.0.history.lock();
         let crash_time = history.get_namespace(namespace).crash_time;
-        (crash_time.is_some_and(|time| time.elapsed() < Self::SLOT_MAP_LIFETIME)
+        (splits_in_any_move
+            || crash_time.is_some_and(|time| time.elapsed() < Self::SLOT_MAP_LIFETIME)
             || !history.was_previous_node(namespace))
             && has_client_requests(self.0)
     }
@@ -204,8 +218,9 @@ impl ClientSupport<'_> {
     }
 
     /// Records a write that arrived from a client. Returns false if it must be refused.
-    pub fn is_write_in_order(self, write: &WriteSummary) -> bool {
-        let is_in_order = self.0.write_order.writes.lock().record_arrival(write, Instant::now());
+    pub fn is_write_in_order(self, write: &WriteSummary, is_increment: bool) -> bool {
+        let is_in_order =
+            self.0.write_order.writes.lock().record_arrival(write, is_increment, Instant::now());
         if !is_in_order {
             record_probe("cluster.unordered_write_refused");
         }
@@ -225,10 +240,10 @@ mod tests {
     fn duplicated_report_and_old_write_refuse_nothing() {
         let (mut writes, start_time) = (RecentWrites::default(), Instant::now());
         let (set, delete) = (create_write(0, 1), create_write(0, 2));
-        assert!(writes.record_arrival(&delete, start_time));
+        assert!(writes.record_arrival(&delete, false, start_time));
         let now = start_time + PIPELINE_DURATION;
         assert!((0..2).all(|_| writes.record_redirect((7, 1), &set, now)));
-        assert!([&set, &delete, &set].iter().all(|write| writes.record_arrival(write, now)));
+        assert!([&set, &delete, &set].iter().all(|write| writes.record_arrival(write, false, now)));
     }
 
     #[test]
@@ -236,13 +251,13 @@ mod tests {
         let (mut writes, start_time) = (RecentWrites::default(), Instant::now());
         let last_position = MAX_TRACKED_KEY_COUNT as Position;
         for position in 0..=last_position {
-            assert!(writes.record_arrival(&create_write(position, 1), start_time));
+            assert!(writes.record_arrival(&create_write(position, 1), false, start_time));
         }
         assert_eq!(writes.keys.len(), MAX_TRACKED_KEY_COUNT);
         let write = create_write(last_position, 2);
         for (now, expected) in [(start_time, false), (start_time + PIPELINE_DURATION, true)] {
             assert!(writes.record_redirect((7, 1), &write, now));
-            assert_eq!(writes.record_arrival(&write, now), expected);
+            assert_eq!(writes.record_arrival(&write, false, now), expected);
         }
         assert_eq!(writes.keys.len(), 1);
     }

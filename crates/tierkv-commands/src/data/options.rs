@@ -147,7 +147,7 @@ impl ExpireConditions {
                 b"xx" => conditions.requires_expiry = true,
                 b"gt" => conditions.requires_later_time = true,
                 b"lt" => conditions.requires_earlier_time = true,
-                _ => return Err(CommandError::UnsupportedOption(CommandError::quote_name(option))),
+                _ => return Err(CommandError::UnsupportedOption),
             }
         }
         let Self {

@@ -84,7 +84,7 @@ fn scan_options_filter_by_type_and_key() {
         ("SCAN -1", "ERR invalid cursor"),
         ("SCAN 0 COUNT 0", "ERR syntax error"),
         ("SCAN 0 MATCH", "ERR syntax error"),
-        ("SCAN 0 TYPE x", "ERR unknown type name 'x'"),
+        ("SCAN 0 TYPE x", "ERR unknown type name"),
     ] {
         assert_eq!(parse_line(line).err().unwrap().to_string(), expected);
     }

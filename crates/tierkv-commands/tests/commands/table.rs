@@ -78,7 +78,7 @@ fn introspection_lists_every_command() {
         ("COMMAND GETKEYS PING", "-ERR The command has no key arguments"),
         ("COMMAND LIST FILTERBY PATTERN ERAS*", "*[$erase $erasure]"),
         ("COMMAND DOCS get lpush", "*[$get *[$group $string]]"),
-        ("COMMAND x", "-ERR unknown subcommand \\'x\\'. Try COMMAND HELP."),
+        ("COMMAND x", "-ERR unknown subcommand. Try COMMAND HELP."),
         ("LPUSH secret value", "-ERR unknown command \\'LPUSH\\'"),
     ]);
 }

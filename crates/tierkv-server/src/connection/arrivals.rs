@@ -20,6 +20,8 @@ const ROUND_TRIP_TIME: Duration = Duration::from_millis(20);
 const KERNEL_TICK: Duration = Duration::from_millis(4);
 /// An arrival time with a smaller uncertainty is not worth a probe.
 const ARRIVAL_TOLERANCE: Duration = Duration::from_millis(12);
+/// A pipeline makes progress while its replies are less than this far apart.
+const MAX_REPLY_GAP: Duration = Duration::from_secs(1);
 /// Further reads extend the last chunk, and so get its earlier arrival time.
 const MAX_CHUNK_COUNT: usize = 256;
 
@@ -79,6 +81,8 @@ pub(super) struct ArrivalTracker {
     /// The send time of the latest reply that caused no reset within a round trip.
     accepted_reply_time: Instant,
     unverified_reply_time: Option<Instant>,
+    /// The time of the latest reply that followed [`MAX_REPLY_GAP`] without one, or was `INDETERMINATE`.
+    stall_end_time: Instant,
     /// `read_offset` at the latest probe, and the time of the last data that it reported.
     last_data: Option<(u64, Instant)>,
 }
@@ -99,6 +103,7 @@ impl ArrivalTracker {
             close_check_time: None,
             accepted_reply_time: connect_time,
             unverified_reply_time: None,
+            stall_end_time: connect_time,
             last_data: None,
         }
     }
@@ -111,6 +116,16 @@ impl ArrivalTracker {
     #[inline]
     pub fn get_peer_state(&self) -> PeerState {
         self.peer_state
+    }
+
+    #[inline]
+    pub fn get_burst_time(&self) -> Instant {
+        self.burst_time
+    }
+
+    /// Returns the size of all input so far.
+    pub fn get_read_offset(&self) -> u64 {
+        self.read_offset
     }
 
     pub fn is_socket_empty(&self) -> bool {
@@ -167,9 +182,31 @@ impl ArrivalTracker {
     /// Records that the socket took replies. A closed client answers them with a reset.
     #[inline]
     pub fn record_reply(&mut self, now: Instant) {
+        if now >= self.network_delay.get_reply_time().unwrap_or(self.stall_end_time) + MAX_REPLY_GAP
+        {
+            self.record_stall_end(now);
+        }
         self.network_delay.record_reply(now);
         if self.chunks.front().is_some_and(|chunk| self.may_hide_close(chunk)) {
             self.unverified_reply_time.get_or_insert(now);
+        }
+    }
+
+    pub fn record_stall_end(&mut self, now: Instant) {
+        self.stall_end_time = now;
+    }
+
+    pub fn is_probe_due(&self, now: Instant) -> bool {
+        self.network_delay.needs_probe(now)
+    }
+
+    /// Returns the time of the latest acknowledged reply, if the pipeline has made progress since `time`.
+    #[inline]
+    fn renew_time(&self, time: Instant) -> Instant {
+        let reply_time = self.network_delay.get_proven_open_time();
+        match self.stall_end_time < reply_time.min(time + MAX_REPLY_GAP) {
+            true => time.max(reply_time),
+            false => time,
         }
     }
 
@@ -281,7 +318,7 @@ impl ArrivalTracker {
             // A client that still takes replies has not given up, so a pipeline of any length can run.
             time: match chunk.is_behind_window {
                 true => chunk.burst_time.max(self.accepted_reply_time),
-                false => chunk.burst_time,
+                false => self.renew_time(chunk.burst_time),
             },
             latest_time: last_data_time
                 .map_or(chunk.read_time, |time| chunk.read_time.min(time + KERNEL_TICK)),
@@ -295,6 +332,7 @@ impl ArrivalTracker {
     pub fn refresh_arrival(&self, arrival: Arrival) -> Arrival {
         let open_time = self.network_delay.get_open_time();
         Arrival {
+            time: self.renew_time(arrival.time),
             is_connection_closed: self.is_close_confirmed,
             earliest_close_time: arrival.earliest_close_time.max(open_time),
             ..arrival

@@ -14,6 +14,8 @@ pub(crate) struct Backlog {
     held_since: Option<Instant>,
     held_duration: Duration,
     pub(super) is_store_overloaded: bool,
+    /// The deadline that the backlog of an entry node imposes on a forwarded read.
+    pub(super) forwarded_deadline: Option<Instant>,
 }
 
 impl Backlog {
@@ -39,6 +41,9 @@ impl Backlog {
         read_timeout: Duration,
         last_load_failure: Option<Instant>,
     ) -> Option<Instant> {
+        if self.forwarded_deadline.is_some() {
+            return self.forwarded_deadline;
+        }
         let (start_time, now) = (self.start_time?, Instant::now());
         if last_load_failure.is_some_and(|failure_time| now < failure_time + 2 * read_timeout) {
             return Some(start_time + read_timeout);

@@ -135,6 +135,11 @@ impl BatchRunner {
         let (old_length, old_sequence) = (reader.get_length(), session.replies.get_next_sequence());
         let (backlog, replies) = (&mut self.backlog, &session.replies);
         backlog.record_resumption(start_time);
+        // A backlog that is shed empties the socket before the input behind a full window arrives.
+        let burst_time = reader.get_arrivals().get_burst_time();
+        if replies.last_load_failure > Some(burst_time) {
+            backlog.start_time.get_or_insert(burst_time);
+        }
         backlog.is_store_overloaded = backlog.start_time.is_some()
             && replies.get_running_cost().read_count > 0
             && self.worker.server.engine.get_store().is_overloaded();

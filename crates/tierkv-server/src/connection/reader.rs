@@ -29,6 +29,8 @@ pub(super) struct Reader {
     /// How long the latest input waited until it was read.
     socket_wait: Duration,
     is_end_of_input: bool,
+    /// That of the reply queue at the latest reply.
+    last_indeterminate_sequence: Option<u64>,
 }
 
 /// Returns the earliest arrival time of input that is read at `now`.
@@ -44,6 +46,7 @@ impl Reader {
             arrivals: ArrivalTracker::new(connect_time, transport.probe_socket()),
             socket_wait: Duration::ZERO,
             is_end_of_input: false,
+            last_indeterminate_sequence: None,
         }
     }
 
@@ -164,8 +167,21 @@ impl Reader {
     }
 
     #[inline]
-    pub fn record_reply(&mut self) {
-        self.arrivals.record_reply(Instant::now());
+    pub fn record_reply(&mut self, last_indeterminate_sequence: Option<u64>) {
+        let now = Instant::now();
+        self.arrivals.record_reply(now);
+        if self.last_indeterminate_sequence < last_indeterminate_sequence {
+            self.last_indeterminate_sequence = last_indeterminate_sequence;
+            self.arrivals.record_stall_end(now);
+        }
+    }
+
+    /// Finds out which replies the client has acknowledged, which renews the deadlines of its writes.
+    pub fn probe_if_due(&mut self, transport: &impl Transport) {
+        let now = Instant::now();
+        if self.arrivals.is_probe_due(now) {
+            self.arrivals.record_probe(transport.probe_socket(), now);
+        }
     }
 
     /// The writes that have arrived still run: a client may send deletes and close without reading.

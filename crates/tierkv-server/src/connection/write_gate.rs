@@ -347,6 +347,10 @@ impl WriteGate {
         if let Some(time) = clears.as_ref().and_then(|clears| clears.get_clear_time(namespace)) {
             history.delete_time = history.delete_time.max(recent_writes.to_timestamp(time));
         }
+        // If the previous write was an increment, other increments did not stop it.
+        if completes_row && history.is_awaiting_expiry {
+            history.increment_time = Timestamp::default();
+        }
         // The previous write has passed this check, and may itself have evicted a later entry.
         if completes_row && previous.is_some_and(|previous| is_unanswered(&previous)) {
             history.unknown_time = Timestamp::default();

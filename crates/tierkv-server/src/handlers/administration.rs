@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use tierkv_cluster::ClusterError;
 use tierkv_commands::{Arguments, GlobPattern, ReplyWriter, parse_integer};
 use tierkv_runtime::TaskClass;
 use tokio::sync::oneshot;
@@ -20,6 +21,8 @@ const COMPATIBILITY_SETTINGS: [(&str, &str); 5] = [
     ("maxmemory-policy", "noeviction"),
     ("save", ""),
 ];
+
+const DRAIN_RETRY_DELAY: std::time::Duration = std::time::Duration::from_millis(100);
 
 impl Session {
     pub(super) fn start_config_command(&mut self, request: &Request<'_>) -> HandlerResult {
@@ -157,11 +160,15 @@ impl Session {
                     let (server, (sender, receiver)) = (worker.server.clone(), oneshot::channel());
                     // Detached, so that the drain finishes even if the client disconnects.
                     worker.server.env.spawn_detached(TaskClass::Control, async move {
-                        let result = server.cluster.drain().await;
+                        let mut result = server.cluster.drain().await;
+                        let _ = sender.send(result.clone());
+                        while let Err(ClusterError::DrainTimeout { .. }) = result {
+                            tokio::time::sleep(DRAIN_RETRY_DELAY).await;
+                            result = server.cluster.drain().await;
+                        }
                         if result.is_ok() {
                             server.drain_request.cancel();
                         }
-                        let _ = sender.send(result);
                     });
                     let result =
                         receiver.await.map_err(|_| Failure::unavailable("the node stopped"))?;

@@ -35,10 +35,16 @@ impl Library {
         matches!(self, Self::Glide | Self::IoRedis)
     }
 
-    /// Returns whether it sends each command for a crashed node to a random other node.
+    /// Returns whether it can send one pipeline's commands on a key to different nodes. GLIDE sends each
+    /// command for a crashed node to a random other node.
     #[inline]
     pub fn splits_pipelines(self) -> bool {
-        self == Self::Glide
+        self == Self::Glide || self.splits_pipelines_in_any_move()
+    }
+
+    /// Returns whether another thread can update its slot map between two commands of a pipeline.
+    pub fn splits_pipelines_in_any_move(self) -> bool {
+        self == Self::RedisPy
     }
 
     /// Returns whether it forgets a node that closes its connection, until a redirect names that node.

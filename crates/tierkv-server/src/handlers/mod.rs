@@ -209,8 +209,10 @@ impl Session {
     #[inline]
     fn check_permission(&self, request: &Request<'_>) -> HandlerResult<()> {
         let required_role = match request.command.role {
-            Role::Anonymous => return Ok(()),
-            Role::Connection | Role::Read => UserRole::Read,
+            Role::Anonymous if request.command.id != CommandId::Hello || self.user.is_none() => {
+                return Ok(());
+            }
+            Role::Anonymous | Role::Connection | Role::Read => UserRole::Read,
             Role::Write => UserRole::Write,
             Role::Admin => UserRole::Admin,
         };
@@ -389,6 +391,6 @@ fn refuse_subcommand(command_name: &str, subcommand: &str, supported: &[&str]) -
         format!("ERR wrong number of arguments for '{command_name}|{subcommand}' command")
     } else {
         let supported = supported.join(", ");
-        format!("ERR unknown subcommand '{subcommand}' of '{command_name}'; try {supported}")
+        format!("ERR unknown subcommand of '{command_name}'; try {supported}")
     })
 }

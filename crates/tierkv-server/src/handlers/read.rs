@@ -27,7 +27,7 @@ pub(super) const LARGE_READ_BYTES: usize = 64 * 1024;
 const MIN_REPLY_LIMIT_BYTES: usize = 32 << 20;
 
 /// Returns the size limit of one reply. The buffer of a growing reply takes twice as much.
-pub(super) fn get_max_reply_bytes(client_memory: &MemoryPool) -> usize {
+pub(crate) fn get_max_reply_bytes(client_memory: &MemoryPool) -> usize {
     (client_memory.get_limit_bytes() / 2).max(MIN_REPLY_LIMIT_BYTES)
 }
 

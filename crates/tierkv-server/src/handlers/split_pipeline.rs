@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tierkv_cluster::WriteSummary;
 
 use super::{Flow, HandlerResult, Session, get_common_slot};
-use crate::connection::{Cost, OperationResult, ReleaseCondition, Request, Routing};
+use crate::connection::{Cost, OperationResult, ReleaseCondition, Request, Routing, WriteKind};
 use crate::failure::{Failure, Redirect};
 use crate::monitoring::CommandLabel;
 use crate::server::Server;
@@ -15,7 +15,7 @@ const UNORDERED_WRITE_ERROR: &str = "writes to this key were sent to different n
     order is unknown; send the whole pipeline again";
 
 impl Session {
-    /// Starts a write outside a transaction. After a crash, it refuses one that would be out of order.
+    /// Starts a write outside a transaction. After a move, it refuses one that would be out of order.
     #[inline(never)]
     pub(super) fn start_order_checked_write(&mut self, request: &Request<'_>) -> HandlerResult {
         let (worker, slot) = (self.worker.clone(), get_common_slot(request)?);
@@ -31,12 +31,18 @@ impl Session {
         };
         let write = summarize_write(&worker.server, request);
         let label = CommandLabel::new(request, Some(slot));
+        let is_increment = WriteKind::from_command(request.command.id) == WriteKind::Increment;
         match failure {
-            _ if !support.is_write_in_order(&write) => {
+            _ if !support.is_write_in_order(&write, is_increment) => {
                 self.replies.push_failure(label, Failure::unavailable(UNORDERED_WRITE_ERROR));
             }
             None => return self.start_other_command(request),
-            Some(Failure::Redirect(redirect)) if support.needs_redirect_report(namespace) => {
+            Some(Failure::Redirect(redirect))
+                if support.needs_redirect_report(
+                    namespace,
+                    self.library.splits_pipelines_in_any_move(),
+                ) =>
+            {
                 let cost = Cost { request_bytes: size_of_val(&*write.positions), read_count: 0 };
                 // The router already knows this redirect, as it does that of an immediate reply.
                 let (condition, report) =

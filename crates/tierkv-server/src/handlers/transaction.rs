@@ -15,6 +15,7 @@ use crate::monitoring::CommandLabel;
 
 /// Limits the queued commands of a transaction, and separately its watched keys.
 const MAX_TRANSACTION_BYTES: usize = 64 << 20;
+const SMALL_TRANSACTION_BYTES: usize = 64 * 1024;
 pub(super) const WATCH_OVERHEAD_BYTES: usize = 128;
 
 #[derive(Default)]
@@ -48,6 +49,13 @@ impl Session {
         self.transaction = Some(transaction);
         self.get_writer().write_ok();
         Ok(self.finish_immediate(request))
+    }
+
+    /// Returns whether the queued commands and watched keys take a notable part of the client buffers.
+    #[inline]
+    pub fn has_large_transaction(&self) -> bool {
+        let command_bytes = self.transaction.as_ref().map_or(0, |open| open.get_size_bytes());
+        command_bytes.max(self.watched_keys.size_bytes) > SMALL_TRANSACTION_BYTES
     }
 
     pub(super) fn abort_transaction(&mut self) {
@@ -244,7 +252,6 @@ async fn load_watched_keys(
 }
 
 pub(super) fn check_size(size_bytes: usize, is_client_memory_exhausted: bool) -> HandlerResult<()> {
-    const SMALL_TRANSACTION_BYTES: usize = 64 * 1024;
     if size_bytes > MAX_TRANSACTION_BYTES {
         Err(Refusal::Formatted(format!(
             "ERR a transaction is limited to {MAX_TRANSACTION_BYTES} bytes"

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use serde::Deserialize;
+use tokio_util::sync::CancellationToken;
 
 /// The user that `AUTH password` selects.
 pub const DEFAULT_USER_NAME: &str = "default";
@@ -35,6 +36,8 @@ pub struct User {
     pub read_timeout: Option<Duration>,
     /// Shared by all connections of this user.
     is_revoked: Arc<AtomicBool>,
+    /// Mirrors `is_revoked`, to wake idle connections.
+    pub(crate) revocation: CancellationToken,
 }
 
 impl User {
@@ -45,7 +48,13 @@ impl User {
             split_transactions: None,
             read_timeout: None,
             is_revoked: Arc::default(),
+            revocation: CancellationToken::new(),
         }
+    }
+
+    fn revoke(&self) {
+        self.is_revoked.store(true, Ordering::Relaxed);
+        self.revocation.cancel();
     }
 
     #[inline]
@@ -186,11 +195,11 @@ impl Users {
                 |user: &User| (user.role, user.split_transactions, user.read_timeout);
             match new_users.accounts.get_mut(name).map(|account| &mut account.user) {
                 Some(new) if get_definition(new) == get_definition(old) => *new = old.clone(),
-                _ => old.is_revoked.store(true, Ordering::Relaxed),
+                _ => old.revoke(),
             }
         }
         if self.is_authentication_required() || new_users.is_authentication_required() {
-            self.anonymous_user.is_revoked.store(true, Ordering::Relaxed);
+            self.anonymous_user.revoke();
             *self = new_users;
         }
     }

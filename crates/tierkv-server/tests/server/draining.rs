@@ -1,13 +1,13 @@
-//! How a draining node closes busy connections.
+//! How a draining node closes busy connections, and when it stops.
 
 use std::time::Duration;
 
 use tierkv_server::{Port, ServerConfig};
 use tokio::io::AsyncWriteExt;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::client::{CLOSED, encode_commands};
-use crate::harness::start_single_node;
+use crate::harness::{Deployment, start_single_node};
 
 /// redis-py sends a whole pipeline again if its connection closes before the last reply.
 #[tokio::test(start_paused = true)]
@@ -20,7 +20,8 @@ async fn drain_closes_a_busy_connection_between_two_pipelines() {
             loop {
                 for _ in 0..PIPELINE_LENGTH {
                     // The send fails once the node has closed the connection.
-                    let _ = client.0.write_all(&encode_commands(&["INCR key"])).await;
+                    let _ =
+                        client.0.write_all(&encode_commands(&[format!("INCR {:06000}", 0)])).await;
                     sleep(Duration::from_millis(pause_ms)).await;
                 }
                 let replies = client.receive_replies(PIPELINE_LENGTH).await;
@@ -35,5 +36,34 @@ async fn drain_closes_a_busy_connection_between_two_pipelines() {
         };
         let (replies, ()) = tokio::join!(biased; run_pipelines, drain);
         assert_eq!(replies, [CLOSED; PIPELINE_LENGTH], "pauses of {pause_ms} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn drain_that_timed_out_still_stops_the_node() {
+    let nodes: [_; 2] = Deployment::default().start_nodes().await;
+    nodes.iter().for_each(|node| node.cut_off_store());
+    assert!(nodes[0].connect().call("TIERKV DRAIN").await.ends_with("the drain continues"));
+    nodes.iter().for_each(|node| node.backend.set_client_faults([]));
+    timeout(Duration::from_secs(120), nodes[0].server.wait_for_drain_request()).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn drain_closes_a_connection_after_a_short_request_without_delaying_its_reply() {
+    for command in ["INCR key", "GET key"] {
+        let mut deployment = Deployment::default();
+        deployment.engine_config.commit_interval = Duration::ZERO.into();
+        let [node] = deployment.start_nodes().await;
+        let (mut client, start_time) = (node.connect_to_port(Port::Proxy), Instant::now());
+        client.call("SET key 0").await;
+        let run_commands = async {
+            while client.0.write_all(&encode_commands(&[command])).await.is_ok()
+                && timeout(Duration::from_millis(90), client.receive()).await.unwrap() != CLOSED
+            {
+                sleep(Duration::from_millis(30)).await;
+            }
+            assert!(start_time.elapsed() < Duration::from_millis(2500), "{command}");
+        };
+        tokio::join!(biased; run_commands, node.server.drain());
     }
 }

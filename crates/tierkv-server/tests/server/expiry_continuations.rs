@@ -63,3 +63,17 @@ async fn full_response_does_not_separate_a_write_from_its_expiry() {
         assert!(ttls[0].starts_with(":8"), "{ttls:?} on {port:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn increment_of_a_closed_connection_keeps_its_expiry() {
+    for port in PORTS {
+        let [node] = Deployment::default().start_nodes().await;
+        let mut client = node.connect_to_port(port);
+        sleep(Duration::from_secs(1)).await;
+        node.connect().call("INCR 0").await;
+        client.send(&["INCR 0", "EXPIRE 0 900"]).await;
+        drop(client);
+        let ttls = read_final_ttls(&node, 1).await;
+        assert!(ttls[0].starts_with(":8"), "{ttls:?} on {port:?}");
+    }
+}

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tierkv_engine::EngineConfig;
-use tierkv_server::ServerConfig;
+use tierkv_server::{Port, ServerConfig};
 use tierkv_store::{Fault, FaultRule};
 use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, sleep};
@@ -233,18 +233,31 @@ async fn start_node_with_cold_keys(key_count: usize) -> (Node, Vec<String>) {
 
 #[tokio::test(start_paused = true)]
 async fn long_cold_pipeline_finishes_on_a_slow_store_and_fails_in_time_on_a_hung_one() {
-    let (node, reads) = start_node_with_cold_keys(10_000).await;
-    node.backend.set_client_faults([FaultRule::new(Fault::Latency(Duration::from_millis(150)))]);
-    let start_time = Instant::now();
-    let replies = node.connect().run_pipeline(&reads).await;
-    assert!(replies.iter().all(|reply| reply.starts_with('$')));
-    assert!(start_time.elapsed() > Duration::from_secs(2));
+    for port in [Port::Cluster, Port::Proxy] {
+        let (node, reads) = start_node_with_cold_keys(10_000).await;
+        node.backend
+            .set_client_faults([FaultRule::new(Fault::Latency(Duration::from_millis(150)))]);
+        let start_time = Instant::now();
+        let replies = node.connect_to_port(port).run_pipeline(&reads).await;
+        assert!(replies.iter().all(|reply| reply.starts_with('$')));
+        assert!(start_time.elapsed() > Duration::from_secs(2));
+        check_reads_of_a_hung_store(&node, port, &reads).await;
+    }
+}
 
+async fn check_reads_of_a_hung_store(node: &Node, port: Port, reads: &[String]) {
     node.backend.set_client_faults([FaultRule::new(Fault::Timeout).with_key("/table/")]);
     let start_time = Instant::now();
-    let replies = node.connect().run_pipeline(&reads).await;
+    let replies = node.connect_to_port(port).run_pipeline(reads).await;
     assert!(replies.iter().all(|reply| get_code(reply) == "-UNAVAILABLE"));
     assert!(start_time.elapsed() < Duration::from_secs(2), "{:?}", start_time.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn cold_read_of_many_slots_fails_in_time_on_a_hung_store() {
+    let (node, _) = start_node_with_cold_keys(2000).await;
+    let keys = String::from_iter((0..2000).map(|index| format!(" {index}")));
+    check_reads_of_a_hung_store(&node, Port::Proxy, &[format!("MGET{keys}")]).await;
 }
 
 #[tokio::test(start_paused = true)]

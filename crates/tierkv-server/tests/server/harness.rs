@@ -14,8 +14,9 @@ use tierkv_runtime::{Env, MemoryPool};
 use tierkv_server::{Port, Server, ServerConfig, Worker};
 use tierkv_store::{Fault, FaultRule, Latency, MemoryBackend};
 use tierkv_tree::{TreeConfig, TreeContext};
+use tokio::task::JoinHandle;
 
-use crate::client::Client;
+use crate::client::{Client, Stream};
 
 pub const NAMESPACE_COUNT: u16 = 4;
 pub const STORE_LATENCY: Duration = Duration::from_millis(20);
@@ -151,8 +152,12 @@ impl Node {
     pub fn connect_to_port(&self, port: Port) -> Client {
         const SOCKET_BUFFER_BYTES: usize = 64 * 1024;
         let (client_stream, server_stream) = tokio::io::duplex(SOCKET_BUFFER_BYTES);
-        tokio::spawn(self.worker.clone().serve_on_port(port, server_stream, "client:1".into()));
+        self.serve_stream(port, server_stream);
         Client::new(client_stream)
+    }
+
+    pub fn serve_stream(&self, port: Port, stream: impl Stream + 'static) -> JoinHandle<()> {
+        tokio::spawn(self.worker.clone().serve_on_port(port, stream, "client:1".into()))
     }
 
     /// Returns a key in a namespace that this node owns. It is a hash tag, so it can take a suffix.

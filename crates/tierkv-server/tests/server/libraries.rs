@@ -260,3 +260,21 @@ async fn glide_pipeline_that_is_split_after_a_graceful_stop_fails() {
     let steps = [(&*delete, ":0"), (&write, "-UNAVAILABLE")];
     connect_as(&nodes[0], "GlideJS").await.check_pipeline(&steps).await;
 }
+
+/// Another thread updates the shared slot map between the commands of one pipeline.
+#[tokio::test(start_paused = true)]
+async fn redis_py_pipeline_that_is_split_in_a_planned_move_fails_unless_it_only_increments() {
+    let [former, owner] = Deployment::default().start_nodes().await;
+    let key = former.find_owned_key();
+    former.cluster.shut_down().await;
+    for (first, second, expected) in [
+        (format!("SET {key}1 1"), format!("DEL {key}1"), "-UNAVAILABLE"),
+        (format!("INCR {key}2"), format!("INCRBY {key}2 2"), ":3"),
+        (format!("SET {key}3 1"), format!("DEL {key}4"), "+OK"),
+    ] {
+        connect_as(&former, "redis-py").await.check_pipeline(&[(&first, "-MOVED")]).await;
+        let mut client = connect_as(&owner, "redis-py").await;
+        client.call(&second).await;
+        client.check_pipeline(&[(&first, expected)]).await;
+    }
+}

@@ -28,6 +28,7 @@ mod monitoring;
 mod network;
 mod pipelines;
 mod proxy;
+mod proxy_limits;
 mod replica_port;
 mod security;
 mod sockets;

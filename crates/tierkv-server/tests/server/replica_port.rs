@@ -52,3 +52,13 @@ async fn reads_are_current_and_wait_for_no_commit_and_writes_are_refused() {
     assert_eq!(nodes[0].connect().call(&delete).await, ":1");
     assert_eq!(reader.call(&get).await, "$null");
 }
+
+/// Known issue: journal/bugs/ioredis-pipeline-on-replica-port.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "-UNAVAILABLE replica_listen serves only reads, not -MOVED")]
+async fn ioredis_pipeline_that_starts_with_a_read_can_write() {
+    let [node, ..] = &start_cluster().await;
+    let [read, write] = ["GET", "DEL"].map(|name| format!("{name} {}", node.find_owned_key()));
+    let steps = [("CLIENT SETINFO LIB-NAME ioredis", "+OK"), (&read, "$null"), (&write, "-MOVED")];
+    node.connect_to_port(Port::Replica).check_pipeline(&steps).await;
+}

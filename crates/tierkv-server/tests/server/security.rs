@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tierkv_commands::{COMMANDS, CommandKind, Role};
-use tierkv_server::{ServerConfig, UserRole, Users};
+use tierkv_server::{Port, ServerConfig, UserRole, Users};
 
 use crate::client::CLOSED;
 use crate::harness::{Node, start_single_node};
@@ -86,4 +86,53 @@ async fn unauthenticated_connections_are_limited() {
     }
     assert_eq!(node.server.get_statistics().connections, 1);
     assert_eq!(authenticated.call("PING").await, "+PONG");
+}
+
+#[tokio::test]
+async fn endless_blank_lines_do_not_postpone_the_authentication_deadline() {
+    let users = Users::load(None, None, Some("secret".into())).unwrap();
+    let authentication_timeout = Duration::from_millis(100);
+    let node =
+        start_single_node(ServerConfig { users, authentication_timeout, ..Default::default() })
+            .await;
+    let stream = tokio::io::join(tokio::io::repeat(b'\n'), tokio::io::sink());
+    let connection = node.serve_stream(Port::Cluster, stream);
+    assert!(tokio::time::timeout(Duration::from_secs(10), connection).await.is_ok());
+}
+
+#[tokio::test(start_paused = true)]
+async fn connections_of_a_removed_user_close() {
+    let node = start_secured_node().await;
+    let mut clients = [node.connect(), node.connect()];
+    for client in &mut clients {
+        assert_eq!(client.call("AUTH reader read-secret").await, "+OK");
+    }
+    node.server.replace_users(Users::load(None, None, Some("admin-secret".into())).unwrap());
+    clients[0].check_pipeline(&[("HELLO", "-NOAUTH This user was changed")]).await;
+    tokio::time::sleep(Duration::from_secs(11)).await;
+    assert_eq!(node.server.get_statistics().connections, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn errors_do_not_repeat_a_misplaced_argument() {
+    let node = start_single_node(ServerConfig::default()).await;
+    let prefixes = ["ONCE key INCR", "EXPIRE key 1", "SCAN 0 TYPE", "COMMAND", "CLUSTER", "TIERKV"];
+    for prefix in prefixes {
+        let reply = node.connect().call(&format!("{prefix} card:42")).await;
+        assert!(reply.starts_with("-ERR") && !reply.contains("card:42"), "{reply}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_transaction_does_not_keep_scarce_client_buffers() {
+    let node =
+        start_single_node(ServerConfig { client_buffer_bytes: 1 << 20, ..Default::default() })
+            .await;
+    let (mut client, read) = (node.connect(), format!("GET {}", "k".repeat(10_000)));
+    client.call("MULTI").await;
+    while node.server.get_statistics().client_buffer_bytes < 900 << 10 {
+        assert_eq!(client.call(&read).await, "+QUEUED");
+    }
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert_eq!(node.server.get_statistics().connections, 0);
 }

@@ -81,7 +81,7 @@ fn config_set_changes_timeouts_intervals_and_limits() {
         "OK",
     );
     wait_until("the change is logged", || cluster.read_log(0).contains("CONFIG SET changed"));
-    check_reply(&mut admin, "CONFIG SET write-timeout 2s", "OK");
+    check_reply(&mut admin, "CONFIG SET write-timeout 2s backfill-percent 20", "OK");
     run_command(&mut admin, "SET first 1");
     check_reply(&mut admin, "SET second 1", "INDETERMINATE");
     check_reply(&mut admin, "SLOWLOG GET", "slot=");

@@ -11,7 +11,7 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use smallvec::SmallVec;
-use tierkv_commands::{CommandKind, Protocol};
+use tierkv_commands::{CommandError, CommandKind, Protocol};
 use tierkv_format::Position;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -24,10 +24,14 @@ use super::merge::Merge;
 use super::remote_watch::RemoteWatch;
 use super::slot_queues::{QueuedCommand, SlotQueues};
 use crate::connection::arrivals::{Arrival, ArrivalTracker};
+use crate::connection::backlog::Backlog;
+use crate::connection::limits::DEFAULT_LIMITS;
 use crate::connection::{Cost, OperationResult, ReplyQueue, Request, WriteGate, WriteKind};
 use crate::failure::Failure;
+use crate::handlers::read::get_max_reply_bytes;
 use crate::link::{CommandResult, ForwardedCommand, Link, LinkError, Message, Outcome, Response};
 use crate::monitoring::CommandLabel;
+use crate::server::Server;
 use crate::worker::Worker;
 
 /// How long a command waits for a reachable owner.
@@ -72,6 +76,8 @@ struct Part {
     allows_entry_round: bool,
     hold_deadline: Instant,
     read_deadline: Option<Instant>,
+    /// The connection's backlog, extended by the part's own wait.
+    backlog: Backlog,
     write: Option<Box<WriteState>>,
     watch: Option<(Arc<RemoteWatch>, u32)>,
 }
@@ -102,6 +108,15 @@ impl Part {
         age.err().map(Err).or_else(|| write.chain.get_refusal())
     }
 
+    /// Returns whether this is a write for whose reply the connection has no room. It cannot be dropped.
+    fn must_wait_for_client(&self, replies: &ReplyQueue, unsent_bytes: usize) -> bool {
+        let is_behind_slow_command = replies.get_reply_bytes() >= DEFAULT_LIMITS.reply_bytes
+            && replies.is_first_running()
+            && replies.get_first_sequence() < self.sequence;
+        self.write.as_ref().is_some_and(|write| !write.chain.is_continuation)
+            && (unsent_bytes >= DEFAULT_LIMITS.unsent_bytes || is_behind_slow_command)
+    }
+
     fn record_result(&self, result: &OperationResult) {
         self.write.iter().for_each(|write| write.chain.record_result(result));
     }
@@ -117,6 +132,10 @@ struct SplitCommand {
     merge: Merge,
     results: Vec<OperationResult>,
     unfinished_count: usize,
+    /// The size of `results`.
+    reply_bytes: usize,
+    /// The result of a command whose replies did not fit. Those of its remaining parts are dropped.
+    overflow_result: Option<OperationResult>,
 }
 
 enum Event {
@@ -139,6 +158,8 @@ enum Decision {
     RetryNow,
     /// Retry after [`RETRY_INTERVAL`], until the part's `hold_deadline`.
     Hold,
+    /// Retry after [`RETRY_INTERVAL`], until the write is too old.
+    Delay,
 }
 
 pub(crate) struct Dispatcher {
@@ -212,7 +233,13 @@ impl Dispatcher {
         self.size_bytes += request_bytes + part_count * size_of::<Part>();
         if part_count > 1 {
             let results = vec![Ok(Vec::new()); part_count];
-            let command = SplitCommand { merge, results, unfinished_count: part_count };
+            let command = SplitCommand {
+                merge,
+                results,
+                unfinished_count: part_count,
+                reply_bytes: 0,
+                overflow_result: None,
+            };
             self.split_commands.insert(sequence, command);
         }
         let backlog_start_time = batch.backlog.start_time.filter(|_| self.has_hold_timed_out);
@@ -220,6 +247,8 @@ impl Dispatcher {
         let hold_deadline = backlog_start_time.unwrap_or(batch.start_time) + HOLD_TIMEOUT;
         let allows_entry_round = request.command.kind == CommandKind::Read;
         let read_deadline = read_timeout.map(|timeout| batch.start_time + timeout);
+        let mut backlog = batch.backlog;
+        backlog.record_stall(batch.start_time, false);
         for (index, (slot, request)) in parts.into_iter().enumerate() {
             let mut create_write_state = || WriteState {
                 arrival: batch.arrival,
@@ -237,6 +266,7 @@ impl Dispatcher {
                 allows_entry_round,
                 hold_deadline: read_deadline.map_or(hold_deadline, |time| time.min(hold_deadline)),
                 read_deadline,
+                backlog,
                 write: is_write.then(|| Box::new(create_write_state())),
                 watch: watch.clone(),
             };
@@ -251,10 +281,11 @@ impl Dispatcher {
         replies: &mut ReplyQueue,
         gate: &mut WriteGate,
         arrivals: &ArrivalTracker,
+        unsent_bytes: usize,
     ) -> io::Result<bool> {
         let mut has_progress = self.queues.has_ready_slots() && !gate.needs_close_check();
         if has_progress {
-            self.send_ready_slots(replies, gate, arrivals);
+            self.send_ready_slots(replies, gate, arrivals, unsent_bytes);
         } else if self.queues.has_ready_slots() && self.events.is_empty() {
             // A closing connection has no timer of its own for a postponed close check.
             self.schedule_retry(Vec::new());
@@ -296,6 +327,7 @@ impl Dispatcher {
         replies: &mut ReplyQueue,
         gate: &mut WriteGate,
         arrivals: &ArrivalTracker,
+        unsent_bytes: usize,
     ) {
         let (worker, now) = (self.worker.clone(), Instant::now());
         let write_timeout = worker.server.config.write_timeout.get();
@@ -306,7 +338,14 @@ impl Dispatcher {
             let namespace = worker.server.slot_map.get_namespace(slot);
             let epoch = worker.server.links.get_epoch(namespace);
             for mut part in self.queues.take_group(slot) {
-                match part.find_refusal(gate, now, write_timeout) {
+                if let Some(write) = &mut part.write {
+                    write.arrival = arrivals.refresh_arrival(write.arrival);
+                }
+                let command = part.index.and_then(|_| self.split_commands.get(&part.sequence));
+                let overflow_result = command
+                    .filter(|_| !part.is_write())
+                    .and_then(|command| command.overflow_result.clone());
+                match overflow_result.or_else(|| part.find_refusal(gate, now, write_timeout)) {
                     Some(result) => {
                         part.record_result(&result);
                         expired.push((part, result));
@@ -316,6 +355,9 @@ impl Dispatcher {
             }
             match (worker.links.lock().find_link(&worker, namespace), group.first()) {
                 (_, None) => self.queues.release_slot(slot),
+                (_, Some(first)) if first.must_wait_for_client(replies, unsent_bytes) => {
+                    unsent.extend(group.drain(..).map(|part| (part, Decision::Delay)))
+                }
                 (None, _) => unsent.extend(group.drain(..).map(|part| (part, Decision::Hold))),
                 (Some(link), Some(first)) => {
                     let message = messages.entry((link.id, first.is_write()));
@@ -328,7 +370,7 @@ impl Dispatcher {
         }
         self.apply_decisions(unsent, replies);
         for (link, parts) in messages.into_values() {
-            let encode = |part| self.encode_part(part, &link, arrivals, now);
+            let encode = |part| self.encode_part(part, &link, replies, now);
             let (client_id, commands) = (self.client_id, parts.iter().map(encode).collect());
             let message = Message { client_id, commands, ..Message::default() };
             let response = match link.process_id.is_some()
@@ -345,11 +387,11 @@ impl Dispatcher {
         &self,
         part: &Part,
         link: &Arc<Link>,
-        arrivals: &ArrivalTracker,
+        replies: &ReplyQueue,
         now: Instant,
     ) -> ForwardedCommand {
         let arrival = part.write.as_ref().map(|write| {
-            let mut arrival = arrivals.refresh_arrival(write.arrival);
+            let mut arrival = write.arrival;
             if write.was_overtaken
                 && !arrival.is_connection_closed
                 && is_bug_planted("close_within_transit_ignored")
@@ -358,6 +400,8 @@ impl Dispatcher {
             }
             encode_arrival(self.worker.server.start_time, arrival)
         });
+        let read_timeout = self.worker.server.config.read_timeout.get();
+        let load_deadline = part.backlog.get_load_deadline(read_timeout, replies.last_load_failure);
         let watch = part.watch.as_ref().inspect(|(watch, _)| watch.record_link(link));
         ForwardedCommand {
             slot: part.slot.into(),
@@ -369,6 +413,9 @@ impl Dispatcher {
             is_continuation: part.write.as_ref().is_some_and(|write| write.chain.is_continuation),
             watch_id: watch.map(|(watch, _)| watch.id),
             watch_count: watch.map_or(0, |(_, count)| *count),
+            load_timeout_us: load_deadline
+                .filter(|_| !part.is_write())
+                .map(|time| (time - now).as_micros() as u64),
             read_timeout_us: part.read_deadline.map(|time| (time - now).as_micros() as u64),
         }
     }
@@ -404,7 +451,11 @@ impl Dispatcher {
                 let failure = gate.check_age(send_time, send_time).err();
                 Decision::Finish(Err(failure.unwrap_or(Failure::WriteExpired)))
             }
-            (Outcome::Deferred, _) | (Outcome::Overtaken | Outcome::Expired, None) => {
+            (Outcome::Deferred, Some(_)) => {
+                part.hold_deadline = Instant::now() + HOLD_TIMEOUT;
+                Decision::RetryNow
+            }
+            (Outcome::Deferred | Outcome::Overtaken | Outcome::Expired, None) => {
                 part.allows_entry_round = false;
                 Decision::RetryNow
             }
@@ -431,8 +482,8 @@ impl Dispatcher {
                     part.record_result(&result);
                     self.finish_part(part, result, replies);
                 }
-                Decision::Hold | Decision::RetryNow => {
-                    is_held |= matches!(decision, Decision::Hold);
+                Decision::Hold | Decision::Delay | Decision::RetryNow => {
+                    is_held |= !matches!(decision, Decision::RetryNow);
                     self.queues.restore_command(slot, part);
                 }
             }
@@ -458,17 +509,45 @@ impl Dispatcher {
         if let Some(index) = part.index {
             const INVARIANT: &str = "the command has an unfinished part";
             let command = self.split_commands.get_mut(&part.sequence).expect(INVARIANT);
-            self.size_bytes += result.as_ref().map_or(0, Vec::len);
-            command.results[index] = result;
+            let added_bytes = result.as_ref().map_or(0, Vec::len);
+            if command.overflow_result.is_none() {
+                command.overflow_result = find_overflow(
+                    &self.worker.server,
+                    command.reply_bytes + added_bytes,
+                    part.is_write(),
+                );
+            }
+            if command.overflow_result.is_none() {
+                self.size_bytes += added_bytes;
+                command.reply_bytes += added_bytes;
+                command.results[index] = result;
+            }
             command.unfinished_count -= 1;
             if command.unfinished_count > 0 {
                 return;
             }
             let command = self.split_commands.remove(&part.sequence).expect(INVARIANT);
-            self.size_bytes -= command.results.iter().flatten().map(Vec::len).sum::<usize>();
-            result = command.merge.merge_results(command.results, part.is_write());
+            self.size_bytes -= command.reply_bytes;
+            result = (command.overflow_result)
+                .unwrap_or_else(|| command.merge.merge_results(command.results, part.is_write()));
         }
         replies.finish_forwarded(part.sequence, part.cost, result);
+    }
+}
+
+/// Returns the result of a split command whose parts have `reply_bytes` of replies, if those do not fit.
+fn find_overflow(server: &Server, reply_bytes: usize, is_write: bool) -> Option<OperationResult> {
+    let (memory, max_bytes) = (&server.client_memory, get_max_reply_bytes(&server.client_memory));
+    let is_exhausted_by_others = memory.get_used_bytes() >= memory.get_limit_bytes() + reply_bytes;
+    match (reply_bytes > max_bytes, is_write) {
+        (true, true) => Some(Err(Failure::PartialWrite)),
+        (true, false) => {
+            Some(Ok(format!("-{}\r\n", CommandError::ReplyTooLarge(max_bytes as u32)).into()))
+        }
+        (false, false) if reply_bytes > LARGE_REPLY_BYTES && is_exhausted_by_others => {
+            Some(Err(Failure::ClientBuffersFull))
+        }
+        (false, _) => None,
     }
 }
 

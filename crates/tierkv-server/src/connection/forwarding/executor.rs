@@ -104,6 +104,7 @@ impl Executor {
             session,
             starts,
             is_overloaded,
+            backlog: Backlog::default(),
             refused_slots: BTreeMap::new(),
             load_window: LoadWindow::default(),
             parser,
@@ -173,6 +174,7 @@ struct MessageRun<'a> {
     starts: &'a mut Vec<Start>,
     /// Only continuations start.
     is_overloaded: bool,
+    backlog: Backlog,
     refused_slots: BTreeMap<u32, CommandResult>,
     load_window: LoadWindow,
     parser: &'a mut RequestParser,
@@ -241,7 +243,9 @@ impl MessageRun<'_> {
                 }
                 _ => Arrival::at(now),
             };
-            let batch = RequestBatch::new(&server.config, now, arrival, Backlog::default(), ticket);
+            self.backlog.forwarded_deadline =
+                command.load_timeout_us.map(|timeout_us| now + Duration::from_micros(timeout_us));
+            let batch = RequestBatch::new(&server.config, now, arrival, self.backlog, ticket);
             let refusal = match self.find_refusal(command, *is_link_open) {
                 Some(refusal) => Some(refusal),
                 None => match self.start_requests(command, &batch, &cache_guard) {
@@ -259,6 +263,7 @@ impl MessageRun<'_> {
         if self.starts.len() == message.commands.len() && !is_bug_planted("no_slot_reservation") {
             self.update_slot_reservations();
         }
+        self.backlog.record_stall(now, false);
         self.session.router.finish_batch();
         if self.session.replies.get_next_sequence() > first_sequence {
             self.session.replies.finish_batch(now, ticket);

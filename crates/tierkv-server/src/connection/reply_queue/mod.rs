@@ -76,6 +76,11 @@ impl ReplyQueue {
         self.entries.get_count() == 0
     }
 
+    /// Returns whether the command of the first entry has no result yet. The queue must not be empty.
+    pub(super) fn is_first_running(&self) -> bool {
+        !self.entries.get_entry(self.get_first_sequence()).is_finished()
+    }
+
     /// Returns whether the reply to any further command must wait for a commit.
     #[inline]
     pub fn is_waiting_for_commit(&self) -> bool {
@@ -254,6 +259,11 @@ impl ReplyQueue {
     }
 
     pub(super) fn finish_forwarded(&mut self, sequence: u64, cost: Cost, result: OperationResult) {
+        if cost.read_count > 0
+            && result.as_ref().is_ok_and(|reply| reply.starts_with(b"-UNAVAILABLE"))
+        {
+            self.last_load_failure = Some(Instant::now());
+        }
         self.record_completion(Completion::Reply { sequence, cost, result });
     }
 

@@ -124,6 +124,7 @@ impl<T: Transport> Connection<T> {
                     replies,
                     write_gate,
                     self.reader.get_arrivals(),
+                    self.output.get_queue().get_length(),
                 )?;
             }
             has_progress |= self.poll_client_checks(context);
@@ -140,9 +141,7 @@ impl<T: Transport> Connection<T> {
                 && (!self.reader.is_end_of_input() || self.runner.get_stall() != Stall::Input);
             let owes_replies = !self.reader.is_reset()
                 && (!self.session.replies.is_empty() || self.output.has_unsent_bytes());
-            let is_forwarding =
-                self.session.proxy.as_ref().is_some_and(|proxy| !proxy.dispatcher.is_idle());
-            if !has_more_commands && !owes_replies && !is_forwarding {
+            if !has_more_commands && !owes_replies && !self.is_forwarding() {
                 return Poll::Ready(Ok(Turn::Close));
             }
             if !self.poll_timers(context)? {
@@ -154,6 +153,7 @@ impl<T: Transport> Connection<T> {
                 return Poll::Pending;
             }
         }
+        self.check_authentication_deadline(context)?;
         self.update_reservation();
         Poll::Ready(Ok(Turn::Yield))
     }
@@ -261,15 +261,28 @@ impl<T: Transport> Connection<T> {
         has_progress
     }
 
+    fn is_forwarding(&self) -> bool {
+        self.session.proxy.as_ref().is_some_and(|proxy| !proxy.dispatcher.is_idle())
+    }
+
+    fn may_have_waiting_write(&self) -> bool {
+        self.session.write_gate.has_had_write()
+            && (self.reader.get_length() > 0 || self.is_forwarding())
+    }
+
     /// Writes once, and returns whether the stream took any bytes.
     #[inline]
     fn poll_output(&mut self, context: &mut Context<'_>) -> bool {
         if !self.reader.is_reset() {
+            if self.output.has_unsent_bytes() && self.may_have_waiting_write() {
+                self.reader.probe_if_due(&self.transport);
+            }
             match self.output.send_bytes(context, &mut self.transport) {
                 Ok(false) => return false,
                 Ok(true) => {
                     self.timers.record_output();
-                    self.reader.record_reply();
+                    self.reader
+                        .record_reply(self.session.replies.get_last_indeterminate_sequence());
                     return true;
                 }
                 Err(error) => self.reader.record_reset(&self.session, &error),

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tierkv_cluster::Incarnation;
 use tierkv_runtime::instrument::record_probe;
 use tokio::time::{Instant, Sleep, sleep_until};
-use tokio_util::sync::WaitForCancellationFutureOwned;
+use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
 
 use super::Connection;
 use crate::connection::batch_runner::Stall;
@@ -25,7 +25,9 @@ const MAX_EXTENDED_REPETITION: Duration = Duration::from_secs(3);
 const DRAIN_IDLE_TIME: Duration = Duration::from_millis(500);
 /// A draining node takes a pause of this length for the end of a pipeline with writes. A client's
 /// thread can be descheduled for longer than [`PIPELINE_GAP`].
-const DRAIN_PIPELINE_GAP: Duration = Duration::from_millis(250);
+const DRAIN_PIPELINE_GAP: Duration = Duration::from_millis(100);
+/// A client library sends a pipeline in larger parts than this, except for the last one.
+const MIN_PIPELINE_PART_BYTES: u64 = 4096;
 /// Replaces `client_timeout` for a connection that exceeds its share of scarce client buffers.
 const EVICTION_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -34,11 +36,15 @@ pub(super) struct Timers {
     sleep: Pin<Box<Sleep>>,
     drain_signal: Pin<Box<WaitForCancellationFutureOwned>>,
     incarnation_end_signal: Pin<Box<WaitForCancellationFutureOwned>>,
-    /// The waker that both signals hold. Polling one takes a lock that all threads share.
+    /// With the token of the user for which it waits.
+    revocation_signal: Option<(CancellationToken, Pin<Box<WaitForCancellationFutureOwned>>)>,
+    /// The waker that the signals hold. Polling one takes a lock that all threads share.
     signal_waker: Waker,
     drain_deadline: Option<Instant>,
-    /// A write was unanswered at some time since the connection last had no unanswered command.
+    /// While the node drains: the client may be sending a pipeline of which a write has started.
     has_pipeline_write: bool,
+    /// While the node drains: the size of the input when all of it was last answered.
+    answered_offset: u64,
     is_output_withheld: bool,
     /// When a connection that takes no more writes closes although it is not idle.
     close_deadline: Option<Instant>,
@@ -57,9 +63,11 @@ impl Timers {
             sleep: Box::pin(sleep_until(now)),
             drain_signal: Box::pin(server.draining.clone().cancelled_owned()),
             incarnation_end_signal: Box::pin(incarnation.wait_for_end()),
+            revocation_signal: None,
             signal_waker: Waker::noop().clone(),
             drain_deadline: None,
             has_pipeline_write: false,
+            answered_offset: 0,
             is_output_withheld: false,
             close_deadline: None,
             quiet_since: None,
@@ -109,7 +117,9 @@ impl<T: Transport> Connection<T> {
             self.timers.signal_waker = context.waker().clone();
             let _ = self.timers.drain_signal.as_mut().poll(context);
             let _ = self.timers.incarnation_end_signal.as_mut().poll(context);
+            self.timers.revocation_signal = None;
         }
+        self.poll_revocation(context);
         let session = &self.session;
         let has_deadline = session.worker.server.is_draining()
             || session.write_gate.is_closed()
@@ -117,8 +127,43 @@ impl<T: Transport> Connection<T> {
             || self.has_refusals()
             || self.has_found_no_owner()
             || self.get_write_resume_time().is_some()
-            || self.is_waiting_for_client();
+            || self.is_waiting_for_client()
+            || self.has_large_transaction();
         if has_deadline { self.poll_deadlines(context) } else { Ok(false) }
+    }
+
+    /// Gives the connection of a revoked user the time of a new one to authenticate.
+    #[inline]
+    fn poll_revocation(&mut self, context: &mut Context<'_>) {
+        let Some(user) = &self.session.user else { return };
+        if self.timers.revocation_signal.as_ref().is_none_or(|(token, _)| *token != user.revocation)
+        {
+            let mut signal = Box::pin(user.revocation.clone().cancelled_owned());
+            let _ = signal.as_mut().poll(context);
+            self.timers.revocation_signal = Some((user.revocation.clone(), signal));
+        }
+        if user.is_revoked() {
+            let timeout = self.session.worker.server.config.authentication_timeout;
+            self.session.authentication_deadline.get_or_insert(Instant::now() + timeout);
+        }
+    }
+
+    /// Called after a turn that reached no timer, as each one does while input keeps arriving.
+    #[inline]
+    pub(super) fn check_authentication_deadline(
+        &mut self,
+        context: &mut Context<'_>,
+    ) -> io::Result<()> {
+        self.poll_revocation(context);
+        match self.session.authentication_deadline {
+            Some(_) => self
+                .check_client_timeouts(&mut Schedule { now: Instant::now(), next_deadline: None }),
+            None => Ok(()),
+        }
+    }
+
+    fn has_large_transaction(&self) -> bool {
+        self.session.replies.is_empty() && self.session.has_large_transaction()
     }
 
     /// Returns when a waiting write must be offered again, if no other event ends its wait.
@@ -168,16 +213,17 @@ impl<T: Transport> Connection<T> {
     }
 
     fn check_client_timeouts(&mut self, schedule: &mut Schedule) -> io::Result<()> {
-        let stall_deadline = self.is_waiting_for_client().then(|| {
-            let (server, now) = (&self.session.worker.server, schedule.now);
-            let mut timeout = server.config.client_timeout;
+        let (server, now) = (&self.session.worker.server, schedule.now);
+        let mut timeout = self.is_waiting_for_client().then_some(server.config.client_timeout);
+        if timeout.is_some() || self.has_large_transaction() {
             if exceeds_fair_share(server, self.reservation.get_byte_count()) {
-                timeout = timeout.min(EVICTION_TIMEOUT);
+                timeout = Some(server.config.client_timeout.min(EVICTION_TIMEOUT));
             }
             // The buffers can become scarce later.
             schedule.check_deadline(now + EVICTION_TIMEOUT);
-            *self.timers.stalled_since.get_or_insert(now) + timeout
-        });
+        }
+        let stall_deadline =
+            timeout.map(|timeout| *self.timers.stalled_since.get_or_insert(now) + timeout);
         let authentication_deadline =
             self.session.authentication_deadline.filter(|_| self.session.replies.is_empty());
         let mut deadlines = stall_deadline.into_iter().chain(authentication_deadline);
@@ -253,19 +299,22 @@ impl<T: Transport> Connection<T> {
         self.session.is_closing
     }
 
-    /// Returns whether the output must wait. Past the drain deadline, the last reply to a pipeline with
-    /// a write waits for further input or for the close, so that the client starts no other pipeline.
+    /// Returns whether the output must wait. Past the drain deadline, the last reply to a large pipeline
+    /// with a write waits for further input or for the close, so that the client starts no other pipeline.
     #[inline]
     pub(super) fn try_withhold_output(&mut self, had_unanswered_write: bool) -> bool {
-        let Some(deadline) = self.timers.drain_deadline else { return false };
-        self.timers.has_pipeline_write |= had_unanswered_write;
+        let (timers, offset) = (&mut self.timers, self.reader.get_arrivals().get_read_offset());
+        let Some(deadline) = timers.drain_deadline else { return false };
+        timers.has_pipeline_write |= had_unanswered_write;
         if self.reader.get_length() == 0
             && self.session.replies.is_empty()
-            && std::mem::take(&mut self.timers.has_pipeline_write)
+            && offset > timers.answered_offset
         {
-            self.timers.is_output_withheld = Instant::now() >= deadline;
+            timers.has_pipeline_write &= offset - timers.answered_offset >= MIN_PIPELINE_PART_BYTES;
+            timers.answered_offset = offset;
+            timers.is_output_withheld = timers.has_pipeline_write && Instant::now() >= deadline;
         }
-        self.timers.is_output_withheld && !self.session.is_closing
+        timers.is_output_withheld && !self.session.is_closing
     }
 
     fn check_drain(&mut self, schedule: &mut Schedule) -> bool {
@@ -276,8 +325,11 @@ impl<T: Transport> Connection<T> {
         let deadline =
             *self.timers.drain_deadline.get_or_insert(schedule.now + server.config.drain_timeout);
         let is_idle = self.reader.get_length() == 0 && self.session.replies.is_empty();
-        let idle_time =
-            if schedule.check_deadline(deadline) { DRAIN_PIPELINE_GAP } else { DRAIN_IDLE_TIME };
+        let idle_time = match schedule.check_deadline(deadline) {
+            false => DRAIN_IDLE_TIME,
+            true if self.timers.has_pipeline_write => DRAIN_PIPELINE_GAP,
+            true => Duration::ZERO,
+        };
         // A client repeats the applied writes of a pipeline that is interrupted.
         let interruption_time = match self.session.write_gate.has_had_write() {
             true => deadline + server.config.write_timeout.get(),

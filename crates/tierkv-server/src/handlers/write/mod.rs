@@ -6,7 +6,7 @@ mod script;
 mod submitter;
 
 use smallvec::SmallVec;
-use tierkv_commands::{CommandKind, Role, execute};
+use tierkv_commands::{CommandError, CommandKind, Role, execute};
 use tierkv_engine::Admission;
 
 pub(super) use self::evaluator::REPLY_TOO_LARGE;
@@ -128,7 +128,13 @@ impl Session {
                 "ERR ONCE needs a command, unless it directly follows MULTI",
             ));
         }
-        let inner = &Request::resolve(request.arguments.skip(3), hasher, request.batch)?;
+        let inner = &match Request::resolve(request.arguments.skip(3), hasher, request.batch) {
+            // If the request ID is missing, a key has the position of the command name.
+            Err(CommandError::UnknownCommand(_)) => {
+                return Err(Refusal::Fixed("ERR unknown command after ONCE key request-id"));
+            }
+            result => result?,
+        };
         if !inner.command.is_write() {
             let name = inner.command.name;
             return Err(Refusal::Formatted(format!("ERR ONCE needs a write, not '{name}'")));

@@ -26,6 +26,7 @@ const LIVE_SETTINGS: &[&str] = &[
     "client-buffer-limit",
     "disk-cache",
     "max-connections",
+    "backfill-percent",
     "read-timeout",
     "write-timeout",
     "shutdown-timeout",

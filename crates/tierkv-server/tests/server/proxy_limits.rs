@@ -1,0 +1,65 @@
+//! The non-cluster endpoint keeps the cluster port's limits on replies.
+
+use std::time::Duration;
+
+use tierkv_server::{Port, ServerConfig};
+use tierkv_store::Latency;
+use tokio::time::sleep;
+
+use crate::client::Client;
+use crate::harness::{Node, start_single_node};
+
+const ROW_BYTES: usize = 1 << 20;
+
+/// Returns a node with the large rows `0..row_count`, and a client of its endpoint.
+async fn start_node_with_rows(config: ServerConfig, row_count: usize) -> (Node, Client) {
+    let node = start_single_node(config).await;
+    let mut client = node.connect_to_port(Port::Proxy);
+    for row in 0..row_count {
+        client.call(&format!("SETRANGE {row} {ROW_BYTES} x")).await;
+    }
+    (node, client)
+}
+
+#[tokio::test(start_paused = true)]
+async fn unread_replies_to_writes_delay_further_writes() {
+    const WRITE_COUNT: usize = 50;
+    let (node, mut client) = start_node_with_rows(ServerConfig::default(), 1).await;
+    client.send(&["GETEX 0"; WRITE_COUNT]).await;
+    sleep(Duration::from_millis(500)).await;
+    assert!(node.server.get_statistics().client_buffer_bytes < 20 * ROW_BYTES);
+    assert!(client.receive_replies(WRITE_COUNT).await.iter().all(|reply| reply.len() > ROW_BYTES));
+}
+
+#[tokio::test(start_paused = true)]
+async fn reply_limit_applies_to_a_read_of_several_slots() {
+    let config = ServerConfig { client_buffer_bytes: 64 * ROW_BYTES, ..ServerConfig::default() };
+    let (_node, mut client) = start_node_with_rows(config, 4).await;
+    let reply = client.call(&format!("MGET{}", " 0 1 2 3".repeat(9))).await;
+    assert!(reply.starts_with("-ERR reply exceeds"), "{reply:.100}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn short_pipeline_that_needs_a_commit_for_each_write_may_outlast_write_timeout() {
+    let (node, _) = start_node_with_rows(ServerConfig::default(), 1).await;
+    node.backend.set_latency(Latency::Fixed(Duration::from_millis(200)));
+    let waits = ["SET key 1", "WAIT 1 0"].repeat(30);
+    for (port, commands) in
+        [(Port::Cluster, &waits[..]), (Port::Proxy, &waits), (Port::Proxy, &["GETEX 0 EX 900"; 30])]
+    {
+        let replies = node.connect_to_port(port).run_pipeline(commands).await;
+        assert_eq!(replies.iter().find(|reply| reply.starts_with('-')), None, "{port:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_that_wait_for_a_queued_renewal_share_one_read_timeout() {
+    let (node, mut client) = start_node_with_rows(ServerConfig::default(), 0).await;
+    let mut writer = node.connect();
+    writer.call("SET key 1 PX 500").await;
+    node.cut_off_store();
+    writer.send(&["EXPIRE key 900"]).await;
+    sleep(Duration::from_secs(1)).await;
+    let reads = client.check_pipeline(&[("GET key", "-UNAVAILABLE"); 10]);
+    tokio::time::timeout(Duration::from_secs(2), reads).await.unwrap();
+}
