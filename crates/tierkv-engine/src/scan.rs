@@ -13,7 +13,7 @@ use crate::error::{EngineError, ReadError};
 use crate::following_logs::read_head_with_following_logs;
 use crate::log_reader::LogReader;
 use crate::log_replay::read_logged_records;
-use crate::manifest::read_pair_head;
+use crate::manifest::{read_head, read_pair_head};
 use crate::namespace::Namespace;
 use crate::rows::DirtyPage;
 use crate::snapshot::{Snapshot, get_live_record};
@@ -120,7 +120,20 @@ impl StoredSnapshot {
         validated_ms: u64,
     ) -> Result<Self, EngineError> {
         let namespace = manifest.namespace as NamespaceId;
-        let logged_records = read_logged_records(reader, manifest).await?;
+        let (logged_records, head) = futures::future::try_join(
+            read_logged_records(reader, manifest),
+            read_head(&context.store, namespace),
+        )
+        .await?;
+        // The stream was read after the tree, so its batches may follow an ingest or a FLUSHALL that the tree lacks.
+        let (tree, latest) = (&manifest.tree, &head.manifest.tree);
+        if tree.committed_job_ids != latest.committed_job_ids
+            || tree.cleared_through_batch != latest.cleared_through_batch
+        {
+            return Err(EngineError::Timeout(
+                "reading a snapshot between two ingests or FLUSHALLs",
+            ));
+        }
         let now_ms = manifest.clock_ms.max(validated_ms);
         Ok(Self {
             tree: Tree::open(context, namespace, manifest.tree.clone()),

@@ -6,7 +6,7 @@ use tokio::time::Instant;
 
 use crate::error::{ReadError, catch_damage};
 use crate::merge::{DamagePolicy, Merger, Status};
-use crate::reader::find_block_end;
+use crate::reader::{READ_AHEAD_COUNT, find_block_end};
 use crate::run::{Run, find_segment};
 use crate::source::Access;
 use crate::tree::Tree;
@@ -79,6 +79,7 @@ impl Tree {
     }
 
     /// Returns the last position of a page that reads about `byte_limit` bytes of `run`, in one GET.
+    /// Without a deadline, a page of small segments takes one round of concurrent GETs.
     async fn find_page_end(
         &self,
         run: &Run,
@@ -93,7 +94,20 @@ impl Tree {
         };
         let mut last = part.info.last_position;
         let segments = catch_damage(part.load_segments(&self.source, access).await)?;
-        if let Some(segment) = segments.and_then(|segments| find_segment(segments, from)) {
+        let following = segments
+            .iter()
+            .flat_map(|segments| segments.iter())
+            .skip_while(|segment| segment.last_position < from);
+        let mut byte_count = 0;
+        let small_segments = following.take(READ_AHEAD_COUNT).take_while(|segment| {
+            byte_count += segment.length;
+            byte_count <= byte_limit
+        });
+        if access.deadline.is_none()
+            && let Some(segment) = small_segments.last()
+        {
+            last = segment.last_position;
+        } else if let Some(segment) = segments.and_then(|segments| find_segment(segments, from)) {
             let index = segment.find_partition(from);
             last = segment.partitions[index].last_position;
             let result = self.source.load_partition(segment, index, access).await;

@@ -98,7 +98,8 @@ impl IngestJob<'_> {
         busy_policy: BusyPolicy,
         ingests: &mut OpenIngests,
     ) -> Result<usize> {
-        let committed_count = AtomicUsize::new(0);
+        let (committed_count, begin_times) =
+            (AtomicUsize::new(0), (Instant::now(), self.env.get_unix_ms()));
         let (ingests, progress) =
             (Mutex::new(ingests), Progress::new("Opening", namespaces.len() as u64));
         run_in_parallel(namespaces.iter().copied(), CONCURRENT_REQUEST_COUNT, |namespace, _| {
@@ -125,6 +126,15 @@ impl IngestJob<'_> {
             progress.advance_position(1);
             Ok(())
         })?;
+        let ingests = ingests.into_inner().expect("no thread panics");
+        if let Some(expiry_time) = ingests.values().map(|ingest| ingest.expiry_time).min() {
+            let expiry_ms = begin_times.1 + (expiry_time - begin_times.0).as_millis() as u64;
+            let env = self.env.clone();
+            // After a pause, a retry can run before a timeout does. Only the wall clock counts a suspension.
+            self.store.set_upload_gate(move || {
+                Instant::now() < expiry_time && env.get_unix_ms() < expiry_ms
+            });
+        }
         Ok(committed_count.into_inner())
     }
 

@@ -26,7 +26,7 @@ async fn commit_many_batches(node: &Node) {
 }
 
 /// Ingests a row for `key`, and returns the number of rows that the ledger dropped.
-async fn ingest_row(node: &Node, key: &str, time_ms: u64) -> u64 {
+pub async fn ingest_row(node: &Node, key: &str, time_ms: u64) -> u64 {
     let (engine, job_id) = (&node.engine, time_ms);
     let state = node.namespace.begin_ingest(job_id, Source { time_ms, ..Source::default() }).await;
     let Ok(IngestState::Open { ingest_id, .. }) = state else { panic!("{state:?}") };

@@ -16,6 +16,7 @@ mod model;
 mod reads;
 mod requests;
 mod store_assumptions;
+mod stored_snapshots;
 mod streams;
 mod takeover;
 mod threads;

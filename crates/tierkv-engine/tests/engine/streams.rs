@@ -49,7 +49,7 @@ pub async fn start_attached_process(cluster: &Cluster) -> Vec<Node> {
     nodes
 }
 
-async fn read_stream(cluster: &Cluster, namespace: NamespaceId) -> StreamManifest {
+pub async fn read_stream(cluster: &Cluster, namespace: NamespaceId) -> StreamManifest {
     let store = cluster.backend.create_store(&cluster.env);
     let attachment = read_head(&store, namespace).await.unwrap().manifest.get_open_attachment();
     let head = read_pair_head(&store, attachment.unwrap().stream).await;

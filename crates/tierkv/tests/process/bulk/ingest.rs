@@ -34,7 +34,7 @@ impl Fixture {
     }
 
     /// Returns an import of `rows.csv` that has committed namespace 0, and cannot upload to namespace 1.
-    fn start_blocked_import(&self) -> Process {
+    pub(super) fn start_blocked_import(&self) -> Process {
         self.cluster.store.set_faults(
             json!([{"fault": "unavailable", "methods": ["PUT"], "key_contains": "00001/table/"}]),
         );

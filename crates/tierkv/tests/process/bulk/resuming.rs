@@ -2,11 +2,13 @@
 
 use std::io::Write;
 use std::process::Stdio;
+use std::time::Duration;
 
+use rustix::process::Signal;
 use serde_json::json;
 
 use super::{Fixture, create_import, format_summary};
-use crate::harness::{Process, WAIT_TIMEOUT, wait_until};
+use crate::harness::{Cluster, Process, WAIT_TIMEOUT, wait_until};
 
 const STATE_FILE: &str = "tierkv-import-state.json";
 
@@ -104,4 +106,20 @@ fn state_file_of_an_earlier_release_is_refused() {
     fixture.assert_import_fails("rows.csv", "of another release");
     fixture.assert_bulk_import_fails("rows.csv --replace", "of another release");
     fixture.assert_hash("k0", "");
+}
+
+#[test]
+fn bulk_import_that_was_paused_past_its_expiry_uploads_nothing() {
+    let cluster = Cluster::start(1, 3, "--erasure-deadline 96s");
+    let fixture = Fixture { cluster, directory: tempfile::tempdir().unwrap() };
+    fixture.write_numbered_rows(60);
+    let mut import = fixture.start_blocked_import();
+    // The upload to namespace 1 has failed by then, and awaits a retry.
+    std::thread::sleep(Duration::from_millis(500));
+    import.send_signal(Signal::STOP);
+    std::thread::sleep(Duration::from_secs(6));
+    fixture.cluster.store.set_faults(json!([{"fault": "unavailable", "methods": ["DELETE"]}]));
+    import.send_signal(Signal::CONT);
+    assert!(!import.wait_for_exit(WAIT_TIMEOUT).unwrap().success());
+    assert_eq!(fixture.cluster.store.list_keys("00001/table/"), [""; 0]);
 }
