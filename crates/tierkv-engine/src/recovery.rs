@@ -14,6 +14,7 @@ use tokio::time::timeout;
 use crate::engine::Engine;
 use crate::error::EngineError;
 use crate::following_logs::FollowingLogs;
+use crate::ledger::Ledger;
 use crate::log::LogSegment;
 use crate::log_reader::LogReader;
 use crate::log_replay::{LogReread, reread_source_logs};
@@ -183,7 +184,7 @@ pub(crate) async fn retry_inherited_logs(engine: &Engine, head: Head) -> Result<
 /// Moves `logs`, the content of the logs of `head`, into a provisional run if one has unreadable
 /// blocks. Returns the resulting head.
 pub(crate) async fn flush_unreadable_logs(
-    engine: &Engine,
+    engine: &Arc<Engine>,
     head: Head,
     logs: &mut Vec<LogContent>,
 ) -> Result<Head, EngineError> {
@@ -193,6 +194,8 @@ pub(crate) async fn flush_unreadable_logs(
     record_probe("engine.damaged_log_replayed");
     let mut proposal = Manifest::clone(&head.manifest);
     let namespace = proposal.namespace as NamespaceId;
+    let ledger = Ledger::new(engine.clone(), &proposal, None);
+    logs.iter_mut().for_each(|log| ledger.set_entry_times(&mut log.records));
     // The activation has renamed the log that the claim embedded.
     let flushed: Vec<_> = (logs.drain(..).zip(proposal.logs.drain(..)))
         .map(|(log, mut entry)| {

@@ -100,6 +100,8 @@ pub struct LedgerEntry {
     pub visible_ms: Option<u64>,
     /// The time in the receipt, if the deletion is an ERASE.
     pub receipt_ms: Option<u64>,
+    /// The deletion was copied from a live source, which may write the data again.
+    pub is_mirrored: bool,
 }
 
 impl LedgerEntry {
@@ -114,13 +116,26 @@ impl LedgerEntry {
         let batch = value.try_get_u64_le().map_err(|_| TRUNCATED)?;
         let visible_ms = value.try_get_u64_le().map_err(|_| TRUNCATED)?;
         let receipt_ms = value.try_get_u64_le().ok();
-        Ok(Some(Self { batch, visible_ms: (visible_ms != 0).then_some(visible_ms), receipt_ms }))
+        Ok(Some(Self {
+            batch,
+            visible_ms: (visible_ms != 0).then_some(visible_ms),
+            receipt_ms,
+            is_mirrored: value == [1],
+        }))
     }
 
     pub fn to_record(self, key: Key<'_>) -> Record {
-        let words = [self.batch, self.visible_ms.unwrap_or(0), self.receipt_ms.unwrap_or(0)];
-        let words = &words.map(u64::to_le_bytes)[..2 + usize::from(self.receipt_ms.is_some())];
-        Record::new(key, RecordKind::Ledger, Expiry::NEVER, words.as_flattened())
+        let (suffix, suffix_length) = match self.receipt_ms {
+            Some(receipt_ms) => (receipt_ms, 8),
+            None => (1, usize::from(self.is_mirrored)),
+        };
+        let words = [self.batch, self.visible_ms.unwrap_or(0), suffix].map(u64::to_le_bytes);
+        Record::new(
+            key,
+            RecordKind::Ledger,
+            Expiry::NEVER,
+            &words.as_flattened()[..16 + suffix_length],
+        )
     }
 
     pub(crate) fn apply_retention(self, key: Key<'_>, retention: Retention) -> Option<Record> {
@@ -217,8 +232,10 @@ mod tests {
     #[test]
     fn compaction_gives_a_time_only_to_a_visible_entry_without_one() {
         let key = Key { position: 1, bytes: b"digest" };
-        let create_record =
-            |visible_ms| LedgerEntry { batch: 7, visible_ms, receipt_ms: None }.to_record(key);
+        let create_record = |visible_ms| {
+            LedgerEntry { batch: 7, visible_ms, receipt_ms: None, is_mirrored: false }
+                .to_record(key)
+        };
         let retention = Retention { ledger_commit: Some((7, 50)), ..Retention::default() };
         let results = [None, Some(10)]
             .map(|time_ms| create_record(time_ms).view().apply_retention(retention));
@@ -236,7 +253,7 @@ mod tests {
             (None, None, false),
             (Some(99), Some(98), false),
         ] {
-            let entry = LedgerEntry { batch: 7, visible_ms, receipt_ms };
+            let entry = LedgerEntry { batch: 7, visible_ms, receipt_ms, is_mirrored: false };
             let record = entry.to_record(key);
             assert_eq!(LedgerEntry::from_record(record.view()), Ok(Some(entry)));
             let retention = Retention { ledger_floor_ms: 100, ..Retention::default() };

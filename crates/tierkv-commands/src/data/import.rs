@@ -18,7 +18,7 @@ pub enum ImportOutcome {
     Written {
         dropped_field_count: usize,
     },
-    /// The key, or each field of the row, was deleted since the source time.
+    /// The key, or each field of a merged row, was deleted since the source time.
     Deleted,
     /// FLUSHALL ran since the source time.
     Cleared,
@@ -49,6 +49,7 @@ pub struct ImportRow<'a> {
     pub source_ms: u64,
     pub accepts_lost_deletes: bool,
     pub ignores_flushall: bool,
+    pub is_mirror: bool,
     mode: Mode,
     expiry_ms: Option<u64>,
     removed_fields: Fields<'a>,
@@ -119,7 +120,7 @@ impl<'a> ImportRow<'a> {
         let source_ms = take_unsigned(&mut rest)?;
         let (mut accepts_lost_deletes, mut ignores_flushall, mut expiry_ms) = (false, false, None);
         let (mut removed_fields, mut arguments_per_field) = (rest.take(0), 2);
-        let mut is_encoded = false;
+        let (mut is_encoded, mut is_mirror) = (false, false);
         let mode = loop {
             let keyword = take_arguments(&mut rest, 1)?.get(0);
             let is_keyword = |name: &str| keyword.eq_ignore_ascii_case(name.as_bytes());
@@ -133,6 +134,8 @@ impl<'a> ImportRow<'a> {
                 accepts_lost_deletes = true;
             } else if is_keyword("ignoreflush") {
                 ignores_flushall = true;
+            } else if is_keyword("mirror") {
+                is_mirror = true;
             } else if is_keyword("encoded") {
                 is_encoded = true;
             } else if is_keyword("fieldpxat") {
@@ -156,6 +159,7 @@ impl<'a> ImportRow<'a> {
             source_ms,
             accepts_lost_deletes,
             ignores_flushall,
+            is_mirror,
             mode,
             expiry_ms,
             removed_fields: Fields::parse(removed_fields, 1, is_encoded)?,
@@ -169,7 +173,7 @@ impl<'a> ImportRow<'a> {
     }
 
     pub(crate) fn needs_old_value(&self) -> bool {
-        self.mode == Mode::Merge
+        self.mode == Mode::Merge || self.is_mirror
     }
 
     /// Iterates over the names of the fields that the row sets.
@@ -201,7 +205,7 @@ impl<'a> ImportRow<'a> {
         keyspace: &mut dyn Keyspace,
         dropped_indexes: &[usize],
     ) -> CommandResult<ImportOutcome> {
-        let old = OldValue(if self.needs_old_value() { keyspace.get(self.key) } else { None });
+        let old = OldValue(if self.mode == Mode::Merge { keyspace.get(self.key) } else { None });
         old.view().map_or(Ok(()), check_record)?;
         let (field_count, now_ms) = (self.fields.get_count(), keyspace.get_time_ms());
         let mut editor = HashEditor::new(old.get_hash()?, field_count);
@@ -221,13 +225,9 @@ impl<'a> ImportRow<'a> {
         match (is_changed, dropped_indexes) {
             (true, _) => {}
             (false, []) => return Ok(ImportOutcome::Expired),
-            (false, _) => {
-                // The row still removes the fields that it lacks.
-                if self.mode == Mode::Replace {
-                    keyspace.put(self.key, RecordKind::Tombstone, Expiry::NEVER, &[]);
-                }
-                return Ok(ImportOutcome::Deleted);
-            }
+            // The row still removes the fields that it lacks.
+            (false, _) if self.mode == Mode::Replace => {}
+            (false, _) => return Ok(ImportOutcome::Deleted),
         }
         match editor.finish()? {
             Some(hash) if hash.bytes.len() > MAX_VALUE_BYTES => {
@@ -238,7 +238,7 @@ impl<'a> ImportRow<'a> {
                 let expiry = Expiry { key_ms, earliest_field_ms: hash.earliest_field_ms };
                 keyspace.put(self.key, RecordKind::Hash, expiry, &hash.bytes);
             }
-            None if self.needs_old_value() && !old.is_present() => {}
+            None if self.mode == Mode::Merge && !old.is_present() => {}
             None => keyspace.put(self.key, RecordKind::Tombstone, Expiry::NEVER, &[]),
         }
         Ok(ImportOutcome::Written { dropped_field_count: dropped_indexes.len() })

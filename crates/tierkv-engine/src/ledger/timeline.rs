@@ -24,6 +24,8 @@ pub struct Source {
     pub accepts_lost_deletes: bool,
     /// Undoes a mistaken FLUSHALL. All other deletions still apply.
     pub ignores_flushall: bool,
+    /// The source is live, so its rows are newer than the deletions that were copied from it.
+    pub is_mirror: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -275,7 +277,12 @@ mod tests {
         let mut timeline = create_timeline(FINGERPRINT);
         timeline.record_visible_batches(5, 1200);
         timeline.record_visible_batches(5, 1300);
-        let create_entry = |batch, visible_ms| LedgerEntry { batch, visible_ms, receipt_ms: None };
+        let create_entry = |batch, visible_ms| LedgerEntry {
+            batch,
+            visible_ms,
+            receipt_ms: None,
+            is_mirrored: false,
+        };
         for (entry, time_ms) in [
             (create_entry(1, Some(400)), 400),
             (create_entry(2, None), 1000),

@@ -47,7 +47,8 @@ impl Namespace {
         let store = &self.engine.store;
         let logs = match reread_source_logs(store, self.id, run).await? {
             LogReread::Unimproved(logs) => logs,
-            LogReread::Improved(logs) => {
+            LogReread::Improved(mut logs) => {
+                logs.iter_mut().for_each(|log| self.ledger.set_entry_times(&mut log.records));
                 let uploads = self.create_upload_scope();
                 let edit =
                     self.get_tree()?.rebuild_provisional_run(uploads.clone(), run, logs).await?;

@@ -19,12 +19,13 @@ const MAX_FIELD_ENTRY_COUNT: usize = 65_536;
 pub(super) struct Deletions<'a> {
     ledger: &'a Ledger,
     field_entry_count: usize,
+    is_mirroring: bool,
     source_error: Option<SourceError>,
 }
 
 impl<'a> Deletions<'a> {
     pub fn new(ledger: &'a Ledger) -> Self {
-        Self { ledger, field_entry_count: 0, source_error: None }
+        Self { ledger, field_entry_count: 0, is_mirroring: false, source_error: None }
     }
 
     pub fn get_source_error(&self) -> Option<SourceError> {
@@ -132,8 +133,10 @@ impl Transaction<'_> {
     fn add_entry(&mut self, key: Key<'_>, deletion: Deletion<'_>) -> bool {
         let Some(ledger_key) = self.deletions.ledger.get_recording_key() else { return false };
         let receipt_ms = (deletion == Deletion::Erase).then_some(self.get_time_ms());
+        // The summary also stands for the fields that clients have deleted.
+        let is_mirrored = self.deletions.is_mirroring && deletion != Deletion::AnyField;
         // The batch sets its number when it takes the record.
-        let entry = LedgerEntry { batch: u64::MAX, visible_ms: None, receipt_ms };
+        let entry = LedgerEntry { batch: u64::MAX, visible_ms: None, receipt_ms, is_mirrored };
         self.add_write(entry.to_record(ledger_key.compute_entry_key(key, deletion).view()));
         true
     }
@@ -168,6 +171,16 @@ impl Transaction<'_> {
         }
     }
 
+    /// Records that a live source has deleted `field`, or else `key`. The entry applies to other sources.
+    pub fn record_mirrored_deletion(&mut self, key: Key<'_>, field: Option<&[u8]>) {
+        self.deletions.is_mirroring = true;
+        match field {
+            Some(field) => self.record_field_deletion(key, field),
+            None => self.record_key_deletion(key),
+        }
+        self.deletions.is_mirroring = false;
+    }
+
     /// Deletes `keys` with entries that are kept forever, and returns the receipt.
     pub fn erase_keys(&mut self, keys: &[Key<'_>]) -> String {
         let mut has_entries = true;
@@ -198,8 +211,11 @@ impl Transaction<'_> {
                 return RowFilter::Refused;
             }
         };
-        let is_deleted = |entry_key| {
-            self.get(entry_key).is_some_and(|record| ledger.is_deleted_since(record, cutoff_ms))
+        let is_deleted = |entry_key: Key<'_>| {
+            self.get(entry_key).is_some_and(|record| {
+                let is_mirrored = matches!(LedgerEntry::from_record(record), Ok(Some(entry)) if entry.is_mirrored);
+                !(source.is_mirror && is_mirrored) && ledger.is_deleted_since(record, cutoff_ms)
+            })
         };
         let [deleted, erased, summary] = ledger.get_key().compute_row_keys(key);
         if !source.ignores_flushall && ledger.is_cleared_since(cutoff_ms) {
@@ -215,9 +231,7 @@ impl Transaction<'_> {
         let is_field_deleted = |field| {
             let entry_key = ledger.get_key().compute_entry_key(key, Deletion::Field(field));
             (!may_be_undeclared || self.has_version(entry_key.view()))
-                && self
-                    .get(entry_key.view())
-                    .is_some_and(|record| ledger.is_deleted_since(record, cutoff_ms))
+                && is_deleted(entry_key.view())
         };
         let dropped = fields.enumerate().filter(|(_, field)| is_field_deleted(field));
         RowFilter::Keep { dropped_indexes: dropped.map(|(index, _)| index).collect() }

@@ -69,20 +69,36 @@ async fn successor_inherits_the_commit_times_of_a_stream() {
     assert_deletion_time(&start_process(&cluster, 0..1).await[0], &key, delete_ms).await;
 }
 
-#[tokio::test(start_paused = true)]
-async fn entry_that_a_takeover_flushed_applies_to_no_later_source() {
-    let cluster = Cluster::create(1).await;
+/// Deletes `key`, and after `idle_seconds` takes over with an unreadable log. Returns the time of the delete.
+async fn take_over_with_unreadable_log(cluster: &Cluster, idle_seconds: u64) -> (Node, u64) {
     let node = cluster.take_over().await;
     node.set("other", "value").await;
     sleep_seconds(1).await;
     let unreadable_log = cluster.list_objects("/log/").pop().unwrap();
     let delete_ms = node.namespace.get_time_ms();
     node.delete("key").await;
+    sleep_seconds(idle_seconds).await;
     drop(node);
     cluster.backend.set_faults([FaultRule::new(Fault::NotFound).with_key(&unreadable_log)]);
     let node = cluster.take_over().await;
     assert_eq!(node.engine.get_statistics().unreadable_logs_total, 1);
     cluster.backend.clear_faults();
+    (node, delete_ms)
+}
+
+#[tokio::test(start_paused = true)]
+async fn entry_that_a_takeover_flushed_keeps_its_published_time() {
+    let cluster = Cluster::create(1).await;
+    let (node, delete_ms) = take_over_with_unreadable_log(&cluster, 10).await;
+    sleep_seconds(60).await;
+    drop(node);
+    assert_deletion_time(&cluster.take_over().await, "key", delete_ms).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn entry_that_a_takeover_flushed_applies_to_no_later_source() {
+    let cluster = Cluster::create(1).await;
+    let (node, delete_ms) = take_over_with_unreadable_log(&cluster, 0).await;
     sleep_seconds(60).await;
     let source_ms = node.namespace.get_time_ms();
     assert_eq!(ingest_row(&node, "key", delete_ms).await, 1);

@@ -1,8 +1,9 @@
 //! `IMPORT`, which the deletion ledger filters in the write queue.
 
-use tierkv_commands::{Arguments, CommandError, ImportOutcome, ImportRow, ReplyWriter};
+use tierkv_commands::{Arguments, CommandError, ImportOutcome, ImportRow, Keyspace, ReplyWriter};
 use tierkv_engine::{Namespace, RowFilter, Source, WriteRequest};
-use tierkv_format::KeyHasher;
+use tierkv_format::hash::HashView;
+use tierkv_format::{Expiry, KeyHasher, RecordKind};
 
 use super::write::TransactionKeyspace;
 
@@ -11,6 +12,7 @@ fn get_source(row: &ImportRow<'_>) -> Source {
         time_ms: row.source_ms,
         accepts_lost_deletes: row.accepts_lost_deletes,
         ignores_flushall: row.ignores_flushall,
+        is_mirror: row.is_mirror,
     }
 }
 
@@ -49,9 +51,39 @@ fn import_row(
     let row = ImportRow::parse(arguments)?;
     let key = keyspace.hasher.hash_key(row.key);
     match keyspace.transaction.filter_row(key, get_source(&row), row.list_fields()) {
+        RowFilter::Keep { dropped_indexes } if row.is_mirror => {
+            mirror_row(&row, keyspace, &dropped_indexes)
+        }
         RowFilter::Keep { dropped_indexes } => row.write_row(keyspace, &dropped_indexes),
         RowFilter::Cleared => Ok(ImportOutcome::Cleared),
         // The engine discards the reply of a refused request.
         RowFilter::Deleted | RowFilter::Refused => Ok(ImportOutcome::Deleted),
     }
+}
+
+/// Writes the current state of a key in a live source, and records what that removes as deleted.
+fn mirror_row(
+    row: &ImportRow<'_>,
+    keyspace: &mut TransactionKeyspace<'_, '_>,
+    dropped_indexes: &[usize],
+) -> Result<ImportOutcome, CommandError> {
+    let (key, old) = (keyspace.hasher.hash_key(row.key), keyspace.get(row.key));
+    let outcome = row.write_row(keyspace, dropped_indexes)?;
+    if outcome == ImportOutcome::Expired {
+        keyspace.put(row.key, RecordKind::Tombstone, Expiry::NEVER, &[]);
+    }
+    match (old, keyspace.get(row.key)) {
+        (_, None) => keyspace.transaction.record_mirrored_deletion(key, None),
+        (Some(old), Some(new)) if [old.get_kind(), new.get_kind()] == [RecordKind::Hash; 2] => {
+            let new_hash = HashView::parse(new.get_value())?;
+            for entry in HashView::parse(old.get_value())?.iter() {
+                let field = entry?.field;
+                if new_hash.get_value(field)?.is_none() {
+                    keyspace.transaction.record_mirrored_deletion(key, Some(field));
+                }
+            }
+        }
+        _ => {}
+    }
+    Ok(outcome)
 }

@@ -199,3 +199,28 @@ async fn flushall_drops_earlier_sources_and_entries_are_no_keys() {
     ];
     client.check_pipeline(&steps).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn mirror_ignores_only_its_own_deletions() {
+    let node = start_single_node(ServerConfig::default()).await;
+    let deletions = [
+        ("IMPORT mirrored 0 MIRROR REPLACE", ":0"),
+        ("DEL deleted", ":0"),
+        ("IMPORT deleted 0 MIRROR REPLACE", ":-1"),
+        ("HSET hash a 1 b 2 c 3", ":3"),
+        ("HDEL hash a", ":1"),
+        ("IMPORT hash 0 MIRROR REPLACE c 3", ":0"),
+    ];
+    node.connect().check_pipeline(&deletions).await;
+    flush_memtables(&node).await;
+    let imports = [
+        ("IMPORT mirrored 0 STRING v", ":-1"),
+        ("IMPORT mirrored 0 MIRROR STRING v", ":0"),
+        ("IMPORT deleted 0 MIRROR STRING v", ":-1"),
+        ("IMPORT hash 0 REPLACE a 1 b 2 c 3", ":2"),
+        ("IMPORT hash 0 MIRROR REPLACE a 1 b 2 c 3", ":1"),
+        ("IMPORT hash 0 ENCODED REPLACE malformed", "-ERR syntax error"),
+        ("HLEN hash", ":2"),
+    ];
+    node.connect().check_pipeline(&imports).await;
+}

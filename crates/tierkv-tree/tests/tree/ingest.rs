@@ -96,8 +96,13 @@ async fn invalid_and_deleted_records_are_refused() {
     {
         let create_entry = |name, visible_ms| {
             let key = get_ledger_key().compute_entry_key(hash_key(name), Deletion::Key);
-            LedgerEntry { batch: 1, visible_ms: Some(visible_ms), receipt_ms: None }
-                .to_record(key.view())
+            LedgerEntry {
+                batch: 1,
+                visible_ms: Some(visible_ms),
+                receipt_ms: None,
+                is_mirrored: false,
+            }
+            .to_record(key.view())
         };
         harness
             .flush(vec![

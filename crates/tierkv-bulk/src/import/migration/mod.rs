@@ -37,8 +37,6 @@ const ROUND_KEY_COUNT: usize = 30_000;
 const MAX_REMOVAL_PERCENT: usize = 50;
 const MAX_NODE_REMOVAL_PERCENT: usize = 75;
 const TOPOLOGY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// Far above the time from the read of a row to its import, during which the sender stops if it stalls.
-const MAX_IMPORT_DELAY_MS: u64 = 24 * 3600 * 1000;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Debug, clap::Args)]
@@ -281,21 +279,18 @@ impl<'a> Migration<'a> {
         }
         let clock = sender.fetch_clock()?;
         let (chunk_sender, chunks) = sync_channel(0);
-        let mut builder =
-            ChunkBuilder::new(ImportId::new(clock.get_unix_ms()), Vec::new(), None, chunk_sender);
+        let mut builder = ChunkBuilder::new(
+            ImportId::new(clock.get_unix_ms()),
+            vec![b"MIRROR"],
+            None,
+            chunk_sender,
+        );
         builder.start_file(0, 0, self.options.source_time_ms.unwrap_or(0));
         std::thread::scope(|scope| {
             let reading = scope.spawn(move || {
                 reader.read_rows(keys, |key, row| {
                     if let Content::Unsupported(_) = row.content {
                         builder.add_bad_row(0, "its type is not supported")?;
-                    }
-                    // IMPORT skips a row that has expired by then, which would keep the previous copy.
-                    let mut ttls_ms = row.field_ttls_ms.iter().chain([&row.ttl_ms]).flatten();
-                    if ttls_ms.any(|ttl_ms| *ttl_ms < MAX_IMPORT_DELAY_MS) {
-                        let removal =
-                            SnapshotRow { key, value: None, fields: Vec::new(), expiry_ms: None };
-                        builder.add_row(0, &removal, WriteMode::Replace)?;
                     }
                     builder.add_row(0, &convert_row(key, &row, clock), WriteMode::Replace)
                 })?;

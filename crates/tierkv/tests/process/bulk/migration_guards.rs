@@ -5,8 +5,8 @@ use std::time::Duration;
 use serde_json::json;
 use tierkv_testkit::valkey::Valkey;
 
-use super::Fixture;
 use super::migration::{create_migrate_command, start_migration};
+use super::{Fixture, connect, read_hash};
 use crate::harness::{Client, Process, WAIT_TIMEOUT, create_command, run_to_success, wait_until};
 
 impl Fixture {
@@ -153,4 +153,30 @@ fn source_with_several_databases_must_name_one() {
         "--address",
         &address,
     ]));
+}
+
+#[test]
+#[ignore = "needs valkey-server on PATH"]
+fn followed_deletes_block_an_older_export_but_not_the_source() {
+    let (source, fixture) = (Valkey::start(&[]), Fixture::start());
+    let keys = ["deleted", "reduced", "recreated", "refilled"];
+    keys.iter().for_each(|key| _ = source.execute(&format!("HSET {key} a 1 b 2")));
+    let migration = fixture.start_migration(&source, &[]);
+    fixture.run_export();
+    for (command, expected_fields) in [
+        ("DEL deleted", ""),
+        ("HDEL reduced a", "b=2"),
+        ("DEL recreated", ""),
+        ("HSET recreated a 3", "a=3"),
+        ("HDEL refilled a", "b=2"),
+        ("HSET refilled a 3", "a=3 b=2"),
+    ] {
+        source.execute(command);
+        let key = command.split(' ').nth(1).unwrap();
+        wait_until(command, || read_hash(&mut connect(&fixture.cluster), key) == expected_fields);
+    }
+    assert!(migration.terminate(WAIT_TIMEOUT));
+    fixture.run_import("export");
+    fixture.assert_hash("deleted", "");
+    fixture.assert_hash("reduced", "b=2");
 }

@@ -123,3 +123,25 @@ fn bulk_import_that_was_paused_past_its_expiry_uploads_nothing() {
     assert!(!import.wait_for_exit(WAIT_TIMEOUT).unwrap().success());
     assert_eq!(fixture.cluster.store.list_keys("00001/table/"), [""; 0]);
 }
+
+/// Known issue: journal/bugs/bulk-import-replaces-early-writes.md
+#[test]
+#[should_panic(expected = "key early")]
+fn write_before_the_ingests_are_open_wins() {
+    let fixture = Fixture::start();
+    fixture.write_file("rows.csv", "key,v\nearly,imported\n");
+    let store = &fixture.cluster.store;
+    store.set_faults(
+        json!([{"fault": "unavailable", "methods": ["GET"], "key_contains": "/cluster"}]),
+    );
+    let arguments = fixture.format_bulk_arguments("rows.csv --replace");
+    let mut import =
+        Process::spawn(create_import(&fixture.cluster, fixture.directory.path(), &arguments))
+            .unwrap();
+    import.send_signal(Signal::STOP);
+    store.set_faults(json!([]));
+    fixture.run_command("HSET early v written");
+    import.send_signal(Signal::CONT);
+    assert!(import.wait_for_exit(WAIT_TIMEOUT).unwrap().success());
+    fixture.assert_hash("early", "v=written");
+}
