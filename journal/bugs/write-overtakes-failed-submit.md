@@ -1,6 +1,6 @@
 # AsyncClient.write overtook a failed submit, so the replay restored an erased key
 
-- ID: test-clients-3, test-python-3, test-python-4
+- ID: test-clients-3, test-python-3, test-python-4, test-scan-1
 - State: fixed
 - Found by: an independent model tester of the clients and connectors
 - Test: `test_no_write_overtakes_a_failed_submit` in `tests/clients/test_async_failures.py`
@@ -21,6 +21,9 @@ before the next write or `flush`. The replay then finds them applied.
 The first fix refused a `write` of the key until `flush` had raised. A second model tester showed that this ends before the replay, and
 that it admitted a repeat of the later of two failed writes. Refusing until the replay would block a key for good if its partition moves
 to another process. A write with a generated ID is not retained: its replay has a new ID, so a resend could undo that replay.
+
+A third model tester found that writes were resent in the order of their failures, which differs from that of their submission if a write
+has several keys. They are now sorted (`test_writes_that_fail_at_different_times_are_resent_in_their_first_order`).
 
 ## Cost
 

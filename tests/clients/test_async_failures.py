@@ -246,3 +246,21 @@ def test_a_shutdown_can_cancel_all_tasks(url: str) -> None:
             return len(asyncio.all_tasks()) - 1
 
     assert asyncio.run(count_remaining_tasks()) == 0
+
+
+async def test_writes_that_fail_at_different_times_are_resent_in_their_first_order(
+    url: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def deny_first_write(_: object, __: bytes, count: int, replies: list[Any]) -> None:
+        replies += [redis.exceptions.NoPermissionError(), redis.TimeoutError()][:count]
+
+    commands = [("SET", "{order}a", "1"), ("SET", "{order}b", "1"), ("DEL", "{order}a", "{order}b")]
+    async with tierkv.AsyncClient(url) as client:
+        with monkeypatch.context() as patch:
+            patch.setattr(PipelinePool, "run_pipeline", deny_first_write)
+            for command in commands:
+                await client.submit(command, request_id=tierkv.create_request_id())
+            with pytest.raises(redis.RedisError):
+                await client.flush()
+        await client.flush()
+        assert await client.fetch([("EXISTS", "{order}a", "{order}b")], timeout=30) == [0]

@@ -12,7 +12,7 @@ import asyncio
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
-from itertools import islice
+from itertools import count, islice
 from typing import Any
 
 from tierkv.errors import (
@@ -55,6 +55,7 @@ class _CapacityWaiter:
 
 @dataclass(slots=True)
 class _Write:
+    sequence: int
     request_id: str
     request: bytes
     reply_count: int
@@ -107,7 +108,8 @@ class BatchWriter:
         self._sender: asyncio.Task[None] | None = None
         self._batch_finished = asyncio.Event()
         self._reports = FailureReports()
-        # By request, in the order of each key's writes.
+        self._sequences = count()
+        # By request, in the order of `sequence`.
         self._retained_writes: dict[bytes, _Write] = {}
         self._max_retained_writes = max_pending_writes
         self._has_idle_retained_writes = False
@@ -139,6 +141,7 @@ class BatchWriter:
         future = asyncio.get_running_loop().create_future()
         self._queue.append(
             _Write(
+                next(self._sequences),
                 request_id,
                 request,
                 len(frames),
@@ -311,19 +314,27 @@ class BatchWriter:
 
     def _retain_writes(self, failures: Sequence[tuple[_Write, Exception]]) -> None:
         """Retain the submitted writes with stored IDs, and the failed writes that must precede them."""
-        retained_keys: set[bytes] = set()
-        for write, error in reversed(failures):
-            has_stored_id = write.submission is not None and write.submission.has_stored_id
-            if has_stored_id or write.is_resend or write.keys & retained_keys:
-                retained_keys |= write.keys
-                write.retained_error = error
+        candidates = dict(self._retained_writes)
         for write, error in failures:
-            if has_error_code(error.__cause__ or error, ["EXPIREDID"]):
-                # No repeat can apply it.
-                self._retained_writes.pop(write.request, None)
-            elif write.retained_error is not None:
-                self._retained_writes[write.request] = write
-                self._has_idle_retained_writes = True
+            write.retained_error = error
+            # A replay keeps the position of the write that it repeats.
+            write.sequence = min(write.sequence, candidates.pop(write.request, write).sequence)
+            # No repeat can apply a write whose ID has expired.
+            if not has_error_code(error.__cause__ or error, ["EXPIREDID"]):
+                candidates[write.request] = write
+        retained: list[_Write] = []
+        retained_keys: set[bytes] = set()
+        for write in sorted(candidates.values(), key=lambda write: -write.sequence):
+            has_stored_id = write.submission is not None and write.submission.has_stored_id
+            if (
+                has_stored_id
+                or write.request in self._retained_writes
+                or write.keys & retained_keys
+            ):
+                retained_keys |= write.keys
+                retained.append(write)
+        self._retained_writes = {write.request: write for write in reversed(retained)}
+        self._has_idle_retained_writes = bool(retained)
 
     def _record_failure(self, write: _Write) -> float:
         """Return the seconds since the first failure of `write`."""
