@@ -15,7 +15,7 @@ Deletes ignored the time that stands for a previous owner's writes and for evict
 
 ## Fix
 
-They respect it. An `EXPIRE` directly behind its own unanswered write is exempt, because that write may have caused the eviction.
+They respect it. An `EXPIRE` directly behind its own unanswered write is exempt, because that write may have caused the eviction. Evictions also do not count while the table shows that the connection wrote the key last.
 
 ## Cost
 

@@ -20,4 +20,4 @@ Sending it without waiting was rejected: it could run first. The test also showe
 
 ## Cost
 
-In an outage such an `EXPIRE` is answered after up to twice `write_timeout`. Continuations may fill the queue to 2.5 times its limit instead of 2. Peer links have one new optional field.
+In an outage such an `EXPIRE` is answered after up to 1.5 times `write_timeout`. Continuations may fill the queue to 2.5 times its limit instead of 2. Peer links have one new optional field.

@@ -200,11 +200,10 @@ impl LockedKeys<'_> {
             let bucket = self.get_bucket(position);
             let advance_time =
                 |time: &mut Timestamp, offset| *time = bucket.to_timestamp(offset).max(*time);
-            let evicted_time = match bucket.evicted_client_id == client_id as u32 {
+            let mut evicted_time = match bucket.evicted_client_id == client_id as u32 {
                 true => bucket.earlier_evicted_time,
                 false => bucket.evicted_time,
             };
-            advance_time(&mut history.unknown_time, evicted_time);
             let is_match = |entry: &Entry| entry.position == position.to_ne_bytes();
             if let Some(index) = bucket.entries.iter().position(is_match) {
                 let entry = &bucket.entries[index];
@@ -215,7 +214,12 @@ impl LockedKeys<'_> {
                 advance_time(&mut history.delete_time, times.delete_time);
                 history.is_awaiting_expiry |=
                     is_own && bucket.awaiting_expiry_mask & 1 << index != 0;
+                // An evicted write to this key precedes the client's own, which has passed the check.
+                if is_own {
+                    evicted_time = 0;
+                }
             }
+            advance_time(&mut history.unknown_time, evicted_time);
         }
         history
     }
@@ -309,6 +313,16 @@ mod tests {
             let history = get_history(&table, 2, position);
             assert!(history.delete_time.max(history.unknown_time) >= Timestamp(time));
         }
+    }
+
+    #[test]
+    fn eviction_by_a_write_does_not_supersede_the_next_write_of_its_client_to_that_key() {
+        let table = RecentWrites::new(0);
+        for index in 1..=ENTRIES_PER_BUCKET as u64 {
+            record_write(&table, 1, index << u32::BITS, WriteKind::Store, 20);
+        }
+        record_write(&table, 2, 9 << u32::BITS, WriteKind::Store, 10);
+        assert_eq!(get_history(&table, 2, 9 << u32::BITS).unknown_time, Timestamp(0));
     }
 
     #[test]

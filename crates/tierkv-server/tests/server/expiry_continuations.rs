@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tierkv_server::Port;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::harness::{Deployment, Node};
 
@@ -38,12 +38,13 @@ async fn outage_does_not_separate_a_write_from_an_expiry_in_a_later_read() {
             client.send(&[format!("EXPIRE {row} 900")]).await;
             clients.push(client);
         }
-        let mut refusals = Vec::new();
+        let (mut refusals, start_time) = (Vec::new(), Instant::now());
         for client in &mut clients {
             let replies = client.receive_replies(2).await;
             assert_eq!(replies[0], replies[1], "{port:?}");
             refusals.push(replies[0].starts_with("-OOM"));
         }
+        assert!(start_time.elapsed() < Duration::from_secs(5));
         assert!(refusals.contains(&true) && refusals.contains(&false));
         for (ttl, is_refused) in read_final_ttls(&node, ROW_COUNT).await.iter().zip(refusals) {
             assert!(ttl.starts_with(if is_refused { ":4" } else { ":8" }), "{ttl}");

@@ -83,11 +83,13 @@ struct Part {
 }
 
 impl Part {
-    /// Restarts the timeouts of a continuation whose first write has started, and returns whether it did.
-    fn renew_timeouts(&mut self) -> bool {
+    /// Gives a continuation whose first write has started half of `write_timeout` from the reply to that,
+    /// so that both are answered within a client timeout of 5 s. Returns whether this is one.
+    fn renew_timeouts(&mut self, write_timeout: Duration) -> bool {
         let Some(write) = &mut self.write else { return false };
         let Some(time) = write.chain.get_renewal_time() else { return false };
-        write.arrival.time = write.arrival.time.max(time);
+        write.arrival.time =
+            write.arrival.time.max(time.checked_sub(write_timeout / 2).unwrap_or(time));
         self.hold_deadline = self.hold_deadline.max(time + HOLD_TIMEOUT);
         true
     }
@@ -99,7 +101,7 @@ impl Part {
         now: Instant,
         write_timeout: Duration,
     ) -> Option<OperationResult> {
-        let is_renewed = self.renew_timeouts();
+        let is_renewed = self.renew_timeouts(write_timeout);
         let Some(write) = &self.write else {
             // An earlier write got `TRYAGAIN`, and its repetition must not follow this read.
             return gate.is_fenced().then_some(Err(Failure::StaleConnection));
@@ -472,7 +474,7 @@ impl Dispatcher {
         }
         let mut decisions = decisions.into_iter().rev().peekable();
         while let Some((mut part, decision)) = decisions.next() {
-            part.renew_timeouts();
+            part.renew_timeouts(self.worker.server.config.write_timeout.get());
             let slot = part.slot;
             match decision {
                 Decision::Finish(result) => self.finish_part(part, result, replies),
