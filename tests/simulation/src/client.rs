@@ -65,7 +65,7 @@ impl Client {
         key % self.world.parameters.tag_count
     }
 
-    fn update_route(&mut self, key: u64, reply: Option<&Reply>) {
+    pub(crate) fn update_route(&mut self, key: u64, reply: Option<&Reply>) {
         let tag = self.get_tag(key);
         match reply {
             Some(Reply::Error(error)) if error.starts_with("MOVED") => {

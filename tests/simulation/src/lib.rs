@@ -7,6 +7,7 @@ pub mod abandonment;
 pub mod client;
 pub mod damage_oracle;
 pub mod erasure;
+mod expiring_rows;
 mod expiry;
 pub mod failure;
 pub mod import;
@@ -140,6 +141,8 @@ pub async fn run_random_scenario(world: Arc<World>) {
     let clients: Vec<_> = (0..parameters.client_count).map(start_client).collect();
     let _expiry_clients = (parameters.has_expiry_clients)
         .then(|| world.spawn(expiry::run_expiry_clients(world.clone(), stop.clone())));
+    let row_clients = (parameters.has_expiry_clients)
+        .then(|| world.spawn(expiring_rows::check_expiring_rows(world.clone(), stop.clone())));
     let marker_client = (parameters.has_markers)
         .then(|| world.spawn(MarkerClient::new(&world).run_until_stopped(stop.clone())));
     let import_client = (parameters.has_markers)
@@ -157,7 +160,7 @@ pub async fn run_random_scenario(world: Arc<World>) {
         tokio::join!(biased; copy_bucket, nemesis::inject_faults(&world, &stop));
 
     recovery::check_service(&world).await;
-    join_all(clients).await;
+    join_all(clients.into_iter().chain(row_clients)).await;
     let markers = futures::future::OptionFuture::from(marker_client).await;
     futures::future::OptionFuture::from(import_client).await;
     futures::future::OptionFuture::from(ingest_client).await;

@@ -3,7 +3,7 @@
 //! Each key must be linearizable, starting absent. That one property covers durability, deletes that stay deleted,
 //! expiry that stays expired, refusals that are not applied, and request IDs that apply exactly once. To check a
 //! transaction, write one value to several keys, record them as one key, and record a read that finds them different
-//! as [`Response::Invalid`].
+//! as [`Response::Invalid`]. [`expiring_row`] checks TTL changes and field expiry.
 //!
 //! ```
 //! use tierkv_history::{Event, Operation, Options, Outcome::Completed, Response, ViolationKind, check_history};
@@ -20,6 +20,7 @@
 
 mod call;
 mod event;
+pub mod expiring_row;
 mod search;
 mod violation;
 

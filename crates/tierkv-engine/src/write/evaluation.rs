@@ -165,7 +165,9 @@ impl Writer {
             transaction.add_write(record.to_record(request_id.get_key()));
         }
         if !transaction.has_writes() {
-            if let Some(batch) = input_batch.filter(|batch| *batch > 0) {
+            if let Some(batch) = input_batch.filter(|batch| *batch > 0)
+                && !is_bug_planted("read_ignores_queued_read")
+            {
                 add_expiry_dependencies(&mut state.expiry_dependencies, transaction, batch);
             }
             let batch = input_batch.filter(|_| !is_bug_planted("early_failure_reply"));

@@ -200,7 +200,7 @@ impl Session {
     /// Blocks later reads of `keys` until the reply of `read`, if that may include queued writes.
     /// The reply must be queued next.
     pub(super) fn order_later_reads(&mut self, read: &Read, keys: &[Key<'_>]) {
-        if read.may_wait_for_commit() {
+        if read.may_wait_for_commit() && !is_bug_planted("read_overtakes_waiting_read") {
             let positions = Vec::from_iter(keys.iter().map(|key| (key.position, false)));
             self.replies.writes.add_keys(self.replies.get_next_sequence(), &positions);
         }

@@ -1,5 +1,6 @@
 //! Clients that record what they send and what they get back.
 
+mod expiring_rows;
 mod former_owner;
 mod keys;
 mod session;
@@ -17,6 +18,7 @@ use rand::Rng;
 use tierkv_bench::statistics::add_count;
 use tierkv_bench::topology::TopologyWatcher;
 use tierkv_history::Event;
+use tierkv_history::expiring_row::RowEvent;
 use tierkv_testkit::client::Credentials;
 use tierkv_testkit::ports::get_proxy_address;
 
@@ -27,6 +29,7 @@ use crate::target::Target;
 
 const WRITER_COUNT: usize = 36;
 const READER_COUNT: usize = 9;
+const CONCURRENT_ROW_COUNT: usize = 4;
 /// Most requests go to the newest keys, for contention. Older keys sit in tables and are compacted between requests.
 const RECENT_KEY_COUNT: u64 = 48;
 const NEW_KEY_INTERVAL: Duration = Duration::from_millis(200);
@@ -48,6 +51,8 @@ pub struct Recorder {
     /// Clients that are waiting for a node, by whether they are writers.
     waiting_counts: Mutex<BTreeMap<(SocketAddr, bool), usize>>,
     pub events: Mutex<Vec<Event>>,
+    /// The events of each expiring row.
+    pub row_histories: Mutex<Vec<Vec<RowEvent>>>,
     /// What happened how often: error codes, and the situations that the check is meant to reach.
     pub counts: Mutex<BTreeMap<String, u64>>,
     /// Replies that contradict the interface whatever the history is.
@@ -74,6 +79,7 @@ impl Recorder {
             repeatable_steps: Mutex::default(),
             waiting_counts: Mutex::default(),
             events: Mutex::default(),
+            row_histories: Mutex::default(),
             counts: Mutex::default(),
             protocol_errors: Mutex::default(),
             misreads: target.store.as_ref().map(|store| store.misreads.clone()).unwrap_or_default(),
@@ -88,6 +94,9 @@ impl Recorder {
         }
         for _ in 0..READER_COUNT {
             scope.spawn(|| workload::run_reader(self));
+        }
+        for _ in 0..CONCURRENT_ROW_COUNT {
+            scope.spawn(|| expiring_rows::record_row_histories(self));
         }
         for &address in &self.addresses {
             scope.spawn(move || former_owner::read_from_node(self, address));

@@ -12,6 +12,7 @@ use clap::ValueEnum;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tierkv_bench::report::format_counts;
+use tierkv_history::expiring_row::{RowEvent, check_row_history};
 use tierkv_history::{Event, Operation, Outcome, Response, check_history};
 use tierkv_testkit::client::Reply;
 
@@ -59,7 +60,7 @@ pub fn run(args: &Args, report: &mut Report) -> anyhow::Result<()> {
         &recorder.protocol_errors.lock(),
     );
     report.add_figure("replies and situations", format_counts(&recorder.counts.lock()));
-    check_recorded_history(args, report, &recorder.events.lock())?;
+    check_recorded_history(args, report, &recorder.events.lock(), &recorder.row_histories.lock())?;
     result
 }
 
@@ -327,6 +328,7 @@ fn check_recorded_history(
     args: &Args,
     report: &mut Report,
     events: &[Event],
+    row_histories: &[Vec<RowEvent>],
 ) -> anyhow::Result<()> {
     let count_events =
         |is_match: fn(&Event) -> bool| events.iter().filter(|event| is_match(event)).count();
@@ -341,10 +343,15 @@ fn check_recorded_history(
     report.require("the history has reads and writes", read_count > 0 && write_count > 0, measured);
     report.log_progress(format_args!("checking {} events", events.len()));
     let clock_tolerance_us = args.clock_tolerance.as_micros().try_into().unwrap_or(u64::MAX);
-    let violations = check_history(
-        events,
-        &tierkv_history::Options { clock_tolerance_us, ..Default::default() },
+    let options = tierkv_history::Options { clock_tolerance_us, ..Default::default() };
+    let row_violations =
+        row_histories.iter().filter_map(|row| check_row_history(row, &options).err());
+    report.add_figure("histories of expiring rows", row_histories.len());
+    report.require_none(
+        "P2, P3: TTL changes and field expiry are linearizable",
+        &Vec::from_iter(row_violations),
     );
+    let violations = check_history(events, &options);
     report.require_none("P1-P5, P7: the history is linearizable", &violations);
     let failed_keys: BTreeSet<_> = violations.iter().map(|violation| violation.event.key).collect();
     write_events(

@@ -1,0 +1,101 @@
+//! The commands of a row's history, and their random choice.
+
+use super::{FIELD_COUNT, Role};
+
+/// About two commits, so that data often expires while a write to it is queued.
+const MAX_TTL_MS: u64 = 250;
+
+/// Each `expiry_ms` is a time of the history's clock. `None` removes the TTL.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RowOperation {
+    ReadRow,
+    ReadField {
+        field: usize,
+    },
+    /// `value` is positive.
+    SetField {
+        field: usize,
+        value: i64,
+        expiry_ms: Option<u64>,
+    },
+    IncrementField {
+        field: usize,
+    },
+    DeleteField {
+        field: usize,
+    },
+    SetFieldExpiry {
+        field: usize,
+        expiry_ms: Option<u64>,
+    },
+    SetKeyExpiry {
+        expiry_ms: Option<u64>,
+    },
+    DeleteKey,
+}
+
+impl RowOperation {
+    /// Returns a random pipeline to send at `now_us`. `draw` returns a random number below its argument.
+    pub fn draw_pipeline(role: Role, now_us: u64, mut draw: impl FnMut(u64) -> u64) -> Vec<Self> {
+        let (length, kind_count) = match role {
+            Role::Reader => (1 + draw(2), 2),
+            Role::Writer => (1 + draw(3), 20),
+        };
+        let draw_operation = |_| {
+            let field = draw(FIELD_COUNT as u64) as usize;
+            let expiry_ms = (draw(4) > 0).then(|| now_us / 1000 + draw(MAX_TTL_MS));
+            match draw(kind_count) {
+                0 => Self::ReadField { field },
+                1..4 => Self::ReadRow,
+                4..11 => Self::SetField { field, value: 1 + draw(1 << 30) as i64, expiry_ms },
+                11..13 => Self::IncrementField { field },
+                13 => Self::DeleteField { field },
+                14..17 => Self::SetFieldExpiry { field, expiry_ms },
+                17..19 => Self::SetKeyExpiry { expiry_ms },
+                _ => Self::DeleteKey,
+            }
+        };
+        (0..length).map(draw_operation).collect()
+    }
+
+    pub(super) fn is_read(self) -> bool {
+        matches!(self, Self::ReadRow | Self::ReadField { .. })
+    }
+
+    /// Returns the command, with spaces between its arguments. `origin_ms` is the Unix time at which
+    /// the history's clock is zero.
+    pub fn format_command(self, key: &str, origin_ms: u64) -> String {
+        match self {
+            Self::ReadRow => format!("HMGET {key} f0 f1 f2"),
+            Self::ReadField { field } => format!("HGET {key} f{field}"),
+            Self::SetField { field, value, expiry_ms } => {
+                let option = expiry_ms.map(|time_ms| format!("PXAT {} ", origin_ms + time_ms));
+                format!("HSETEX {key} {}FIELDS 1 f{field} {value}", option.unwrap_or_default())
+            }
+            Self::IncrementField { field } => format!("HINCRBY {key} f{field} 1"),
+            Self::DeleteField { field } => format!("HDEL {key} f{field}"),
+            Self::SetFieldExpiry { field, expiry_ms: Some(time_ms) } => {
+                format!("HPEXPIREAT {key} {} FIELDS 1 f{field}", origin_ms + time_ms)
+            }
+            Self::SetFieldExpiry { field, .. } => format!("HPERSIST {key} FIELDS 1 f{field}"),
+            Self::SetKeyExpiry { expiry_ms: Some(time_ms) } => {
+                format!("PEXPIREAT {key} {}", origin_ms + time_ms)
+            }
+            Self::SetKeyExpiry { .. } => format!("PERSIST {key}"),
+            Self::DeleteKey => format!("DEL {key}"),
+        }
+    }
+
+    pub(super) fn get_expiry_ms(mut self) -> Option<u64> {
+        self.get_expiry_mut().copied()
+    }
+
+    pub(super) fn get_expiry_mut(&mut self) -> Option<&mut u64> {
+        match self {
+            Self::SetField { expiry_ms, .. }
+            | Self::SetFieldExpiry { expiry_ms, .. }
+            | Self::SetKeyExpiry { expiry_ms } => expiry_ms.as_mut(),
+            _ => None,
+        }
+    }
+}
