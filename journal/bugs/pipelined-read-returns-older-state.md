@@ -15,8 +15,8 @@ The first read depended on an expiry, so it waited for the queued writes and ans
 
 ## Fix
 
-A read that may wait for a commit, also a cold one or a read-only transaction, blocks its connection's later reads of the same keys. Blocked reads share one `read_timeout` in an outage.
+A later read of the same keys takes their queued versions when it starts, waits until the earlier reads have chosen their state, and uses the versions that are visible then. That also covers cold reads and read-only transactions. Blocking the later read was tried first, and [stalled connections](sliding-window-stalls-connection.md).
 
 ## Cost
 
-While a queued write depends on expired data of a key, a connection's reads of that key run one at a time.
+While a queued write depends on expired data of a key, reads of that key take the namespace's write lock.

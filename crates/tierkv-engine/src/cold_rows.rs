@@ -87,7 +87,7 @@ impl Namespace {
         key_bytes: usize,
         deadline: Instant,
     ) -> Read {
-        let Read::Pending { mut load, may_wait_for_commit } = read else { return read };
+        let Read::Pending(mut load) = read else { return read };
         let namespace = self.clone();
         let limited_load = async move {
             if let Ok(result) = timeout_at(deadline, &mut load).await {
@@ -101,7 +101,7 @@ impl Namespace {
             }
             Err(TreeError::Unavailable(CLIENT_TIMEOUT_REASON.into()).into())
         };
-        Read::Pending { load: limited_load.boxed(), may_wait_for_commit }
+        Read::Pending(limited_load.boxed())
     }
 
     /// Loads some of the rows with `prefix` from position `cursor` on, as hot rows. The first call has

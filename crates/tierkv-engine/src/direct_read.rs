@@ -99,6 +99,6 @@ impl Namespace {
             let published_clock_ms = namespace.get_published_clock_ms();
             Ok(LoadedRead { records, record_indexes: None, time, published_clock_ms, queued: None })
         };
-        Read::Pending { load: load.boxed(), may_wait_for_commit: false }
+        Read::Pending(load.boxed())
     }
 }

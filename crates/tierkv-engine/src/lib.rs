@@ -55,7 +55,7 @@ pub use config::{CommitMode, EngineConfig};
 pub use direct_read::{DirectRead, RowLoad};
 pub use engine::Engine;
 pub use error::{EngineError, ReadError, TreeError, WriteError};
-pub use expiry::TransactionTime;
+pub use expiry::{ReadSequence, TransactionTime};
 pub use following_logs::{FollowingLogs, has_following_logs, parse_following_log_name};
 pub use foreign_cache::ForeignCache;
 pub use ingest::{

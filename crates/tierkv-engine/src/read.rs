@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use crate::clock::TimeBounds;
 use crate::error::ReadError;
+use crate::expiry::{QueuedView, ReadSequence};
 use crate::namespace::Namespace;
 use crate::rows::{Runs, Source, View};
 use crate::snapshot::{LoadedRead, QueuedWrites, Snapshot};
@@ -24,24 +25,11 @@ pub enum Read {
     Ready(Snapshot),
     /// The records were in RAM, but some data is expired or the time is disputed.
     Loaded(LoadedRead),
-    Pending {
-        /// Ends within `read_timeout`.
-        load: BoxFuture<'static, Result<LoadedRead, ReadError>>,
-        may_wait_for_commit: bool,
-    },
+    /// Ends within `read_timeout`.
+    Pending(BoxFuture<'static, Result<LoadedRead, ReadError>>),
 }
 
 impl Read {
-    /// Returns whether the result may include writes that are still queued (R4). A read that starts
-    /// before this one has ended could then return an older state.
-    pub fn may_wait_for_commit(&self) -> bool {
-        match self {
-            Self::Ready(_) => false,
-            Self::Loaded(read) => read.queued.is_some(),
-            Self::Pending { may_wait_for_commit, .. } => *may_wait_for_commit,
-        }
-    }
-
     /// Returns the snapshot for a caller that uses the whole records.
     pub async fn wait(self) -> Result<Snapshot, ReadError> {
         self.wait_for_reply(|left, right| left.records == right.records).await
@@ -55,7 +43,7 @@ impl Read {
         match self {
             Self::Ready(snapshot) => Ok(snapshot),
             Self::Loaded(read) => read.resolve_expiry(is_same_reply).await,
-            Self::Pending { load, .. } => load.await?.resolve_expiry(is_same_reply).await,
+            Self::Pending(load) => load.await?.resolve_expiry(is_same_reply).await,
         }
     }
 }
@@ -111,43 +99,52 @@ impl Namespace {
 
     /// Reads `keys`, which share a slot, as of this call.
     pub fn read(self: &Arc<Self>, keys: &[Key<'_>]) -> Read {
+        self.read_in_sequence(keys, &mut ReadSequence::default())
+    }
+
+    /// Like [`Self::read`], with a result that is no older than those of the earlier reads of `sequence`.
+    pub fn read_in_sequence(
+        self: &Arc<Self>,
+        keys: &[Key<'_>],
+        sequence: &mut ReadSequence,
+    ) -> Read {
         let result = match remove_duplicates(keys) {
-            Some((keys, record_indexes)) => self.start_read(&keys, Some(record_indexes)),
-            None => self.start_read(keys, None),
+            Some((keys, record_indexes)) => self.start_read(&keys, Some(record_indexes), sequence),
+            None => self.start_read(keys, None, sequence),
         };
-        result.unwrap_or_else(|error| Read::Pending {
-            load: std::future::ready(Err(error)).boxed(),
-            may_wait_for_commit: false,
-        })
+        result.unwrap_or_else(|error| Read::Pending(std::future::ready(Err(error)).boxed()))
     }
 
     fn start_read(
         self: &Arc<Self>,
         keys: &[Key<'_>],
         record_indexes: Option<Box<[usize]>>,
+        sequence: &mut ReadSequence,
     ) -> Result<Read, ReadError> {
         let published_clock_ms = self.get_published_clock_ms();
-        let (view, time, queued) = self.create_timed_view(keys, published_clock_ms)?;
+        let (view, time, queued) = self.create_timed_view(keys, published_clock_ms, sequence)?;
         let has_expired_data = |record: &&Record| record.view().has_expired_data(time.now_ms);
         let expired_kind = view.list_ram_records().find(has_expired_data).map(Record::get_kind);
         if expired_kind == Some(RecordKind::Hash) {
             self.request_clock_publication(time.now_ms);
-        } else if expired_kind.is_none() && view.runs.is_none() && !time.is_disputed() {
+        } else if expired_kind.is_none()
+            && view.runs.is_none()
+            && queued.is_none()
+            && !time.is_disputed()
+        {
             let snapshot = Snapshot::new(view.list_ram_records(), time.now_ms)?;
             return Ok(Read::Ready(match record_indexes {
                 Some(record_indexes) => snapshot.select_records(&record_indexes),
                 None => snapshot,
             }));
         }
-        let queued = queued.filter(|_| expired_kind.is_some() || view.runs.is_some());
-        let (records, may_wait_for_commit) = (SmallVec::new(), queued.is_some());
+        let records = SmallVec::new();
         let mut read = LoadedRead { records, record_indexes, time, published_clock_ms, queued };
         let Some(runs) = view.runs else {
             read.records = view.list_ram_records().cloned().collect();
             return Ok(Read::Loaded(read));
         };
-        let load = self.clone().load_sources(view.sources, runs, read).boxed();
-        Ok(Read::Pending { load, may_wait_for_commit })
+        Ok(Read::Pending(self.clone().load_sources(view.sources, runs, read).boxed()))
     }
 
     /// Returns the published state of `keys`, its time, and the writes that its expiries may have to follow.
@@ -155,13 +152,15 @@ impl Namespace {
         &self,
         keys: &[Key<'_>],
         published_clock_ms: u64,
+        sequence: &mut ReadSequence,
     ) -> Result<(View, TimeBounds, Option<Box<QueuedWrites>>), ReadError> {
         let initial_batch = self.progress.get_visible_batch();
         let time = self.get_time();
         let may_have_extension = |key: &Key<'_>| {
             self.expiry_index.may_have_extension(key.position, time.now_ms, initial_batch)
         };
-        if !keys.iter().any(may_have_extension) {
+        let included_batch = sequence.get_included_batch(keys);
+        if included_batch <= initial_batch && !keys.iter().any(may_have_extension) {
             let prune = |record: RecordRef<'_>| self.prune_record(record, published_clock_ms);
             let view = self.rows.create_view(keys, prune)?;
             // Such a write may have found one key expired after `time`, and changed another.
@@ -172,10 +171,19 @@ impl Namespace {
                 return Ok((view, time, None));
             }
         }
-        let (keys, view, time) = self.writer.list_queued_versions(keys)?;
-        let queued = keys.iter().any(|key| key.dependency.is_some()).then(|| {
-            let deadline = Instant::now() + self.engine.config.read_timeout.get();
-            Box::new(QueuedWrites { keys, progress: self.progress.clone(), deadline })
+        let QueuedView { keys: queued_keys, view, time, last_batch } =
+            self.writer.list_queued_versions(keys, included_batch)?;
+        let may_need_queue = included_batch > initial_batch
+            || view.runs.is_some()
+            || view.list_ram_records().any(|record| record.view().has_expired_data(time.now_ms));
+        let queued = last_batch.filter(|_| may_need_queue).map(|last_batch| {
+            Box::new(QueuedWrites {
+                keys: queued_keys,
+                last_batch,
+                turn: sequence.add_read(keys, last_batch),
+                progress: self.progress.clone(),
+                deadline: Instant::now() + self.engine.config.read_timeout.get(),
+            })
         });
         Ok((view, time, queued))
     }

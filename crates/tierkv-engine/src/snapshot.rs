@@ -9,7 +9,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::clock::TimeBounds;
 use crate::error::{ReadError, TreeError};
-use crate::expiry::QueuedKey;
+use crate::expiry::{QueuedKey, ReadTurn};
 use crate::write::Progress;
 
 /// The records of some keys at one instant, without deleted or expired data.
@@ -67,6 +67,9 @@ pub(crate) fn get_live_record(
 /// The queued writes of a read's keys, at the instant of the read.
 pub(crate) struct QueuedWrites {
     pub keys: Vec<QueuedKey>,
+    /// The last batch that the read may include.
+    pub last_batch: u64,
+    pub turn: ReadTurn,
     pub progress: Arc<Progress>,
     pub deadline: Instant,
 }
@@ -88,21 +91,23 @@ impl QueuedWrites {
         })
     }
 
+    fn apply_visible_batches(&mut self, records: &mut [Record]) {
+        let batch = self.last_batch.min(self.progress.get_visible_batch());
+        for (record, key) in records.iter_mut().zip(&mut self.keys) {
+            key.apply_batches(record, batch);
+        }
+    }
+
     /// Waits for the commit of the writes, and applies them to `records`.
-    async fn apply_after_commit(&self, records: &mut [Record]) -> Result<(), ReadError> {
+    async fn apply_after_commit(&mut self, records: &mut [Record]) -> Result<(), ReadError> {
         record_probe("engine.expired_read_waits_for_commit");
-        let last_batch = self.keys.iter().filter_map(QueuedKey::get_last_batch).max();
-        timeout_at(self.deadline, self.progress.wait_for_batch(last_batch.unwrap_or(0)))
+        timeout_at(self.deadline, self.progress.wait_for_batch(self.last_batch))
             .await
             .map_err(|_| {
                 TreeError::Unavailable("a queued write decides whether the key has expired".into())
             })?
             .map_err(|_| ReadError::NotOwner)?;
-        for (record, key) in records.iter_mut().zip(&self.keys) {
-            if let Some(newest) = key.versions.last() {
-                record.clone_from(&newest.record);
-            }
-        }
+        self.apply_visible_batches(records);
         Ok(())
     }
 }
@@ -115,7 +120,7 @@ pub struct LoadedRead {
     pub(crate) record_indexes: Option<Box<[usize]>>,
     pub(crate) time: TimeBounds,
     pub(crate) published_clock_ms: u64,
-    /// `None` if no queued request on these keys used data that is expired at `time`.
+    /// `None` if the read can include no queued write.
     pub(crate) queued: Option<Box<QueuedWrites>>,
 }
 
@@ -133,8 +138,12 @@ impl LoadedRead {
             }
             None => is_same_reply(left, right),
         };
+        if let Some(queued) = &mut self.queued {
+            queued.turn.wait_for_earlier_reads().await;
+            queued.apply_visible_batches(&mut self.records);
+        }
         let mut snapshot = Snapshot::new(&self.records, now_ms)?;
-        if let Some(queued) = self.queued.filter(|_| snapshot.required_clock_ms > 0)
+        if let Some(mut queued) = self.queued.filter(|_| snapshot.required_clock_ms > 0)
             && !is_same_reply(&snapshot, &queued.create_extended_snapshot(&self.records, now_ms)?)
             && !is_bug_planted("read_ignores_queued_extension")
         {

@@ -11,7 +11,9 @@ use tierkv_format::key::get_table_hash;
 use tierkv_format::{Position, Record};
 use tierkv_runtime::{MemoryPool, Reservation};
 
+use crate::clock::TimeBounds;
 use crate::error::ReadError;
+use crate::rows::View;
 use crate::snapshot::get_live_record;
 use crate::write::QueuedVersion;
 
@@ -95,8 +97,27 @@ impl QueuedKey {
         Ok(now_ms)
     }
 
-    pub fn get_last_batch(&self) -> Option<u64> {
-        let version_batch = self.versions.last().map(|version| version.batch);
-        version_batch.max(self.dependency.map(|dependency| dependency.batch))
+    /// Replaces `record` by its version as of the visible `batch`, and forgets the state up to there.
+    pub fn apply_batches(&mut self, record: &mut Record, batch: u64) {
+        let visible_count = self.versions.partition_point(|version| version.batch <= batch);
+        if let Some(version) = self.versions.drain(..visible_count).next_back() {
+            *record = version.record;
+        }
+        self.dependency.take_if(|dependency| dependency.batch <= batch);
     }
+
+    /// Returns whether a version up to `last_batch` has an expiry time.
+    pub fn has_expiring_version(&self, last_batch: u64) -> bool {
+        let mut versions = self.versions.iter().take_while(|version| version.batch <= last_batch);
+        versions.any(|version| version.record.view().get_expiry().get_earliest_ms().is_some())
+    }
+}
+
+/// The queued and the published state of a read's keys, at one instant.
+pub(crate) struct QueuedView {
+    pub keys: Vec<QueuedKey>,
+    pub view: View,
+    pub time: TimeBounds,
+    /// The last unpublished batch that the read may include.
+    pub last_batch: Option<u64>,
 }

@@ -2,8 +2,11 @@
 
 mod dependencies;
 mod index;
+mod read_sequence;
 mod transaction_time;
 
-pub(crate) use dependencies::{ExpiryDependencies, ExpiryDependency, QueuedKey};
+pub(crate) use dependencies::{ExpiryDependencies, ExpiryDependency, QueuedKey, QueuedView};
 pub(crate) use index::{ExpiryIndex, WatchPin};
+pub use read_sequence::ReadSequence;
+pub(crate) use read_sequence::ReadTurn;
 pub use transaction_time::TransactionTime;

@@ -26,13 +26,13 @@ use super::submit::WriteRequest;
 use super::ticket::{Evaluation, Outcome, Progress, Stage};
 use super::transaction::Transaction;
 use super::watch::{Watch, WatchRegistry};
-use crate::clock::{NamespaceClock, TimeBounds};
+use crate::clock::NamespaceClock;
 use crate::engine::Engine;
 use crate::error::{ReadError, TreeError, WriteError};
-use crate::expiry::{ExpiryDependencies, ExpiryIndex, QueuedKey};
+use crate::expiry::{ExpiryDependencies, ExpiryDependency, ExpiryIndex, QueuedKey, QueuedView};
 use crate::ledger::Ledger;
 use crate::published::PublishedState;
-use crate::rows::{RowState, View};
+use crate::rows::RowState;
 
 /// An ordinary request holds the lock for about a microsecond.
 const MAX_LOCK_WAIT: Duration = Duration::from_micros(200);
@@ -247,18 +247,49 @@ impl Writer {
         }
     }
 
-    /// Returns the queued state of each of `keys`, their published state and the time, of one instant.
+    /// Returns the state of `keys` for a read that follows one which may include `included_batch`.
     pub fn list_queued_versions(
         &self,
         keys: &[Key<'_>],
-    ) -> Result<(Vec<QueuedKey>, View, TimeBounds), ReadError> {
-        let (state, rows) = (self.state.lock(), &self.context.rows);
-        let time = self.context.clock.get_time();
-        let queued_keys = keys.iter().map(|key| QueuedKey {
-            versions: state.queue.list_versions(rows.get_index(), *key),
-            dependency: state.expiry_dependencies.find_elapsed(key.position, time.now_ms),
-        });
-        Ok((queued_keys.collect(), rows.create_view(keys, |_| Ok(None))?, time))
+        included_batch: u64,
+    ) -> Result<QueuedView, ReadError> {
+        let (mut state, WriteContext { rows, clock, expiry_index, .. }) =
+            (self.state.lock(), &self.context);
+        let published_batch = rows.get_index().update(|index| index.get_published_batch());
+        let list_versions = |key: &Key<'_>| {
+            let versions = state.queue.list_versions(rows.get_index(), *key);
+            let (queued, batch) =
+                (QueuedKey { versions, dependency: None }, state.queue.get_last_batch());
+            // Other reads must look for the dependency that may be added below.
+            if queued.has_expiring_version(batch) {
+                let time_ms = clock.get_observed_time_ms();
+                expiry_index.record_input(key.position, time_ms, batch, published_batch);
+            }
+            queued
+        };
+        let mut queued_keys = Vec::from_iter(keys.iter().map(list_versions));
+        let (time, mut last_batch) =
+            (clock.get_time(), included_batch.min(state.queue.get_last_batch()));
+        for (queued, key) in queued_keys.iter_mut().zip(keys) {
+            queued.dependency = state.expiry_dependencies.find_elapsed(key.position, time.now_ms);
+            last_batch = last_batch.max(queued.dependency.map_or(0, |dependency| dependency.batch));
+        }
+        // The read may use those versions at this time, so it is a queued request itself.
+        for (queued, key) in queued_keys.iter().zip(keys) {
+            if queued.has_expiring_version(last_batch)
+                && queued.dependency.is_none_or(|dependency| dependency.batch < last_batch)
+            {
+                let dependency = ExpiryDependency {
+                    batch: last_batch,
+                    expiry_ms: time.now_ms,
+                    has_other_keys: false,
+                };
+                state.expiry_dependencies.add_dependency(key.position, dependency);
+            }
+        }
+        let last_batch = (last_batch > published_batch).then_some(last_batch);
+        let view = rows.create_view(keys, |_| Ok(None))?;
+        Ok(QueuedView { keys: queued_keys, view, time, last_batch })
     }
 
     pub fn get_oldest_evaluation_ms(&self) -> Option<u64> {

@@ -99,6 +99,7 @@ pub(crate) struct Session {
     accepts_notifications: bool,
     transaction: Option<Box<OpenTransaction>>,
     watched_keys: WatchedKeys,
+    read_sequence: tierkv_engine::ReadSequence,
     /// A command without a key is running, and later commands wait for it.
     is_behind_barrier: bool,
     /// The sequence numbers of the commands that the latest `WAIT` covered, itself included.
@@ -142,6 +143,7 @@ impl Session {
             accepts_notifications: false,
             transaction: None,
             watched_keys: WatchedKeys::default(),
+            read_sequence: Default::default(),
             is_behind_barrier: false,
             waited_sequences: 0..0,
         }

@@ -9,7 +9,7 @@ use tierkv_commands::{Arguments, Command, OwnedArguments, Protocol, ReplyWriter,
 use tierkv_engine::{DirectRead, Read, Snapshot};
 use tierkv_format::{Key, Record, RecordRef};
 use tierkv_runtime::MemoryPool;
-use tierkv_runtime::instrument::is_bug_planted;
+use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::time::{Instant, timeout_at};
 
 use super::{Flow, HandlerResult, Session, get_common_slot, route_read};
@@ -73,6 +73,7 @@ impl Session {
         };
         if let (Some(key), 1) = (request.first_key, request.key_count)
             && self.replies.writes.get_key_use(key.position) == KeyUse::None
+            && self.read_sequence.get_included_batch(&[key]) == 0
         {
             let namespace = held.guard.get_namespace();
             let now_ms = namespace.advance_time(request.batch.get_time(&self.worker.server.engine));
@@ -117,7 +118,9 @@ impl Session {
         let namespace = held.guard.get_namespace();
         let (server, batch) = (&self.worker.server, request.batch);
         let now_ms = namespace.advance_time(batch.get_time(&server.engine));
-        if let [key] = keys[..] {
+        if self.read_sequence.get_included_batch(&keys) > 0 {
+            record_probe("server.read_follows_waiting_read");
+        } else if let [key] = keys[..] {
             let label = CommandLabel::new(request, Some(slot));
             let may_load = || has_own_timeout || self.load_gate.try_admit_load(server);
             match namespace.start_direct_read(cache_guard, key, may_load) {
@@ -161,7 +164,7 @@ impl Session {
                 return Ok(Flow::Started);
             }
         }
-        let read = namespace.read(&keys);
+        let read = namespace.read_in_sequence(&keys, &mut self.read_sequence);
         let read = match read {
             Read::Ready(snapshot) => {
                 let mut writer = self.replies.get_writer(self.protocol);
@@ -173,7 +176,7 @@ impl Session {
                 self.replies.push_read(CommandLabel::new(request, Some(slot)), &held.guard);
                 return Ok(Flow::Started);
             }
-            Read::Pending { .. } if !has_own_timeout => {
+            Read::Pending(_) if !has_own_timeout => {
                 match self.load_gate.decide_load(&self.worker.server) {
                     None => return Ok(Flow::Blocked),
                     Some(LoadDecision::Admitted) => read,
@@ -192,18 +195,8 @@ impl Session {
         let read = StartedRead { read, confirmation, guard: held.guard.clone() };
         let arguments = arguments.to_owned_arguments();
         let cost = Cost { request_bytes: arguments.get_size_bytes(), read_count: keys.len() };
-        self.order_later_reads(&read.read, &keys);
         self.queue_read_reply(request, slot, read, cost, create_renderer(command, arguments));
         Ok(Flow::Started)
-    }
-
-    /// Blocks later reads of `keys` until the reply of `read`, if that may include queued writes.
-    /// The reply must be queued next.
-    pub(super) fn order_later_reads(&mut self, read: &Read, keys: &[Key<'_>]) {
-        if read.may_wait_for_commit() && !is_bug_planted("read_overtakes_waiting_read") {
-            let positions = Vec::from_iter(keys.iter().map(|key| (key.position, false)));
-            self.replies.writes.add_keys(self.replies.get_next_sequence(), &positions);
-        }
     }
 
     /// Blocks a read until the client buffers have room for its reply, and refuses it after the read timeout.
@@ -263,9 +256,9 @@ pub(crate) async fn finish_read(
     let is_same_reply =
         |left: &Snapshot, right: &Snapshot| render_reply(left) == render_reply(right);
     let result = match (read, deadlines.backlog) {
-        (read @ (Read::Pending { .. } | Read::Loaded(_)), Some(deadline)) => {
+        (read @ Read::Pending(_), Some(deadline)) => {
             // An overdue read is not started, so that it sends no request to the store.
-            if matches!(read, Read::Pending { .. }) && Instant::now() >= deadline {
+            if Instant::now() >= deadline {
                 return Err(Failure::Overdue);
             }
             Box::pin(timeout_at(deadline, read.wait_for_reply(is_same_reply)))

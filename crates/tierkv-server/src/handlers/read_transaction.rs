@@ -33,10 +33,9 @@ impl Session {
         let script = std::mem::take(script);
         let confirmation = held.guard.join_confirmation(request.batch.ticket);
         let keys: Vec<_> = script.read_keys.iter().map(OwnedKey::view).collect();
-        let read = held.guard.get_namespace().read(&keys);
+        let read = held.guard.get_namespace().read_in_sequence(&keys, &mut self.read_sequence);
         let read = StartedRead { read, confirmation, guard: held.guard.clone() };
         let cost = Cost { request_bytes: script.size_bytes, read_count: keys.len() };
-        self.order_later_reads(&read.read, &keys);
         let wall_ms = self.worker.server.env.get_unix_ms();
         self.queue_read_reply(request, slot, read, cost, move |snapshot, writer| {
             render_script(&script, snapshot, wall_ms, writer);

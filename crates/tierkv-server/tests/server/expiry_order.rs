@@ -7,6 +7,8 @@ use tierkv_commands::{
     MemoryKeyspace, OwnedArguments, Protocol, ReplyWriter, execute, resolve_command,
 };
 use tierkv_runtime::Env;
+use tierkv_server::Port;
+use tierkv_store::Fault;
 use tierkv_testkit::exact_reply::ExactReply;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -271,12 +273,12 @@ async fn lease_is_not_reported_expired_before_the_transaction_that_it_guarded_is
     };
     let (transaction_replies, joint_replies, plain_replies, watched_replies) = tokio::join!(
         fixture.run_pipeline(Duration::ZERO, &transaction),
-        fixture.run_pipeline(2 * STEP, &["MGET @lease @balance"]),
+        fixture.run_pipeline(2 * STEP, &["MGET @lease @balance", "GET @balance"]),
         read_separately(&["GET @lease"]),
         read_separately(&["WATCH @other", "MULTI", "GET @lease", "EXEC"]),
     );
     assert_eq!(transaction_replies[3], "*[+OK]");
-    assert_eq!(joint_replies, ["*[$null $new]"]);
+    assert_eq!(joint_replies, ["*[$null $new]", "$new"]);
     assert_eq!([plain_replies, watched_replies], [["$null", "$new"], ["*[$null]", "$new"]]);
 }
 
@@ -287,10 +289,63 @@ async fn pipelined_reads_that_wait_for_one_commit_share_their_timeout() {
     fixture.pause_commits(100 * STEP);
     let mut writer = fixture.nodes[0].connect();
     writer.send(&[format!("HPERSIST {} FIELDS 1 b", fixture.tag)]).await;
-    let start_time = Instant::now() + STEP;
-    let replies = fixture.run_pipeline(STEP, &["HGET @ b", "HGET @ a"].repeat(10)).await;
-    assert!(start_time.elapsed() < Duration::from_secs(2), "{:?}", start_time.elapsed());
-    for pair in replies.chunks(2) {
-        assert!(pair[0].starts_with("-UNAVAILABLE") && pair[1] == "$1", "{replies:?}");
+    sleep(STEP).await;
+    let reads = (0..20).map(|index| format!("HGET {} {}", fixture.tag, ["b", "a"][index % 2]));
+    let reads = Vec::from_iter(reads);
+    for mut client in [fixture.nodes[0].connect(), fixture.nodes[1].connect_to_port(Port::Proxy)] {
+        let start_time = Instant::now();
+        let replies = client.run_pipeline(&reads).await;
+        assert!(start_time.elapsed() < Duration::from_secs(2), "{:?}", start_time.elapsed());
+        for pair in replies.chunks(2) {
+            assert!(pair[0].starts_with("-UNAVAILABLE") && pair[1] == "$1", "{replies:?}");
+        }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_that_waits_for_a_commit_does_not_move_a_later_write_before_an_expiry() {
+    // The second row's write shares the batch that the read waits for, or follows it.
+    for (other_key, is_batch_shared) in [("@", false), ("@other", true)] {
+        let fixture = Fixture::start(1 << 20).await;
+        let expand = |command: &str| command.replace('#', other_key);
+        let setup =
+            ["HSETEX @ PX 200 FIELDS 1 a 1", "HSETEX # PX 500 FIELDS 1 b 1", "HSET # c old"];
+        fixture.run_pipeline(STEP, &setup.map(expand).each_ref().map(String::as_str)).await;
+        fixture.nodes[0].backend.set_client_faults([Fault::Latency(2 * STEP).into()]);
+        let run_commands = async |delay_ms: u64, commands: &[&str]| {
+            let commands = Vec::from_iter(commands.iter().copied().map(expand));
+            let commands = Vec::from_iter(commands.iter().map(String::as_str));
+            fixture.run_pipeline(Duration::from_millis(delay_ms), &commands).await.pop().unwrap()
+        };
+        let later_reads =
+            (400..1200).step_by(20).map(|delay_ms| run_commands(delay_ms, &["HMGET # b c"]));
+        let (_, _, first_reply, later_replies) = tokio::join!(
+            run_commands(0, &["HPERSIST @ FIELDS 1 a"]),
+            run_commands(if is_batch_shared { 0 } else { 150 }, &["HSET # c new"]),
+            run_commands(250, &["MULTI", "HGET @ a", "HMGET # b c", "EXEC"]),
+            join_all(later_reads),
+        );
+        assert!(first_reply.starts_with("*[$1 *["), "{first_reply}");
+        assert!(
+            !first_reply.contains("$1 $new")
+                || later_replies.iter().all(|reply| reply != "*[$null $old]"),
+            "{other_key}: {first_reply} and {later_replies:?}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn pipelined_reads_of_a_sliding_window_wait_for_the_same_commit() {
+    let fixture = Fixture::start(1 << 20).await;
+    let add_field = async |index: u32| {
+        let write = format!("HSETEX @ PX 200 FIELDS 1 f{index} 1");
+        fixture.run_pipeline(index * STEP / 20, &["MULTI", &write, "HLEN @", "EXEC"]).await
+    };
+    let read_window = async {
+        let start_time = Instant::now() + 5 * STEP + STEP / 3;
+        let replies = fixture.run_pipeline(5 * STEP + STEP / 3, &["HLEN @"; 100]).await;
+        assert!(replies.iter().all(|reply| reply.starts_with(':')), "{replies:?}");
+        assert!(start_time.elapsed() < 2 * STEP, "{:?}", start_time.elapsed());
+    };
+    tokio::join!(join_all((0..400).map(add_field)), read_window);
 }
