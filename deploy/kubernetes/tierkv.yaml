@@ -13,6 +13,8 @@ data:
   TIERKV_DISK_CACHE: 180GiB
   TIERKV_THREADS: "4"
   TIERKV_LOG_FORMAT: json
+  # A StatefulSet ends a pod before it replaces it. Never force-delete a pod whose machine may still run.
+  TIERKV_PRESUME_EXIT: "true"
 ---
 # Bind this account to a cloud role that may use the bucket.
 apiVersion: v1

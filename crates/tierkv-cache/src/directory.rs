@@ -7,26 +7,29 @@ use std::time::Duration;
 use bytes::{Buf, BufMut, Bytes};
 use tierkv_format::checksum::compute_crc64;
 use tierkv_runtime::Env;
-use tierkv_runtime::instrument::record_probe;
 use tokio::time::timeout;
 
 use crate::disk::{Disk, DiskLock, PAGE_BYTES, PageBuffer, ignore_not_found};
 
 const MAX_STATE_BYTES: usize = 1 << 20;
+const STATE_SUFFIX: &str = ".state";
 const STATE_VERSION: u32 = 1;
 const STATE_HEADER_BYTES: usize = 16;
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Debug, thiserror::Error)]
-#[error("another process holds the lock on the cache directory")]
-pub struct DirectoryInUse;
+pub enum DirectoryError {
+    #[error("another process holds the lock on the cache directory")]
+    InUse,
+    #[error("cannot use the cache directory: {0}; repair it, or set cache_dir to another one")]
+    Unusable(io::Error),
+}
 
 /// A cache directory. It is locked until every reference is dropped.
 pub struct CacheDirectory {
     disk: Arc<dyn Disk>,
     disk_id: u64,
-    /// `None` if the disk failed. The directory then is neither read nor written.
-    lock: Option<DiskLock>,
+    _lock: DiskLock,
     state_write_lock: tokio::sync::Mutex<()>,
 }
 
@@ -39,7 +42,7 @@ fn get_state_file_name(name: &str) -> io::Result<String> {
         let message = format!("state name {name:?} is not made of letters, digits and hyphens");
         return Err(io::Error::new(ErrorKind::InvalidInput, message));
     }
-    Ok(format!("{name}.state"))
+    Ok(format!("{name}{STATE_SUFFIX}"))
 }
 
 fn compute_state_checksum(name: &str, bytes: &[u8]) -> u64 {
@@ -56,24 +59,18 @@ fn decode_state(name: &str, file: &[u8]) -> Option<Bytes> {
 }
 
 impl CacheDirectory {
-    /// Locks the directory. A missing or failed disk is not an error: the node runs without it.
-    pub async fn open(env: &Env, disk: Arc<dyn Disk>) -> Result<Arc<Self>, DirectoryInUse> {
-        let lock = match run_with_timeout(disk.lock()).await {
-            Ok(lock) => Some(lock),
-            Err(error) if error.kind() == ErrorKind::WouldBlock => return Err(DirectoryInUse),
-            Err(error) => {
-                record_probe("cache.directory_unusable");
-                tracing::warn!(%error, "cannot lock the cache directory; running without it");
-                None
-            }
-        };
-        let identity = lock.as_ref().and_then(|lock| lock.identity);
-        let disk_id = identity.unwrap_or_else(|| env.next_u64());
-        Ok(Arc::new(Self { disk, disk_id, lock, state_write_lock: Default::default() }))
+    /// Creates the directory if it is missing, and locks it.
+    pub async fn open(env: &Env, disk: Arc<dyn Disk>) -> Result<Arc<Self>, DirectoryError> {
+        let lock = run_with_timeout(disk.lock()).await.map_err(|error| match error.kind() {
+            ErrorKind::WouldBlock => DirectoryError::InUse,
+            _ => DirectoryError::Unusable(error),
+        })?;
+        let disk_id = lock.identity.unwrap_or_else(|| env.next_u64());
+        Ok(Arc::new(Self { disk, disk_id, _lock: lock, state_write_lock: Default::default() }))
     }
 
     /// Returns an ID that an earlier process had only if it has released this directory's lock (T2).
-    /// The ID survives a process restart, but not a reboot, a copy, a restore or a failed lock.
+    /// The ID survives a process restart, but not a reboot, a copy or a restore.
     pub fn get_disk_id(&self) -> u64 {
         self.disk_id
     }
@@ -98,23 +95,21 @@ impl CacheDirectory {
         new_id
     }
 
-    pub fn is_usable(&self) -> bool {
-        self.lock.is_some()
-    }
-
     pub(crate) fn get_disk(&self) -> &dyn Disk {
         &*self.disk
     }
 
-    fn get_locked_disk(&self) -> io::Result<&dyn Disk> {
-        let disk = self.is_usable().then(|| self.get_disk());
-        disk.ok_or_else(|| io::Error::other("the cache directory could not be locked"))
+    /// Returns the names of all states.
+    pub async fn list_states(&self) -> io::Result<Vec<String>> {
+        let files = run_with_timeout(self.disk.list_files()).await?;
+        let names = files.iter().filter_map(|(file_name, _)| file_name.strip_suffix(STATE_SUFFIX));
+        Ok(names.map(String::from).collect())
     }
 
     /// Returns the last state written as `name`, or `None`. A damaged file is an `InvalidData` error.
     /// The directory may come from another cluster, so put the cluster ID in the name or the state.
     pub async fn read_state(&self, name: &str) -> io::Result<Option<Bytes>> {
-        let (disk, file_name) = (self.get_locked_disk()?, get_state_file_name(name)?);
+        let (disk, file_name) = (self.get_disk(), get_state_file_name(name)?);
         run_with_timeout(async {
             let Some(file) = ignore_not_found(disk.open_file(&file_name).await.map(Some))? else {
                 return Ok(None);
@@ -129,7 +124,7 @@ impl CacheDirectory {
 
     /// Replaces the state `name`, of at most 1 MiB, atomically and durably.
     pub async fn write_state(&self, name: &str, state: &[u8]) -> io::Result<()> {
-        let (disk, file_name) = (self.get_locked_disk()?, get_state_file_name(name)?);
+        let (disk, file_name) = (self.get_disk(), get_state_file_name(name)?);
         if state.len() > MAX_STATE_BYTES {
             let message =
                 format!("state {name} has {} bytes, above {MAX_STATE_BYTES}", state.len());

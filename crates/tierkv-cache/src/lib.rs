@@ -5,7 +5,7 @@ pub mod disk;
 mod ram;
 mod ssd;
 
-pub use directory::{CacheDirectory, DirectoryInUse};
+pub use directory::{CacheDirectory, DirectoryError};
 pub use disk::{Disk, DiskFaults, LocalDisk, MemoryDisk, ReadMethod, identify_location};
 pub use ram::{
     AppendHint, BloomProbe, FillVersion, FilterDemand, FilterHandle, FilterSlot, Guard,

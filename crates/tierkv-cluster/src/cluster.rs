@@ -6,8 +6,9 @@ use std::time::Duration;
 use futures::FutureExt;
 use tierkv_cache::CacheDirectory;
 use tierkv_engine::{Engine, Namespace};
+use tierkv_format::id::CLUSTER_RECORD_KEY;
 use tierkv_runtime::{Task, TaskClass};
-use tierkv_store::Method;
+use tierkv_store::{Method, StoreError};
 use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 
@@ -16,7 +17,7 @@ use crate::config::ClusterConfig;
 use crate::confirmation::{Worker, refresh_witnesses};
 use crate::controller::Controller;
 use crate::error::ClusterError;
-use crate::health::{check_clock, watch_clock, watch_store_access};
+use crate::health::{challenge_peers_while_isolated, check_clock, watch_clock, watch_store_access};
 use crate::local_node::LocalNode;
 use crate::membership::{
     GOSSIP_QUEUE_CAPACITY, Incarnation, LinkSupport, NodeState, StopHandler, poll_registration,
@@ -87,10 +88,15 @@ impl Cluster {
         let ClusterContext { engine, network, directory } = context;
         let (record, mut requested_settings) =
             (engine.get_cluster_record(), config.requested_settings);
-        if let Err(error) = store_requested_settings(&engine, record, &mut requested_settings).await
-        {
-            tracing::warn!(%error, "cannot store the cluster-wide settings yet");
-        }
+        // Until this succeeds, the engine may use a requested value that is laxer than the cluster's.
+        let result = store_requested_settings(&engine, record, &mut requested_settings).await;
+        result.map_err(|error| StoreError::Unavailable {
+            key: CLUSTER_RECORD_KEY.into(),
+            cause: error.to_string(),
+        })?;
+        let sequences = load_sequences(&engine, &config, &directory).await;
+        let sequences =
+            sequences.map_err(|error| ClusterError::RollbackGuard(error.to_string()))?;
         let registration = register_process(&engine, &*network, &directory, &config).await?;
         let member = &registration.member;
         let node = LocalNode::new(engine, config, member.process_id, member.disk_id);
@@ -103,7 +109,10 @@ impl Cluster {
                 node.config.node_id
             );
         }
-        load_sequences(ownership, &directory).await;
+        node.engine.set_rollback_guard(Arc::downgrade(ownership) as _);
+        for (namespace, sequence) in node.list_namespaces().zip(sequences) {
+            membership.observe_sequence(namespace, sequence);
+        }
 
         let (gossip_sender, gossip_receiver) = mpsc::channel(GOSSIP_QUEUE_CAPACITY);
         let service = PeerService::run(parts.clone(), gossip_sender).boxed();
@@ -139,6 +148,7 @@ impl Cluster {
         ));
         running.spawn_task(watch_members(membership.clone(), get_live_count));
         running.spawn_task(watch_clock(health.clone()));
+        running.spawn_task(challenge_peers_while_isolated(health.clone()));
         for method in [Method::Get, Method::Put] {
             running.spawn_task(watch_store_access(health.clone(), method));
         }

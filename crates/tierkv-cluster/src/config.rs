@@ -30,6 +30,13 @@ pub struct ClusterConfig {
     /// Identifies the cache directory's path and mount point; 0 if they are unknown. When it differs
     /// from the node's previous start, files may remain where no purge reaches them.
     pub cache_location: u64,
+    /// Identifies the store's server, bucket and prefix. The rollback guard has one state for each.
+    pub store_location: String,
+    /// Counts a superseded process as exited, so that a cluster whose machines all reboot or are
+    /// replaced needs no operator. It is off because replaced processes that still run without the
+    /// store can then serve stale values. Turn it on, on every node, where the platform ends a
+    /// process before it reuses its node ID. See `journal/bugs/replaced-owner-serves-stale-reads.md`.
+    pub presume_exit: bool,
     pub heartbeat_interval: LiveSetting<Duration>,
     /// After this many unanswered heartbeats, other nodes are asked to probe the peer.
     pub missed_heartbeat_limit: u32,
@@ -75,6 +82,8 @@ impl ClusterConfig {
             replica_port: None,
             peer_address,
             cache_location: 0,
+            store_location: String::new(),
+            presume_exit: false,
             heartbeat_interval: Duration::from_millis(100).into(),
             missed_heartbeat_limit: 3,
             witness_count: MAX_WITNESS_COUNT,

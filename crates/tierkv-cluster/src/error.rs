@@ -13,6 +13,15 @@ pub enum ClusterError {
     DuplicateNodeId { node_id: String, address: String },
     #[error("node {node_id} is running at {address}; stop it first")]
     NodeIsRunning { node_id: String, address: String },
+    #[error(
+        "these nodes did not stop cleanly, and may be paused or cut off: {}; start each one and stop \
+         it with SIGTERM or, if all its processes have certainly ended, run `tierkv node forget \
+         NODE_ID --keep-cache`",
+        .0.join(", ")
+    )]
+    NodesMayRun(Vec<String>),
+    #[error("cannot read the known manifest numbers from the cache directory: {0}")]
+    RollbackGuard(String),
     #[error("no node with ID {0} is registered")]
     UnknownNode(String),
     #[error("another process has registered node ID {0}")]

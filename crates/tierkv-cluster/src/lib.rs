@@ -50,7 +50,8 @@ pub use confirmation::{
 pub use error::{ClusterError, ConfirmError};
 pub use membership::{
     Incarnation, LinkIdentity, LinkPeer, LinkSupport, NodeState, UpgradeError, ensure_no_node_runs,
-    forget_former_caches, forget_node, upgrade_cluster,
+    forget_all_processes, forget_former_caches, forget_former_processes, forget_node,
+    upgrade_cluster,
 };
 pub use statistics::ClusterStatistics;
 pub use status::{ClusterStatus, NamespaceStatus, NodeInfo, SlotRange, Topology};

@@ -28,6 +28,13 @@ use crate::statistics::{Counters, EngineStatistics};
 use crate::stream::StreamRegistry;
 use crate::upload_stalls::PendingUploads;
 
+/// What a cluster remembers of published manifests.
+#[async_trait::async_trait]
+pub trait RollbackGuard: Send + Sync {
+    /// Returns the highest commit sequence of `namespace` that this node or a reachable one knows.
+    async fn fetch_known_sequence(&self, namespace: NamespaceId) -> u64;
+}
+
 pub struct Engine {
     pub(crate) env: Env,
     pub(crate) store: Store,
@@ -53,6 +60,7 @@ pub struct Engine {
     pub(crate) orphan_scan_permit: Semaphore,
     /// The namespaces that are not fenced.
     pub(crate) namespaces: Mutex<BTreeMap<NamespaceId, Weak<Namespace>>>,
+    pub(crate) rollback_guard: Mutex<Option<Weak<dyn RollbackGuard>>>,
     cluster_record: ClusterRecord,
     revision: CurrentRevision,
 }
@@ -90,6 +98,7 @@ impl Engine {
             streams: StreamRegistry::default(),
             orphan_scan_permit: Semaphore::new(1),
             namespaces: Mutex::default(),
+            rollback_guard: Mutex::default(),
             cluster_record,
         })
     }
@@ -144,6 +153,14 @@ impl Engine {
     /// Sleeps for the duration that `get_duration` derives from the settings, also if they change.
     pub async fn sleep_by_settings(&self, get_duration: impl Fn(&ClusterSettings) -> Duration) {
         self.revision.sleep(get_duration).await;
+    }
+
+    pub async fn wait_for_settings_change(&self) {
+        self.revision.wait_for_change().await;
+    }
+
+    pub fn set_rollback_guard(&self, guard: Weak<dyn RollbackGuard>) {
+        *self.rollback_guard.lock() = Some(guard);
     }
 
     /// Returns `gc_grace`, limited so that it cannot delay erasure past the deadline.

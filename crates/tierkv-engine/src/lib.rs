@@ -53,7 +53,7 @@ pub use clock::{MAX_CLOCK_LEAD_MS, PeerClock, TimeBounds, TimeSource};
 pub use cold_rows::CLIENT_TIMEOUT_REASON;
 pub use config::{CommitMode, EngineConfig};
 pub use direct_read::{DirectRead, RowLoad};
-pub use engine::Engine;
+pub use engine::{Engine, RollbackGuard};
 pub use error::{EngineError, ReadError, TreeError, WriteError};
 pub use expiry::{ReadSequence, TransactionTime};
 pub use following_logs::{FollowingLogs, has_following_logs, parse_following_log_name};

@@ -214,6 +214,16 @@ impl Namespace {
         self.get_features().contains(feature)
     }
 
+    /// Waits until deletions are recorded, if the cluster's format requires that.
+    pub async fn wait_for_ledger(&self) {
+        while self.engine.get_features().contains(Feature::DeletionLedger)
+            && self.ledger.get_recording_key().is_none()
+            && self.is_serving()
+        {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    }
+
     pub(crate) fn get_tree(&self) -> Result<Arc<Tree>, ReadError> {
         self.rows.get_tree()
     }
@@ -256,7 +266,7 @@ impl Namespace {
 
     /// Starts no swap for `duration`. An owner that swaps continuously wins every race with a claim (T1).
     pub fn pause_commits(&self, duration: Duration) {
-        self.swap_requests.set_pause_end(Instant::now() + duration);
+        self.swap_requests.extend_pause(Instant::now() + duration);
         self.engine.streams.set_pause_end(Instant::now() + duration);
     }
 
@@ -280,7 +290,10 @@ impl Namespace {
 
     /// Waits for a swap that starts after this call. It carries the current clock.
     pub(crate) async fn publish_barrier(&self) -> Result<(), EngineError> {
-        let barrier_count = self.swap_requests.add_barrier();
+        self.wait_for_barrier(self.swap_requests.add_barrier()).await
+    }
+
+    async fn wait_for_barrier(&self, barrier_count: u64) -> Result<(), EngineError> {
         self.commit_wakeup.notify_one();
         self.wait_until_published(|published| published.barrier_count >= barrier_count).await
     }
@@ -346,12 +359,10 @@ impl Namespace {
     /// swap for `pause`, so that a successor's claim wins. The caller bounds the wait.
     pub async fn prepare_for_claim(&self, pause: Duration) -> Result<(), EngineError> {
         self.stop_writes().await?;
-        if !self.get_published().logs.is_empty() {
-            // The successor would otherwise upload the last embedded batch while reads wait.
-            self.publish_barrier().await?;
-        }
-        self.swap_requests.set_pause_end(Instant::now() + pause);
-        Ok(())
+        // The successor would otherwise upload the last embedded batch while reads wait. The barrier
+        // also resolves the swap in flight, which would end the reads if it lost to the claim.
+        self.wait_for_barrier(self.swap_requests.add_barrier_before_pause(Instant::now() + pause))
+            .await
     }
 
     /// Commits the queued writes, stops serving, and publishes that a successor need not revoke this

@@ -133,6 +133,10 @@ impl CurrentRevision {
         });
     }
 
+    pub async fn wait_for_change(&self) {
+        self.settings.subscribe().changed().await.expect("`self` holds the sender");
+    }
+
     /// Sleeps for the duration that `get_duration` derives from the settings, also if they change.
     pub async fn sleep(&self, get_duration: impl Fn(&ClusterSettings) -> Duration) {
         let (start_time, mut receiver) = (tokio::time::Instant::now(), self.settings.subscribe());

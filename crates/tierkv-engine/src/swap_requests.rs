@@ -18,6 +18,8 @@ pub(crate) struct SwapRequests {
     clock_request_ms: AtomicU64,
     /// No swap starts before this time.
     pause_end: Mutex<Instant>,
+    /// The pause applies only once this many barriers are published.
+    pause_barrier_count: AtomicU64,
 }
 
 impl SwapRequests {
@@ -27,6 +29,7 @@ impl SwapRequests {
             barrier_count: 0.into(),
             clock_request_ms: 0.into(),
             pause_end: Mutex::new(Instant::now()),
+            pause_barrier_count: 0.into(),
         }
     }
 
@@ -68,8 +71,23 @@ impl SwapRequests {
         let _changes = self.changes.lock().take();
     }
 
-    pub fn get_pause_end(&self) -> Instant {
-        *self.pause_end.lock()
+    /// Requests a swap, after which none starts before `pause_end`. Returns as [`Self::add_barrier`] does.
+    pub fn add_barrier_before_pause(&self, pause_end: Instant) -> u64 {
+        let mut current_pause_end = self.pause_end.lock();
+        let barrier_count = self.add_barrier();
+        self.pause_barrier_count.store(barrier_count, SeqCst);
+        *current_pause_end = pause_end;
+        barrier_count
+    }
+
+    pub fn get_pause_end(&self, published_barrier_count: u64) -> Option<Instant> {
+        let pause_end = self.pause_end.lock();
+        (published_barrier_count >= self.pause_barrier_count.load(SeqCst)).then_some(*pause_end)
+    }
+
+    pub fn extend_pause(&self, time: Instant) {
+        let mut pause_end = self.pause_end.lock();
+        *pause_end = time.max(*pause_end);
     }
 
     pub fn set_pause_end(&self, time: Instant) {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tierkv_cache::{
-    CacheDirectory, DirectoryInUse, Disk, DiskCache, DiskCacheConfig, MetadataCache, RowCache,
+    CacheDirectory, DirectoryError, Disk, DiskCache, DiskCacheConfig, MetadataCache, RowCache,
 };
 use tierkv_cluster::{Cluster, ClusterConfig, ClusterContext, ClusterError, Network};
 use tierkv_engine::{Engine, EngineConfig, EngineError, read_required_cluster_record};
@@ -18,7 +18,8 @@ use tokio::time::{Instant, sleep};
 use crate::memory::MemoryBudget;
 
 const START_RETRY_DELAY: Duration = Duration::from_secs(1);
-pub const DEFAULT_START_TIMEOUT: Duration = Duration::from_secs(30);
+/// Without an earlier start, an unavailable store probably means a wrong setting.
+const FIRST_START_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The settings of every layer.
 #[derive(Clone, Debug)]
@@ -35,8 +36,9 @@ pub struct NodeConfig {
     pub disk_write_buffer_bytes: usize,
     /// The bucket and prefix. Cache files that were written for another location are discarded.
     pub store_location: String,
-    /// How long [`Node::start`] retries while the store is unavailable.
-    pub start_timeout: Duration,
+    /// How long [`Node::start`] retries while the store is unavailable. With `None`, a node that has
+    /// run before retries until the store returns.
+    pub start_timeout: Option<Duration>,
 }
 
 impl NodeConfig {
@@ -71,7 +73,7 @@ impl NodeConfig {
             disk_cache_bytes: 0,
             disk_write_buffer_bytes: budget.disk_write_buffer_bytes,
             store_location: String::new(),
-            start_timeout: DEFAULT_START_TIMEOUT,
+            start_timeout: None,
         }
     }
 
@@ -111,7 +113,7 @@ impl NodeConfig {
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
     #[error(transparent)]
-    Directory(#[from] DirectoryInUse),
+    Directory(#[from] DirectoryError),
     #[error(transparent)]
     Engine(#[from] EngineError),
     #[error(transparent)]
@@ -134,8 +136,11 @@ impl Node {
         disk: Arc<dyn Disk>,
         network: Arc<dyn Network>,
     ) -> Result<Self, StartError> {
-        let deadline = Instant::now() + config.start_timeout;
         let directory = CacheDirectory::open(&env, disk).await?;
+        let is_first_start =
+            directory.list_states().await.map_err(DirectoryError::Unusable)?.is_empty();
+        let timeout = config.start_timeout.or(is_first_start.then_some(FIRST_START_TIMEOUT));
+        let deadline = timeout.map(|timeout| Instant::now() + timeout);
         let store = Store::new(env.clone(), backend, config.store);
         let record = retry_until(&env, deadline, EngineError::may_be_transient, || {
             read_required_cluster_record(&store)
@@ -185,13 +190,15 @@ impl Node {
 
 async fn retry_until<T, E: Display, F: Future<Output = Result<T, E>>>(
     env: &Env,
-    deadline: Instant,
+    deadline: Option<Instant>,
     is_transient: impl Fn(&E) -> bool,
     attempt: impl Fn() -> F,
 ) -> Result<T, E> {
     loop {
         match attempt().await {
-            Err(error) if is_transient(&error) && Instant::now() < deadline => {
+            Err(error)
+                if is_transient(&error) && deadline.is_none_or(|time| Instant::now() < time) =>
+            {
                 tracing::warn!(%error, "cannot start yet");
             }
             result => return result,

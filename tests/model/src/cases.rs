@@ -115,6 +115,7 @@ pub fn list_cases() -> Vec<Case> {
             ReadIgnoresQueuedPersist,
             ReadWaitsOnlyForExtensions,
             CompactAtLocalTime,
+            NoWaitForLostTime,
         ]
     }));
     cases.extend(list_small_cases("damage", damage::Damage, {
@@ -177,7 +178,7 @@ pub fn list_cases() -> Vec<Case> {
 
 fn list_small_cases<D: Copy + Debug, P: Protocol>(
     name: &str,
-    create_model: fn(Option<D>) -> P,
+    create_model: impl Fn(Option<D>) -> P,
     defects: &[D],
 ) -> Vec<Case> {
     let defect_cases =
@@ -198,14 +199,18 @@ fn list_identity_cases() -> Vec<Case> {
         OwnerSkipsRegistrationRead,
         WitnessSkipsRegistrationRead,
     ];
-    let mut cases =
-        list_small_cases("identity", |defect| Identity { witness_count: 3, defect }, &defects);
-    cases.extend((0..3).map(|witness_count| {
-        Case::for_rules(
-            &format!("identity, k = {witness_count}"),
-            Identity { witness_count, defect: None },
-        )
-    }));
+    let create_model =
+        |presume_exit| move |defect| Identity { witness_count: 3, presume_exit, defect };
+    let mut cases = list_small_cases("identity, presumed exits", create_model(true), &defects);
+    cases.extend(list_small_cases("identity", create_model(false), &[PresumeByDefault]));
+    for presume_exit in [false, true] {
+        cases.extend((0..3).map(|witness_count| {
+            Case::for_rules(
+                &format!("identity, k = {witness_count}, presume_exit = {presume_exit}"),
+                Identity { witness_count, presume_exit, defect: None },
+            )
+        }));
+    }
     cases
 }
 

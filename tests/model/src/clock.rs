@@ -10,6 +10,7 @@ pub enum Defect {
     ReadIgnoresQueuedPersist,
     ReadWaitsOnlyForExtensions,
     CompactAtLocalTime,
+    NoWaitForLostTime,
 }
 
 #[derive(Clone, Copy)]
@@ -38,6 +39,16 @@ pub struct State {
     was_reported_expired: bool,
     has_returned: bool,
     has_lost_persist: bool,
+}
+
+impl State {
+    /// The activation publishes the adopted clock and names other witnesses.
+    fn activate_successor(&mut self, is_past: bool) {
+        (self.is_owner_past, self.is_manifest_past) = (is_past, is_past);
+        self.is_witness_past = [false; 3];
+        (self.is_persist_queued, self.is_dependent_write_queued) = (false, false);
+        self.takeover_count += 1;
+    }
 }
 
 impl Protocol for Clock {
@@ -98,6 +109,18 @@ impl Protocol for Clock {
             }),
         }
 
+        if state.takeover_count < 2 {
+            steps.add(
+                ENVIRONMENT,
+                "the owner restarts with a slow clock, and reaches no witness",
+                |state| {
+                    // It waits until its clock has passed every time that the former process can have reached.
+                    let is_past = state.is_manifest_past
+                        || state.is_owner_past && !has_defect(Defect::NoWaitForLostTime);
+                    state.activate_successor(is_past);
+                },
+            );
+        }
         for unreached_index in (0..3).filter(|_| state.takeover_count < 2) {
             steps.add(
                 ENVIRONMENT,
@@ -105,14 +128,9 @@ impl Protocol for Clock {
                 |state| {
                     let is_revealed = (0..3)
                         .any(|index| index != unreached_index && state.is_witness_past[index]);
-                    state.is_owner_past = is_revealed
-                        && !has_defect(Defect::SuccessorIgnoresWitnesses)
+                    let is_past = is_revealed && !has_defect(Defect::SuccessorIgnoresWitnesses)
                         || state.is_manifest_past && !has_defect(Defect::SuccessorIgnoresManifest);
-                    // The activation publishes the adopted clock and names other witnesses.
-                    (state.is_manifest_past, state.is_witness_past) =
-                        (state.is_owner_past, [false; 3]);
-                    (state.is_persist_queued, state.is_dependent_write_queued) = (false, false);
-                    state.takeover_count += 1;
+                    state.activate_successor(is_past);
                 },
             );
         }

@@ -11,6 +11,7 @@ pub enum Defect {
     VoteByNodeId,
     StopRecordByNodeId,
     InheritUnprovenExit,
+    PresumeByDefault,
     PresumeWithSilentOwner,
     PresumeWithSilentWitness,
     NoPresumptionDelay,
@@ -21,6 +22,7 @@ pub enum Defect {
 #[derive(Clone, Copy)]
 pub struct Identity {
     pub witness_count: usize,
+    pub presume_exit: bool,
     pub defect: Option<Defect>,
 }
 
@@ -95,7 +97,7 @@ impl Identity {
         let can_inherit_exit = node.has_replacement && self.has_defect(Defect::InheritUnprovenExit);
         add_step(
             has_exited || can_inherit_exit,
-            "has a successor that gets a released lock",
+            "has a successor that gets a released lock or socket",
             &|node| {
                 (node.has_replacement, node.registration) = (true, Evidence::Revoked);
             },
@@ -132,8 +134,9 @@ impl Identity {
             steps.add(ENVIRONMENT, "the claimant activates", |state| {
                 state.is_successor_active = true
             });
-        } else if (owner.evidence == Evidence::Superseded
-            || self.has_defect(Defect::PresumeWithSilentOwner))
+        } else if (self.presume_exit || self.has_defect(Defect::PresumeByDefault))
+            && (owner.evidence == Evidence::Superseded
+                || self.has_defect(Defect::PresumeWithSilentOwner))
             && count_witnesses(Evidence::Superseded) >= presumption_quorum
         {
             steps.add(ENVIRONMENT, "the claimant waits, and activates", |state| {
@@ -184,21 +187,22 @@ impl Protocol for Identity {
             can_answer(node, Defect::WitnessSkipsRegistrationRead)
                 || (node.has_replacement && self.has_defect(Defect::VoteByNodeId))
         });
-        // The protocol assumes that an owner and its voters are not all unaware of their replacement.
-        let is_excluded =
-            voters.clone().chain([owner]).all(|node| node.named == NamedProcess::Unaware);
+        // `presume_exit` assumes that an owner and its voters are not all unaware of their replacement.
+        let is_excluded = self.presume_exit
+            && voters.clone().chain([owner]).all(|node| node.named == NamedProcess::Unaware);
         let is_read_confirmed = can_answer(owner, Defect::OwnerSkipsRegistrationRead)
             && voters.count() >= self.get_read_quorum();
         (state.is_successor_active && is_read_confirmed && !is_excluded).then_some("a stale read")
     }
 
-    /// The whole cluster has restarted on new machines, without an operator.
+    /// The whole cluster has restarted: with `presume_exit`, on new machines and without an operator.
     fn is_goal(&self, state: &State) -> bool {
+        let expected = if self.presume_exit { Evidence::Superseded } else { Evidence::Revoked };
         state.is_successor_active
             && state.nodes.iter().all(|node| {
-                node.registration == Evidence::Superseded
+                node.registration == expected
                     && node.named == NamedProcess::Exited
-                    && node.evidence == Evidence::Superseded
+                    && node.evidence == expected
             })
     }
 }

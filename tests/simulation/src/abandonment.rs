@@ -99,6 +99,20 @@ impl Rows {
         }
     }
 
+    /// Abandons a `FLUSHALL` on `process`, and checks that a later write of the last row remains.
+    pub async fn check_abandoned_flush(
+        &self,
+        client: &mut Client,
+        process: &Process,
+        client_timeout: Duration,
+    ) {
+        abandon_commands(process, client.port, client_timeout, &["FLUSHALL".into()]).await;
+        self.write_last_row(client).await;
+        // The next `FLUSHALL` may delete the row.
+        sleep(client.random.draw_duration(100, 4000)).await;
+        self.check_last_row(client).await;
+    }
+
     fn get_deleted_names(&self) -> &[String] {
         &self.names[self.names.len().saturating_sub(DELETED_ROW_COUNT)..]
     }
@@ -161,11 +175,7 @@ async fn run_client(
                     finished.push(rows);
                 }
                 AbandonedCommand::Flush => {
-                    abandon_commands(&process, port, client_timeout, &["FLUSHALL".into()]).await;
-                    rows.write_last_row(&mut client).await;
-                    // The next `FLUSHALL` may delete the row.
-                    sleep(client.random.draw_duration(100, 4000)).await;
-                    rows.check_last_row(&mut client).await;
+                    rows.check_abandoned_flush(&mut client, &process, client_timeout).await;
                 }
             }
         }

@@ -133,6 +133,7 @@ fn create_report(world: &World) -> Report {
 pub async fn run_random_scenario(world: Arc<World>) {
     let (parameters, stop) = (&world.parameters, CancellationToken::new());
     world.start_nodes();
+    let _operator = world.spawn(world.clone().forget_dead_processes_on_request());
     // The other runs inject faults into the first takeovers too.
     if world.create_random().draw_flag(0.9) {
         world.wait_until("the first owner", || world.find_owner(0).is_some()).await;

@@ -123,7 +123,6 @@ struct ActiveFaults {
     blocked_links: BTreeMap<u64, Vec<(usize, usize)>>,
     /// Nodes that a process fault controls.
     busy_nodes: BTreeSet<usize>,
-    has_replaced_process: bool,
     old_disks: BTreeMap<usize, DiskSnapshot>,
 }
 

@@ -11,6 +11,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tierkv_cache::MemoryDisk;
+use tierkv_cluster::MemoryNetwork;
 use tierkv_node::node::Node;
 use tierkv_runtime::instrument::record_probe;
 use tierkv_runtime::{Clock, Env, Executor, TaskClass};
@@ -97,6 +98,8 @@ pub struct Process {
     pub is_replaced: AtomicBool,
     /// Present from the end of the start until the process dies.
     pub service: Mutex<Option<Service>>,
+    /// The network and the ID of the peer socket, once that is bound.
+    pub socket: Mutex<Option<(MemoryNetwork, u64)>>,
     link: Arc<StoreLink>,
     scheduler: Arc<Scheduler>,
     group: GroupId,
@@ -120,6 +123,7 @@ impl Process {
             link,
             is_replaced: AtomicBool::new(false),
             service: Mutex::default(),
+            socket: Mutex::default(),
             group: scheduler.create_group(span),
             scheduler,
             monitor,
@@ -154,6 +158,9 @@ impl Process {
             let service = self.service.lock().take();
             drop(service);
             self.disk.release_lock();
+            if let Some((network, socket_id)) = self.socket.lock().take() {
+                network.release_socket(socket_id);
+            }
         }
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use tierkv_cache::Disk;
+use tierkv_engine::MAX_CLOCK_LEAD_MS;
 use tierkv_format::id::get_manifest_key;
 use tierkv_format::{SegmentKind, get_slot};
 use tierkv_history::{Operation, Response};
@@ -112,23 +112,9 @@ pub async fn check_durability(world: &Arc<World>) {
     read_all_keys(world).await;
 }
 
-/// A node that could not lock its disk at its start leaves it alone until an operator restarts it.
-/// Meanwhile erasure stays pending, and the node saves no manifest numbers.
-async fn restart_nodes_without_disk(world: &Arc<World>) {
-    world.wait_until_converged().await;
-    for process in world.list_processes() {
-        if process.disk.lock().await.is_ok() {
-            record_probe("simulation.restart_for_disk");
-            world.kill_node(process.node_index);
-        }
-    }
-    world.start_nodes();
-    world.wait_until_converged().await;
-}
-
 /// Checks that every receipt becomes complete, and that every marker and orphan disappears.
 pub async fn check_erasure(world: &Arc<World>, markers: &mut MarkerClient) {
-    restart_nodes_without_disk(world).await;
+    world.wait_until_converged().await;
     world.wait_until("delayed writes", || world.backend.get_pending_write_count() == 0).await;
     let deadline = Instant::now() + PROGRESS_TIMEOUT;
     while !markers.poll_receipts().await {
@@ -171,7 +157,7 @@ pub fn copy_bucket(world: &World) -> Vec<(String, Bytes)> {
 /// Restores the bucket from `copy` under stopped nodes that keep their disks. Whatever they answer
 /// afterwards goes into the history, so any rolled-back value fails the run.
 pub async fn check_rollback_guard(world: &Arc<World>, copy: Vec<(String, Bytes)>) {
-    restart_nodes_without_disk(world).await;
+    world.wait_until_converged().await;
     read_all_keys(world).await;
     sleep(SEQUENCE_SAVE_TIME).await;
     (0..world.machines.len()).for_each(|index| world.kill_node(index));
@@ -220,9 +206,9 @@ pub async fn check_manifest_damage(world: &Arc<World>) {
     read_from_every_node(world).await;
 }
 
-/// Gives the nodes time for a takeover, and records whatever each one answers.
+/// Gives the nodes time for a takeover, also without witnesses, and records whatever each one answers.
 async fn read_from_every_node(world: &Arc<World>) {
-    sleep(Duration::from_secs(2)).await;
+    sleep(Duration::from_secs(2) + Duration::from_millis(MAX_CLOCK_LEAD_MS)).await;
     let mut client = Client::new(world);
     client.timeout = Duration::from_millis(200);
     for process in world.list_processes() {

@@ -8,7 +8,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tierkv_cache::MemoryDisk;
-use tierkv_cluster::{MemoryNetwork, NetworkFaults, forget_node};
+use tierkv_cluster::{MemoryNetwork, NetworkFaults, forget_former_processes, forget_node};
 use tierkv_engine::initialize_cluster;
 use tierkv_format::{ClusterRecord, NamespaceId};
 use tierkv_history::Event;
@@ -31,6 +31,7 @@ pub const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
 /// A node that has failed repeatedly receives no namespace for up to this long.
 const MAX_PROBATION: Duration = Duration::from_secs(60);
 const RESTART_DELAY: Duration = Duration::from_millis(500);
+const OPERATOR_INTERVAL: Duration = Duration::from_secs(2);
 /// The peer address from which operator commands are sent.
 const OPERATOR_INDEX: usize = 99;
 
@@ -38,6 +39,8 @@ pub struct Machine {
     pub clock: Arc<WallClock>,
     pub disk: Mutex<Arc<MemoryDisk>>,
     pub link: Arc<StoreLink>,
+    /// Held while a replaced process runs, and while an operator states that none does.
+    pub replacement_lock: tokio::sync::Mutex<()>,
     /// The latest process, which may be dead.
     process: Mutex<Option<Arc<Process>>>,
 }
@@ -113,6 +116,7 @@ impl World {
                 faults: Mutex::default(),
                 random: Random::new(random.draw_seed()).into(),
             }),
+            replacement_lock: Default::default(),
             process: Mutex::default(),
         };
         let machines = (0..parameters.node_count).map(create_machine).collect();
@@ -249,6 +253,7 @@ impl World {
     /// Returns the error with which the process exits.
     async fn run_node(&self, env: Env, config: NodeConfig, process: &Arc<Process>) -> String {
         let network = self.network.create_endpoint(config.cluster.peer_address);
+        *process.socket.lock() = network.get_socket_id().map(|id| (self.network.clone(), id));
         let node =
             match Node::start(env, config, process.clone(), process.disk.clone(), network).await {
                 Ok(node) => Arc::new(node),
@@ -311,6 +316,33 @@ impl World {
         let store = self.backend.create_store(&self.env);
         let network = self.network.create_endpoint(get_peer_address(OPERATOR_INDEX));
         forget_node(&self.env, &store, &self.record, &*network, &get_node_id(index)).await.is_ok()
+    }
+
+    /// Acts as an operator whom the status asks to confirm that former processes have ended.
+    pub async fn forget_dead_processes_on_request(self: Arc<Self>) {
+        let store = self.backend.create_store(&self.env);
+        let is_requested = |node: Arc<Node>| {
+            let mut errors =
+                node.cluster.get_status().namespaces.into_iter().flat_map(|status| status.error);
+            errors.any(|error| error.contains("--former-processes"))
+        };
+        loop {
+            sleep(OPERATOR_INTERVAL).await;
+            if !self
+                .list_processes()
+                .iter()
+                .filter_map(|process| process.get_node())
+                .any(is_requested)
+            {
+                continue;
+            }
+            for index in 0..self.machines.len() {
+                let Ok(_guard) = self.machines[index].replacement_lock.try_lock() else { continue };
+                if forget_former_processes(&self.env, &store, &get_node_id(index)).await.is_ok() {
+                    record_probe("simulation.former_processes_forgotten");
+                }
+            }
+        }
     }
 
     /// Polls `condition`, and fails the run if it stays false for [`PROGRESS_TIMEOUT`].

@@ -2,7 +2,7 @@
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Once, Weak};
 use std::time::Duration;
@@ -22,6 +22,8 @@ use super::reclaimer::Reclaimer;
 use super::{Disk, DiskFile, DiskLock, ignore_not_found};
 
 const LOCK_FILE_NAME: &str = "lock";
+const DIRECTORY_MODE: u32 = 0o700;
+const STICKY_BIT: u32 = 0o1000;
 const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
 
 /// How a [`LocalDisk`] reads.
@@ -153,6 +155,13 @@ fn identify_lock(mut file: &File) -> io::Result<u64> {
     Ok(xxh3_64(&[&fs::read(BOOT_ID_PATH)?[..], &device, &inode, &nonce].concat()))
 }
 
+fn restrict_directory_mode(path: &Path) -> io::Result<()> {
+    if fs::metadata(path)?.mode() & STICKY_BIT != 0 {
+        return Err(io::Error::other("it has the sticky bit, so other users depend on it"));
+    }
+    fs::set_permissions(path, fs::Permissions::from_mode(DIRECTORY_MODE))
+}
+
 fn list_regular_files(path: &Path) -> io::Result<Vec<(String, u64)>> {
     let mut files = Vec::new();
     for entry in fs::read_dir(path)? {
@@ -170,9 +179,13 @@ impl Disk for LocalDisk {
     async fn lock(&self) -> io::Result<DiskLock> {
         let path = self.path.clone();
         let (identity, file) = run_blocking(move || {
-            DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+            DirBuilder::new().recursive(true).mode(DIRECTORY_MODE).create(&path)?;
             let file = create_private_options().create(true).open(path.join(LOCK_FILE_NAME))?;
             file.try_lock()?;
+            // Only its owner can change a mounted volume's mode. The files are private in any case.
+            if let Err(error) = restrict_directory_mode(&path) {
+                tracing::warn!(%error, "cannot set the mode of the cache directory to 0700");
+            }
             Ok((identify_lock(&file).ok(), Arc::new(file)))
         })
         .await?;

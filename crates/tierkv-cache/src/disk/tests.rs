@@ -64,6 +64,16 @@ async fn disk_id_survives_a_restart_but_not_a_copy() {
 }
 
 #[tokio::test]
+async fn existing_directory_becomes_private_unless_it_is_shared() {
+    for (mode, expected_mode) in [(0o755, 0o700), (0o1777, 0o1777)] {
+        let root = tempfile::tempdir().unwrap();
+        std::fs::set_permissions(&root, std::fs::Permissions::from_mode(mode)).unwrap();
+        LocalDisk::new(root.path(), ReadMethod::default()).lock().await.unwrap();
+        assert_eq!(std::fs::metadata(&root).unwrap().permissions().mode() & 0o7777, expected_mode);
+    }
+}
+
+#[tokio::test]
 async fn directory_and_files_are_private() {
     let root = tempfile::tempdir().unwrap();
     let path = root.path().join("cache");
@@ -76,13 +86,10 @@ async fn directory_and_files_are_private() {
 }
 
 #[tokio::test]
-async fn failed_disk_gets_a_new_id_each_time() {
+async fn directory_that_cannot_be_locked_does_not_open() {
     let (env, disk) = (Env::for_test(7), MemoryDisk::new(1));
     disk.set_faults(DiskFaults { error_probability: 1.0, ..DiskFaults::default() });
-    let first = CacheDirectory::open(&env, disk.clone()).await.unwrap();
-    let second = CacheDirectory::open(&env, disk).await.unwrap();
-    assert!(!first.is_usable() && first.get_disk_id() != second.get_disk_id());
-    assert!(first.write_state("head", b"state").await.is_err());
+    assert!(CacheDirectory::open(&env, disk).await.is_err());
 }
 
 #[tokio::test]

@@ -73,20 +73,13 @@ pub(super) struct Catalog {
     /// Identifies the cluster and its store.
     origin: u64,
     totals: Arc<Totals>,
-    is_directory_usable: bool,
     state: RwLock<State>,
     listing: OnceCell<()>,
 }
 
 impl Catalog {
-    pub fn new(origin: u64, totals: Arc<Totals>, is_directory_usable: bool) -> Self {
-        Self {
-            origin,
-            totals,
-            is_directory_usable,
-            state: RwLock::default(),
-            listing: OnceCell::new(),
-        }
+    pub fn new(origin: u64, totals: Arc<Totals>) -> Self {
+        Self { origin, totals, state: RwLock::default(), listing: OnceCell::new() }
     }
 
     /// Registers the files of earlier processes, and deletes those of other clusters. It runs once,
@@ -98,11 +91,6 @@ impl Catalog {
             for (name, length) in files {
                 if !name.ends_with(FILE_SUFFIX) && !name.ends_with(TEMPORARY_SUFFIX) {
                     continue;
-                }
-                if !self.is_directory_usable {
-                    return Err(io::Error::other(
-                        "the cache directory has files but is not locked",
-                    ));
                 }
                 match SegmentKey::parse_file_name(self.origin, &name) {
                     Some(key) => {
@@ -148,7 +136,7 @@ impl Catalog {
             record_probe("cache.late_insert_refused");
             return None;
         }
-        self.is_directory_usable.then(|| self.add_segment(&mut state, key))
+        Some(self.add_segment(&mut state, key))
     }
 
     /// Returns those of `keys` that are in the catalog. `is_standby` restricts them to one role.

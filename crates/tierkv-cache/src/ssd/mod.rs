@@ -144,7 +144,7 @@ pub struct DiskCache(Option<Components>);
 impl DiskCache {
     /// Returns at once; the files of earlier processes are opened on first use, or in the background.
     pub fn open(env: &Env, directory: Arc<CacheDirectory>, config: DiskCacheConfig) -> Arc<Self> {
-        let capacity_bytes = if directory.is_usable() { config.capacity_bytes as usize } else { 0 };
+        let capacity_bytes = config.capacity_bytes as usize;
         let origin = xxh3_64_with_seed(config.store_location.as_bytes(), config.cluster_id);
         let storage = Arc::new(Storage::new(
             env.clone(),
@@ -177,9 +177,7 @@ impl DiskCache {
 
     /// Resizes a cache that was opened with a capacity above zero. Eviction follows in the background.
     pub fn set_capacity(&self, capacity_bytes: usize) {
-        if let Some(Components { storage, evictor, .. }) = &self.0
-            && storage.device.directory.is_usable()
-        {
+        if let Some(Components { evictor, .. }) = &self.0 {
             evictor.set_capacity(capacity_bytes);
         }
     }

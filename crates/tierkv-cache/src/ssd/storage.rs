@@ -45,7 +45,7 @@ impl Storage {
     ) -> Self {
         let totals = Arc::<Totals>::default();
         Self {
-            catalog: Catalog::new(origin, totals.clone(), directory.is_usable()),
+            catalog: Catalog::new(origin, totals.clone()),
             device: Device::new(env.clone(), directory, capacity_bytes, totals.clone()),
             env,
             totals,

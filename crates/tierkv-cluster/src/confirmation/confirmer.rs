@@ -289,6 +289,7 @@ impl Confirmer {
         let request = Confirm {
             entries: entries.iter().map(create_confirm_entry).collect(),
             lease_ms: ownership.node.config.get_lease_ms(),
+            is_owner_registered: !ownership.membership.has_unconfirmed_pause(),
         };
         // Each witness receives a round at most once, so its number also serves as the sequence number.
         let request = Message {

@@ -127,8 +127,10 @@ impl EntryRounds {
                 epoch,
                 ..ConfirmEntry::default()
             };
-            let request =
-                Confirm { entries: epochs.iter().map(create_entry).collect(), lease_ms: 0 };
+            let request = Confirm {
+                entries: epochs.iter().map(create_entry).collect(),
+                ..Confirm::default()
+            };
             let has_own_vote =
                 asked != 0 && is_confirmed(&ownership.vote_on_round(&request).verdicts);
             let confirmed = if has_own_vote { asked } else { 0 };
@@ -275,7 +277,8 @@ impl RoundDriver {
         let transport = &self.ownership.transport;
         for mut query in self.unsent_queries.drain(..) {
             self.last_number += 1;
-            let request = Confirm { entries: std::mem::take(&mut query.entries), lease_ms: 0 };
+            let request =
+                Confirm { entries: std::mem::take(&mut query.entries), ..Confirm::default() };
             let mut message = Message {
                 stream: self.stream,
                 number: self.last_number,

@@ -22,9 +22,11 @@ use crate::error::ConfirmError;
 use crate::ownership::{MAX_CLOCK_LEAD, OwnedNamespace, Ownership};
 
 /// Returns the latest namespace time for which witnesses can vouch. They forget it in a restart,
-/// and the successor then relies on its wall clock. So a time beyond the wall clock must be published.
+/// and the successor then relies on its own clock. So a time that is ahead of the wall clock, or far
+/// ahead of the store's, must be published.
 pub(super) fn get_holdable_clock_ms(ownership: &Ownership) -> u64 {
-    ownership.node.env.get_unix_ms() + MAX_CLOCK_LEAD.as_millis() as u64
+    let wall_limit_ms = ownership.node.env.get_unix_ms() + MAX_CLOCK_LEAD.as_millis() as u64;
+    wall_limit_ms.min(ownership.node.engine.get_time_source().get_unpublished_time_limit_ms())
 }
 
 /// The reads of one worker that wait for a round.

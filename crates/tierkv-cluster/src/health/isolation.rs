@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use tierkv_runtime::instrument::record_probe;
 use tokio::time::sleep;
 
@@ -16,6 +17,10 @@ const ISOLATION_TICK_COUNT: u32 = 5;
 const COMMIT_PAUSE_TICK_COUNT: u64 = 6;
 /// The pause repeats after this many ticks, for a successor that was not ready during the first.
 const COMMIT_PAUSE_PERIOD_TICK_COUNT: u64 = 50;
+/// The most peers that an isolated node challenges at a time.
+const CHALLENGE_LIMIT: usize = 32;
+/// The pause after challenges that found no failure.
+const CHALLENGE_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 /// Runs on the peer thread.
 pub(crate) async fn watch_isolation(context: Arc<HealthContext>) {
@@ -40,6 +45,31 @@ pub(crate) async fn watch_isolation(context: Arc<HealthContext>) {
             record_probe("cluster.commits_paused");
             for owned in context.ownership.list_owned() {
                 owned.namespace.pause_commits(TICK_INTERVAL * 5 / 4);
+            }
+        }
+    }
+}
+
+/// An isolated node has no prober that could confirm a failure. So it declares those peers failed
+/// that do not answer through the store either.
+pub(crate) async fn challenge_peers_while_isolated(context: Arc<HealthContext>) {
+    let membership = &context.membership;
+    let check_peer = |peer: Arc<Member>| async move {
+        let is_failed =
+            membership.challenge_peer(&peer).await == Some(false) && membership.is_isolated();
+        if is_failed {
+            record_probe("cluster.failure_found_by_challenge");
+            membership.declare_failure(&peer);
+        }
+        is_failed
+    };
+    while !membership.is_stopped() {
+        sleep(TICK_INTERVAL).await;
+        if membership.is_isolated() {
+            let peers =
+                context.node.sample(membership.list_peers(Member::is_live), CHALLENGE_LIMIT);
+            if !join_all(peers.into_iter().map(check_peer)).await.contains(&true) {
+                sleep(CHALLENGE_RETRY_DELAY).await;
             }
         }
     }

@@ -23,6 +23,8 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const STALL_THRESHOLD: Duration = Duration::from_millis(150);
 /// The same while many nodes lack CPU time. Short stalls are then common, and probes and moves add load.
 const OVERLOADED_STALL_THRESHOLD: Duration = Duration::from_secs(10);
+/// In a cluster of three, one witness may have lost the store too. The other decides after this long.
+const SINGLE_WITNESS_STALL_THRESHOLD: Duration = Duration::from_secs(1);
 /// The number of consecutive rounds in which the witnesses must reach the store.
 const ROUND_COUNT: usize = 4;
 /// A round lasts this long, or twice as long as the witnesses needed if that is more.
@@ -101,14 +103,18 @@ async fn compare_with_witnesses(
     ComparisonResult::OnlyThisNode
 }
 
-/// Returns whether the store answers two witnesses, or the only one.
+/// Returns whether the store answers two witnesses, or the only one. After a long stall, one
+/// of two suffices.
 async fn ask_witnesses(context: &HealthContext, method: Method) -> bool {
     let witnesses = context.placement.get_layout().witnesses.clone();
     let request = if method == Method::Put { Body::CheckUpload(()) } else { Body::CheckStore(()) };
     let checks: FuturesUnordered<_> = (witnesses.iter())
         .map(|witness| context.transport.get_outcome(witness, request.clone(), WITNESS_ATTEMPTS))
         .collect();
-    let required_count = witnesses.len().clamp(1, 2);
+    let stall_start = context.node.store.get_unanswered_since(method);
+    let is_one_enough = context.placement.get_layout().live_count <= 3
+        && stall_start.is_some_and(|time| time.elapsed() >= SINGLE_WITNESS_STALL_THRESHOLD);
+    let required_count = if is_one_enough { 1 } else { witnesses.len().clamp(1, 2) };
     let successes = checks.filter(|outcome| std::future::ready(*outcome == Some(true)));
     successes.take(required_count).count().await == required_count
 }

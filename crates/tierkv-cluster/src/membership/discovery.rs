@@ -7,11 +7,13 @@ use futures::StreamExt;
 use tierkv_store::Priority;
 use tokio::time::{Instant, sleep};
 
-use super::gossip;
 use super::member::{Member, NodeState};
 use super::registration::Registration;
-use super::registry::{PREFIX, READ_CONCURRENCY, list_node_ids, parse_node_id, read_registration};
+use super::registry::{
+    PREFIX, READ_CONCURRENCY, list_node_ids, parse_node_id, read_registration, update_registration,
+};
 use super::state::Membership;
+use super::{gossip, upgrade};
 use crate::error::ClusterError;
 use crate::hash::hash_node_id;
 
@@ -103,7 +105,9 @@ pub(crate) async fn watch_members(membership: Arc<Membership>, get_live_count: i
         });
         for peer in gossip::sample_at_cluster_rate(&membership, unreachable_peers, get_live_count())
         {
-            membership.refresh_member(&peer.node_id).await;
+            if membership.refresh_registration(&peer.node_id).await == Some(Registration::Missing) {
+                replace_deleted_registration(&membership, &peer.node_id).await;
+            }
         }
         // The whole cluster lists the registrations about once a second at most.
         let listing_interval = Duration::from_secs(get_live_count().max(10) as u64);
@@ -113,5 +117,20 @@ pub(crate) async fn watch_members(membership: Arc<Membership>, get_live_count: i
                 tracing::debug!(%error, "cannot list the registered nodes");
             }
         }
+    }
+}
+
+/// Only its registration makes erasure wait for the cache of a node that is down. So a deleted one
+/// is replaced by a damaged one, which stays until the node starts or is forgotten.
+async fn replace_deleted_registration(membership: &Membership, node_id: &str) {
+    let node = &membership.node;
+    let decide = |registration: &Registration| match registration {
+        Registration::Missing => Ok(Registration::Damaged),
+        _ => Ok(registration.clone()),
+    };
+    if upgrade::is_own_cluster_stored(&node.engine).await == Some(true)
+        && let Err(error) = update_registration(&node.env, &node.store, node_id, None, decide).await
+    {
+        tracing::warn!(node_id, %error, "cannot replace a deleted registration");
     }
 }

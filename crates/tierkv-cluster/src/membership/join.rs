@@ -15,7 +15,7 @@ use super::registry::{
 use crate::config::ClusterConfig;
 use crate::error::ClusterError;
 use crate::hash::hash_node_id;
-use crate::transport::{Codec, Network};
+use crate::transport::{Codec, Network, RegistrationDetails};
 
 pub(crate) struct NewRegistration {
     pub member: Member,
@@ -42,7 +42,7 @@ pub(crate) async fn register_process(
     if let Some(old) = &pinged {
         ensure_no_ping_reply(env, record, network, old).await?;
     }
-    let cache_location = if directory.is_usable() { config.cache_location } else { 0 };
+    let cache_location = config.cache_location;
     let cache_id = if cache_location == 0 { 0 } else { directory.load_persistent_id(env).await };
     let member = Member {
         key: hash_node_id(node_id),
@@ -64,6 +64,12 @@ pub(crate) async fn register_process(
         supported_features: FeatureSet::SUPPORTED,
         message_version: Codec::new(record).get_latest_version(),
     };
+    let details = RegistrationDetails {
+        cache_id,
+        socket_id: network.get_socket_id(),
+        ledger_key_fingerprint: record.ledger_key_fingerprint,
+        ..Default::default()
+    };
     let decide = |registration: &Registration| match registration {
         Registration::Unreadable => Err(create_unreadable_error(node_id)),
         Registration::Intact(old, _) if !old.is_terminated() && old.address != member.address => {
@@ -76,7 +82,7 @@ pub(crate) async fn register_process(
             Err(create_transient_error(node_id, "it changed while this node registered"))
         }
         _ => {
-            Ok(registration.create_successor(member.clone(), cache_id, config.cache_location != 0))
+            Ok(registration.create_successor(member.clone(), details.clone(), cache_location != 0))
         }
     };
     let start_time = Instant::now();

@@ -11,6 +11,7 @@ mod link_support;
 mod local_health;
 mod member;
 mod operator_commands;
+mod peer_challenge;
 mod registration;
 mod registration_lease;
 mod registration_watch;
@@ -28,7 +29,10 @@ pub(crate) use self::legacy::wait_until_known_to_legacy_nodes;
 pub use self::link_support::{LinkIdentity, LinkPeer, LinkSupport};
 pub(crate) use self::member::Member;
 pub use self::member::NodeState;
-pub use self::operator_commands::{ensure_no_node_runs, forget_former_caches, forget_node};
+pub use self::operator_commands::{
+    ensure_no_node_runs, forget_all_processes, forget_former_caches, forget_former_processes,
+    forget_node,
+};
 pub(crate) use self::registration::Registration;
 pub(crate) use self::registration_lease::READ_VALIDITY;
 pub(crate) use self::registration_watch::{

@@ -17,13 +17,13 @@ use super::member::{Member, NodeState};
 use super::registration::Registration;
 use super::registration_lease::READ_VALIDITY;
 use super::registry::{
-    READ_CONCURRENCY, create_unreadable_error, list_node_ids, read_registration,
-    update_registration,
+    READ_CONCURRENCY, clear_unusable_registration, create_unreadable_error, list_node_ids,
+    read_registration, update_registration,
 };
 use crate::config::validate_name;
 use crate::error::ClusterError;
 use crate::transport::{
-    Body, Codec, MAX_DATAGRAM_BYTES, MemberRecord, Message, MessageVersion, Network,
+    Body, Codec, MAX_DATAGRAM_BYTES, MemberRecord, Message, MessageVersion, Network, Predecessor,
     RegistrationDetails,
 };
 
@@ -33,7 +33,7 @@ const LATENCY_FACTOR: u32 = 4;
 /// Records that the node `node_id` is certainly dead and that its disks are gone. Takeovers and
 /// erasures then no longer wait for it. Refuses a node that answers through `network` or `store`.
 ///
-/// A node that is paused, or cut off from both, can serve stale reads when it continues.
+/// A node that is cut off from both can serve stale reads, if its witnesses are unreachable too.
 pub async fn forget_node(
     env: &Env,
     store: &Store,
@@ -41,23 +41,100 @@ pub async fn forget_node(
     network: &dyn Network,
     node_id: &str,
 ) -> Result<(), ClusterError> {
-    validate_name("node_id", node_id)?;
-    let checked =
-        ensure_nodes_stopped(env, store, cluster_record, network, vec![node_id.into()]).await?;
-    let checked = checked.get(node_id).ok_or_else(|| ClusterError::UnknownNode(node_id.into()))?;
-    let decide = |registration: &Registration| {
-        ensure_unchanged(node_id, checked, registration)?;
-        let (mut member, details) = match registration {
-            Registration::Intact(member, details) => (member.clone(), details.clone()),
-            _ => (create_unknown_member(env, node_id), RegistrationDetails::default()),
-        };
+    let forget = |registration: &Registration| {
+        let (mut member, details) = get_last_record(env, node_id, registration);
         if member.state != NodeState::Forgotten {
             member.state = NodeState::Forgotten;
             member.generation = (member.generation + 1).max(env.get_unix_ms());
         }
-        Ok(Registration::Intact(member, details))
+        Registration::Intact(member, details)
+    };
+    update_stopped_node(env, store, cluster_record, network, node_id, forget).await
+}
+
+/// Is [`forget_node`], except that erasures still wait for the node's cache directories.
+pub async fn forget_all_processes(
+    env: &Env,
+    store: &Store,
+    cluster_record: &ClusterRecord,
+    network: &dyn Network,
+    node_id: &str,
+) -> Result<(), ClusterError> {
+    // A process that still runs exits when it finds another process ID.
+    let process_id = env.next_u64().max(1);
+    let record_stop = |registration: &Registration| {
+        let (mut member, mut details) = get_last_record(env, node_id, registration);
+        if !member.is_terminated() {
+            let latest = Predecessor { process_id: member.process_id, has_exited: true };
+            details.predecessors.insert(0, latest);
+            (member.process_id, member.state) = (process_id, NodeState::Stopped);
+            member.generation = (member.generation + 1).max(env.get_unix_ms());
+        }
+        // A lost record may have named any directory.
+        member.has_abandoned_cache |= registration.get_member().is_none();
+        details.mark_predecessors_exited();
+        Registration::Intact(member, details)
+    };
+    update_stopped_node(env, store, cluster_record, network, node_id, record_stop).await
+}
+
+/// Replaces the registration of `node_id` with the result of `change`, unless the node answers.
+async fn update_stopped_node(
+    env: &Env,
+    store: &Store,
+    cluster_record: &ClusterRecord,
+    network: &dyn Network,
+    node_id: &str,
+    change: impl Fn(&Registration) -> Registration,
+) -> Result<(), ClusterError> {
+    validate_name("node_id", node_id)?;
+    clear_unusable_registration(store, node_id).await?;
+    let legacy_registration =
+        challenge_legacy_node(env, store, cluster_record, network, node_id).await?;
+    let checked =
+        ensure_nodes_stopped(env, store, cluster_record, network, vec![node_id.into()]).await?;
+    let checked = checked.get(node_id).ok_or_else(|| ClusterError::UnknownNode(node_id.into()))?;
+    if legacy_registration.is_some() {
+        ensure_unchanged(node_id, &Registration::Damaged, checked)?;
+    }
+    let decide = |registration: &Registration| {
+        ensure_unchanged(node_id, checked, registration)
+            .map(|()| change(legacy_registration.as_ref().unwrap_or(registration)))
     };
     update_registration(env, store, node_id, None, decide).await.map(drop)
+}
+
+/// Release 0.1.0 answers through the store only by rewriting a damaged registration. If the node may
+/// run that release, this damages its registration and returns the former content.
+async fn challenge_legacy_node(
+    env: &Env,
+    store: &Store,
+    cluster_record: &ClusterRecord,
+    network: &dyn Network,
+    node_id: &str,
+) -> Result<Option<Registration>, ClusterError> {
+    let registration = read_registration(store, node_id).await?;
+    let is_legacy = |member: &&Member| {
+        member.message_version == MessageVersion::Legacy && !member.is_terminated()
+    };
+    let Some(member) = registration.get_member().filter(is_legacy) else { return Ok(None) };
+    ensure_no_ping_reply(env, cluster_record, network, member).await?;
+    let decide = |latest: &Registration| {
+        Ok(if *latest == registration { Registration::Damaged } else { latest.clone() })
+    };
+    update_registration(env, store, node_id, None, decide).await?;
+    Ok(Some(registration))
+}
+
+fn get_last_record(
+    env: &Env,
+    node_id: &str,
+    registration: &Registration,
+) -> (Member, RegistrationDetails) {
+    match registration {
+        Registration::Intact(member, details) => (member.clone(), details.clone()),
+        _ => (create_unknown_member(env, node_id), RegistrationDetails::default()),
+    }
 }
 
 /// Records that every cache directory that `node_id` used before its current one is destroyed, so that
@@ -67,32 +144,64 @@ pub async fn forget_former_caches(
     store: &Store,
     node_id: &str,
 ) -> Result<(), ClusterError> {
+    update_intact_node(env, store, node_id, |member, _| member.has_abandoned_cache = false).await
+}
+
+/// Records that every process of `node_id` before the registered one has exited, so that takeovers no
+/// longer wait for them. The node may be running.
+pub async fn forget_former_processes(
+    env: &Env,
+    store: &Store,
+    node_id: &str,
+) -> Result<(), ClusterError> {
+    update_intact_node(env, store, node_id, |_, details| details.mark_predecessors_exited()).await
+}
+
+async fn update_intact_node(
+    env: &Env,
+    store: &Store,
+    node_id: &str,
+    change: fn(&mut Member, &mut RegistrationDetails),
+) -> Result<(), ClusterError> {
     validate_name("node_id", node_id)?;
-    let decide = |registration: &Registration| match registration {
-        Registration::Intact(member, details) => Ok(Registration::Intact(
-            Member { has_abandoned_cache: false, ..member.clone() },
-            details.clone(),
-        )),
+    let decide = |registration: &Registration| match registration.clone() {
+        Registration::Intact(mut member, mut details) => {
+            change(&mut member, &mut details);
+            Ok(Registration::Intact(member, details))
+        }
         Registration::Missing => Err(ClusterError::UnknownNode(node_id.into())),
         Registration::Damaged | Registration::Unreadable => Err(create_unreadable_error(node_id)),
     };
     update_registration(env, store, node_id, None, decide).await.map(drop)
 }
 
-/// Fails if any registered node answers through `network` or `store`. A paused node is not detected.
+/// Fails unless every process of every registered node is known to have exited.
 pub async fn ensure_no_node_runs(
     env: &Env,
     store: &Store,
     cluster_record: &ClusterRecord,
     network: &dyn Network,
 ) -> Result<(), ClusterError> {
-    let checked =
+    let mut checked =
         ensure_nodes_stopped(env, store, cluster_record, network, list_node_ids(store).await?)
             .await?;
     // A node may have registered meanwhile, and one listing can omit a name.
     let mut node_ids = list_node_ids(store).await?;
     node_ids.retain(|node_id| !checked.contains_key(node_id));
-    ensure_nodes_stopped(env, store, cluster_record, network, node_ids).await.map(drop)
+    checked.extend(ensure_nodes_stopped(env, store, cluster_record, network, node_ids).await?);
+    checked.retain(|_, registration| !have_all_processes_exited(network, registration));
+    match checked.is_empty() {
+        true => Ok(()),
+        false => Err(ClusterError::NodesMayRun(checked.into_keys().collect())),
+    }
+}
+
+fn have_all_processes_exited(network: &dyn Network, registration: &Registration) -> bool {
+    let Registration::Intact(member, details) = registration else { return false };
+    let is_socket_closed = |id| network.identify_unused_address(member.peer_address) == Some(id);
+    member.state == NodeState::Forgotten
+        || ((member.is_terminated() || details.socket_id.is_some_and(is_socket_closed))
+            && details.predecessors.iter().all(|process| process.has_exited))
 }
 
 /// Fails if one of `node_ids` answers. Otherwise returns the registrations that exist.
@@ -119,7 +228,7 @@ async fn ensure_nodes_stopped(
             continue;
         }
         if !registration.get_member().is_some_and(Member::is_terminated) {
-            answer_time = answer_time.max(READ_VALIDITY + latency * LATENCY_FACTOR);
+            answer_time = answer_time.max(get_answer_timeout(latency));
         }
         registrations.insert(node_id, registration);
     }
@@ -134,8 +243,13 @@ async fn ensure_nodes_stopped(
     Ok(registrations)
 }
 
+/// Returns how long a running node may need to answer a challenge whose upload took `latency`.
+pub(super) fn get_answer_timeout(latency: Duration) -> Duration {
+    READ_VALIDITY + latency * LATENCY_FACTOR
+}
+
 /// Returns a registration that a running node rewrites. Release 0.1.0 rewrites only a damaged one.
-fn add_challenge(registration: &Registration, challenge: u64) -> Registration {
+pub(super) fn add_challenge(registration: &Registration, challenge: u64) -> Registration {
     match registration {
         Registration::Intact(member, details)
             if !member.is_terminated() && !details.has_open_challenge() =>

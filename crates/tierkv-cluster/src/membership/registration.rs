@@ -54,15 +54,14 @@ impl Registration {
         }
     }
 
-    /// Returns the registration with which the process `member` replaces this one. `cache_id` is the ID
-    /// of its cache directory, or 0. `is_cache_tracked` says whether this node ID records its directories.
+    /// Returns the registration with which the process `member` replaces this one. `details` has the IDs
+    /// of its cache directory and socket. `is_cache_tracked` says whether this node ID records its directories.
     pub fn create_successor(
         &self,
         mut member: Member,
-        cache_id: u64,
+        mut details: RegistrationDetails,
         is_cache_tracked: bool,
     ) -> Self {
-        let mut details = RegistrationDetails { cache_id, ..RegistrationDetails::default() };
         let Self::Intact(old, old_details) = self else {
             // The lost record may have named another directory.
             member.has_abandoned_cache = is_cache_tracked && *self != Self::Missing;
@@ -74,15 +73,17 @@ impl Registration {
         let is_forgotten = old.state == NodeState::Forgotten;
         let latest = Predecessor {
             process_id: old.process_id,
-            has_exited: old.is_terminated() || old.disk_id == member.disk_id,
+            has_exited: old.is_terminated()
+                || old.disk_id == member.disk_id
+                || (details.socket_id.is_some() && details.socket_id == old_details.socket_id),
         };
         details.predecessors = (std::iter::once(&latest).chain(&old_details.predecessors))
-            .map(|process| Predecessor {
-                has_exited: process.has_exited || is_forgotten,
-                ..*process
-            })
+            .copied()
             .take(PREDECESSOR_LIMIT)
             .collect();
+        if is_forgotten || (latest.has_exited && old_details.have_all_predecessors_exited) {
+            details.mark_predecessors_exited();
+        }
 
         if !is_forgotten {
             // 0 means that the process has no usable directory, so the earlier one stays on record.

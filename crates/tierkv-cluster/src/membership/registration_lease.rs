@@ -37,6 +37,8 @@ pub(crate) struct RegistrationLease {
     read_deadline: Deadline,
     /// After a pause, only a successful read extends this.
     pause_deadline: Deadline,
+    /// The same for a pause of [`READ_VALIDITY`], which outlasts the challenge of `node forget`.
+    long_pause_deadline: Deadline,
     /// The start of the latest successful read.
     confirmation_time: Mutex<Instant>,
 }
@@ -47,6 +49,7 @@ impl RegistrationLease {
         Self {
             read_deadline: Deadline::new(start_time, READ_VALIDITY),
             pause_deadline: Deadline::new(Instant::now(), PAUSE_THRESHOLD),
+            long_pause_deadline: Deadline::new(Instant::now(), READ_VALIDITY),
             confirmation_time: Mutex::new(start_time),
         }
     }
@@ -65,6 +68,12 @@ impl RegistrationLease {
         self.pause_deadline.is_after(now) && self.read_deadline.is_after(now)
     }
 
+    /// Returns whether an operator may have forgotten this process while it was paused.
+    pub fn has_unconfirmed_pause(&self) -> bool {
+        !self.long_pause_deadline.is_after(Instant::now())
+            && !is_bug_planted("no_registration_check")
+    }
+
     /// Records that a read that began at `start_time` has finished or timed out, and found no successor.
     pub fn record_read_attempt(&self, start_time: Instant) {
         self.read_deadline.extend_to(start_time + READ_VALIDITY);
@@ -73,6 +82,7 @@ impl RegistrationLease {
     /// Records that a read that began at `start_time` returned this process's registration.
     pub fn record_successful_read(&self, start_time: Instant) {
         self.pause_deadline.extend_to(start_time + PAUSE_THRESHOLD);
+        self.long_pause_deadline.extend_to(start_time + READ_VALIDITY);
         let mut time = self.confirmation_time.lock();
         *time = start_time.max(*time);
     }
@@ -87,6 +97,9 @@ impl RegistrationLease {
         let now = Instant::now();
         if self.pause_deadline.is_after(now) {
             self.pause_deadline.extend_to(now + PAUSE_THRESHOLD);
+        }
+        if self.long_pause_deadline.is_after(now) {
+            self.long_pause_deadline.extend_to(now + READ_VALIDITY);
         }
     }
 }

@@ -126,6 +126,22 @@ pub(super) async fn update_registration(
     Err(last_error.unwrap_or_else(|| create_transient_error(node_id, cause)))
 }
 
+/// Replaces a registration that cannot be decoded by a damaged one, which a running node rewrites.
+pub(super) async fn clear_unusable_registration(
+    store: &Store,
+    node_id: &str,
+) -> Result<(), ClusterError> {
+    let key = get_registration_key(node_id);
+    if let Download::Intact(Object { bytes, etag, .. }) =
+        store.get_uploaded_object(&key, Priority::Commit, Envelope::is_intact).await?
+        && Registration::from_bytes(node_id, &bytes).is_err()
+    {
+        // If the upload does not apply, the caller's next read fails.
+        store.put_once(&key, Registration::Damaged.to_bytes(), Condition::IfMatch(etag)).await;
+    }
+    Ok(())
+}
+
 /// Returns the registered node IDs, once repeated listings agree on them.
 pub(super) async fn list_node_ids(store: &Store) -> Result<Vec<String>, StoreError> {
     let parse_name =

@@ -204,6 +204,11 @@ impl Membership {
         self.lease.can_serve_alone()
     }
 
+    /// See [`RegistrationLease::has_unconfirmed_pause`].
+    pub fn has_unconfirmed_pause(&self) -> bool {
+        self.lease.has_unconfirmed_pause()
+    }
+
     pub fn is_stopped(&self) -> bool {
         self.is_stopped.load(Ordering::SeqCst)
     }

@@ -4,8 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
-use tierkv_engine::{Engine, EngineError, read_cluster_record, read_head, update_cluster_record};
-use tierkv_format::{ClusterRecord, Feature, FeatureSet, StoredSettings};
+use tierkv_engine::{
+    ClusterSettings, Engine, EngineError, Head, read_cluster_record, read_head,
+    update_cluster_record,
+};
+use tierkv_format::{ClusterRecord, Feature, FeatureSet, NamespaceId, StoredSettings};
 use tierkv_runtime::Env;
 use tierkv_store::Store;
 use tokio::time::{sleep, timeout};
@@ -22,6 +25,8 @@ const CLUSTER_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Applies while messages arrive that need the record's `peer_secret`.
 const MISSING_KEY_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const READ_CONCURRENCY: usize = 32;
+const ADOPTION_TIMEOUT: Duration = Duration::from_secs(60);
+const ADOPTION_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Debug, thiserror::Error)]
 pub enum UpgradeError {
@@ -30,44 +35,104 @@ pub enum UpgradeError {
     #[error(transparent)]
     Cluster(#[from] ClusterError),
     #[error(
-        "these nodes are not known to run this release: {}; restart each with it, stop it with \
-         SIGTERM, or run `tierkv node forget` if it is dead, and then repeat the upgrade",
+        "these nodes are not known to run this release with the cluster's ledger key: {}; restart \
+         each with both, stop it with SIGTERM, or run `tierkv node forget` if it is dead, and then \
+         repeat the upgrade",
         .0.join(", ")
     )]
     OutdatedNodes(Vec<String>),
+    #[error(
+        "the format is enabled, but namespace {0} has not adopted it within {ADOPTION_TIMEOUT:?}; see \
+         `tierkv status`, and then repeat the upgrade"
+    )]
+    NotAdopted(NamespaceId),
 }
 
-/// Enables `features`, unless a node that may be running does not support them.
+/// Enables `features`, unless a node that may be running does not support them. If any node
+/// may be running, it returns once every namespace uses them.
 pub async fn upgrade_cluster(
     env: &Env,
     store: &Store,
     features: FeatureSet,
 ) -> Result<ClusterRecord, UpgradeError> {
-    check_node_support(store, features).await?;
+    check_node_support(store, features, &read_cluster_record(store).await?).await?;
     let enable = |record: &mut ClusterRecord| {
         record.features = record.features.union(features);
         record.peer_secret.get_or_insert_with(|| env.next_bytes());
     };
     let record = update_cluster_record(env, store, enable).await?;
     // A node that started in between cannot read the new manifests, so the operator must know of it.
-    check_node_support(store, features).await?;
+    if check_node_support(store, features, &record).await? > 0 {
+        let wait = |namespace| wait_for_adoption(store, namespace, features);
+        let namespaces = futures::stream::iter(0..record.namespace_count).map(Ok);
+        namespaces.try_for_each_concurrent(READ_CONCURRENCY, wait).await?;
+    }
     Ok(record)
 }
 
-async fn check_node_support(store: &Store, features: FeatureSet) -> Result<(), UpgradeError> {
-    let find_outdated = |node_id: String| async move {
-        let is_outdated = match registry::read_registration(store, &node_id).await? {
-            Registration::Intact(member, _) => {
-                !member.is_terminated() && !member.supported_features.is_superset(features)
-            }
-            _ => true,
-        };
-        Ok::<_, ClusterError>(is_outdated.then_some(node_id))
+async fn wait_for_adoption(
+    store: &Store,
+    namespace: NamespaceId,
+    features: FeatureSet,
+) -> Result<(), UpgradeError> {
+    let is_adopted = |head: Head| {
+        head.get_common_features().is_superset(features)
+            && (head.manifest.ledger.is_some() || !features.contains(Feature::DeletionLedger))
     };
+    let poll_head = async {
+        while !read_head(store, namespace).await.is_ok_and(is_adopted) {
+            sleep(ADOPTION_POLL_INTERVAL).await;
+        }
+    };
+    timeout(ADOPTION_TIMEOUT, poll_head).await.map_err(|_| UpgradeError::NotAdopted(namespace))
+}
+
+/// Returns the number of nodes that may be running, unless one lacks `features` or the ledger key of `record`.
+async fn check_node_support(
+    store: &Store,
+    features: FeatureSet,
+    record: &ClusterRecord,
+) -> Result<usize, UpgradeError> {
     let node_ids = registry::list_node_ids(store).await.map_err(ClusterError::from)?;
-    let results = futures::stream::iter(node_ids).map(find_outdated).buffered(READ_CONCURRENCY);
-    let outdated: Vec<_> = results.try_collect::<Vec<_>>().await?.into_iter().flatten().collect();
-    if outdated.is_empty() { Ok(()) } else { Err(UpgradeError::OutdatedNodes(outdated)) }
+    let reads = node_ids.iter().map(|node_id| registry::read_registration(store, node_id));
+    let reads = futures::stream::iter(Vec::from_iter(reads)).buffered(READ_CONCURRENCY);
+    let registrations: Vec<_> = reads.try_collect().await?;
+    let (mut running_count, mut outdated) = (0, Vec::new());
+    for (node_id, registration) in node_ids.into_iter().zip(registrations) {
+        match registration {
+            Registration::Intact(member, _) if member.is_terminated() => {}
+            Registration::Intact(member, details)
+                if member.supported_features.is_superset(features)
+                    && details.ledger_key_fingerprint == record.ledger_key_fingerprint =>
+            {
+                running_count += 1
+            }
+            _ => outdated.push(node_id),
+        }
+    }
+    if outdated.is_empty() { Ok(running_count) } else { Err(UpgradeError::OutdatedNodes(outdated)) }
+}
+
+/// Replaces each value of `requested` by its default, if that is stricter.
+fn restrict_to_defaults(requested: StoredSettings) -> StoredSettings {
+    let defaults = ClusterSettings::default();
+    let get_default_ms =
+        |value: Option<u64>, default: Duration| value.and(Some(default.as_millis() as u64));
+    requested.select_stricter(StoredSettings {
+        erasure_deadline_ms: get_default_ms(
+            requested.erasure_deadline_ms,
+            defaults.erasure_deadline,
+        ),
+        request_id_retention_ms: get_default_ms(
+            requested.request_id_retention_ms,
+            defaults.request_id_retention,
+        ),
+        max_clock_skew_ms: get_default_ms(requested.max_clock_skew_ms, defaults.max_clock_skew),
+        ledger_retention_ms: get_default_ms(
+            requested.ledger_retention_ms,
+            defaults.ledger_retention,
+        ),
+    })
 }
 
 /// Makes the cluster's settings at least as strict as `requested`, and then clears `requested`.
@@ -80,11 +145,19 @@ pub(crate) async fn store_requested_settings(
     if !record.features.contains(Feature::ClusterSettings) {
         return Ok(());
     }
-    let settings = record.settings.select_stricter(*requested);
+    // A missing value stands for its default, except that an upgrade keeps the values that are in use.
+    let initial_settings =
+        match engine.get_cluster_record().features.contains(Feature::ClusterSettings) {
+            true => restrict_to_defaults(*requested),
+            false => *requested,
+        };
+    let select_settings =
+        |stored: StoredSettings| stored.or(initial_settings).select_stricter(*requested);
+    let settings = select_settings(record.settings);
     if settings != record.settings {
         let tighten = |stored: &mut ClusterRecord| {
             if stored.is_same_cluster(record) {
-                stored.settings = stored.settings.select_stricter(*requested);
+                stored.settings = select_settings(stored.settings);
             }
         };
         let record = update_cluster_record(engine.get_env(), engine.get_store(), tighten).await?;

@@ -17,7 +17,7 @@ use super::routing::LocalState;
 use super::state::Ownership;
 use super::witness::HeadError;
 use super::witness_change::{list_processes, maintain_witnesses};
-use super::{handover, revocation};
+use super::{handover, revocation, rollback};
 use crate::hash::{NodeKey, hash_node_id};
 use crate::membership::{Member, NodeState};
 use crate::transport::{Body, NamespaceReport};
@@ -244,6 +244,10 @@ impl NamespaceManager {
                     (Some(_), _) => {}
                     // One node's timeout is not a failure: the detector decides.
                     (None, Some(member)) if member.is_live() => return Err(AcquireError::Deferred),
+                    (None, Some(member)) if ownership.membership.is_cut_off_from(&member).await => {
+                        record_probe("cluster.minority_claim_deferred");
+                        return Err(AcquireError::Deferred);
+                    }
                     (None, _) => is_failover = true,
                 }
             }
@@ -306,12 +310,17 @@ impl NamespaceManager {
         ownership.transport.notify(&future_witnesses, Body::Inspect(namespace.into()));
         let is_owner_ignored = is_bug_planted("revoke_head_writer_only")
             && head.other.manifest.as_ref().is_some_and(|other| other.epoch < head.manifest.epoch);
-        if !is_owner_ignored
-            && let Err(error) = revocation::check_revocation(ownership, &head.manifest).await
-        {
-            record_probe("cluster.takeover_blocked");
-            self.redirect_if_owner_is_running(&head);
-            return Err(error.into());
+        if !is_owner_ignored {
+            let check = revocation::check_revocation(ownership, &head.manifest).await;
+            let has_running_process = check.inspect_err(|blocked| {
+                record_probe("cluster.takeover_blocked");
+                if blocked.is_owner_unreachable() {
+                    self.redirect_if_owner_is_running(&head);
+                }
+            })?;
+            if !has_running_process {
+                rollback::fetch_peer_sequences(ownership, namespace).await;
+            }
         }
         let _permit = ownership.acquisitions.acquire().await;
         // If a peer knows a later manifest, the next head read finds it or reports a rollback.
@@ -381,6 +390,7 @@ impl NamespaceManager {
             revoke().await?;
         }
         let activated = published.start_namespace(ownership.witness_table.get_clock_ms(namespace));
+        activated.wait_for_ledger().await;
         let owned = Arc::new(OwnedNamespace::new(activated, &witnesses, is_after_failover));
         let is_installed = ownership.routes.update(namespace, |entry| {
             // A revocation may have overtaken the activation's reply.
@@ -438,8 +448,9 @@ impl NamespaceManager {
                 record_probe("cluster.claim_lost");
                 LocalState::Idle
             }
-            AcquireError::RevocationBlocked(_)
-                if matches!(old_state, LocalState::Redirecting(_)) =>
+            AcquireError::RevocationBlocked(blocked)
+                if blocked.is_owner_unreachable()
+                    && matches!(old_state, LocalState::Redirecting(_)) =>
             {
                 return;
             }

@@ -67,6 +67,7 @@ impl Evidence {
         }
         let has_exited = member.state == NodeState::Forgotten
             || member.disk_id == named.disk_id
+            || details.have_all_predecessors_exited
             || details
                 .predecessors
                 .iter()
@@ -79,13 +80,20 @@ impl Evidence {
 pub(crate) struct RevocationTracker {
     /// Of the owner, and then of each witness.
     evidence: Vec<Option<Evidence>>,
+    /// How far a former owner's namespace clock can be ahead of this node's time.
     max_clock_skew: Duration,
     lease: Duration,
+    presume_exit: bool,
 }
 
 impl RevocationTracker {
-    pub fn new(witness_count: usize, max_clock_skew: Duration, lease: Duration) -> Self {
-        Self { evidence: vec![None; 1 + witness_count], max_clock_skew, lease }
+    pub fn new(
+        witness_count: usize,
+        max_clock_skew: Duration,
+        lease: Duration,
+        presume_exit: bool,
+    ) -> Self {
+        Self { evidence: vec![None; 1 + witness_count], max_clock_skew, lease, presume_exit }
     }
 
     pub fn record_evidence(&mut self, index: usize, evidence: Option<Evidence>) {
@@ -97,6 +105,17 @@ impl RevocationTracker {
 
     pub fn lacks_evidence(&self, index: usize) -> bool {
         self.evidence[index].is_none()
+    }
+
+    pub fn is_superseded(&self, index: usize) -> bool {
+        matches!(self.evidence[index], Some(Evidence::Superseded { .. }))
+    }
+
+    /// Returns whether a named process has itself answered.
+    pub fn has_running_process(&self) -> bool {
+        (self.evidence.iter().flatten()).any(|evidence| {
+            matches!(evidence, Evidence::Revoked { clock_history: Duration::MAX, .. })
+        })
     }
 
     /// Once the owner is revoked, returns how long the activation must still wait: for leases to
@@ -113,16 +132,22 @@ impl RevocationTracker {
         let require_witnesses = |delay| if witnesses.is_empty() { Duration::ZERO } else { delay };
         let by_owner = get_clock_delay(&owner).map(require_witnesses);
 
-        let clock_delays = witnesses.iter().filter_map(get_clock_delay);
+        let mut clock_delays = Vec::from_iter(witnesses.iter().filter_map(get_clock_delay));
+        clock_delays.sort();
         let quorum = get_revocation_quorum(witnesses.len())
             - usize::from(is_bug_planted("small_revocation_quorum"));
-        let witness_delay = clock_delays.clone().max().map(|delay| delay.max(self.lease));
-        let by_witnesses = witness_delay.filter(|_| clock_delays.count() >= quorum);
+        let witness_delay = clock_delays.last().map(|delay| self.lease.max(*delay));
+        // Each time that was reported is held by a witness of any quorum. A revoked owner uses no lease.
+        let lease = if by_owner.is_some() { Duration::ZERO } else { self.lease };
+        let by_witnesses =
+            clock_delays.get(quorum.saturating_sub(1)).map(|delay| lease.max(*delay));
 
-        let can_presume = matches!(owner, Some(Evidence::Superseded { .. }))
+        let can_presume = self.presume_exit
+            && matches!(owner, Some(Evidence::Superseded { .. }))
             && (!witnesses.contains(&None) || is_bug_planted("presume_with_silent_witness"));
-        let presumption_time = READ_VALIDITY
-            + CLOCK_RATE_MARGIN.max(require_witnesses(self.max_clock_skew.max(self.lease)));
+        let presumption_time = (READ_VALIDITY
+            + CLOCK_RATE_MARGIN.max(require_witnesses(self.lease)))
+        .max(require_witnesses(self.max_clock_skew));
         let presumption_delays = self.evidence.iter().filter_map(|evidence| match evidence {
             Some(Evidence::Superseded { .. }) if is_bug_planted("no_presumption_delay") => {
                 Some(Duration::ZERO)
@@ -141,11 +166,12 @@ mod tests {
     use super::*;
 
     /// `states` has a letter for the owner and for each witness: acknowledged, exited, superseded or `-`.
-    fn get_delay_ms(states: &str, lease_ms: u64) -> Option<u128> {
+    fn get_delay_ms(states: &str, lease_ms: u64, presume_exit: bool) -> Option<u128> {
         let mut tracker = RevocationTracker::new(
             states.len() - 1,
             Duration::from_millis(100),
             Duration::from_millis(lease_ms),
+            presume_exit,
         );
         for (index, state) in states.chars().enumerate() {
             let evidence = match state {
@@ -164,19 +190,28 @@ mod tests {
     #[test]
     fn activation_needs_revocation_or_a_superseded_owner_with_no_silent_witness() {
         for states in ["-", "-s", "-as", "-sss", "-ass", "s-", "sas-", "sss-"] {
-            assert_eq!(get_delay_ms(states, 0), None, "{states}");
+            assert_eq!(get_delay_ms(states, 0, true), None, "{states}");
         }
         for (states, expected_ms, expected_with_lease_ms) in [
             ("a---", 0, 0),
             ("e---", 100, 100),
             ("e", 0, 0),
             ("-aa-", 0, 9000),
+            ("eaea", 0, 0),
             ("sae-", 100, 9000),
             ("s", 3500, 3500),
             ("ssas", 3500, 12000),
         ] {
-            assert_eq!(get_delay_ms(states, 0), Some(expected_ms), "{states}");
-            assert_eq!(get_delay_ms(states, 9000), Some(expected_with_lease_ms), "{states}");
+            assert_eq!(get_delay_ms(states, 0, true), Some(expected_ms), "{states}");
+            assert_eq!(get_delay_ms(states, 9000, true), Some(expected_with_lease_ms), "{states}");
         }
+    }
+
+    #[test]
+    fn superseded_process_is_not_revoked_by_default() {
+        for states in ["s", "ss", "sas", "ssas"] {
+            assert_eq!(get_delay_ms(states, 0, false), None, "{states}");
+        }
+        assert_eq!(get_delay_ms("saas", 0, false), Some(0));
     }
 }

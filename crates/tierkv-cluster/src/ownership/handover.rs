@@ -11,6 +11,7 @@ use tierkv_engine::{Claim, EngineError, ForeignCache, Head, WarmUpOutcome};
 use tierkv_format::NamespaceId;
 use tierkv_runtime::instrument::record_probe;
 use tierkv_runtime::{Task, TaskClass};
+use tierkv_store::Method;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::owned::OwnedNamespace;
@@ -18,7 +19,7 @@ use super::routing::{Destination, LocalState};
 use super::state::Ownership;
 use crate::error::ClusterError;
 use crate::hash::NodeKey;
-use crate::membership::{Member, NodeState};
+use crate::membership::{Member, NodeState, get_registration_key};
 use crate::transport::{Attempts, Body, NamespaceReport};
 
 /// How long the members must be unchanged before a namespace moves from a healthy node.
@@ -41,6 +42,12 @@ const LAST_CATCH_UP_TIMEOUT: Duration = Duration::from_millis(200);
 const WARM_UP_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A read-only owner releases the namespace if no successor has revoked it by then.
 const READ_ONLY_TIMEOUT: Duration = Duration::from_secs(5);
+/// On a slow store, that timeout is the duration of this many requests.
+const TAKEOVER_REQUEST_COUNT: u32 = 16;
+const UPLOAD_PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+const UPLOAD_PROBE_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A swap that finds the successor's claim ends the reads, so none starts before the release.
+const SWAP_PAUSE: Duration = Duration::from_secs(24 * 60 * 60);
 const READ_ONLY_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const HANDOVER_ATTEMPTS: Attempts = Attempts::new(120, 250);
 const OWNER_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -272,10 +279,20 @@ pub(crate) async fn hand_over_namespace(
     let Some(target) = ownership.membership.get_member(requester) else { return false };
     // A move that the target or the store cannot finish would leave the namespace without an owner.
     let is_store_unreachable = has_lost_store();
-    let is_possible =
-        ownership.transport.ping(&target, ownership.transport.get_probe_attempts()).await.is_some()
-            && (is_store_unreachable || owned.namespace.confirm_by_store(0).await.is_ok())
-            && ownership.placement.get_layout().get_target(namespace) == Some(requester);
+    let upload_latency = match is_store_unreachable {
+        true => Some(Duration::ZERO),
+        false => measure_upload_latency(&ownership).await,
+    };
+    let read_only_timeout =
+        READ_ONLY_TIMEOUT.max(upload_latency.unwrap_or_default() * TAKEOVER_REQUEST_COUNT);
+    let is_possible = upload_latency.is_some()
+        && ownership
+            .transport
+            .ping(&target, ownership.transport.get_probe_attempts())
+            .await
+            .is_some()
+        && (is_store_unreachable || owned.namespace.confirm_by_store(0).await.is_ok())
+        && ownership.placement.get_layout().get_target(namespace) == Some(requester);
     if !is_possible {
         record_probe("cluster.handover_refused");
         return false;
@@ -285,12 +302,32 @@ pub(crate) async fn hand_over_namespace(
     } else if make_read_only(&ownership, &owned).await {
         let ownership = ownership.clone();
         ownership.node.env.clone().spawn_detached(TaskClass::Control, async move {
-            release_unless_revoked(&ownership, &owned, requester).await;
+            release_unless_revoked(&ownership, &owned, requester, read_only_timeout).await;
             drop(permit);
         });
     }
     ownership.node.counters.handovers_total.inc();
     true
+}
+
+/// Returns `None` if the store does not answer an upload.
+async fn measure_upload_latency(ownership: &Ownership) -> Option<Duration> {
+    let (key, start_time) = (get_registration_key(&ownership.node.config.node_id), Instant::now());
+    let is_answered =
+        ownership.node.store.probe_access(Method::Put, &key, UPLOAD_PROBE_TIMEOUT).await;
+    is_answered.then(|| start_time.elapsed())
+}
+
+/// Waits for `duration`, and then until a successor can take over. In an outage it cannot, so ending
+/// the ownership would only end cached reads.
+async fn wait_beyond_outage(ownership: &Ownership, duration: Duration) {
+    sleep(duration).await;
+    while ownership.membership.get_local_member().state != NodeState::StoreUnreachable
+        && measure_upload_latency(ownership).await.is_none()
+    {
+        record_probe("cluster.move_waits_for_store");
+        sleep(ownership.node.env.apply_jitter(UPLOAD_PROBE_RETRY_DELAY)).await;
+    }
 }
 
 /// Holds new requests, and lets started pipelines finish. Returns false if a move has already begun.
@@ -317,8 +354,11 @@ async fn make_read_only(ownership: &Ownership, owned: &OwnedNamespace) -> bool {
         owned.namespace.wait_until_fenced().await;
         return false;
     }
-    let stop = timeout(RELEASE_TIMEOUT, owned.namespace.prepare_for_claim(READ_ONLY_TIMEOUT));
-    let is_published = matches!(stop.await, Ok(Ok(())));
+    let is_published = tokio::select! {
+        biased;
+        result = owned.namespace.prepare_for_claim(SWAP_PAUSE) => result.is_ok(),
+        () = wait_beyond_outage(ownership, RELEASE_TIMEOUT) => false,
+    };
     let total_ms = start_time.elapsed().as_millis();
     tracing::info!(namespace, is_published, total_ms, "stopped the writes of a namespace");
     match is_published {
@@ -328,13 +368,24 @@ async fn make_read_only(ownership: &Ownership, owned: &OwnedNamespace) -> bool {
     is_published
 }
 
-async fn release_unless_revoked(ownership: &Ownership, owned: &OwnedNamespace, successor: NodeKey) {
+async fn release_unless_revoked(
+    ownership: &Ownership,
+    owned: &OwnedNamespace,
+    successor: NodeKey,
+    read_only_timeout: Duration,
+) {
     let namespace = owned.namespace.get_id();
+    let wait_for_successor = async {
+        let target_change = ownership
+            .placement
+            .wait_for_layout(|layout| layout.get_target(namespace) != Some(successor));
+        let _ = timeout(read_only_timeout, target_change).await;
+        wait_beyond_outage(ownership, Duration::ZERO).await;
+    };
     tokio::select! {
         biased;
         () = owned.namespace.wait_until_fenced() => return,
-        _ = ownership.placement.wait_for_layout(|layout| layout.get_target(namespace) != Some(successor)) => {}
-        () = sleep(READ_ONLY_TIMEOUT) => {}
+        () = wait_for_successor => {}
     }
     record_probe("cluster.read_only_owner_released");
     let _ = timeout(RELEASE_TIMEOUT, owned.namespace.release()).await;
@@ -344,7 +395,8 @@ async fn release_unless_revoked(ownership: &Ownership, owned: &OwnedNamespace, s
 pub(super) async fn release_namespace(ownership: &Ownership, owned: &OwnedNamespace) {
     let (namespace, start_time) = (owned.namespace.get_id(), Instant::now());
     if !start_move(ownership, owned).await {
-        return owned.namespace.wait_until_fenced().await;
+        let _ = timeout(RELEASE_TIMEOUT, owned.namespace.wait_until_fenced()).await;
+        return owned.namespace.fence();
     }
     let pipeline_ms = start_time.elapsed().as_millis();
     let is_published =

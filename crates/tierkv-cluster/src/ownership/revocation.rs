@@ -2,6 +2,7 @@
 //! no key that it reported as expired returns.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::time::Duration;
 
 use futures::future::try_join_all;
@@ -10,7 +11,7 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tierkv_format::{Manifest, NamedOwner, NamedProcess, NamespaceId};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::evidence::{Evidence, RevocationTracker, get_named_owner};
 use super::state::Ownership;
@@ -22,28 +23,67 @@ pub(crate) const MAX_CLOCK_LEAD: Duration = Duration::from_millis(5);
 const ATTEMPTS: Attempts = Attempts::new(12, 50);
 /// The registration of a process that gives no evidence for this long is read.
 const REGISTRATION_DELAY: Duration = Duration::from_millis(150);
+/// The same after the claim. An operator may have forgotten a process that still runs, so the
+/// processes first get all [`ATTEMPTS`] to acknowledge the revocation.
+const REGISTRATION_DELAY_AFTER_CLAIM: Duration = ATTEMPTS.interval.saturating_mul(ATTEMPTS.count);
 
-/// The revocation cannot finish while the processes of `unreachable_node_ids` are silent.
+/// The revocation cannot finish while the processes of `unreachable_node_ids` are silent, and those
+/// of `superseded_node_ids` are not known to have exited.
 #[derive(Debug, thiserror::Error)]
-#[error(
-    "its former owner {owner} cannot be revoked while these nodes are unreachable: {}; start them \
-     again, or run `tierkv node forget` for each one that is certainly dead",
-    unreachable_node_ids.join(", ")
-)]
 pub(crate) struct RevocationBlocked {
     owner: String,
     unreachable_node_ids: Vec<String>,
+    superseded_node_ids: Vec<String>,
 }
 
-/// For each node, when this process first saw that one of its processes had replaced another.
+impl RevocationBlocked {
+    /// Returns false if the owner is superseded, so that its address reaches another process.
+    pub fn is_owner_unreachable(&self) -> bool {
+        self.unreachable_node_ids.contains(&self.owner)
+    }
+}
+
+impl fmt::Display for RevocationBlocked {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let causes = [
+            (
+                "these nodes are unreachable",
+                &self.unreachable_node_ids,
+                "start them again, or run `tierkv node forget` for each one that is certainly dead",
+            ),
+            (
+                "former processes of these nodes may still run",
+                &self.superseded_node_ids,
+                "run `tierkv node forget NODE_ID --former-processes` for each one whose former \
+                 machine was rebooted or is off",
+            ),
+        ];
+        let causes = (causes.iter().filter(|(_, node_ids, _)| !node_ids.is_empty()))
+            .map(|(cause, node_ids, action)| format!("{cause}: {}; {action}", node_ids.join(", ")));
+        let causes = Vec::from_iter(causes).join("; and while ");
+        write!(formatter, "its former owner {} cannot be revoked while {causes}", self.owner)
+    }
+}
+
+/// The result of collecting enough evidence about one owner.
+struct Revocation {
+    earliest_activation_time: Instant,
+    /// The owner's process or a witness's has answered.
+    has_running_process: bool,
+}
+
+/// A named and a registered process ID, and when they were first seen together.
+type Observation = ([u64; 2], Instant);
+
+/// For each node, when this process first saw that one of its processes had stopped or replaced another.
 #[derive(Default)]
-pub(crate) struct Supersessions(Mutex<BTreeMap<NodeKey, ([u64; 2], Instant)>>);
+pub(crate) struct Supersessions(Mutex<BTreeMap<(NodeKey, bool), Observation>>);
 
 impl Supersessions {
     /// Returns the time since the first call with these arguments, so that all namespaces share one wait.
-    fn measure_age(&self, key: NodeKey, process_ids: [u64; 2]) -> Duration {
+    fn measure_age(&self, key: NodeKey, process_ids: [u64; 2], has_exited: bool) -> Duration {
         let mut entries = self.0.lock();
-        let entry = entries.entry(key).or_insert((process_ids, Instant::now()));
+        let entry = entries.entry((key, has_exited)).or_insert((process_ids, Instant::now()));
         if entry.0 != process_ids {
             *entry = (process_ids, Instant::now());
         }
@@ -53,11 +93,13 @@ impl Supersessions {
 
 /// Asks the owner and the witnesses of `manifest` whether they could revoke the owner, without
 /// changing anything: a claim that no revocation follows would only stop the owner's writes.
+/// Returns whether one of the named processes answered, and so has reported the latest sequence.
 pub(super) async fn check_revocation(
     ownership: &Ownership,
     manifest: &Manifest,
-) -> Result<(), RevocationBlocked> {
-    collect_evidence(ownership, manifest, None).await.map(drop)
+) -> Result<bool, RevocationBlocked> {
+    let revocations = collect_evidence(ownership, manifest, None).await?;
+    Ok(revocations.iter().any(|revocation| revocation.has_running_process))
 }
 
 /// Tells `epoch` to the owner or the witnesses of `manifest`, and returns once the owner is revoked.
@@ -67,10 +109,26 @@ pub(super) async fn revoke_owner(
     manifest: &Manifest,
     epoch: u64,
 ) -> Result<(), RevocationBlocked> {
-    let delay = collect_evidence(ownership, manifest, Some(epoch)).await?;
-    if !delay.is_zero() {
-        record_probe("cluster.activation_delayed");
-        sleep(delay).await;
+    loop {
+        tokio::select! {
+            biased;
+            // The wait depends on `max_clock_skew`, which an operator may correct.
+            () = ownership.node.engine.wait_for_settings_change() => {}
+            result = wait_for_revocation(ownership, manifest, epoch) => return result,
+        }
+    }
+}
+
+async fn wait_for_revocation(
+    ownership: &Ownership,
+    manifest: &Manifest,
+    epoch: u64,
+) -> Result<(), RevocationBlocked> {
+    for revocation in collect_evidence(ownership, manifest, Some(epoch)).await? {
+        if revocation.earliest_activation_time > Instant::now() {
+            record_probe("cluster.activation_delayed");
+            sleep_until(revocation.earliest_activation_time).await;
+        }
     }
     Ok(())
 }
@@ -79,13 +137,13 @@ async fn collect_evidence(
     ownership: &Ownership,
     manifest: &Manifest,
     epoch: Option<u64>,
-) -> Result<Duration, RevocationBlocked> {
+) -> Result<Vec<Revocation>, RevocationBlocked> {
     let predecessor =
         manifest.predecessor.clone().filter(|_| !is_bug_planted("ignore_predecessor"));
     let owners = get_named_owner(manifest).into_iter().chain(predecessor);
     let namespace = manifest.namespace as NamespaceId;
-    let delays = owners.map(|owner| collect_owner_evidence(ownership, namespace, owner, epoch));
-    Ok(try_join_all(delays).await?.into_iter().max().unwrap_or_default())
+    try_join_all(owners.map(|owner| collect_owner_evidence(ownership, namespace, owner, epoch)))
+        .await
 }
 
 async fn collect_owner_evidence(
@@ -93,18 +151,24 @@ async fn collect_owner_evidence(
     namespace: NamespaceId,
     owner: NamedOwner,
     epoch: Option<u64>,
-) -> Result<Duration, RevocationBlocked> {
+) -> Result<Revocation, RevocationBlocked> {
     if is_bug_planted("no_revocation")
         || (is_bug_planted("no_consent_without_witnesses") && owner.witnesses.is_empty())
     {
-        return Ok(Duration::ZERO);
+        return Ok(Revocation {
+            earliest_activation_time: Instant::now(),
+            has_running_process: true,
+        });
     }
     // Release 0.1.0 stores no lease, so this node's and the witnesses' settings count as well.
     let stored_lease_ms = if is_bug_planted("no_stored_lease") { 0 } else { owner.read_lease_ms };
     let mut tracker = RevocationTracker::new(
         owner.witnesses.len(),
-        ownership.node.engine.get_settings().max_clock_skew + MAX_CLOCK_LEAD,
+        ownership.node.engine.get_settings().max_clock_skew
+            + ownership.node.engine.get_time_source().measure_unpublished_lead()
+            + MAX_CLOCK_LEAD,
         Duration::from_millis(stored_lease_ms.max(ownership.node.config.get_lease_ms())),
+        ownership.node.config.presume_exit || is_bug_planted("presume_exit_by_default"),
     );
     let processes = [vec![owner.process], owner.witnesses].concat();
     let mut replies = FuturesUnordered::new();
@@ -118,20 +182,30 @@ async fn collect_owner_evidence(
     {
         tracker.record_evidence(index, evidence);
     }
-    // Further replies can shorten the delay, and can reveal a later clock or manifest.
-    let remaining_replies = async {
-        while let Some((index, evidence)) = replies.next().await {
-            tracker.record_evidence(index, evidence);
-        }
+    let Some(delay) = tracker.get_activation_delay() else {
+        let list_node_ids = |is_selected: fn(&RevocationTracker, usize) -> bool| {
+            let indexes = (0..processes.len()).filter(|index| is_selected(&tracker, *index));
+            indexes.map(|index| processes[index].node_id.clone()).collect()
+        };
+        return Err(RevocationBlocked {
+            owner: processes[0].node_id.clone(),
+            unreachable_node_ids: list_node_ids(RevocationTracker::lacks_evidence),
+            superseded_node_ids: list_node_ids(RevocationTracker::is_superseded),
+        });
     };
-    let _ = timeout(Duration::from_millis(5), remaining_replies).await;
-    tracker.get_activation_delay().ok_or_else(|| {
-        let unreachable_indexes =
-            (0..processes.len()).filter(|index| tracker.lacks_evidence(*index));
-        let unreachable_node_ids =
-            unreachable_indexes.map(|index| processes[index].node_id.clone()).collect();
-        RevocationBlocked { owner: processes[0].node_id.clone(), unreachable_node_ids }
-    })
+    // Further replies can shorten the delay, and can reveal a later clock or manifest.
+    let mut earliest_activation_time = Instant::now() + delay;
+    let minimum_deadline = Instant::now() + Duration::from_millis(5);
+    let get_deadline =
+        |time: Instant| epoch.map_or(minimum_deadline, |_| time.max(minimum_deadline));
+    while let Ok(Some((index, evidence))) =
+        timeout_at(get_deadline(earliest_activation_time), replies.next()).await
+    {
+        tracker.record_evidence(index, evidence);
+        let delay = tracker.get_activation_delay().unwrap_or(delay);
+        earliest_activation_time = Instant::now() + delay;
+    }
+    Ok(Revocation { earliest_activation_time, has_running_process: tracker.has_running_process() })
 }
 
 async fn find_evidence(
@@ -145,16 +219,19 @@ async fn find_evidence(
         Evidence::from_report(named, &request_report(ownership, key, namespace, epoch).await?)
     };
     let ask_store = async {
-        sleep(REGISTRATION_DELAY).await;
+        sleep(epoch.map_or(REGISTRATION_DELAY, |_| REGISTRATION_DELAY_AFTER_CLAIM)).await;
         let registration = ownership.membership.refresh_registration(&named.node_id).await?;
         let mut evidence = Evidence::from_registration(named, &registration)?;
-        if let Evidence::Superseded { age } = &mut evidence {
-            record_probe("cluster.named_process_superseded");
-            let process_ids = [named.process_id, registration.get_member()?.process_id];
-            *age = ownership.supersessions.measure_age(key, process_ids);
-        } else {
-            record_probe("cluster.revoked_by_registration");
-        }
+        let process_ids = [named.process_id, registration.get_member()?.process_id];
+        let has_exited = matches!(evidence, Evidence::Revoked { .. });
+        let (probe_name, age) = match &mut evidence {
+            Evidence::Superseded { age } => ("cluster.named_process_superseded", age),
+            Evidence::Revoked { clock_history, .. } => {
+                ("cluster.revoked_by_registration", clock_history)
+            }
+        };
+        record_probe(probe_name);
+        *age = ownership.supersessions.measure_age(key, process_ids, has_exited);
         Some(evidence)
     };
     tokio::select! {

@@ -1,30 +1,92 @@
 //! The rollback guard's state on the cache disk: the highest commit sequence seen for each namespace,
 //! as an owner, as a witness or through gossip. `Ownership::read_checked_head` refuses an older head.
 
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::Duration;
 
+use async_trait::async_trait;
+use futures::future::join_all;
 use tierkv_cache::CacheDirectory;
+use tierkv_engine::{Engine, RollbackGuard};
+use tierkv_format::NamespaceId;
 use tokio::time::sleep;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::state::Ownership;
+use crate::config::ClusterConfig;
+use crate::membership::Member;
+use crate::transport::{Attempts, Body, Revoke};
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
+/// Outlasts the time for which peers ignore a new process.
+const PEER_ATTEMPTS: Attempts = Attempts::new(20, 100);
+/// The most peers that a claimant asks for their sequences.
+const PEER_LIMIT: usize = 64;
 
-/// The name includes the cluster ID, so another cluster's state is never read.
-fn get_state_name(ownership: &Ownership) -> String {
-    format!("manifests-{:016x}", ownership.node.engine.get_cluster_record().cluster_id)
+/// Returns the start of the state names of this cluster. Earlier releases use it as the whole name.
+fn get_state_prefix(engine: &Engine) -> String {
+    format!("manifests-{:016x}", engine.get_cluster_record().cluster_id)
 }
 
-pub(crate) async fn load_sequences(ownership: &Ownership, directory: &CacheDirectory) {
-    match directory.read_state(&get_state_name(ownership)).await {
-        Ok(bytes) => {
-            let bytes = bytes.unwrap_or_default();
-            for (namespace, sequence) in ownership.node.list_namespaces().zip(bytes.as_chunks().0) {
-                ownership.membership.observe_sequence(namespace, u64::from_le_bytes(*sequence));
+/// Copies of a bucket have one cluster ID and unrelated sequences, so each location has its own state.
+fn get_state_name(engine: &Engine, config: &ClusterConfig) -> String {
+    format!("{}-{:016x}", get_state_prefix(engine), xxh3_64(config.store_location.as_bytes()))
+}
+
+/// Returns the saved sequence of each namespace. A store location without a state may hold a backup,
+/// so it starts from the highest sequences of the cluster's other locations.
+pub(crate) async fn load_sequences(
+    engine: &Engine,
+    config: &ClusterConfig,
+    directory: &CacheDirectory,
+) -> io::Result<Vec<u64>> {
+    let (own_name, prefix) = (get_state_name(engine, config), get_state_prefix(engine));
+    let mut names = directory.list_states().await?;
+    if names.contains(&own_name) {
+        names = vec![own_name];
+    }
+    let mut sequences = vec![0; engine.get_cluster_record().namespace_count.into()];
+    for name in names.iter().filter(|name| name.starts_with(&prefix)) {
+        let bytes = match directory.read_state(name).await {
+            // No retry restores a damaged file. As after the loss of the disk, the peers remember.
+            Err(error) if error.kind() == ErrorKind::InvalidData => {
+                tracing::warn!(%error, "the known manifest numbers are lost");
+                continue;
             }
+            result => result?.unwrap_or_default(),
+        };
+        for (sequence, saved_bytes) in sequences.iter_mut().zip(bytes.as_chunks().0) {
+            *sequence = u64::from_le_bytes(*saved_bytes).max(*sequence);
         }
-        Err(error) => tracing::warn!(%error, "cannot read the known manifest numbers"),
+    }
+    Ok(sequences)
+}
+
+/// Adopts the highest sequence of `namespace` that a live peer knows.
+pub(super) async fn fetch_peer_sequences(ownership: &Ownership, namespace: NamespaceId) {
+    let fetch_sequence = |peer: Arc<Member>| async move {
+        // Epoch 0 revokes nothing. Unlike `Inspect`, the request causes no head read.
+        let request = Body::Revoke(Revoke { namespace: namespace.into(), epoch: 0 });
+        let is_live =
+            || ownership.membership.get_member(peer.key).is_some_and(|peer| peer.is_live());
+        tokio::select! {
+            biased;
+            report = ownership.transport.get_report(&peer, request, PEER_ATTEMPTS) => report,
+            _ = ownership.placement.wait_for_layout(|_| !is_live()) => None,
+        }
+    };
+    let peers = ownership.node.sample(ownership.membership.list_peers(Member::is_live), PEER_LIMIT);
+    for report in join_all(peers.into_iter().map(fetch_sequence)).await.into_iter().flatten() {
+        ownership.membership.observe_sequence(namespace, report.sequence);
+    }
+}
+
+#[async_trait]
+impl RollbackGuard for Ownership {
+    async fn fetch_known_sequence(&self, namespace: NamespaceId) -> u64 {
+        fetch_peer_sequences(self, namespace).await;
+        self.membership.get_known_sequence(namespace)
     }
 }
 
@@ -40,7 +102,10 @@ pub(crate) async fn save_sequences(
     };
     let bytes: Vec<u8> = ownership.node.list_namespaces().flat_map(encode_sequence).collect();
     if bytes != *saved_bytes {
-        match directory.write_state(&get_state_name(ownership), &bytes).await {
+        match directory
+            .write_state(&get_state_name(&ownership.node.engine, &ownership.node.config), &bytes)
+            .await
+        {
             Ok(()) => *saved_bytes = bytes,
             Err(error) => tracing::debug!(%error, "cannot save the known manifest numbers"),
         }

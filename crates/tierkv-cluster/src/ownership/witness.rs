@@ -44,7 +44,8 @@ impl Ownership {
     pub fn vote_on_round(&self, round: &Confirm) -> Votes {
         // A successor of release 0.1.0 waits only for the leases that its revoked witnesses report.
         let can_vote = round.lease_ms <= self.node.config.get_lease_ms()
-            && self.membership.has_registration_lease();
+            && self.membership.has_registration_lease()
+            && (round.is_owner_registered || !self.membership.has_unconfirmed_pause());
         let revocation_count = can_vote.then(|| self.witness_table.get_revocation_count());
         let verdicts = round.entries.iter().map(|entry| {
             match self.node.parse_namespace(entry.namespace).filter(|_| can_vote) {
@@ -109,7 +110,7 @@ impl Ownership {
         self.read_checked_head(namespace).await
     }
 
-    /// Reads the head, refuses one that is older than a known manifest, and records its epoch.
+    /// Reads the head, refuses one that is older than a known manifest, and records the first one's epoch.
     pub async fn read_checked_head(&self, namespace: NamespaceId) -> Result<Head, HeadError> {
         let known_sequence = self.membership.get_known_sequence(namespace);
         let head = read_head(&self.node.store, namespace).await?;
@@ -124,7 +125,10 @@ impl Ownership {
             return Err(HeadError::RolledBack { head_sequence, known_sequence });
         }
         self.membership.observe_sequence(namespace, manifest.get_commit_sequence());
-        self.observe_epoch(namespace, manifest.epoch);
+        // Later epochs arrive as revocations. A claim that cannot finish must not end the owner's reads.
+        if !self.has_read_head(namespace) {
+            self.observe_epoch(namespace, manifest.epoch);
+        }
         self.witness_table.record_head_read(namespace, manifest.epoch);
         Ok(head)
     }

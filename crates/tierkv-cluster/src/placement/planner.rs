@@ -8,7 +8,7 @@ use super::assignment::{PlacementNodes, PrimaryAssignment};
 use super::layout::Layout;
 use super::witness_selection::{choose_monitors, choose_witnesses, list_candidates};
 use crate::local_node::LocalNode;
-use crate::membership::{Member, Membership};
+use crate::membership::{Member, Membership, NodeState};
 
 pub(crate) struct Planner {
     node: Arc<LocalNode>,
@@ -48,7 +48,15 @@ impl Planner {
             list_candidates(peer, &ring).any(|candidate| candidate.key == node.key)
                 && choose_monitors(peer, &ring).iter().any(|witness| witness.key == node.key)
         };
-        let witness_candidates = if is_isolated { &[][..] } else { &ring };
+        // Only an operator could revoke an owner without witnesses, so degraded nodes are better than none.
+        let is_degraded =
+            |peer: &&Arc<Member>| matches!(peer.state, NodeState::ClockSkewed | NodeState::Slow);
+        let degraded_peers: Vec<_> = live_peers.clone().filter(is_degraded).cloned().collect();
+        let witness_candidates = match ring.iter().any(|member| member.key != node.key) {
+            _ if is_isolated => &[][..],
+            true => &ring,
+            false => &degraded_peers,
+        };
         let witnesses = choose_witnesses(
             &membership.get_local_member(),
             witness_candidates,

@@ -134,6 +134,9 @@ pub(crate) struct Confirm {
     /// How long the owner will reuse the confirmation.
     #[prost(uint64, tag = "2")]
     pub lease_ms: u64,
+    /// The sender is the owner, and has read its registration since its last long pause.
+    #[prost(bool, tag = "3")]
+    pub is_owner_registered: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, prost::Message)]
@@ -322,9 +325,23 @@ pub(crate) struct RegistrationDetails {
     pub challenge: u64,
     #[prost(bool, tag = "4")]
     pub is_challenge_answered: bool,
+    /// The process's [`Network::get_socket_id`](super::Network::get_socket_id).
+    #[prost(fixed64, optional, tag = "5")]
+    pub socket_id: Option<u64>,
+    /// This covers the earlier processes that `predecessors` lacks, too.
+    #[prost(bool, tag = "6")]
+    pub have_all_predecessors_exited: bool,
+    /// The fingerprint of the process's `ledger_key_file`.
+    #[prost(fixed64, optional, tag = "7")]
+    pub ledger_key_fingerprint: Option<u64>,
 }
 
 impl RegistrationDetails {
+    pub fn mark_predecessors_exited(&mut self) {
+        self.have_all_predecessors_exited = true;
+        self.predecessors.iter_mut().for_each(|process| process.has_exited = true);
+    }
+
     pub fn has_open_challenge(&self) -> bool {
         self.challenge != 0 && !self.is_challenge_answered
     }
@@ -334,7 +351,7 @@ impl RegistrationDetails {
 pub(crate) struct Predecessor {
     #[prost(fixed64, tag = "1")]
     pub process_id: u64,
-    /// It recorded its stop, was forgotten, or released the lock that its successor holds.
+    /// It recorded its stop, was forgotten, or released the lock or socket that its successor holds.
     #[prost(bool, tag = "2")]
     pub has_exited: bool,
 }

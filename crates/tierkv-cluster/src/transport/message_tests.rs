@@ -43,8 +43,9 @@ fn generate_body() -> impl Strategy<Value = Body> {
         ConfirmEntry { namespace, epoch, clock_ms, sequence }
     });
     prop_oneof![
-        (prop::collection::vec(entry, 0..8), any::<u64>())
-            .prop_map(|(entries, lease_ms)| Body::Confirm(Confirm { entries, lease_ms })),
+        (prop::collection::vec(entry, 0..8), any::<u64>()).prop_map(|(entries, lease_ms)| {
+            Body::Confirm(Confirm { entries, lease_ms, is_owner_registered: lease_ms % 2 == 0 })
+        }),
         prop::collection::vec(0..3u8, 0..8).prop_map(Body::Verdicts),
         (prop::collection::vec(0..3u8, 0..8), any::<Option<u64>>()).prop_map(
             |(verdicts, revocation_count)| Body::Votes(Votes { verdicts, revocation_count })
@@ -141,7 +142,11 @@ fn largest_messages_fit_one_datagram() {
         replica_port: Some(u16::MAX.into()),
     };
     for body in [
-        Body::Confirm(Confirm { entries: vec![entry; MAX_ROUND_NAMESPACES], lease_ms: maximum }),
+        Body::Confirm(Confirm {
+            entries: vec![entry; MAX_ROUND_NAMESPACES],
+            lease_ms: maximum,
+            is_owner_registered: true,
+        }),
         Body::Sync(SyncRequest { digests: vec![1; BUCKET_COUNT], members: vec![member; 2] }),
     ] {
         assert!(encode_message(&wrap_body(body)).len() <= MAX_DATAGRAM_BYTES);

@@ -8,7 +8,7 @@ use tierkv_format::{Expiry, NamespaceId, OwnedKey, RecordKind, RecordRef};
 use tierkv_runtime::{Task, TaskClass};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::harness::{SECOND, TestCluster, parse_node_index};
+use crate::harness::{SECOND, TestCluster, TestNode, parse_node_index};
 
 #[derive(Clone, Copy, Debug)]
 pub enum Request {
@@ -63,7 +63,8 @@ pub async fn run_request(guard: &NamespaceGuard, key: OwnedKey, request: Request
                 (transaction.get(key.view()).map_or(0, decode_counter) + 1u64).to_le_bytes();
             let key_ms = match request {
                 Request::SetExpiring { time_to_live_ms } => {
-                    Some(transaction.get_time_ms() + time_to_live_ms)
+                    let expiry_ms = transaction.get_time_ms() + time_to_live_ms;
+                    Some(transaction.time.resolve_expiry_ms(expiry_ms, true))
                 }
                 _ => None,
             };
@@ -137,6 +138,15 @@ impl TestCluster {
             }
         }
         Reply::Moved(index)
+    }
+
+    /// Returns whether `node` itself answers a read with the value 1.
+    pub async fn is_value_served(&self, node: &TestNode, namespace: NamespaceId) -> bool {
+        let Route::Local(guard) = node.worker.get_route_in_batch(&mut None, namespace) else {
+            return false;
+        };
+        run_request(&guard, self.get_key(namespace), Request::Get).await
+            == Some(Reply::Value(Some(1)))
     }
 
     pub fn is_running(&self, index: usize) -> bool {

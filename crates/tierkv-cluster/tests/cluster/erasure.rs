@@ -66,6 +66,32 @@ async fn erasure_stays_pending_after_a_start_with_an_unmounted_cache_directory()
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn erasure_waits_for_a_stopped_node_whose_registration_is_deleted_or_unusable() {
+    for is_deleted in [true, false] {
+        let mut cluster = TestCluster::create(1, 2).await;
+        cluster.engine_config.default_settings.erasure_deadline = 40 * SECOND;
+        cluster.start_nodes(0..2).await;
+        cluster.shut_down_node(1).await;
+        if is_deleted {
+            cluster.backend.remove_object("nodes/node1");
+        } else {
+            let other_registration = cluster.backend.read_object("nodes/node0").unwrap();
+            cluster.backend.write_object("nodes/node1", other_registration.bytes);
+            cluster.forget_all_processes(1).await;
+        }
+        sleep(10 * SECOND).await;
+        cluster.shut_down_node(0).await;
+        cluster.start_nodes([0]).await;
+        let namespace = cluster.get_node(0).cluster.list_owned_namespaces().remove(0);
+        let receipt_ms = namespace.get_time_ms();
+        sleep(80 * SECOND).await;
+        assert!(!namespace.is_erased(receipt_ms), "is_deleted: {is_deleted}");
+        cluster.forget_node(1).await.unwrap();
+        wait_until("the erasure", || namespace.is_erased(receipt_ms)).await;
+    }
+}
+
 fn copy_manifests(cluster: &TestCluster) -> Vec<(String, Object)> {
     let keys = cluster.backend.list_keys("/manifest/");
     keys.into_iter().map(|key| (key.clone(), cluster.backend.read_object(&key).unwrap())).collect()

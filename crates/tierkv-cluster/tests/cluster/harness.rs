@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tierkv_cache::{
@@ -12,7 +13,8 @@ use tierkv_cache::{
 };
 use tierkv_cluster::{
     Cluster, ClusterConfig, ClusterContext, ClusterError, ClusterStatistics, MemoryNetwork,
-    NamespaceStatus, Worker, forget_node,
+    NamespaceStatus, Worker, ensure_no_node_runs, forget_all_processes, forget_former_processes,
+    forget_node,
 };
 use tierkv_engine::{Engine, EngineConfig, initialize_cluster};
 use tierkv_format::{ClusterRecord, FeatureSet, NamespaceId};
@@ -36,6 +38,7 @@ pub struct TestNode {
     pub worker: Worker,
     /// This node's connection to the bucket.
     pub store_client: MemoryBackend,
+    socket_id: u64,
 }
 
 pub struct TestCluster {
@@ -167,6 +170,7 @@ impl TestCluster {
             self.engine_config.clone(),
         );
         let network = self.network.create_endpoint(config.peer_address);
+        let socket_id = network.get_socket_id().unwrap();
         let result =
             Cluster::start(ClusterContext { engine: engine.clone(), network, directory }, config)
                 .await;
@@ -174,7 +178,7 @@ impl TestCluster {
         let worker = cluster.create_worker()?;
         self.nodes.lock().insert(
             index,
-            Arc::new(TestNode { env, process, engine, cluster, worker, store_client }),
+            Arc::new(TestNode { env, process, engine, cluster, worker, store_client, socket_id }),
         );
         Ok(())
     }
@@ -214,6 +218,17 @@ impl TestCluster {
     }
 
     pub fn kill_node(&self, index: usize) {
+        self.network.release_socket(self.get_node(index).socket_id);
+        self.destroy_process(index);
+    }
+
+    /// Kills node `index`, and leaves its successor no proof of that.
+    pub fn destroy_machine(&self, index: usize) {
+        self.destroy_process(index);
+        self.remove_disk(index);
+    }
+
+    fn destroy_process(&self, index: usize) {
         self.nodes.lock().remove(&index).unwrap().process.set_state(RunState::Killed);
         self.get_disk(index).release_lock();
     }
@@ -239,6 +254,43 @@ impl TestCluster {
             self.network.create_endpoint(get_peer_address(OPERATOR_INDEX)),
         );
         forget_node(&self.env, &store, &self.record, &*network, &format!("node{index}")).await
+    }
+
+    pub async fn forget_former_processes(&self, node_count: usize) {
+        let store = self.backend.create_store(&self.env);
+        for index in 0..node_count {
+            forget_former_processes(&self.env, &store, &format!("node{index}")).await.unwrap();
+        }
+    }
+
+    pub async fn forget_all_processes(&self, index: usize) {
+        let network = self.network.create_endpoint(get_peer_address(OPERATOR_INDEX));
+        let (store, node_id) = (self.backend.create_store(&self.env), format!("node{index}"));
+        forget_all_processes(&self.env, &store, &self.record, &*network, &node_id).await.unwrap();
+    }
+
+    /// Runs the check that precedes `repair --apply`, on a machine without a node.
+    pub async fn ensure_no_node_runs(&self) -> Result<(), ClusterError> {
+        let network = self.network.create_endpoint(get_peer_address(OPERATOR_INDEX));
+        let store = self.backend.create_store(&self.env);
+        ensure_no_node_runs(&self.env, &store, &self.record, &*network).await
+    }
+
+    pub fn copy_bucket(&self) -> Vec<(String, Bytes)> {
+        let read_object =
+            |key: String| (key.clone(), self.backend.read_object(&key).unwrap().bytes);
+        self.backend.list_keys("").into_iter().map(read_object).collect()
+    }
+
+    pub fn restore_bucket(&self, objects: Vec<(String, Bytes)>) {
+        for key in self.backend.list_keys("") {
+            self.backend.remove_object(&key);
+        }
+        objects.into_iter().for_each(|(key, bytes)| self.backend.write_object(&key, bytes));
+    }
+
+    pub fn cut_off_store(&self, index: usize) {
+        self.get_node(index).store_client.set_client_faults([FaultRule::new(Fault::Unavailable)]);
     }
 
     pub fn start_store_outage(&self) {

@@ -1,29 +1,25 @@
 //! Replaced processes, copies of the bucket, replayed datagrams and the operator's checks.
 
 use futures::future::join_all;
-use tierkv_cluster::{ClusterConfig, ClusterError, ensure_no_node_runs, upgrade_cluster};
+use tierkv_cluster::{ClusterConfig, ClusterError, upgrade_cluster};
 use tierkv_engine::initialize_cluster;
 use tierkv_format::FeatureSet;
 use tierkv_store::{Fault, FaultRule, Method, Priority};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::client::{Reply, Request};
-use crate::harness::{
-    OPERATOR_INDEX, SECOND, TestCluster, get_peer_address, list_peer_addresses, wait_until,
-};
+use crate::harness::{OPERATOR_INDEX, SECOND, TestCluster, list_peer_addresses, wait_until};
 
 async fn restart_on_new_machines(cluster: &TestCluster, node_count: usize, returning_count: usize) {
     cluster.execute_everywhere(0, Request::Increment, Some(1)).await;
-    for index in 0..node_count {
-        cluster.kill_node(index);
-        cluster.remove_disk(index);
-    }
+    (0..node_count).for_each(|index| cluster.destroy_machine(index));
     join_all((0..returning_count).map(|index| cluster.start_node(index))).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn all_namespaces_share_one_wait_after_a_restart_on_new_machines() {
-    let cluster = TestCluster::create(1, 600).await;
+    let mut cluster = TestCluster::create(1, 600).await;
+    cluster.configure_node = |_, config| config.presume_exit = true;
     cluster.start_nodes(0..2).await;
     restart_on_new_machines(&cluster, 2, 2).await;
     let count_served = || cluster.sum_statistic(|statistics| statistics.owned_namespaces);
@@ -33,7 +29,9 @@ async fn all_namespaces_share_one_wait_after_a_restart_on_new_machines() {
 
 #[tokio::test(start_paused = true)]
 async fn status_names_the_node_that_must_return_or_be_forgotten() {
-    let cluster = TestCluster::start(1, 3).await;
+    let mut cluster = TestCluster::create(1, 9).await;
+    cluster.configure_node = |_, config| config.presume_exit = true;
+    cluster.start_nodes(0..3).await;
     restart_on_new_machines(&cluster, 3, 2).await;
     sleep(20 * SECOND).await;
     for namespace in 0..cluster.record.namespace_count {
@@ -65,9 +63,7 @@ async fn nodes_on_a_copy_of_the_bucket_stay_separate() {
         production.execute_everywhere(0, Request::Increment, Some(1)).await;
         let mut copy = TestCluster::create(2, 9).await;
         copy.record = production.record.clone();
-        for key in production.backend.list_keys("") {
-            copy.backend.write_object(&key, production.backend.read_object(&key).unwrap().bytes);
-        }
+        copy.restore_bucket(production.copy_bucket());
         // The copy's operator does not reach production, but its nodes do.
         copy.forget_node(0).await.unwrap();
         copy.network = production.network.clone();
@@ -129,9 +125,7 @@ async fn node_that_joins_on_a_slow_store_declares_no_failure() {
 async fn tools_detect_a_running_node_through_either_the_store_or_the_network() {
     for is_network_blocked in [true, false] {
         let cluster = TestCluster::start(1, 3).await;
-        let store = cluster.backend.create_store(&cluster.env);
-        let network = cluster.network.create_endpoint(get_peer_address(OPERATOR_INDEX));
-        let check_all = || ensure_no_node_runs(&cluster.env, &store, &cluster.record, &*network);
+        let check_all = || cluster.ensure_no_node_runs();
         if is_network_blocked {
             cluster
                 .network

@@ -97,7 +97,9 @@ async fn invalid_configuration_is_refused() {
 #[tokio::test(start_paused = true)]
 async fn replaced_process_answers_no_read_and_stops() {
     for node_count in [1, 3] {
-        let cluster = TestCluster::start(1, node_count).await;
+        let mut cluster = TestCluster::create(1, node_count as u16 * 3).await;
+        cluster.configure_node = |_, config| config.presume_exit = true;
+        cluster.start_nodes(0..node_count).await;
         let namespace = cluster.list_owned_namespaces(0)[0];
         cluster.execute(0, namespace, Request::Increment).await;
         cluster.pause_node(0);

@@ -34,7 +34,12 @@ async fn try_delete_elsewhere(cluster: &TestCluster, index: usize, namespace: u1
     cluster.follow_redirects(index, namespace, Request::Delete).await == Reply::Value(None)
 }
 
-/// Resumes node 0 without the store, and with only `reachable_nodes`.
+/// Registrations stay readable, because nodes that were paused would otherwise not confirm each other.
+fn start_manifest_outage(cluster: &TestCluster) {
+    cluster.backend.set_faults([FaultRule::new(Fault::Unavailable).with_key("/manifest/")]);
+}
+
+/// Resumes node 0 without the manifests, and with only `reachable_nodes`.
 async fn is_former_owner_stale(
     cluster: &TestCluster,
     namespace: u16,
@@ -43,7 +48,7 @@ async fn is_former_owner_stale(
     cluster.network.heal();
     let others = (1..10).filter(|index| !reachable_nodes.contains(index));
     cluster.network.partition(&list_peer_addresses([0]), &list_peer_addresses(others));
-    cluster.start_store_outage();
+    start_manifest_outage(cluster);
     let read = cluster.send_request(0, namespace, Request::Get);
     cluster.resume_node(0);
     read.await == Reply::Value(Some(1))
@@ -115,7 +120,7 @@ async fn successor_must_revoke_enough_witnesses() {
             cluster.pause_node(2);
             cluster.start_node(4).await;
             let is_deleted = try_delete_elsewhere(&cluster, 3, namespace).await;
-            cluster.start_store_outage();
+            start_manifest_outage(&cluster);
             cluster.resume_node(1);
             cluster.resume_node(2);
             is_deleted && is_former_owner_stale(&cluster, namespace, &[1, 2]).await
@@ -145,18 +150,18 @@ async fn claimant_revokes_the_predecessor_of_an_unfinished_move() {
         };
         wait_until("the activation", || find_activation().is_some()).await;
         let (namespace, predecessor) = find_activation().unwrap();
-        // The other nodes pause and lose the store, so they can neither take over nor learn of the activation.
+        // The other nodes pause and lose the manifests, so they can neither take over nor learn of the activation.
         for index in others() {
             cluster.pause_node(index);
-            cluster
-                .get_node(index)
-                .store_client
-                .set_client_faults([FaultRule::new(Fault::Timeout)]);
+            cluster.get_node(index).store_client.set_client_faults([
+                FaultRule::new(Fault::Timeout).with_key("/manifest/"),
+                FaultRule::new(Fault::Timeout).with_method(Method::Put),
+            ]);
         }
         cluster.network.partition(&list_peer_addresses([target]), &list_peer_addresses(others()));
         cluster.kill_node(target);
         cluster.start_node(target).await;
-        for _ in 0..2 {
+        for _ in 0..6 {
             if cluster.send_request(target, namespace, Request::Delete).await == Reply::Value(None)
             {
                 let route =
@@ -297,6 +302,29 @@ async fn replayed_datagrams_get_no_reply() {
         let has_replies = count_sent() - sent_count > 12;
         sleep(10 * SECOND).await;
         has_replies || cluster.count_takeovers() > takeover_count
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn collector_does_not_claim_a_restored_namespace() {
+    check_rule("evacuate_restored_head", async || {
+        let mut cluster = TestCluster::create(1, 6).await;
+        cluster.start_nodes([0]).await;
+        for _ in 0..5 {
+            cluster.execute_everywhere(0, Request::Delete, None).await;
+            cluster.execute_everywhere(0, Request::Increment, Some(1)).await;
+        }
+        sleep(3 * SECOND).await;
+        let backup = cluster.copy_bucket();
+        cluster.execute(0, 0, Request::Delete).await;
+        sleep(2 * SECOND).await;
+        cluster.kill_node(0);
+        cluster.restore_bucket(backup);
+        cluster.engine_config.default_settings.erasure_deadline = 320 * SECOND;
+        cluster.start_node(0).await;
+        sleep(120 * SECOND).await;
+        cluster.send_request(0, 0, Request::Get).await == Reply::Value(Some(1))
     })
     .await;
 }

@@ -134,6 +134,17 @@ async fn run_seed(seed: u64, has_mixed_witness_counts: bool) {
         }
         // A node that failed repeatedly gets its namespaces back after up to a minute.
         sleep(30 * SECOND).await;
+        // A node that loses both its registration and its disk cannot prove its predecessor's exit.
+        let statuses = cluster
+            .list_running_nodes()
+            .into_iter()
+            .flat_map(|node| node.cluster.get_status().namespaces);
+        if statuses
+            .flat_map(|status| status.error)
+            .any(|error| error.contains("--former-processes"))
+        {
+            cluster.forget_former_processes(node_count).await;
+        }
         cluster.wait_until_converged().await;
         is_finished.set(true);
     };

@@ -1,8 +1,8 @@
 //! Enabling a format on a running cluster, and the cluster-wide settings.
 
 use tierkv_cluster::{UpgradeError, upgrade_cluster};
-use tierkv_engine::{read_cluster_record, read_head, update_cluster_record};
-use tierkv_format::{ClusterRecord, FeatureSet};
+use tierkv_engine::{ClusterSettings, read_cluster_record, read_head, update_cluster_record};
+use tierkv_format::{ClusterRecord, Feature, FeatureSet};
 use tierkv_store::{Fault, FaultRule};
 use tokio::time::sleep;
 
@@ -93,4 +93,77 @@ async fn interrupted_and_torn_changes_leave_the_last_completed_one_readable() {
         assert!(record.settings.max_clock_skew_ms >= completed_value);
     }
     assert!(completed_value.is_some() && interrupted_count > 20);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_namespace_is_served_without_its_ledger_after_an_upgrade_has_returned() {
+    for is_stopped in [false, true] {
+        let cluster = TestCluster::create_with_features(1, 6, FeatureSet::EMPTY).await;
+        cluster.start_nodes([0]).await;
+        if is_stopped {
+            cluster.shut_down_node(0).await;
+        }
+        let store = cluster.backend.create_store(&cluster.env);
+        upgrade_cluster(&cluster.env, &store, FeatureSet::STABLE).await.unwrap();
+        if is_stopped {
+            cluster.start_node(0).await;
+        }
+        wait_until("all activations", || {
+            let namespaces = cluster.get_node(0).cluster.list_owned_namespaces();
+            assert!(
+                namespaces.iter().all(|namespace| namespace.has_feature(Feature::DeletionLedger)),
+                "is_stopped: {is_stopped}"
+            );
+            namespaces.len() == 6
+        })
+        .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn upgrade_refuses_a_node_that_runs_without_the_ledger_key() {
+    let cluster = TestCluster::create_with_features(1, 1, FeatureSet::EMPTY).await;
+    cluster.start_nodes([0]).await;
+    let store = cluster.backend.create_store(&cluster.env);
+    let set_key = |record: &mut ClusterRecord| record.ledger_key_fingerprint = Some(7);
+    update_cluster_record(&cluster.env, &store, set_key).await.unwrap();
+    let upgrade = || upgrade_cluster(&cluster.env, &store, FeatureSet::STABLE);
+    assert!(matches!(upgrade().await, Err(UpgradeError::OutdatedNodes(_))));
+    assert_eq!(cluster.read_current_record().features, FeatureSet::EMPTY);
+    cluster.shut_down_node(0).await;
+    cluster.start_nodes([0]).await;
+    upgrade().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn setting_of_a_node_does_not_relax_a_default() {
+    const DAY_MS: u64 = 86_400_000;
+    let mut cluster = TestCluster::create(1, 1).await;
+    cluster.configure_node = |_, config| {
+        config.requested_settings.erasure_deadline_ms = Some(90 * DAY_MS);
+        config.requested_settings.request_id_retention_ms = Some(DAY_MS);
+        config.requested_settings.max_clock_skew_ms = Some(1);
+        config.requested_settings.ledger_retention_ms = Some(DAY_MS);
+    };
+    cluster.engine_config.default_settings =
+        ClusterSettings::default().apply_stored(cluster.create_config(0).requested_settings);
+    cluster.start_node(0).await;
+    assert_eq!(cluster.get_node(0).engine.get_settings(), ClusterSettings::default());
+}
+
+#[tokio::test(start_paused = true)]
+async fn corrected_clock_skew_ends_the_wait_of_a_takeover() {
+    let mut cluster = TestCluster::create(1, 2).await;
+    cluster.configure_node =
+        |_, config| config.requested_settings.max_clock_skew_ms = Some(30_000_000);
+    cluster.start_nodes(0..2).await;
+    (0..2).for_each(|index| cluster.kill_node(index));
+    futures::future::join_all((0..2).map(|index| cluster.start_node(index))).await;
+    sleep(20 * SECOND).await;
+    assert_eq!(cluster.count_takeovers(), 0);
+    let correct = |record: &mut ClusterRecord| record.settings.max_clock_skew_ms = Some(500);
+    update_cluster_record(&cluster.env, &cluster.backend.create_store(&cluster.env), correct)
+        .await
+        .unwrap();
+    cluster.wait_until_converged().await;
 }

@@ -7,11 +7,11 @@ use std::time::Duration;
 use parking_lot::{Mutex, MutexGuard};
 use tierkv_runtime::instrument::record_probe;
 use tierkv_runtime::{Env, TaskClass};
-use tierkv_store::{ClockSample, Store};
+use tierkv_store::{ClockSample, STORE_CLOCK_TOLERANCE_MS, Store};
 use tokio::time::{Instant, sleep};
 
-use super::TimeBounds;
 use super::validator::{MAX_GAP_MS, PeerClock, Readings, UNKNOWN_TIME, Validator};
+use super::{MAX_CLOCK_LEAD_MS, TimeBounds};
 
 const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 /// Readers of a disputed time update it this often, so that a new sample ends the dispute at once.
@@ -20,10 +20,19 @@ const WARNING_INTERVAL_MS: u64 = 60_000;
 /// The value of `validated_at_ms` while the time is disputed. No elapsed time is near it.
 const DISPUTED: u64 = 1 << 63;
 
+/// Returns whether the wall clock has moved ahead of the monotonic clock. Either the wall clock was
+/// set, or the machine was suspended, which stops the monotonic clock.
+#[inline]
+fn is_forward_step(old_wall_offset_ms: u64, wall_offset_ms: u64) -> bool {
+    wall_offset_ms.wrapping_sub(old_wall_offset_ms) as i64 > STORE_CLOCK_TOLERANCE_MS as i64
+}
+
 struct State {
     validator: Validator,
     /// `None` until the peers were asked, because the first validation must consider them.
     peers: Option<Vec<PeerClock>>,
+    /// The process is a cluster's node, so only an outage lets the store's date age.
+    is_store_polled: bool,
     /// The result of the last update.
     time: TimeBounds,
     updated_at_ms: u64,
@@ -39,6 +48,11 @@ pub struct TimeSource {
     validated_at_ms: AtomicU64,
     /// The validated time minus the time since `origin`, modulo 2^64.
     offset_ms: AtomicU64,
+    /// The same for the wall clock at the last update.
+    wall_offset_ms: AtomicU64,
+    /// The same for the earliest time that the store's clock can show.
+    store_offset_ms: AtomicU64,
+    unconfirmed_progress_ms: AtomicU64,
     state: Mutex<State>,
 }
 
@@ -52,9 +66,13 @@ impl TimeSource {
             origin,
             validated_at_ms: DISPUTED.into(),
             offset_ms: 0.into(),
+            wall_offset_ms: env.get_unix_ms().into(),
+            store_offset_ms: 0.into(),
+            unconfirmed_progress_ms: 0.into(),
             state: Mutex::new(State {
                 validator: Validator::new(origin),
                 peers: None,
+                is_store_polled: false,
                 time: UNKNOWN_TIME,
                 updated_at_ms: 0,
                 next_warning_ms: 0,
@@ -81,10 +99,13 @@ impl TimeSource {
     /// Returns the current time. Unlike a namespace clock, it can decrease.
     #[inline]
     pub fn get_time(&self) -> TimeBounds {
+        let wall_offset_ms = self.wall_offset_ms.load(Ordering::Acquire);
         let validated_at_ms = self.validated_at_ms.load(Ordering::Acquire);
         let offset_ms = self.offset_ms.load(Ordering::Relaxed);
-        let elapsed_ms = self.get_elapsed_ms();
-        if elapsed_ms.wrapping_sub(validated_at_ms) <= MAX_GAP_MS {
+        let (wall_ms, elapsed_ms) = (self.env.get_unix_ms(), self.get_elapsed_ms());
+        if is_forward_step(wall_offset_ms, wall_ms.wrapping_sub(elapsed_ms)) {
+            return self.lock_updated_state().time;
+        } else if elapsed_ms.wrapping_sub(validated_at_ms) <= MAX_GAP_MS {
             return TimeBounds::from_time(offset_ms.wrapping_add(elapsed_ms));
         }
         self.get_disputed_time()
@@ -110,11 +131,36 @@ impl TimeSource {
         self.state.lock().time.get_disputed_ms()
     }
 
+    /// Returns how much of the disputed interval no clock contradicts, and only lacks a second source.
+    #[inline]
+    pub(crate) fn get_unconfirmed_progress_ms(&self) -> u64 {
+        self.unconfirmed_progress_ms.load(Ordering::Relaxed)
+    }
+
     /// Returns the latest time that the store's clock can show, minus `max_clock_skew`.
     pub(super) fn get_store_bound_ms(&self) -> Option<u64> {
         let (sample, now) = (self.store.get_clock_sample()?, Instant::now());
         let is_usable = self.state.lock().validator.is_sample_usable(&sample, now);
         is_usable.then(|| sample.get_range_ms(now).end().saturating_sub(self.get_max_skew_ms()))
+    }
+
+    /// Returns the latest time at which an owner may report an expiry without publishing it (R4).
+    pub fn get_unpublished_time_limit_ms(&self) -> u64 {
+        let store_ms =
+            self.store_offset_ms.load(Ordering::Relaxed).wrapping_add(self.get_elapsed_ms());
+        store_ms.saturating_add(STORE_CLOCK_TOLERANCE_MS + self.get_max_skew_ms())
+    }
+
+    /// Returns how far any node's [`Self::get_unpublished_time_limit_ms`] can be ahead of this node's
+    /// time, beyond `max_clock_skew`.
+    pub fn measure_unpublished_lead(&self) -> Duration {
+        let now_ms = self.get_time().now_ms;
+        let measure_lead_ms = |sample: ClockSample| {
+            sample.get_range_ms(Instant::now()).end().saturating_sub(now_ms)
+                + STORE_CLOCK_TOLERANCE_MS
+        };
+        let lead_ms = self.store.get_clock_sample().map_or(u64::MAX, measure_lead_ms);
+        Duration::from_millis(lead_ms.min(MAX_CLOCK_LEAD_MS))
     }
 
     pub(super) fn get_max_skew_ms(&self) -> u64 {
@@ -130,7 +176,9 @@ impl TimeSource {
 
     /// Replaces the readings of the peers' clocks.
     pub fn set_peer_clocks(&self, peers: Vec<PeerClock>, max_skew: Duration) {
-        self.state.lock().peers = Some(peers);
+        let mut state = self.state.lock();
+        (state.peers, state.is_store_polled) = (Some(peers), true);
+        drop(state);
         self.validate_time(max_skew);
     }
 
@@ -159,10 +207,28 @@ impl TimeSource {
         // In this order, a preemption between the readings makes no clock seem fast.
         let (store, wall_ms) = (self.store.get_clock_sample(), self.env.get_unix_ms());
         let now = Instant::now();
+        let elapsed_ms = (now - self.origin).as_millis() as u64;
+        let wall_offset_ms = wall_ms.wrapping_sub(elapsed_ms);
+        if is_forward_step(self.wall_offset_ms.load(Ordering::Relaxed), wall_offset_ms) {
+            record_probe("engine.wall_clock_step");
+            self.validated_at_ms.store(DISPUTED, Ordering::Release);
+            state.validator.discard_samples_before(now);
+        }
+        self.wall_offset_ms.store(wall_offset_ms, Ordering::Release);
+        if let Some(sample) = store {
+            let offset_ms = sample.get_range_ms(now).start().wrapping_sub(elapsed_ms);
+            self.store_offset_ms.store(offset_ms, Ordering::Relaxed);
+        }
         let Some(peers) = state.peers.clone() else { return state.validator.advance_to(now) };
         let readings = Readings { now, wall_ms, store, peers, max_skew_ms: self.get_max_skew_ms() };
-        let time = state.validator.validate_time(readings);
-        let elapsed_ms = (now - self.origin).as_millis() as u64;
+        let mut time = state.validator.validate_time(readings.clone());
+        // A clock that runs fast has no gap, so only another machine can reveal it.
+        let unconfirmed_ms = match state.is_store_polled && !time.is_disputed() {
+            true => state.validator.measure_unconfirmed_progress_ms(&readings, time.now_ms),
+            false => 0,
+        };
+        self.unconfirmed_progress_ms.store(unconfirmed_ms, Ordering::Relaxed);
+        time.now_ms = time.now_ms.saturating_sub(unconfirmed_ms);
         (state.time, state.updated_at_ms) = (time, elapsed_ms);
         if !time.is_disputed() {
             self.offset_ms.store(time.now_ms.wrapping_sub(elapsed_ms), Ordering::Relaxed);

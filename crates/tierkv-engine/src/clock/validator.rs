@@ -28,6 +28,7 @@ pub struct PeerClock {
 }
 
 /// All sources at one instant.
+#[derive(Clone)]
 pub(super) struct Readings {
     pub now: Instant,
     pub wall_ms: u64,
@@ -118,6 +119,8 @@ pub(super) struct Validator {
     first_sample_time: Option<Instant>,
     /// The latest time at which an earlier process may have reported an expiry.
     predecessor_ms: u64,
+    /// The peers' samples were discarded, so they cannot yet contradict a correction.
+    is_waiting_for_peers: bool,
 }
 
 impl Validator {
@@ -130,6 +133,7 @@ impl Validator {
             unconfirmed_ms: 0,
             first_sample_time: None,
             predecessor_ms: 0,
+            is_waiting_for_peers: false,
         }
     }
 
@@ -152,15 +156,22 @@ impl Validator {
         if !(0..=MAX_GAP_MS as i64).contains(&step_ms) && !is_bug_planted("trust_monotonic_gap") {
             record_probe("engine.monotonic_gap");
             self.unconfirmed_ms += step_ms;
-            self.first_sample_time = Some(now);
+            self.discard_samples_before(now);
         }
+    }
+
+    /// Call it if the monotonic clock may have jumped or stopped before `time`.
+    pub fn discard_samples_before(&mut self, time: Instant) {
+        self.first_sample_time = Some(time);
     }
 
     /// Returns the time at `readings.now`.
     pub fn validate_time(&mut self, mut readings: Readings) -> TimeBounds {
         let now = readings.now;
         self.advance_to(now);
+        let had_peers = !readings.peers.is_empty();
         readings.peers.retain(|peer| self.is_sample_usable(&peer.wall, now));
+        self.is_waiting_for_peers = had_peers && readings.peers.is_empty();
         if is_bug_planted("no_store_clock_veto") {
             return self.accept_time(readings.wall_ms);
         }
@@ -175,6 +186,18 @@ impl Validator {
         let is_outvoted = is_outage && far_count > near_count;
         let peer_times = readings.list_peer_monotonic_times().filter(|_| is_outvoted);
         enclose_times(peer_times.chain([time.now_ms, time.latest_ms.max(self.predecessor_ms)]))
+    }
+
+    /// Returns how much of the monotonic clock's progress until `unix_ms` no other machine confirms.
+    pub fn measure_unconfirmed_progress_ms(&self, readings: &Readings, unix_ms: u64) -> u64 {
+        let peers = readings.peers.iter().filter_map(|peer| peer.monotonic);
+        let samples = peers.chain(readings.store).filter(|sample| {
+            self.is_sample_usable(sample, readings.now) && readings.is_near(sample, unix_ms)
+        });
+        let confirmed_at =
+            samples.map(|sample| sample.received_at).max().or(self.first_sample_time);
+        let age = readings.now - confirmed_at.unwrap_or(readings.now);
+        age.saturating_sub(MAX_DATE_AGE).as_millis() as u64
     }
 
     fn accept_time(&mut self, unix_ms: u64) -> TimeBounds {
@@ -192,7 +215,10 @@ impl Validator {
             }
             Some(monotonic_ms) => self.accept_monotonic_time(readings, monotonic_ms, store),
             // The first validation, or a correction, as after a frozen machine resumes.
-            None if is_wall_near && !readings.is_contradicted_by_peers(store) => {
+            None if is_wall_near
+                && !self.is_waiting_for_peers
+                && !readings.is_contradicted_by_peers(store) =>
+            {
                 let is_slow = wall_ms + readings.max_skew_ms < *store_range.start();
                 if self.monotonic_ms.is_none() && is_slow {
                     self.predecessor_ms = store_range.end() + readings.max_skew_ms;

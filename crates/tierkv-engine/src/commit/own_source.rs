@@ -146,7 +146,9 @@ impl LogSource for OwnSource {
             offers: Vec::new(),
             swap_time: has_changes.then_some(now),
             is_urgent: !namespace.writer.is_accepting(),
-            pause_end: Some(namespace.swap_requests.get_pause_end()),
+            pause_end: namespace
+                .swap_requests
+                .get_pause_end(namespace.published.get_barrier_count()),
         };
         match &self.mode {
             Mode::Direct => {

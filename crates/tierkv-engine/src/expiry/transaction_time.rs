@@ -10,6 +10,8 @@ const MIN_TTL_TO_DISPUTE_RATIO: u64 = 100;
 #[derive(Default)]
 pub struct TransactionTime {
     bounds: TimeBounds,
+    /// The part of the disputed interval that does not limit a relative TTL.
+    pub(crate) unconfirmed_progress_ms: u64,
     depends_on_dispute: bool,
     has_write_command: bool,
     /// The earliest expiry time of the data that the commands have used.
@@ -35,8 +37,8 @@ impl TransactionTime {
             self.depends_on_dispute |=
                 expiry_ms > now_ms.saturating_sub(disputed_ms) && expiry_ms <= latest_ms;
         } else if expiry_ms > now_ms {
-            self.depends_on_dispute |=
-                (expiry_ms - now_ms) / MIN_TTL_TO_DISPUTE_RATIO < disputed_ms;
+            self.depends_on_dispute |= (expiry_ms - now_ms) / MIN_TTL_TO_DISPUTE_RATIO
+                < disputed_ms.saturating_sub(self.unconfirmed_progress_ms);
             return expiry_ms.saturating_add(disputed_ms).min(i64::MAX as u64);
         }
         expiry_ms

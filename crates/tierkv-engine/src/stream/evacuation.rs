@@ -17,6 +17,7 @@ impl Engine {
     /// It activates no owner. Returns false, and claims nothing, if one of them is unreadable.
     pub(super) async fn evacuate_stream(self: &Arc<Self>, head: Head) -> Result<bool, EngineError> {
         if is_bug_planted("no_stream_evacuation")
+            || self.may_be_rolled_back(&head.manifest).await?
             || self.embed_stream_batches(&head).await?.is_none()
         {
             return Ok(false);
@@ -32,6 +33,17 @@ impl Engine {
             "copied batches out of a commit stream"
         );
         Ok(true)
+    }
+
+    /// Swaps on a restored manifest would raise its sequence until the rollback guard accepts it.
+    async fn may_be_rolled_back(&self, manifest: &Manifest) -> Result<bool, EngineError> {
+        let guard = self.rollback_guard.lock().clone();
+        let Some(guard) = guard.filter(|_| !is_bug_planted("evacuate_restored_head")) else {
+            return Ok(false);
+        };
+        let Some(guard) = guard.upgrade() else { return Ok(true) };
+        let known_sequence = guard.fetch_known_sequence(manifest.namespace as NamespaceId).await;
+        Ok(self.read_commit_sequence(manifest, known_sequence).await? < known_sequence)
     }
 
     /// Returns the manifest of `head` with an embedded copy of each of its batches in a stream.

@@ -78,6 +78,7 @@ impl Writer {
         }
         let WriteContext { ledger, engine, .. } = &self.context;
         let transaction = &mut Transaction::new(request.slot, time, ledger, &engine.queue_memory);
+        transaction.time.unconfirmed_progress_ms = engine.time_source.get_unconfirmed_progress_ms();
         self.run_transaction(state, transaction, request, inputs, evaluate)
             .unwrap_or_else(Evaluation::from)
     }

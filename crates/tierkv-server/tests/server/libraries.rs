@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tierkv_server::Port;
+use tierkv_store::{Fault, FaultRule, Method};
 use tokio::time::sleep;
 
 use crate::client::{CLOSED, Client};
@@ -74,6 +75,9 @@ async fn survivor_of_three_nodes_reports_the_others_as_down() {
     assert!(client.call("CLUSTER INFO").await.contains("cluster_slots_ok:16384"));
     disconnect_node(&deployment, &nodes[1], &nodes[..1]);
     disconnect_node(&deployment, &nodes[2], &nodes[..2]);
+    // The survivor cannot challenge the others, so it only suspects them.
+    let rule = FaultRule::new(Fault::Unavailable).with_method(Method::Put).with_key("nodes/");
+    deployment.backend.set_faults([rule]);
     sleep(Duration::from_secs(25)).await;
 
     let info = client.call("CLUSTER INFO").await;

@@ -124,7 +124,12 @@ impl Harness {
         self.reopen();
         disk.release_lock();
         let env = &self.context.env;
-        let directory = CacheDirectory::open(env, disk.clone()).await.unwrap();
+        // After a disk error a node exits, and is started again.
+        let directory = loop {
+            if let Ok(directory) = CacheDirectory::open(env, disk.clone()).await {
+                break directory;
+            }
+        };
         let disk_cache = DiskCache::open(env, directory, DiskCacheConfig::new(capacity_bytes, 1));
         disk_cache.set_owned_epoch(NAMESPACE, Some(1));
         self.reopen_with(disk_cache);

@@ -4,8 +4,10 @@ use std::net::{Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tierkv_cluster::{UdpNetwork, forget_former_caches, forget_node};
-use tierkv_engine::read_cluster_record;
+use tierkv_admin::Admin;
+use tierkv_cluster::{
+    UdpNetwork, forget_all_processes, forget_former_caches, forget_former_processes, forget_node,
+};
 use tierkv_runtime::Env;
 
 use super::client::ClientOptions;
@@ -33,6 +35,12 @@ pub enum NodeCommand {
         /// Record only that the cache directories it used before its current one are destroyed. The node may be running
         #[arg(long)]
         former_caches: bool,
+        /// Record only that its processes before the current one have ended. The node may be running
+        #[arg(long)]
+        former_processes: bool,
+        /// Record only that all its processes have ended. Erasure still waits for its cache directory
+        #[arg(long, conflicts_with_all = ["former_caches", "former_processes"])]
+        keep_cache: bool,
         #[command(flatten)]
         location: StoreOptions,
     },
@@ -54,17 +62,32 @@ pub async fn run_node_command(command: NodeCommand) -> Result<()> {
                 .with_context(|| format!("cannot drain {address}"))?;
             print_line(format!("{address} has handed over its namespaces and is stopping."))
         }
-        NodeCommand::Forget { target, former_caches, location } => {
+        NodeCommand::Forget { target, former_caches, former_processes, keep_cache, location } => {
             let env = Env::for_current_runtime();
             let store = location.open_store(&env).await?;
             if former_caches {
                 forget_former_caches(&env, &store, &target).await?;
-                return print_line(format!(
+                print_line(format!(
                     "Erasure no longer waits for the former cache directories of node {target}."
-                ));
+                ))?;
             }
-            let record = read_cluster_record(&store).await?;
-            forget_node(&env, &store, &record, &open_probe_network()?, &target).await?;
+            if former_processes {
+                forget_former_processes(&env, &store, &target).await?;
+                print_line(format!(
+                    "Takeovers no longer wait for the former processes of node {target}."
+                ))?;
+            }
+            if former_caches || former_processes {
+                return Ok(());
+            }
+            // This also works with a lost cluster record, whose repair may need this command first.
+            let record = Admin::open(env.clone(), store.clone()).await?.cluster_record;
+            let network = open_probe_network()?;
+            if keep_cache {
+                forget_all_processes(&env, &store, &record, &network, &target).await?;
+                return print_line(format!("Node {target} is recorded as stopped."));
+            }
+            forget_node(&env, &store, &record, &network, &target).await?;
             print_line(format!(
                 "Node {target} is forgotten. Destroy its cache directory if that still exists."
             ))

@@ -10,7 +10,6 @@ use anyhow::Result;
 use clap::{Args, ValueEnum};
 use tierkv_cluster::ClusterConfig;
 use tierkv_engine::EngineConfig;
-use tierkv_node::node::DEFAULT_START_TIMEOUT;
 use tierkv_runtime::Env;
 use tierkv_s3::{S3Backend, S3Config};
 use tierkv_server::ServerConfig;
@@ -116,6 +115,9 @@ pub struct ServeOptions {
     /// Failure domain, such as an availability zone
     #[arg(long)]
     pub zone: Option<String>,
+    /// State that the platform ends a node's process before it starts another with the same ID
+    #[arg(long)]
+    pub presume_exit: bool,
     /// Address for clients
     #[arg(long, value_name = "HOST:PORT", value_parser = resolve_address)]
     #[arg(default_value = "127.0.0.1:7000")]
@@ -204,10 +206,9 @@ pub struct ServeOptions {
     #[arg(long, help_heading = "Timeouts", value_name = "DURATION", value_parser = parse_positive_duration)]
     #[arg(default_value = format_duration(ServerConfig::default().write_timeout.get()))]
     pub write_timeout: Duration,
-    /// How long a starting node waits for an unavailable store
+    /// How long a starting node waits for an unavailable store [default: 30s with an empty cache directory, otherwise no limit]
     #[arg(long, help_heading = "Timeouts", value_name = "DURATION", value_parser = parse_duration)]
-    #[arg(default_value = format_duration(DEFAULT_START_TIMEOUT))]
-    pub start_timeout: Duration,
+    pub start_timeout: Option<Duration>,
     /// How long a stopping node waits for other nodes to take its namespaces
     #[arg(long, help_heading = "Timeouts", value_name = "DURATION", value_parser = parse_duration)]
     #[arg(default_value = format_duration(get_cluster_defaults().shutdown_timeout.get()))]

@@ -7,7 +7,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tierkv_runtime::instrument::record_probe;
 use tierkv_store::Method;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::{FaultKind, Injection};
 use crate::process::Process;
@@ -163,31 +163,16 @@ impl Injection {
         }
     }
 
-    /// Starts a successor of the paused `process` on a new disk, and resumes `process` later.
-    ///
-    /// The protocol assumes that an owner and `r` of its witnesses are not all replaced while their
-    /// old processes run. So only one process is replaced at a time, and it is killed as soon as a
-    /// head names its node as an owner without witnesses, for which `r` is 0.
+    /// Starts a successor of the paused `process` on a new machine, and resumes `process` later.
     async fn replace_process(&mut self, process: Arc<Process>) {
         let (world, index) = (self.world.clone(), process.node_index);
-        if process.get_node().is_none() || self.active.lock().has_replaced_process {
+        let _guard = world.machines[index].replacement_lock.lock().await;
+        if process.get_node().is_none() {
             return process.resume();
         }
-        self.active.lock().has_replaced_process = true;
         record_probe("fault.replacement");
         world.replace_disk(index);
         world.start_node(index);
-        let old_process = process.clone();
-        let _guard = self.world.spawn(async move {
-            let is_sole_owner = |namespace| {
-                world.find_owner(namespace) == Some(index)
-                    && world.monitor.list_heads()[usize::from(namespace)].witnesses.is_empty()
-            };
-            while !(0..world.parameters.namespace_count).any(is_sole_owner) {
-                sleep(Duration::from_millis(10)).await;
-            }
-            old_process.kill();
-        });
         self.hold_fault(200, 3000).await;
         if self.random.draw_flag(0.5) {
             self.cut_off_store(index);
@@ -195,7 +180,6 @@ impl Injection {
         process.resume();
         self.hold_fault_with_reads(process.clone(), 100, 2000).await;
         process.kill();
-        self.active.lock().has_replaced_process = false;
     }
 
     pub(super) async fn stall_tasks(&mut self) {

@@ -3,13 +3,14 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use tierkv_cluster::NetworkFaults;
 use tierkv_server::Port;
 use tierkv_simulation::abandonment::{
     Rows, run_abandoned_flush_scenario, run_abandonment_scenario,
 };
 use tierkv_simulation::failure::Check;
 use tierkv_simulation::nemesis::FaultKind::*;
-use tierkv_simulation::parameters::Parameters;
+use tierkv_simulation::parameters::{Parameters, get_peer_address};
 use tierkv_simulation::resp::{Connection, Reply};
 use tierkv_simulation::world::World;
 use tierkv_simulation::{Report, run_scenario};
@@ -38,6 +39,8 @@ fn draw_parameters(seed: u64) -> Parameters {
         DelayedReplies,
     ];
     let mut parameters = Parameters { fault_kinds, ..Parameters::draw(seed) };
+    // The ordinary client's `FLUSHALL` would delete the rows that must remain.
+    parameters.node.server.allow_flush = false;
     if seed.is_multiple_of(2) {
         // With exhausted client buffers, flow control holds all but 32 commands of a pipeline.
         parameters.node.server.client_buffer_bytes = 0;
@@ -62,7 +65,7 @@ fn check_random_rule(bug: &'static str, run_seed: fn(u64, Option<&'static str>) 
         let failure = run_seed(*seed, Some(bug)).failure;
         failure.is_some_and(|failure| failure.message.starts_with("an abandoned write undid"))
     };
-    let seed = (0..3000).find(reaches_race).expect("no seed reaches the race");
+    let seed = (0..3000).find(reaches_race).unwrap_or_else(|| panic!("no seed reaches {bug}"));
     // The first `SEED_COUNT` seeds may not include this one.
     expect_success(seed, &run_seed(seed, None));
 }
@@ -97,7 +100,22 @@ fn random_faults_expose_an_abandoned_delete() {
 fn writes_outlast_abandoned_flushes_under_random_faults() {
     (0..SEED_COUNT).for_each(|seed| expect_success(seed, &run_flush_seed(seed, None)));
     check_random_rule("flush_ignores_close", run_flush_seed);
-    check_random_rule("write_passes_clear_token", run_flush_seed);
+}
+
+/// The entry node's datagrams are slow, so a write can reach the owner between a token and its clear.
+#[test]
+fn write_outlasts_a_clear_that_was_sent_before_its_client_closed() {
+    let mut parameters = create_parameters(2);
+    parameters.node.server.allow_flush = true;
+    check_rule("write_passes_clear_token", parameters, |world| async move {
+        let mut stage = Stage::start(world.clone()).await;
+        let faults = NetworkFaults { latency: SECOND / 25, ..NetworkFaults::default() };
+        world.network.set_sender_faults(get_peer_address(stage.others[0]), faults);
+        for step in 1..8 {
+            let (rows, entry) = (Rows::new(&world, 0, 1), world.get_process(stage.others[0]));
+            rows.check_abandoned_flush(&mut stage.client, &entry, SECOND * step / 45).await;
+        }
+    });
 }
 
 /// Returns a connection that node `index` has accepted.

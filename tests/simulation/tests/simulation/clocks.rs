@@ -178,7 +178,10 @@ fn gap_in_all_monotonic_clocks_expires_nothing_until_the_store_confirms_it() {
             (world.get_process(stage.owner), Request::new(EXPIRING_KEY, Operation::Read));
         let Attempt { outcome, error } = stage.client.run_request(&owner, read).await;
         assert!(error.contains("the clocks disagree"), "{outcome:?} {error}");
-        stage.client.read_key(0).await;
+        // Only the confirmation fails for a key without a TTL: an operator may have forgotten all nodes.
+        let read = Request::new(0, Operation::Read);
+        let Attempt { outcome, error } = stage.client.run_request(&owner, read).await;
+        assert!(error.contains("confirmed ownership"), "{outcome:?} {error}");
         world.backend.set_faults([]);
         assert_eq!(stage.client.read_key(EXPIRING_KEY).await, Some(Response::Value(None)));
     });

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tierkv_history::{Operation, Outcome};
+use tierkv_simulation::parameters::Parameters;
 use tierkv_simulation::process::Process;
 use tierkv_simulation::request::Request;
 use tierkv_simulation::world::World;
@@ -13,6 +14,12 @@ use crate::stage::{SECOND, Stage, check_rule, create_parameters};
 
 /// The replacement of node `index` has the peer address of this index plus `index`.
 const REPLACEMENT_OFFSET: usize = 10;
+
+fn create_presuming_parameters() -> Parameters {
+    let mut parameters = create_parameters(3);
+    parameters.node.cluster.presume_exit = true;
+    parameters
+}
 
 /// Cuts the nodes `indexes` off from all others, replacements included.
 fn isolate_nodes(stage: &Stage, indexes: &[usize]) {
@@ -70,7 +77,7 @@ fn replacement_of_a_witness_does_not_revoke_it() {
 
 #[test]
 fn replacement_of_an_owner_waits_for_a_silent_witness() {
-    check_rule("presume_with_silent_witness", create_parameters(3), |world| {
+    check_rule("presume_with_silent_witness", create_presuming_parameters(), |world| {
         replace_one_of_an_isolated_quorum(world, true)
     });
 }
@@ -90,7 +97,7 @@ fn replaced_cluster_serves_no_stale_read_when_it_resumes() {
         stage.client.run_request(&old_owner, Request::new(0, Operation::Read)).await;
     }
     for bug in ["no_registration_check", "no_presumption_delay"] {
-        check_rule(bug, create_parameters(3), run);
+        check_rule(bug, create_presuming_parameters(), run);
     }
 }
 
@@ -110,4 +117,20 @@ fn stop_of_a_replacement_does_not_revoke_the_owner() {
         stage.read_at(stage.owner).await;
     }
     check_rule("stop_record_by_node_id", create_parameters(5), run);
+}
+
+#[test]
+fn replaced_cluster_that_keeps_running_without_the_store_serves_no_stale_read() {
+    async fn run(world: Arc<World>) {
+        let mut stage = Stage::start(world.clone()).await;
+        let indexes = Vec::from_iter(0..world.machines.len());
+        isolate_nodes(&stage, &indexes);
+        indexes.iter().for_each(|index| stage.cut_off_store(*index));
+        let replacements = indexes.iter().map(|index| start_replacement(&world, *index));
+        try_write(&mut stage, &Vec::from_iter(replacements)).await;
+        stage.read_at(stage.owner).await;
+    }
+    for node_count in [1, 3] {
+        check_rule("presume_exit_by_default", create_parameters(node_count), run);
+    }
 }

@@ -111,6 +111,7 @@ fn replaced_process_uploads_nothing_when_it_resumes() {
     let mut parameters = create_parameters(1);
     parameters.node.engine.default_settings.erasure_deadline = 10 * SECOND;
     parameters.node.engine.flush_log_count = 2;
+    parameters.node.cluster.presume_exit = true;
     check_rule("no_upload_gate", parameters, |world| async move {
         let (mut stage, mut markers) =
             (Stage::start(world.clone()).await, MarkerClient::new(&world));

@@ -6,11 +6,12 @@ use futures::future::select_all;
 use tierkv_simulation::failure::Check;
 use tierkv_simulation::process::LinkFaults;
 use tierkv_simulation::resp::{Connection, Reply};
+use tierkv_simulation::run_scenario;
 use tierkv_simulation::world::World;
 use tierkv_store::{Fault, Method};
 use tokio::time::sleep;
 
-use crate::stage::{SECOND, Stage, check_rule, create_parameters, create_rule};
+use crate::stage::{SECOND, Stage, check_rule, create_parameters, create_rule, expect_success};
 
 /// Waits until one of the other nodes sends a swap, and returns that node, paused.
 async fn pause_claimant(stage: &Stage) -> usize {
@@ -139,4 +140,21 @@ fn pipeline_stays_redirected_after_its_first_redirect() {
     let mut parameters = create_parameters(3);
     parameters.node.server.hold_timeout = (SECOND / 10).into();
     check_rule("no_sticky_redirect", parameters, run);
+}
+
+#[test]
+fn node_that_restarts_during_a_store_fault_waits_for_its_end() {
+    for fault in [Fault::Unavailable, Fault::NotFound] {
+        let report = run_scenario(0, create_parameters(1), None, |world| async move {
+            let mut stage = Stage::start(world.clone()).await;
+            world.kill_node(0);
+            world.backend.set_faults([create_rule(fault, Method::Get, "")]);
+            world.start_node(0);
+            sleep(120 * SECOND).await;
+            world.backend.clear_faults();
+            stage.client.read_key(0).await;
+        });
+        expect_success(fault, &report);
+        assert!(!report.probe_counts.contains_key("simulation.node_exited"), "{fault:?}");
+    }
 }

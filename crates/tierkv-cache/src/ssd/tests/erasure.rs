@@ -89,14 +89,11 @@ async fn removal_fails_until_the_bytes_are_gone() {
     disk.set_faults(dead_disk);
     assert!(cache.remove_segments(NAMESPACE, &[id]).await.is_err());
 
-    let unlocked_cache = open_cache(&disk, 1 << 20).await;
     disk.set_faults(DiskFaults::default());
-    assert!(unlocked_cache.retain_segments(NAMESPACE, &BTreeSet::new()).await.is_err());
     assert!(contains_segment(&disk, id));
 
     cache.remove_segments(NAMESPACE, &[id]).await.unwrap();
     assert!(!contains_segment(&disk, id));
-    unlocked_cache.retain_segments(NAMESPACE, &BTreeSet::new()).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

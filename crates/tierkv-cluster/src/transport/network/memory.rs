@@ -43,6 +43,9 @@ struct Hub {
     /// Like `blocked_links`, but datagrams pass.
     blocked_streams: BTreeSet<(SocketAddr, SocketAddr)>,
     stream_listeners: BTreeMap<SocketAddr, mpsc::UnboundedSender<MemoryStream>>,
+    /// The socket ID of the latest endpoint of each peer address, and whether that was released.
+    socket_ids: BTreeMap<SocketAddr, (u64, bool)>,
+    endpoint_count: u64,
     next_port: u16,
     datagram_count: u64,
     /// The source address and the bytes of each datagram since `start_recording`.
@@ -73,6 +76,8 @@ impl MemoryNetwork {
             sockets: BTreeMap::new(),
             blocked_streams: BTreeSet::new(),
             stream_listeners: BTreeMap::new(),
+            socket_ids: BTreeMap::new(),
+            endpoint_count: 0,
             next_port: FIRST_EPHEMERAL_PORT,
             datagram_count: 0,
             recording: None,
@@ -80,11 +85,30 @@ impl MemoryNetwork {
     }
 
     /// Returns the network of one process. It takes `peer_address` from any earlier process, whose
-    /// other sockets keep working. Use a port below 32768.
+    /// other sockets keep working. It is on a new machine, unless that process's socket was released.
+    /// Use a port below 32768.
     pub fn create_endpoint(&self, peer_address: SocketAddr) -> Arc<dyn Network> {
         let (sender, inbound_streams) = mpsc::unbounded_channel();
         let _previous = self.0.lock().stream_listeners.insert(peer_address, sender);
-        Arc::new(Endpoint(self.bind(peer_address, peer_address), inbound_streams.into()))
+        let socket_id = self.find_released_socket(peer_address).unwrap_or_else(|| {
+            let mut hub = self.0.lock();
+            hub.endpoint_count += 1;
+            hub.endpoint_count
+        });
+        self.0.lock().socket_ids.insert(peer_address, (socket_id, false));
+        Arc::new(Endpoint(self.bind(peer_address, peer_address), inbound_streams.into(), socket_id))
+    }
+
+    /// Releases a peer address as the death of the process with `socket_id` would.
+    pub fn release_socket(&self, socket_id: u64) {
+        for (id, is_released) in self.0.lock().socket_ids.values_mut() {
+            *is_released |= *id == socket_id;
+        }
+    }
+
+    fn find_released_socket(&self, address: SocketAddr) -> Option<u64> {
+        let (socket_id, is_released) = *self.0.lock().socket_ids.get(&address)?;
+        is_released.then_some(socket_id)
     }
 
     pub fn set_faults(&self, faults: NetworkFaults) {
@@ -165,7 +189,8 @@ impl MemoryNetwork {
     }
 }
 
-struct Endpoint(Arc<MemorySocket>, tokio::sync::Mutex<mpsc::UnboundedReceiver<MemoryStream>>);
+/// The peer socket, the inbound streams and the socket ID.
+struct Endpoint(Arc<MemorySocket>, tokio::sync::Mutex<mpsc::UnboundedReceiver<MemoryStream>>, u64);
 
 impl Network for Endpoint {
     fn get_peer_socket(&self) -> Arc<dyn Socket> {
@@ -174,6 +199,14 @@ impl Network for Endpoint {
 
     fn share_peer_socket(&self) -> Option<Arc<dyn Socket>> {
         Some(self.get_peer_socket())
+    }
+
+    fn get_socket_id(&self) -> Option<u64> {
+        Some(self.2)
+    }
+
+    fn identify_unused_address(&self, address: SocketAddr) -> Option<u64> {
+        self.0.network.find_released_socket(address)
     }
 
     fn connect_stream(&self, address: SocketAddr) -> BoxFuture<'_, io::Result<PeerStream>> {

@@ -47,6 +47,13 @@ pub trait Network: Send + Sync {
     /// Each datagram reaches one of the two.
     fn share_peer_socket(&self) -> Option<Arc<dyn Socket>>;
 
+    /// Returns an ID that an earlier process had only if it has closed its peer socket, and so has
+    /// exited (V2). `None` if the network cannot tell.
+    fn get_socket_id(&self) -> Option<u64>;
+
+    /// Returns the socket ID that a process would get at `address`, if that is local and unused.
+    fn identify_unused_address(&self, address: SocketAddr) -> Option<u64>;
+
     /// Opens a socket on a free port, which the caller's runtime polls.
     fn open_socket(&self) -> io::Result<Arc<dyn Socket>>;
 

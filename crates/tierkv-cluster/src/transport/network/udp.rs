@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::{SocketAddr, TcpListener, UdpSocket};
+use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
@@ -39,6 +40,15 @@ fn bind_socket(address: SocketAddr) -> io::Result<UdpSocket> {
         );
     }
     Ok(socket)
+}
+
+/// Two sockets with one address exclude each other in one network namespace of one running kernel. A
+/// namespace keeps its inode number while it has a socket.
+fn identify_socket(socket: &UdpSocket) -> io::Result<u64> {
+    let boot_id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
+    let namespace_inode = std::fs::metadata("/proc/self/ns/net")?.ino();
+    let description = format!("{boot_id} {namespace_inode} {}", socket.local_addr()?);
+    Ok(xxhash_rust::xxh3::xxh3_64(description.as_bytes()))
 }
 
 fn prepare_stream(stream: tokio::net::TcpStream) -> io::Result<PeerStream> {
@@ -229,6 +239,14 @@ impl Network for UdpNetwork {
         Some(socket)
     }
 
+    fn get_socket_id(&self) -> Option<u64> {
+        identify_socket(&self.peer_socket.socket).ok()
+    }
+
+    fn identify_unused_address(&self, address: SocketAddr) -> Option<u64> {
+        identify_socket(&UdpSocket::bind(address).ok()?).ok()
+    }
+
     fn open_socket(&self) -> io::Result<Arc<dyn Socket>> {
         let socket = bind_socket(SocketAddr::new(self.local_address.ip(), 0))?;
         Ok(Arc::new(ReadPolledSocket::register(socket)?))
@@ -259,6 +277,17 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
+
+    #[test]
+    fn socket_id_is_available_only_after_its_socket_is_closed() {
+        let bind = || UdpNetwork::bind(([127, 0, 0, 9], 0).into()).unwrap();
+        let (node, tool) = (bind(), bind());
+        let (address, socket_id) = (node.get_local_address(), node.get_socket_id().unwrap());
+        assert_ne!(tool.get_socket_id(), Some(socket_id));
+        assert_eq!(tool.identify_unused_address(address), None);
+        drop(node);
+        assert_eq!(tool.identify_unused_address(address), Some(socket_id));
+    }
 
     #[tokio::test]
     async fn peer_thread_answers_a_worker_socket() {

@@ -111,6 +111,8 @@ impl DevArgs {
         ]);
         command.args(["--node-id", &node_id, "--listen", &format_address(port)]);
         command.arg("--cache-dir").arg(self.dir.join(&node_id));
+        // The nodes of an earlier run ended with it, which no lock proves after a reboot.
+        command.env(get_variable_name("presume_exit"), "true");
         for (name, _) in
             std::env::vars_os().filter(|(name, _)| name.as_encoded_bytes().starts_with(b"AWS_"))
         {

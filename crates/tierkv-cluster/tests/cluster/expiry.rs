@@ -1,0 +1,127 @@
+//! Expiry across restarts with other clocks, and with monotonic clocks that stop or run fast.
+//!
+//! All processes share one monotonic clock. So a test shifts the other clocks to make that one wrong.
+
+use std::sync::atomic::Ordering;
+
+use futures::future::join_all;
+use tokio::time::sleep;
+
+use crate::client::{Reply, Request};
+use crate::harness::{SECOND, TestCluster, get_peer_address};
+
+/// The first `restart_count` of three nodes restart with other clocks just after a key of node 0 expires.
+async fn check_restart(restart_count: usize, offsets_ms: [i64; 2], seed: u64) {
+    let cluster = TestCluster::create(seed, 3).await;
+    let start_node = async |index, offset_ms| {
+        cluster.try_start_node(index, cluster.create_config(index), offset_ms).await.unwrap();
+    };
+    cluster.backend.set_latency(tierkv_store::Latency::Fixed(SECOND / 500));
+    join_all((0..3).map(|index| start_node(index, offsets_ms[0]))).await;
+    cluster.wait_until_converged().await;
+    let namespace = cluster.list_owned_namespaces(0)[0];
+    // The store's date is rounded down, so it reveals the least at the start of a second.
+    sleep(SECOND * (1000 - cluster.env.get_unix_ms() % 1000) as u32 / 1000).await;
+    cluster.execute(0, namespace, Request::SetExpiring { time_to_live_ms: 5000 }).await;
+    sleep(5 * SECOND).await;
+    assert_eq!(cluster.execute(0, namespace, Request::Get).await, None);
+    (0..restart_count).for_each(|index| cluster.kill_node(index));
+    for index in restart_count..3 {
+        cluster.network.block_link(get_peer_address(index), get_peer_address(0));
+        cluster.pause_node(index);
+    }
+    join_all((0..restart_count).map(|index| start_node(index, offsets_ms[1]))).await;
+    assert_eq!(cluster.execute(0, namespace, Request::Get).await, None, "{offsets_ms:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn expired_key_stays_expired_if_its_restarted_owner_reaches_no_witness() {
+    for seed in 0..4 {
+        check_restart(1, [490, -490], seed).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn expired_key_stays_expired_if_all_nodes_restart_with_slower_clocks() {
+    for (seed, offsets_ms) in (0..4).zip([[490, -490], [1400, -400]].into_iter().cycle()) {
+        check_restart(3, offsets_ms, seed).await;
+    }
+}
+
+/// Stops the monotonic clocks for 20 s, and the wall clocks too if `is_wall_clock_stopped`. Returns
+/// the reply to a write with a TTL of 15 s that follows, and the key's value 5 s later.
+async fn write_after_suspension(
+    node_count: usize,
+    is_wall_clock_stopped: bool,
+) -> (Reply, Option<u64>) {
+    const SUSPENSION_MS: i64 = 20_000;
+    let cluster = TestCluster::start(1, node_count).await;
+    let namespace = cluster.list_owned_namespaces(0)[0];
+    cluster.execute(0, namespace, Request::Increment).await;
+    sleep(5 * SECOND).await;
+    let correct_wall_clocks = || {
+        for node in cluster.list_running_nodes() {
+            node.process.clock_offset_ms.store(SUSPENSION_MS, Ordering::Relaxed);
+        }
+    };
+    cluster.backend.set_clock_offset_ms(SUSPENSION_MS);
+    if !is_wall_clock_stopped {
+        correct_wall_clocks();
+    }
+    let request = Request::SetExpiring { time_to_live_ms: 15_000 };
+    let reply = cluster.send_request(0, namespace, request).await;
+    correct_wall_clocks();
+    sleep(5 * SECOND).await;
+    (reply, cluster.execute(0, namespace, Request::Get).await)
+}
+
+#[tokio::test(start_paused = true)]
+async fn time_to_live_is_not_counted_from_a_monotonic_clock_that_was_suspended() {
+    for node_count in [1, 3] {
+        let (reply, value) = write_after_suspension(node_count, false).await;
+        assert!(value.is_some(), "{node_count} nodes: the key expired after {reply:?}");
+    }
+}
+
+/// Known issue: journal/bugs/ttl-after-suspension.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the key expired after")]
+async fn time_to_live_is_not_counted_from_clocks_that_were_both_frozen() {
+    for node_count in [1, 3] {
+        let (reply, value) = write_after_suspension(node_count, true).await;
+        assert!(value.is_some(), "{node_count} nodes: the key expired after {reply:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn sole_node_whose_clocks_run_fast_in_an_outage_expires_nothing() {
+    const LEAD_MS: i64 = 40_000;
+    let cluster = TestCluster::start(1, 1).await;
+    cluster.execute(0, 0, Request::Increment).await;
+    cluster.execute(0, 0, Request::SetExpiring { time_to_live_ms: 60_000 }).await;
+    cluster.backend.set_faults([tierkv_store::Fault::Timeout.into()]);
+    sleep(65 * SECOND).await;
+    cluster.send_request(0, 0, Request::Increment).await;
+    cluster.get_node(0).process.clock_offset_ms.store(-LEAD_MS, Ordering::Relaxed);
+    cluster.backend.set_clock_offset_ms(-LEAD_MS);
+    cluster.backend.clear_faults();
+    sleep(10 * SECOND).await;
+    let value = cluster.execute(0, 0, Request::Get).await;
+    assert!(value >= Some(2), "the counter is {value:?}");
+}
+
+/// A refusal would separate an `EXPIRE` from the write before it.
+#[tokio::test(start_paused = true)]
+async fn sole_node_queues_a_time_to_live_in_an_outage() {
+    let cluster = TestCluster::start(1, 1).await;
+    cluster.execute(0, 0, Request::Increment).await;
+    cluster.backend.set_faults([tierkv_store::Fault::Timeout.into()]);
+    sleep(60 * SECOND).await;
+    let request = Request::SetExpiring { time_to_live_ms: 30_000 };
+    assert_eq!(cluster.send_request(0, 0, request).await, Reply::Indeterminate);
+    cluster.backend.clear_faults();
+    sleep(26 * SECOND).await;
+    assert_eq!(cluster.execute(0, 0, Request::Get).await, Some(2));
+    sleep(2 * SECOND).await;
+    assert_eq!(cluster.execute(0, 0, Request::Get).await, None);
+}

@@ -1,0 +1,148 @@
+//! Processes that still run after they were replaced or forgotten.
+
+use futures::future::join_all;
+use tierkv_engine::read_head;
+use tierkv_store::Latency;
+use tokio::time::{sleep, timeout};
+
+use crate::client::{Reply, Request};
+use crate::harness::{
+    OPERATOR_INDEX, SECOND, TestCluster, get_peer_address, list_peer_addresses, wait_until,
+};
+
+/// Returns a cluster whose keys are written and cached, and a namespace of node 0.
+async fn start_with_values(node_count: usize) -> (TestCluster, u16) {
+    let cluster = TestCluster::start(1, node_count).await;
+    cluster.execute_everywhere(0, Request::Increment, Some(1)).await;
+    sleep(5 * SECOND).await;
+    let namespace = cluster.list_owned_namespaces(0)[0];
+    (cluster, namespace)
+}
+
+/// Cuts the first `node_count` nodes off from the store, the operator and all other nodes.
+fn isolate_nodes(cluster: &TestCluster, node_count: usize) {
+    let others = list_peer_addresses((node_count..20).chain([OPERATOR_INDEX]));
+    cluster.network.partition(&list_peer_addresses(0..node_count), &others);
+    (0..node_count).for_each(|index| cluster.cut_off_store(index));
+}
+
+/// Starts the first `node_count` nodes on other machines.
+async fn replace_machines(cluster: &TestCluster, node_count: usize) {
+    let replace_machine = async |index| {
+        cluster.remove_disk(index);
+        let mut config = cluster.create_config(index);
+        config.peer_address = get_peer_address(10 + index);
+        cluster.try_start_node(index, config, 0).await.unwrap();
+    };
+    join_all((0..node_count).map(replace_machine)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn replacements_do_not_take_over_from_processes_that_may_still_run() {
+    for node_count in 1..=3 {
+        let (cluster, namespace) = start_with_values(node_count).await;
+        let former_nodes = cluster.list_running_nodes();
+        isolate_nodes(&cluster, node_count);
+        replace_machines(&cluster, node_count).await;
+        sleep(20 * SECOND).await;
+        let reply = cluster.follow_redirects(0, namespace, Request::Delete).await;
+        assert!(cluster.is_value_served(&former_nodes[0], namespace).await);
+        assert!(
+            matches!(&reply, Reply::Unavailable(reason)
+                if reason.contains("may still run: node0") && reason.contains("--former-processes")),
+            "{node_count} nodes: {reply:?}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn paused_nodes_that_were_forgotten_do_not_confirm_each_other_in_an_outage() {
+    let (cluster, namespace) = start_with_values(2).await;
+    (0..2).for_each(|index| cluster.pause_node(index));
+    for index in 0..2 {
+        cluster.forget_node(index).await.unwrap();
+    }
+    cluster.start_node(2).await;
+    cluster.execute(2, namespace, Request::Delete).await;
+    cluster.start_store_outage();
+    (0..2).for_each(|index| cluster.resume_node(index));
+    for _ in 0..10 {
+        assert!(!cluster.is_value_served(&cluster.get_node(0), namespace).await);
+        sleep(SECOND / 2).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn witness_of_a_forgotten_owner_is_revoked_after_packet_loss() {
+    let (cluster, namespace) = start_with_values(3).await;
+    isolate_nodes(&cluster, 2);
+    let store = cluster.backend.create_store(&cluster.env);
+    let read_epoch = async || read_head(&store, namespace).await.unwrap().manifest.epoch;
+    let former_epoch = read_epoch().await;
+    cluster.backend.set_latency(Latency::Fixed(SECOND / 500));
+    cluster.forget_node(0).await.unwrap();
+    timeout(60 * SECOND, async { while read_epoch().await == former_epoch {} }).await.unwrap();
+    sleep(SECOND * 2 / 5).await;
+    cluster.network.heal();
+    cluster.network.partition(&list_peer_addresses([0]), &list_peer_addresses([2]));
+    cluster.network.block_link(get_peer_address(1), get_peer_address(2));
+    wait_until("the takeover", || cluster.list_owned_namespaces(2).contains(&namespace)).await;
+    cluster.execute(2, namespace, Request::Delete).await;
+    assert!(!cluster.is_value_served(&cluster.get_node(0), namespace).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn replacements_take_over_once_their_former_processes_are_forgotten() {
+    for is_registration_lost in [false, true] {
+        let (cluster, _) = start_with_values(2).await;
+        (0..2).for_each(|index| cluster.destroy_machine(index));
+        let node_ids = ["node0", "node1"];
+        for node_id in node_ids.iter().filter(|_| is_registration_lost) {
+            cluster.backend.write_object(&format!("nodes/{node_id}"), "torn");
+        }
+        replace_machines(&cluster, 2).await;
+        sleep(20 * SECOND).await;
+        assert_eq!(cluster.count_takeovers(), 0);
+        cluster.forget_former_processes(2).await;
+        cluster.execute_everywhere(0, Request::Get, Some(1)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn pause_of_one_node_in_an_outage_does_not_end_cached_reads() {
+    let (cluster, _) = start_with_values(2).await;
+    cluster.start_store_outage();
+    cluster.pause_node(1);
+    sleep(10 * SECOND).await;
+    cluster.resume_node(1);
+    cluster.execute_everywhere(0, Request::Get, Some(1)).await;
+}
+
+/// Known issue: journal/bugs/forgotten-node-serves-stale-reads.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a forgotten owner serves a deleted key")]
+async fn owner_that_is_forgotten_together_with_its_running_witness_serves_no_read() {
+    let (cluster, namespace) = start_with_values(3).await;
+    isolate_nodes(&cluster, 2);
+    for index in 0..2 {
+        cluster.forget_node(index).await.unwrap();
+    }
+    cluster.execute(2, namespace, Request::Delete).await;
+    let is_stale = cluster.is_value_served(&cluster.get_node(0), namespace).await;
+    assert!(!is_stale, "a forgotten owner serves a deleted key");
+}
+
+#[tokio::test(start_paused = true)]
+async fn repair_refuses_a_silent_node_that_has_not_stopped() {
+    let (cluster, _) = start_with_values(1).await;
+    isolate_nodes(&cluster, 1);
+    let error = cluster.ensure_no_node_runs().await.unwrap_err();
+    assert!(error.to_string().contains("node0"), "{error}");
+
+    // The clean stop of a replacement says nothing about its predecessor.
+    replace_machines(&cluster, 1).await;
+    cluster.shut_down_node(0).await;
+    cluster.ensure_no_node_runs().await.unwrap_err();
+    cluster.forget_all_processes(0).await;
+    cluster.ensure_no_node_runs().await.unwrap();
+}

@@ -1,0 +1,162 @@
+//! Service continues or returns while faults last, and no former owner serves a deleted key.
+
+use std::sync::atomic::Ordering;
+
+use tierkv_cluster::Route;
+use tierkv_store::{Fault, FaultRule, Latency, Method};
+use tokio::time::sleep;
+
+use crate::client::Request;
+use crate::harness::{SECOND, TestCluster, list_peer_addresses, wait_until};
+
+/// Starts nodes with the zones `index % 2`, and writes all keys.
+async fn start_in_two_zones(node_count: usize) -> TestCluster {
+    let mut cluster = TestCluster::create(1, node_count as u16 * 3).await;
+    cluster.configure_node = |index, config| config.zone = format!("zone{}", index % 2);
+    cluster.start_nodes(0..node_count).await;
+    cluster.execute_everywhere(0, Request::Increment, Some(1)).await;
+    cluster
+}
+
+/// Waits until node `index` owns everything, deletes all keys, and reads them from the other nodes.
+async fn expect_sole_owner(cluster: &TestCluster, index: usize) {
+    let namespace_count = cluster.record.namespace_count;
+    let is_sole_owner = || cluster.list_owned_namespaces(index).len() == namespace_count.into();
+    let duration = wait_until("the takeovers", is_sole_owner).await;
+    assert!(duration < 10 * SECOND, "{duration:?}");
+    cluster.execute_everywhere(index, Request::Delete, None).await;
+    for node in cluster.list_running_nodes() {
+        for namespace in 0..namespace_count {
+            assert!(!cluster.is_value_served(&node, namespace).await, "a stale read");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn sole_survivor_takes_over_from_a_zone_that_is_dead_or_cut_off() {
+    for is_killed in [true, false] {
+        let cluster = start_in_two_zones(3).await;
+        cluster.network.partition(&list_peer_addresses([1]), &list_peer_addresses([0, 2]));
+        for index in [0, 2] {
+            if is_killed { cluster.kill_node(index) } else { cluster.cut_off_store(index) }
+        }
+        expect_sole_owner(&cluster, 1).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn sole_survivor_serves_everything_after_its_own_restart() {
+    let cluster = TestCluster::start(1, 3).await;
+    for index in 0..2 {
+        cluster.kill_node(index);
+        cluster.wait_until_converged().await;
+    }
+    cluster.shut_down_node(2).await;
+    cluster.start_node(2).await;
+    expect_sole_owner(&cluster, 2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_whose_clock_was_skewed_takes_over_from_the_last_active_node() {
+    let cluster = start_in_two_zones(2).await;
+    cluster.get_node(1).process.clock_offset_ms.store(5000, Ordering::Relaxed);
+    wait_until("the handover", || cluster.list_owned_namespaces(0).len() == 6).await;
+    cluster.kill_node(0);
+    cluster.get_node(1).process.clock_offset_ms.store(0, Ordering::Relaxed);
+    expect_sole_owner(&cluster, 1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_of_three_nodes_that_lose_the_store_together_fail_over() {
+    let cluster = TestCluster::start(1, 3).await;
+    cluster.execute_everywhere(0, Request::Increment, Some(1)).await;
+    (0..2).for_each(|index| cluster.cut_off_store(index));
+    expect_sole_owner(&cluster, 2).await;
+}
+
+/// Separates `side` from the other nodes, and checks that it takes no namespace from them.
+async fn check_partition(cluster: &TestCluster, side: &[usize]) {
+    let list_owned = || side.iter().flat_map(|index| cluster.list_owned_namespaces(*index));
+    let former_namespaces = Vec::from_iter(list_owned());
+    let others = (0..cluster.list_running_nodes().len()).filter(|index| !side.contains(index));
+    cluster.network.partition(&list_peer_addresses(side.to_vec()), &list_peer_addresses(others));
+    sleep(30 * SECOND).await;
+    let taken_count =
+        list_owned().filter(|namespace| !former_namespaces.contains(namespace)).count();
+    assert_eq!(taken_count, 0, "namespaces were taken from running nodes");
+}
+
+#[tokio::test(start_paused = true)]
+async fn minority_takes_no_namespace_from_a_running_node() {
+    let cluster = TestCluster::create(1, 48).await;
+    cluster.start_nodes(0..8).await;
+    check_partition(&cluster, &cluster.list_witnesses(0)[..2]).await;
+}
+
+/// Known issue: journal/bugs/cut-off-nodes-take-namespaces.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "namespaces were taken from running nodes")]
+async fn one_of_two_equal_zones_takes_no_namespace_from_a_running_node() {
+    for side in [[0, 2, 4, 6], [1, 3, 5, 7]] {
+        check_partition(&start_in_two_zones(8).await, &side).await;
+    }
+}
+
+async fn start_before_join(namespace_count: u16) -> TestCluster {
+    let cluster = TestCluster::create(1, namespace_count).await;
+    cluster.start_nodes(0..3).await;
+    cluster.execute_everywhere(0, Request::Increment, Some(1)).await;
+    sleep(5 * SECOND).await;
+    cluster
+}
+
+async fn expect_cached_reads(cluster: &TestCluster) {
+    for namespace in 0..cluster.record.namespace_count {
+        let mut is_served = false;
+        for node in cluster.list_running_nodes() {
+            is_served |= cluster.is_value_served(&node, namespace).await;
+        }
+        let list_states =
+            || [0, 1, 2, 3].map(|index| cluster.get_namespace_status(index, namespace));
+        assert!(is_served, "no node serves {:?}", list_states());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn cached_reads_continue_if_an_outage_interrupts_planned_moves() {
+    let outage = FaultRule::new(Fault::Unavailable);
+    for rule in [outage.clone(), outage.with_method(Method::Put)] {
+        for step in 0..8 {
+            let cluster = start_before_join(48).await;
+            cluster.start_node(3).await;
+            wait_until("the first move", || !cluster.list_owned_namespaces(3).is_empty()).await;
+            sleep(SECOND * step / 16).await;
+            cluster.backend.set_faults([rule.clone()]);
+            sleep(40 * SECOND).await;
+            expect_cached_reads(&cluster).await;
+            cluster.backend.clear_faults();
+            cluster.execute_everywhere(0, Request::Delete, None).await;
+            cluster.wait_until_converged().await;
+            cluster.execute_everywhere(1, Request::Get, None).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn planned_move_on_a_slow_store_does_not_interrupt_reads() {
+    let cluster = start_before_join(4).await;
+    cluster.backend.set_latency(Latency::Fixed(SECOND * 13 / 10));
+    cluster.start_node(3).await;
+    let is_served = |namespace| {
+        cluster.list_running_nodes().iter().any(|node| {
+            matches!(node.worker.get_route_in_batch(&mut None, namespace), Route::Local(_))
+        })
+    };
+    let mut unserved_poll_count = 0;
+    wait_until("the move", || {
+        unserved_poll_count += usize::from(!(0..4).all(is_served));
+        !cluster.list_owned_namespaces(3).is_empty()
+    })
+    .await;
+    assert!(unserved_poll_count <= 1, "{unserved_poll_count} polls found no owner");
+}
