@@ -49,7 +49,7 @@ impl ClientInfo {
     /// Returns whether this is a connection of Valkey GLIDE, which loses the order of a pipeline if
     /// a node in its slot map stops. Users can rename the library, but not its management connection.
     pub fn needs_topology_reload(&self) -> bool {
-        self.get_library().splits_pipelines() || self.name == "glide_management_connection"
+        self.get_library() == Library::Glide || self.name == "glide_management_connection"
     }
 
     /// The known behaviors are those of cluster clients, so none applies to the non-cluster endpoint.

@@ -282,3 +282,11 @@ async fn redis_py_pipeline_that_is_split_in_a_planned_move_fails_unless_it_only_
         client.check_pipeline(&[(&first, expected)]).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn stopping_node_does_not_wait_for_redis_py_to_reload_its_map() {
+    let [node, _successor] = Deployment::default().start_nodes().await;
+    let _client = connect_as(&node, "redis-py").await;
+    node.cluster.shut_down().await;
+    tokio::time::timeout(Duration::from_secs(10), node.server.drain()).await.unwrap();
+}
