@@ -15,8 +15,7 @@ The client kept one unreported error. The first `flush` cleared it for all tasks
 
 ## Fix
 
-Every `flush` raises while a submitted write with a stored ID has no result ([that rule](write-overtakes-failed-submit.md)). Other failures
-are kept for the task that called `submit`, until its own `flush` has raised them. If that task never flushes, its consumer is unknown,
+Failures are kept for the task that called `submit`, until its own `flush` has raised them. If that task never flushes, its consumer is unknown,
 so the next `flush` of every running task raises.
 
 The first fix passed a consumer's identity to its child tasks in a context variable, and refused `submit` until each known consumer had flushed.

@@ -16,7 +16,7 @@ Only `submit` was refused while a failure was unreported.
 ## Fix
 
 The client retains a failed submit that has the caller's request ID, with any failed write that must precede it, and sends them again
-before the next write or `flush`. The replay then finds them applied.
+before a later write of their keys. The replay then finds them applied.
 
 The first fix refused a `write` of the key until `flush` had raised. A second model tester showed that this ends before the replay, and
 that it admitted a repeat of the later of two failed writes. Refusing until the replay would block a key for good if its partition moves
@@ -27,5 +27,4 @@ has several keys. They are now sorted (`test_writes_that_fail_at_different_times
 
 ## Cost
 
-An application that passes `request_id` to `submit`, and gives up on the write, must close the client, or the write can still apply.
-At most twice `max_pending_writes` writes are retained.
+[An abandoned write can apply late](abandoned-submit-is-resent.md). While the resend fails, as on a `CORRUPT` key, so do that client's other writes of the key.

@@ -136,17 +136,34 @@ async def test_a_resent_submit_does_not_overtake_a_failed_write(
     assert await client.fetch([("EXISTS", "preceding")], timeout=30) == [0]
 
 
-async def test_every_flush_raises_until_a_write_with_a_stored_id_has_run(
-    client: tierkv.AsyncClient, batch_errors: list[Exception]
+@pytest.mark.parametrize(
+    "later_key",
+    [
+        "unrelated",
+        pytest.param(
+            "abandoned",
+            marks=pytest.mark.xfail(
+                reason="journal/bugs/abandoned-submit-is-resent.md",
+                strict=True,
+                raises=AssertionError,
+            ),
+        ),
+    ],
+)
+async def test_an_abandoned_submit_does_not_undo_an_erasure(
+    url: str, client: tierkv.AsyncClient, batch_errors: list[Exception], later_key: str
 ) -> None:
-    batch_errors += [redis.ConnectionError()] * 3
-    await client.submit(("INCR", "stored"), request_id="stored")
-    await client.submit(("INCR", "generated"))
-    for _ in range(3):
-        with pytest.raises(tierkv.IndeterminateError):
-            await client.flush()
+    batch_errors.append(redis.ConnectionError())
+    await client.submit(
+        ("HSET", "abandoned", "name", "value"), request_id=tierkv.create_request_id()
+    )
+    with pytest.raises(tierkv.IndeterminateError):
+        await client.flush()
+    async with tierkv.AsyncClient(url) as other_client:
+        await other_client.write(("ERASE", "abandoned"))
+    await client.submit(("HINCRBY", later_key, "count", 1))
     await client.flush()
-    assert await client.fetch([("GET", "stored"), ("GET", "generated")], timeout=30) == [b"1", None]
+    assert await client.fetch([("HGET", "abandoned", "name")], timeout=30) == [None]
 
 
 async def test_a_task_that_never_flushes_can_replay(
@@ -262,5 +279,5 @@ async def test_writes_that_fail_at_different_times_are_resent_in_their_first_ord
                 await client.submit(command, request_id=tierkv.create_request_id())
             with pytest.raises(redis.RedisError):
                 await client.flush()
-        await client.flush()
+        await client.write(("DEL", "{order}a"))
         assert await client.fetch([("EXISTS", "{order}a", "{order}b")], timeout=30) == [0]

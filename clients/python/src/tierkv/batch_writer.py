@@ -5,7 +5,7 @@ of one key share a batch only if their order does not matter.
 
 A submitted write with the caller's request ID belongs to a stream that is replayed after a failure.
 The replay skips the writes that ran, so none may run ahead of a failed one. Such a write is
-therefore retained until it has a result, and is sent again before any later write or flush.
+therefore retained until it has a result, and is sent again before a later write of its keys.
 """
 
 import asyncio
@@ -30,6 +30,7 @@ from tierkv.requests import BACKOFF, Command, get_name
 
 _MAX_BATCH_WRITES = 4096
 _MAX_BATCH_BYTES = 4 << 20
+_MIN_RETAINED_WRITES = 20_000
 _INCREMENTS = {"INCR", "INCRBY", "DECR", "DECRBY", "HINCRBY"}
 _EXPIRATIONS = {"EXPIRE", "PEXPIRE", "HEXPIRE", "HPEXPIRE"}
 _KEY_RANGES = {
@@ -70,7 +71,6 @@ class _Write:
     attempt_count: int = 0
     first_failure_time: float | None = None
     is_finished: bool = False
-    retained_error: Exception | None = None
 
 
 def _get_commutation_class(commands: Sequence[Command], names: Sequence[str]) -> object:
@@ -109,10 +109,11 @@ class BatchWriter:
         self._batch_finished = asyncio.Event()
         self._reports = FailureReports()
         self._sequences = count()
-        # By request, in the order of `sequence`.
+        # By request.
         self._retained_writes: dict[bytes, _Write] = {}
-        self._max_retained_writes = max_pending_writes
-        self._has_idle_retained_writes = False
+        self._max_retained_writes = max(2 * max_pending_writes, _MIN_RETAINED_WRITES)
+        # Those that are not queued again, by key.
+        self._idle_retained_writes: dict[bytes, list[_Write]] = {}
         # An ordered set.
         self._capacity_waiters: dict[_CapacityWaiter, None] = {}
         self._is_restart_requested = False
@@ -137,7 +138,7 @@ class BatchWriter:
         request = self._pool.pack_commands(frames)
         commutation_class = _get_commutation_class(commands, names)
         await self._acquire_capacity(request_id, _CapacityWaiter(keys, submission is not None))
-        self._resend_retained_writes()
+        self._resend_retained_writes(keys)
         future = asyncio.get_running_loop().create_future()
         self._queue.append(
             _Write(
@@ -158,15 +159,8 @@ class BatchWriter:
     async def flush(self, task: Task | None) -> None:
         """Wait for the outcome of each write that is queued now, and raise any unreported error."""
         self._reports.register_flush(task)
-        await self._wait_for_writes(self._queue)
+        await self._wait_for_queued_writes()
         self._reports.raise_for_flush(task)
-        self._resend_retained_writes()
-        retained_writes = list(self._retained_writes.values())
-        await self._wait_for_writes(retained_writes)
-        self._reports.raise_for_flush(task)
-        for write in retained_writes:
-            if write.retained_error is not None:
-                raise write.retained_error
 
     async def close(self) -> None:
         """Finish the writes that are queued or wait for capacity, and raise any unreported error.
@@ -175,7 +169,7 @@ class BatchWriter:
         """
         try:
             while self._queue or self._capacity_waiters:
-                await self._wait_for_writes(self._queue)
+                await self._wait_for_queued_writes()
                 await asyncio.sleep(0)
         finally:
             self._is_closed = True
@@ -197,10 +191,7 @@ class BatchWriter:
         finally:
             del self._capacity_waiters[waiter]
         # A `flush` can have reported a failure during the wait.
-        is_withheld = waiter.is_submit and (
-            self._reports.is_replay_pending()
-            or len(self._retained_writes) > self._max_retained_writes
-        )
+        is_withheld = waiter.is_submit and self._reports.is_replay_pending()
         if self._is_closed or waiter.follows_failure or is_withheld:
             self._capacity.release()
             raise (
@@ -209,31 +200,25 @@ class BatchWriter:
                 else NotSentError(request_id)
             )
 
-    async def _wait_for_writes(self, writes: Sequence[_Write]) -> None:
-        for write in list(writes):
+    async def _wait_for_queued_writes(self) -> None:
+        for write in list(self._queue):
             while not write.is_finished:
                 self._start_sender()
                 await self._batch_finished.wait()
 
-    def _resend_retained_writes(self) -> None:
-        if not self._has_idle_retained_writes or self._is_closed:
-            return
-        self._has_idle_retained_writes = False
-        copies = {
-            request: replace(
-                write,
-                is_resend=True,
-                first_failure_time=None,
-                is_finished=False,
-                retained_error=None,
-            )
-            for request, write in self._retained_writes.items()
-            if write.is_finished
-        }
-        self._retained_writes.update(copies)
-        # A failure ends all queued writes of its keys, so none of those is ahead of its copy.
-        self._queue += copies.values()
-        self._start_sender()
+    def _resend_retained_writes(self, keys: set[bytes]) -> None:
+        """Queue the retained writes of `keys`, and of the other keys of those writes."""
+        writes: dict[int, _Write] = {}
+        remaining_keys = list(keys)
+        while remaining_keys:
+            for write in self._idle_retained_writes.pop(remaining_keys.pop(), ()):
+                if write.sequence not in writes:
+                    writes[write.sequence] = write
+                    remaining_keys += write.keys
+        self._queue += (
+            replace(writes[sequence], is_resend=True, first_failure_time=None, is_finished=False)
+            for sequence in sorted(writes)
+        )
 
     def _start_sender(self) -> None:
         # A running sender can be cancelled already.
@@ -316,7 +301,6 @@ class BatchWriter:
         """Retain the submitted writes with stored IDs, and the failed writes that must precede them."""
         candidates = dict(self._retained_writes)
         for write, error in failures:
-            write.retained_error = error
             # A replay keeps the position of the write that it repeats.
             write.sequence = min(write.sequence, candidates.pop(write.request, write).sequence)
             # No repeat can apply a write whose ID has expired.
@@ -333,8 +317,14 @@ class BatchWriter:
             ):
                 retained_keys |= write.keys
                 retained.append(write)
-        self._retained_writes = {write.request: write for write in reversed(retained)}
-        self._has_idle_retained_writes = bool(retained)
+        self._retained_writes = {
+            write.request: write for write in retained[: self._max_retained_writes]
+        }
+        queued_requests = {write.request for write in self._queue if not write.is_finished}
+        self._idle_retained_writes = {}
+        for request, write in self._retained_writes.items():
+            for key in () if request in queued_requests else write.keys:
+                self._idle_retained_writes.setdefault(key, []).append(write)
 
     def _record_failure(self, write: _Write) -> float:
         """Return the seconds since the first failure of `write`."""
