@@ -18,7 +18,7 @@ use tierkv_runtime::{Env, MemoryPool, TaskClass};
 use tierkv_store::{Priority, Store};
 use tierkv_tree::{TreeConfig, TreeContext};
 
-use crate::export_manifest::{ExportManifest, ExportedFile, INCOMPLETE_MARKER};
+use crate::export_manifest::{ExportManifest, ExportedFile, ExportedSnapshot, INCOMPLETE_MARKER};
 use crate::export_scan::NamespaceScan;
 use crate::snapshot_file::{VERSION, VERSION_KEY, encode_records};
 
@@ -115,11 +115,18 @@ async fn export_namespace(
         key_count += records.len() as u64;
         Ok(())
     };
-    NamespaceScan { context, reader, namespace, directory }.visit_records(write_records).await?;
+    let last_batch = NamespaceScan { context, reader, namespace, directory }
+        .visit_records(write_records)
+        .await?;
     let HashingWriter { file, hasher } = writer.into_inner()?;
     file.as_file().sync_all()?;
     let length = file.persist(path)?.metadata()?.len();
-    Ok(ExportedFile { length, blake3: hasher.finalize().to_string(), row_count: key_count })
+    Ok(ExportedFile {
+        length,
+        blake3: hasher.finalize().to_string(),
+        row_count: key_count,
+        snapshot: Some(ExportedSnapshot { namespace, last_batch }),
+    })
 }
 
 /// Computes the checksum of the bytes on their way to the disk, so that it covers a faulty disk.

@@ -20,6 +20,14 @@ pub struct ExportedFile {
     pub length: u64,
     pub blake3: String,
     pub row_count: u64,
+    pub snapshot: Option<ExportedSnapshot>,
+}
+
+/// The oldest snapshot that supplied rows of a file.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct ExportedSnapshot {
+    pub namespace: u16,
+    pub last_batch: u64,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -67,16 +67,17 @@ async fn retry_read<T, F: Future<Output = Result<T, EngineError>>>(
 }
 
 impl NamespaceScan<'_> {
-    /// Passes each live record to `visit` once, in record order.
+    /// Passes each live record to `visit` once, in record order. Returns the last batch of the first snapshot.
     pub async fn visit_records(
         &self,
         mut visit: impl FnMut(&[Record]) -> Result<()>,
-    ) -> Result<()> {
-        let (mut slot_start, mut snapshot_count) = (0, 0);
+    ) -> Result<u64> {
+        let (mut slot_start, mut snapshot_count, mut last_batch) = (0, 0, u64::MAX);
         loop {
             let previous_start = slot_start;
-            let Err(error) = self.scan_snapshot(&mut slot_start, &mut visit).await else {
-                return Ok(());
+            let Err(error) = self.scan_snapshot(&mut slot_start, &mut last_batch, &mut visit).await
+            else {
+                return Ok(last_batch);
             };
             snapshot_count = if slot_start > previous_start { 0 } else { snapshot_count + 1 };
             if error.downcast_ref().is_none_or(is_transient) {
@@ -94,11 +95,13 @@ impl NamespaceScan<'_> {
     async fn scan_snapshot(
         &self,
         slot_start: &mut Position,
+        last_batch: &mut u64,
         visit: &mut impl FnMut(&[Record]) -> Result<()>,
     ) -> Result<()> {
         let open =
             || StoredSnapshot::open_with_reader(self.context.clone(), self.namespace, self.reader);
         let snapshot = &retry_read(open).await?;
+        *last_batch = snapshot.get_last_batch().min(*last_batch);
         let (mut cursor, mut unfinished) = (Some(*slot_start), SpooledPages::new(self.directory));
         while let Some(position) = cursor {
             let read_page =

@@ -14,7 +14,7 @@ use tokio::time::timeout;
 use crate::engine::Engine;
 use crate::error::EngineError;
 use crate::following_logs::FollowingLogs;
-use crate::ledger::Ledger;
+use crate::ledger::set_published_entry_times;
 use crate::log::LogSegment;
 use crate::log_reader::LogReader;
 use crate::log_replay::{LogReread, reread_source_logs};
@@ -149,10 +149,23 @@ pub async fn rebuild_provisional_runs(
     store: &Store,
     namespace: NamespaceId,
     allocator: Arc<EpochAllocator>,
+    tree: Arc<Tree>,
+) -> Result<Arc<Tree>, EngineError> {
+    let manifest = Manifest { namespace: namespace.into(), ..Manifest::default() };
+    rebuild_runs_with_entry_times(store, &manifest, allocator, tree).await
+}
+
+async fn rebuild_runs_with_entry_times(
+    store: &Store,
+    manifest: &Manifest,
+    allocator: Arc<EpochAllocator>,
     mut tree: Arc<Tree>,
 ) -> Result<Arc<Tree>, EngineError> {
     for run in tree.list_provisional_runs() {
-        if let LogReread::Improved(logs) = reread_source_logs(store, namespace, &run).await? {
+        if let LogReread::Improved(mut logs) =
+            reread_source_logs(store, manifest.namespace as NamespaceId, &run).await?
+        {
+            set_published_entry_times(manifest, &mut logs);
             tree =
                 tree.apply(&tree.rebuild_provisional_run(allocator.clone(), &run, logs).await?)?;
         }
@@ -169,7 +182,8 @@ pub(crate) async fn retry_inherited_logs(engine: &Engine, head: Head) -> Result<
     let namespace = proposal.namespace as NamespaceId;
     let tree = Tree::open(engine.tree_context.clone(), namespace, proposal.tree.clone());
     let allocator = Arc::new(EpochAllocator { env: engine.env.clone(), epoch: proposal.epoch });
-    let rebuild = rebuild_provisional_runs(&engine.store, namespace, allocator, tree.clone());
+    let rebuild =
+        rebuild_runs_with_entry_times(&engine.store, &head.manifest, allocator, tree.clone());
     let rebuilt = match tree.list_provisional_runs().iter().any(|run| run.has_ambiguous_filter()) {
         true => Some(rebuild.await?),
         false => timeout(REBUILD_TIMEOUT, rebuild).await.ok().and_then(Result::ok),
@@ -184,7 +198,7 @@ pub(crate) async fn retry_inherited_logs(engine: &Engine, head: Head) -> Result<
 /// Moves `logs`, the content of the logs of `head`, into a provisional run if one has unreadable
 /// blocks. Returns the resulting head.
 pub(crate) async fn flush_unreadable_logs(
-    engine: &Arc<Engine>,
+    engine: &Engine,
     head: Head,
     logs: &mut Vec<LogContent>,
 ) -> Result<Head, EngineError> {
@@ -194,8 +208,7 @@ pub(crate) async fn flush_unreadable_logs(
     record_probe("engine.damaged_log_replayed");
     let mut proposal = Manifest::clone(&head.manifest);
     let namespace = proposal.namespace as NamespaceId;
-    let ledger = Ledger::new(engine.clone(), &proposal, None);
-    logs.iter_mut().for_each(|log| ledger.set_entry_times(&mut log.records));
+    set_published_entry_times(&proposal, logs);
     // The activation has renamed the log that the claim embedded.
     let flushed: Vec<_> = (logs.drain(..).zip(proposal.logs.drain(..)))
         .map(|(log, mut entry)| {

@@ -108,6 +108,7 @@ impl Transaction {
         let mut arguments: Vec<&[u8]> = Vec::with_capacity(12 + 2 * entries.len());
         arguments.extend([b"IMPORT", row.key, filter.source_time_ms.as_bytes()]);
         arguments.extend(&filter.keywords);
+        arguments.extend(filter.source_batch.iter().flat_map(|batch| [b"BATCH", batch.as_bytes()]));
         arguments.extend(wide_row.map(|_| &b"ENCODED"[..]));
         if let Some(expiry_ms) = &expiry_ms {
             arguments.extend([b"PXAT", expiry_ms.as_bytes()]);
@@ -142,6 +143,7 @@ impl Transaction {
 /// Selects the deletes that drop a row.
 struct Filter {
     source_time_ms: String,
+    source_batch: Option<String>,
     keywords: Vec<&'static [u8]>,
 }
 
@@ -181,7 +183,7 @@ impl ChunkBuilder {
         let request_id = id.format_request_id(0);
         Self {
             id,
-            filter: Filter { source_time_ms: String::new(), keywords },
+            filter: Filter { source_time_ms: String::new(), source_batch: None, keywords },
             encoder,
             sender,
             chunk: Chunk::default(),
@@ -196,6 +198,10 @@ impl ChunkBuilder {
         self.filter.source_time_ms = source_time_ms.to_string();
         (self.file_index, self.file_range) =
             (file_index, self.file_range.end..self.file_range.end + length);
+    }
+
+    pub fn set_source_batch(&mut self, batch: Option<u64>) {
+        self.filter.source_batch = batch.map(|batch| batch.to_string());
     }
 
     pub fn set_file_offset(&mut self, offset: u64) {

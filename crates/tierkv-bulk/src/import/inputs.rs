@@ -14,7 +14,7 @@ use super::parquet_source::count_export_rows;
 use super::state::Target;
 use super::table_formats::{refuse_enclosing_table, refuse_transaction_log};
 use super::text::{Compression, open_decompressed, verify_utf_16};
-use crate::export_manifest::{ExportManifest, MANIFEST_NAME, compute_checksum};
+use crate::export_manifest::{ExportManifest, ExportedSnapshot, MANIFEST_NAME, compute_checksum};
 
 /// A column whose value is in a directory name of the form `name=value`.
 #[derive(Debug)]
@@ -33,6 +33,8 @@ pub struct InputFile {
     pub checksum: String,
     /// 0 if unknown.
     pub source_time_ms: u64,
+    /// Set for an export of the target cluster, unless `--source-time` is later than its own.
+    pub snapshot: Option<ExportedSnapshot>,
     modification_time: SystemTime,
 }
 
@@ -75,6 +77,7 @@ impl InputFile {
             content_length,
             checksum: compute_checksum(path)?,
             source_time_ms: options.source_time_ms.unwrap_or(0),
+            snapshot: None,
             modification_time: metadata.modified()?,
         })
     }
@@ -106,6 +109,8 @@ impl InputFile {
             expected.row_count
         );
         self.source_time_ms = options.source_time_ms.unwrap_or(manifest.source_time_ms);
+        self.snapshot =
+            expected.snapshot.filter(|_| self.source_time_ms <= manifest.source_time_ms);
         ensure!(
             self.source_time_ms <= manifest.source_time_ms || options.accept_lost_deletes,
             "--source-time is later than the export, so keys deleted in between would return; \
@@ -137,9 +142,10 @@ impl InputFile {
                 && mapping.ttl.is_none(),
             "an export is restored as it is, without --key-column, --key-prefix, --value-column or --ttl"
         );
+        let is_same_cluster = manifest.is_some_and(|manifest| manifest.cluster_id == *cluster_id);
+        self.snapshot.take_if(|_| !is_same_cluster);
         ensure!(
-            manifest.is_some_and(|manifest| manifest.cluster_id == *cluster_id)
-                || options.accept_lost_deletes,
+            is_same_cluster || options.accept_lost_deletes,
             "the export is from {}, so keys that were deleted or erased there since would return in \
              cluster {cluster_id}; repeat those deletes here, then pass --accept-lost-deletes",
             manifest.map_or("an unknown cluster".into(), |manifest| format!(

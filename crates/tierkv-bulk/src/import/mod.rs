@@ -74,6 +74,7 @@ fn read_chunks(
         let reader = scope.spawn(move || {
             files.iter().enumerate().try_for_each(|(file_index, file)| {
                 mapper.chunks.start_file(file_index, file.content_length, file.source_time_ms);
+                mapper.chunks.set_source_batch(file.snapshot.map(|snapshot| snapshot.last_batch));
                 read_file(file, &options.mapping, &mut mapper)
                     .with_context(|| format!("cannot import {}", file.path.display()))
             })?;

@@ -156,12 +156,19 @@ async fn download_source(store: &Store, key: &str, directory: &Path) -> Result<(
     let entries = list_objects().await?;
     ensure!(!entries.is_empty(), "no object has this key, or is in this directory");
     for directory in list_enclosing_log_directories(Path::new(key)) {
-        let list_log =
-            async || match store.list_page(&format!("{}/", directory.display()), None).await {
+        let prefix = format!("{}/", directory.display());
+        let list_log = async || {
+            // Iceberg's log is only a part of its directory.
+            let result = match directory.ends_with("metadata") {
+                true => store.list_all(&prefix, Priority::Warmup).await,
+                false => store.list_page(&prefix, None).await.map(|page| page.entries),
+            };
+            match result {
                 // Credentials are often limited to the prefix of the source.
                 Err(StoreError::Denied { .. }) => Ok(Vec::new()),
-                result => result.map(|page| page.entries),
-            };
+                result => result,
+            }
+        };
         read_confirmed(list_log)
             .await?
             .iter()

@@ -73,9 +73,7 @@ pub struct ImportState {
     release: String,
     /// A digest of the cluster and the options. A resumed import must cut the same chunks.
     fingerprint: String,
-    /// A digest of the paths, which identifies the inputs until they are verified.
-    #[serde(default)]
-    path_fingerprint: String,
+    /// `None` until the inputs are verified.
     input_fingerprint: Option<String>,
     /// Whether the state file exists.
     #[serde(skip)]
@@ -111,7 +109,6 @@ impl ImportState {
                 bulk.is_none().then(|| options.list_filter_keywords()),
                 bulk,
             )),
-            path_fingerprint: compute_fingerprint(&options.paths),
             input_fingerprint: None,
             is_started: false,
             path: path.into(),
@@ -127,11 +124,7 @@ impl ImportState {
              with the program that started it, or delete the file to write all rows again",
             path.display()
         );
-        state.ensure_same_import(
-            saved.fingerprint == state.fingerprint
-                && (saved.input_fingerprint.is_some()
-                    || saved.path_fingerprint == state.path_fingerprint),
-        )?;
+        state.ensure_same_import(saved.fingerprint == state.fingerprint)?;
         Ok(Self { is_started: true, path: path.into(), ..saved })
     }
 
@@ -143,6 +136,10 @@ impl ImportState {
             self.path.display()
         );
         Ok(())
+    }
+
+    pub fn has_inputs(&self) -> bool {
+        self.input_fingerprint.is_some()
     }
 
     /// Records `files`, or fails if an earlier attempt recorded others.
@@ -171,6 +168,11 @@ impl ImportState {
     /// Call it after [`Self::check_generations`].
     pub fn get_namespace_count(&self) -> u16 {
         self.generations.len() as u16
+    }
+
+    /// Returns the batch of the last FLUSHALL, or 0.
+    pub fn get_cleared_batch(&self, namespace: u16) -> u64 {
+        self.generations.get(&namespace).map_or(0, |[cleared_batch, _]| *cleared_batch)
     }
 
     /// Stores the state durably. It precedes each chunk, so that no request ID is ever forgotten.

@@ -6,9 +6,9 @@ mod sink;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::sync::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
-use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, bail};
 use tierkv_cache::{DiskCache, MetadataCache};
@@ -149,6 +149,7 @@ impl IngestJob<'_> {
     pub fn ingest_records(
         &self,
         ingests: &OpenIngests,
+        source_batches: &BTreeMap<NamespaceId, u64>,
         read_records: impl FnOnce(&mut RecordSink) -> Result<()>,
         save_summary: &SaveSummary<'_>,
     ) -> Result<()> {
@@ -172,8 +173,19 @@ impl IngestJob<'_> {
             namespaces.try_for_each(|(namespace, run_bytes)| {
                 let OpenIngest { id: ingest_id, expiry_time } = ingests[&namespace];
                 let target = IngestTarget { namespace, job_id: self.id, ingest_id };
-                let build =
-                    self.build_run(context.clone(), target, run_bytes, &mut records, &progress);
+                let build = async {
+                    let builder = IngestBuilder::open(
+                        context.clone(),
+                        &self.cluster,
+                        self.ledger_key,
+                        target,
+                        run_bytes,
+                    )
+                    .await?;
+                    let builder =
+                        builder.with_source_batch(source_batches.get(&namespace).copied());
+                    self.build_run(builder, namespace, run_bytes, &mut records, &progress).await
+                };
                 let result = self.runtime.block_on(async { timeout_at(expiry_time, build).await });
                 match result.unwrap_or_else(|_| Err(IngestError::Closed.into())) {
                     Ok((request, summary)) => save_summary(namespace, summary)
@@ -192,15 +204,13 @@ impl IngestJob<'_> {
 
     async fn build_run(
         &self,
-        context: Arc<TreeContext>,
-        target: IngestTarget,
+        mut builder: IngestBuilder,
+        namespace: NamespaceId,
         run_bytes: u64,
         records: &mut SortedRecords,
         progress: &Progress,
     ) -> Result<(CommitRequest, BuildSummary)> {
-        let mut builder =
-            IngestBuilder::open(context, &self.cluster, self.ledger_key, target, run_bytes).await?;
-        let positions = self.cluster.get_slot_map().get_positions(target.namespace);
+        let positions = self.cluster.get_slot_map().get_positions(namespace);
         let (mut added_bytes, mut reported_bytes) = (0, 0);
         while records.get_next_position().is_some_and(|position| position <= *positions.end())
             && let Some(record) = records.read_record()?

@@ -47,6 +47,7 @@ enum Mode {
 pub struct ImportRow<'a> {
     pub key: &'a [u8],
     pub source_ms: u64,
+    pub source_batch: Option<u64>,
     pub accepts_lost_deletes: bool,
     pub ignores_flushall: bool,
     pub is_mirror: bool,
@@ -120,7 +121,7 @@ impl<'a> ImportRow<'a> {
         let source_ms = take_unsigned(&mut rest)?;
         let (mut accepts_lost_deletes, mut ignores_flushall, mut expiry_ms) = (false, false, None);
         let (mut removed_fields, mut arguments_per_field) = (rest.take(0), 2);
-        let (mut is_encoded, mut is_mirror) = (false, false);
+        let (mut is_encoded, mut is_mirror, mut source_batch) = (false, false, None);
         let mode = loop {
             let keyword = take_arguments(&mut rest, 1)?.get(0);
             let is_keyword = |name: &str| keyword.eq_ignore_ascii_case(name.as_bytes());
@@ -136,6 +137,8 @@ impl<'a> ImportRow<'a> {
                 ignores_flushall = true;
             } else if is_keyword("mirror") {
                 is_mirror = true;
+            } else if is_keyword("batch") {
+                source_batch = Some(take_unsigned(&mut rest)?);
             } else if is_keyword("encoded") {
                 is_encoded = true;
             } else if is_keyword("fieldpxat") {
@@ -157,6 +160,7 @@ impl<'a> ImportRow<'a> {
         Ok(Self {
             key: arguments.get(1),
             source_ms,
+            source_batch,
             accepts_lost_deletes,
             ignores_flushall,
             is_mirror,

@@ -69,6 +69,7 @@ pub struct IngestBuilder {
     context: Arc<TreeContext>,
     target: IngestTarget,
     ledger_key: LedgerKey,
+    source_batch: Option<u64>,
     tree: Arc<Tree>,
     run: RunBuilder,
     /// The records that are not checked against the ledger yet.
@@ -97,7 +98,21 @@ impl IngestBuilder {
         tree.mark_as_unpinned();
         let (run, summary) =
             (RunBuilder::new(context.clone(), allocator, range), BuildSummary::default());
-        Ok(Self { context, target, ledger_key, tree, run, buffer: Vec::new(), summary })
+        Ok(Self {
+            context,
+            target,
+            ledger_key,
+            source_batch: None,
+            tree,
+            run,
+            buffer: Vec::new(),
+            summary,
+        })
+    }
+
+    /// See [`crate::Source::last_batch`].
+    pub fn with_source_batch(self, source_batch: Option<u64>) -> Self {
+        Self { source_batch, ..self }
     }
 
     /// Adds a value, or a tombstone that removes its key. Keys must ascend in record order.
@@ -129,7 +144,13 @@ impl IngestBuilder {
         loop {
             match self
                 .tree
-                .find_deleted_data(&self.ledger_key, cutoff_ms, records.iter().copied(), &positions)
+                .find_deleted_data(
+                    &self.ledger_key,
+                    cutoff_ms,
+                    self.source_batch,
+                    records.iter().copied(),
+                    &positions,
+                )
                 .await
             {
                 Err(VerifyError::Read(error))

@@ -96,7 +96,7 @@ impl Namespace {
         let cutoff_ms = self.ledger.get_cutoff_ms(source, self.get_time().latest_ms)?;
         // The swap fails if this differs by then, so the check below covers every earlier FLUSHALL.
         let cleared_through_batch = self.get_published().tree.cleared_through_batch;
-        if !source.ignores_flushall && self.ledger.is_cleared_since(cutoff_ms) {
+        if !source.ignores_flushall && self.ledger.is_cleared_since(source, cutoff_ms) {
             // The FLUSHALL may be queued, and must be published before a reply reveals it (W4).
             self.wait_for_queued_writes().await?;
             return Err(IngestError::Cleared);

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tierkv_format::ledger::{LedgerEntry, LedgerInfo, LedgerKey};
 use tierkv_format::{ClusterRecord, Feature, Manifest, Record};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
+use tierkv_tree::LogContent;
 use timeline::Timeline;
 pub use timeline::{Source, SourceError};
 
@@ -136,15 +137,23 @@ impl Ledger {
         self.timeline.lock().find_last_batch_before(cutoff_ms)
     }
 
-    pub fn is_cleared_since(&self, cutoff_ms: u64) -> bool {
-        self.timeline.lock().is_cleared_since(cutoff_ms)
+    pub fn is_cleared_since(&self, source: Source, cutoff_ms: u64) -> bool {
+        self.timeline.lock().is_cleared_since(source, cutoff_ms)
     }
 
     /// Returns whether `record` is an entry that became visible at or after `cutoff_ms`. A malformed
     /// entry counts as one.
-    pub fn is_deleted_since(&self, record: tierkv_format::RecordRef<'_>, cutoff_ms: u64) -> bool {
+    pub fn is_deleted_since(
+        &self,
+        record: tierkv_format::RecordRef<'_>,
+        source: Source,
+        cutoff_ms: u64,
+    ) -> bool {
         LedgerEntry::from_record(record).map_or(true, |entry| {
-            entry.is_some_and(|entry| self.timeline.lock().is_deleted_since(entry, cutoff_ms))
+            entry.is_some_and(|entry| {
+                source.lacks_batch(entry.batch)
+                    || self.timeline.lock().is_deleted_since(entry, cutoff_ms)
+            })
         })
     }
 
@@ -172,7 +181,13 @@ impl Ledger {
         let mut timeline = self.timeline.lock();
         timeline.record_flushed_batch(proposal.get_flushed_batch());
         let first_batch = proposal.logs.first().map_or(proposal.last_batch + 1, |log| log.batch);
-        let commit_times = timeline.list_commit_times(first_batch);
+        // A provisional run is rebuilt from its logs, whose entries have no time.
+        let provisional_runs =
+            proposal.tree.runs.iter().rev().filter(|run| !run.source_logs.is_empty());
+        let commit_times = provisional_runs
+            .flat_map(|run| timeline.list_inherited_times(run.first_batch..=run.last_batch))
+            .chain(timeline.list_commit_times(first_batch))
+            .collect();
         let max_floor_ms = proposal.tree.ingest.map_or(u64::MAX, |ingest| ingest.cutoff_ms);
         let info =
             timeline.prepare_info(proposal.clock_ms.saturating_sub(retention_ms).min(max_floor_ms));
@@ -181,12 +196,24 @@ impl Ledger {
 
     /// Writes the times at which they became visible into the entries among a flush's `records`.
     pub fn set_entry_times(&self, records: &mut [Record]) {
-        for record in records {
-            if let Ok(Some(entry)) = LedgerEntry::from_record(record.view()) {
-                let visible_ms = self.timeline.lock().assign_entry_time(entry.batch);
-                *record = LedgerEntry { visible_ms, ..entry }.to_record(record.get_key());
-            }
+        write_entry_times(records, |batch| self.timeline.lock().assign_entry_time(batch));
+    }
+}
+
+fn write_entry_times(records: &mut [Record], get_visible_ms: impl Fn(u64) -> Option<u64>) {
+    for record in records {
+        if let Ok(Some(entry)) = LedgerEntry::from_record(record.view()) {
+            *record = LedgerEntry { visible_ms: get_visible_ms(entry.batch), ..entry }
+                .to_record(record.get_key());
         }
+    }
+}
+
+/// Writes the commit times of `manifest` into the entries of `logs`, for a flush without an owner.
+pub fn set_published_entry_times(manifest: &Manifest, logs: &mut [LogContent]) {
+    let timeline = Timeline::new(manifest, 0, None);
+    for log in logs {
+        write_entry_times(&mut log.records, |batch| timeline.get_visible_ms(batch));
     }
 }
 

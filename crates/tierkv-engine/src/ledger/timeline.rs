@@ -5,6 +5,7 @@
 //! to every source.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 
 use tierkv_format::Manifest;
 use tierkv_format::ledger::{CommitTime, LedgerEntry, LedgerInfo};
@@ -26,6 +27,15 @@ pub struct Source {
     pub ignores_flushall: bool,
     /// The source is live, so its rows are newer than the deletions that were copied from it.
     pub is_mirror: bool,
+    /// The last batch in an export of this namespace. Later deletions apply whatever their time,
+    /// because the export may have read an old copy of the bucket.
+    pub last_batch: Option<u64>,
+}
+
+impl Source {
+    pub(super) fn lacks_batch(self, batch: u64) -> bool {
+        self.last_batch.is_some_and(|last_batch| batch > last_batch)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -170,6 +180,22 @@ impl Timeline {
         self.commits.get(index).map(|(_, time_ms)| *time_ms)
     }
 
+    /// Returns the times to publish for `batches`, which an earlier epoch committed.
+    pub fn list_inherited_times(&self, batches: RangeInclusive<u64>) -> Vec<CommitTime> {
+        let (first_batch, last_batch) = batches.into_inner();
+        let times = self
+            .inherited_commits
+            .iter()
+            .copied()
+            .filter(|time| (first_batch..last_batch).contains(&time.last_batch));
+        times
+            .chain(
+                self.get_visible_ms(last_batch)
+                    .map(|visible_ms| CommitTime { last_batch, visible_ms }),
+            )
+            .collect()
+    }
+
     /// Returns the times to publish for the batches from `first_batch` on.
     pub fn list_commit_times(&self, first_batch: u64) -> Vec<CommitTime> {
         let own_commits = self
@@ -232,11 +258,14 @@ impl Timeline {
         }
     }
 
-    pub fn is_cleared_since(&self, cutoff_ms: u64) -> bool {
-        self.info.as_ref().is_some_and(|info| match self.cleared_batch == info.cleared_batch {
-            true => info.cleared_ms >= Some(cutoff_ms),
-            false => self.is_visible_since(self.cleared_batch, cutoff_ms),
-        })
+    pub fn is_cleared_since(&self, source: Source, cutoff_ms: u64) -> bool {
+        source.lacks_batch(self.cleared_batch)
+            || self.info.as_ref().is_some_and(|info| {
+                match self.cleared_batch == info.cleared_batch {
+                    true => info.cleared_ms >= Some(cutoff_ms),
+                    false => self.is_visible_since(self.cleared_batch, cutoff_ms),
+                }
+            })
     }
 }
 

@@ -108,11 +108,11 @@ impl Writer {
         for row in std::mem::take(&mut request.imported_fields) {
             let source = Source { accepts_lost_deletes: true, ..row.source };
             let cutoff_ms = self.context.ledger.get_cutoff_ms(source, u64::MAX).unwrap_or(0);
-            if self
-                .context
-                .ledger
-                .is_deleted_since(inputs[first_index + row.summary_index].record.view(), cutoff_ms)
-            {
+            if self.context.ledger.is_deleted_since(
+                inputs[first_index + row.summary_index].record.view(),
+                source,
+                cutoff_ms,
+            ) {
                 record_probe("engine.import_loads_field_entries");
                 request.read_keys.extend(row.list_names().map(|name| {
                     let entry_key = self
@@ -214,11 +214,11 @@ impl Transaction<'_> {
         let is_deleted = |entry_key: Key<'_>| {
             self.get(entry_key).is_some_and(|record| {
                 let is_mirrored = matches!(LedgerEntry::from_record(record), Ok(Some(entry)) if entry.is_mirrored);
-                !(source.is_mirror && is_mirrored) && ledger.is_deleted_since(record, cutoff_ms)
+                !(source.is_mirror && is_mirrored) && ledger.is_deleted_since(record, source, cutoff_ms)
             })
         };
         let [deleted, erased, summary] = ledger.get_key().compute_row_keys(key);
-        if !source.ignores_flushall && ledger.is_cleared_since(cutoff_ms) {
+        if !source.ignores_flushall && ledger.is_cleared_since(source, cutoff_ms) {
             return RowFilter::Cleared;
         } else if is_deleted(deleted.view()) || is_deleted(erased.view()) {
             record_probe("engine.imported_row_dropped");

@@ -82,23 +82,28 @@ async fn take_over_with_unreadable_log(cluster: &Cluster, idle_seconds: u64) -> 
     cluster.backend.set_faults([FaultRule::new(Fault::NotFound).with_key(&unreadable_log)]);
     let node = cluster.take_over().await;
     assert_eq!(node.engine.get_statistics().unreadable_logs_total, 1);
-    cluster.backend.clear_faults();
     (node, delete_ms)
 }
 
 #[tokio::test(start_paused = true)]
 async fn entry_that_a_takeover_flushed_keeps_its_published_time() {
-    let cluster = Cluster::create(1).await;
-    let (node, delete_ms) = take_over_with_unreadable_log(&cluster, 10).await;
-    sleep_seconds(60).await;
-    drop(node);
-    assert_deletion_time(&cluster.take_over().await, "key", delete_ms).await;
+    // Either this owner or its successor rebuilds the run.
+    for readable_seconds in [60, 0] {
+        let cluster = Cluster::create(1).await;
+        let (node, delete_ms) = take_over_with_unreadable_log(&cluster, 10).await;
+        node.set("later", "value").await;
+        cluster.backend.clear_faults();
+        sleep_seconds(readable_seconds).await;
+        crash_process(vec![node]);
+        assert_deletion_time(&cluster.take_over().await, "key", delete_ms).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn entry_that_a_takeover_flushed_applies_to_no_later_source() {
     let cluster = Cluster::create(1).await;
     let (node, delete_ms) = take_over_with_unreadable_log(&cluster, 0).await;
+    cluster.backend.clear_faults();
     sleep_seconds(60).await;
     let source_ms = node.namespace.get_time_ms();
     assert_eq!(ingest_row(&node, "key", delete_ms).await, 1);

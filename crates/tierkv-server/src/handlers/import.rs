@@ -13,6 +13,7 @@ fn get_source(row: &ImportRow<'_>) -> Source {
         accepts_lost_deletes: row.accepts_lost_deletes,
         ignores_flushall: row.ignores_flushall,
         is_mirror: row.is_mirror,
+        last_batch: row.source_batch,
     }
 }
 

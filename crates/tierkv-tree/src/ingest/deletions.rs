@@ -39,16 +39,19 @@ pub enum DeletedData<'a> {
 
 impl Tree {
     /// Returns the index of each of `records` with data whose deletion became visible at or after
-    /// `cutoff_ms`, and that data, in index order. `records` are in record order, and `positions` has
+    /// `cutoff_ms` or follows `source_batch`, and that data, in index order. `records` are in record order, and `positions` has
     /// [`LedgerKey::compute_row_position`] of each, unless [`Self::may_have_ledger_entries`] is false.
     pub async fn find_deleted_data<'a>(
         &self,
         ledger_key: &LedgerKey,
         cutoff_ms: u64,
+        source_batch: Option<u64>,
         records: impl Iterator<Item = RecordRef<'a>>,
         positions: &[Position],
     ) -> Result<Vec<(usize, DeletedData<'a>)>, VerifyError> {
-        let entries = self.load_entries(positions, cutoff_ms).await?;
+        let last_earlier_batch = self.ingest.map_or(0, |ingest| ingest.last_batch_before_cutoff);
+        let cutoff = Cutoff { time_ms: cutoff_ms, last_earlier_batch, source_batch };
+        let entries = self.load_entries(positions, cutoff).await?;
         if entries.is_empty() || is_bug_planted("ingest_ignores_ledger") {
             return Ok(Vec::new());
         }
@@ -76,7 +79,7 @@ impl Tree {
         }
         let positions =
             Vec::from_iter(fields.iter().map(|(.., entry_key)| entry_key.view().position));
-        let entries = self.load_entries(&positions, cutoff_ms).await?;
+        let entries = self.load_entries(&positions, cutoff).await?;
         fields.retain(|(.., entry_key)| entries.contains(&entry_key.view().to_owned_key()));
         deleted.extend(fields.chunk_by(|left, right| left.0 == right.0).map(|fields| {
             (fields[0].0, DeletedData::Fields(fields.iter().map(|(_, field, _)| *field).collect()))
@@ -98,11 +101,9 @@ impl Tree {
     async fn load_entries(
         &self,
         positions: &[Position],
-        cutoff_ms: u64,
+        cutoff: Cutoff,
     ) -> Result<BTreeSet<OwnedKey>, ReadError> {
         let (source, mut searches) = (&*self.source, Vec::new());
-        let last_earlier_batch = self.ingest.map_or(0, |ingest| ingest.last_batch_before_cutoff);
-        let cutoff = Cutoff { time_ms: cutoff_ms, last_earlier_batch };
         for run in Vec::from_iter(self.list_ledger_runs()) {
             for range in &run.damage {
                 range.load_filter(source, ACCESS).await?;
@@ -143,12 +144,15 @@ impl Tree {
 struct Cutoff {
     time_ms: u64,
     last_earlier_batch: u64,
+    /// Only the builder knows it, and so may drop more than the owner requires.
+    source_batch: Option<u64>,
 }
 
 /// An entry above `last_earlier_batch` without a time counts as recent. So does a record that is
 /// malformed or marked as damaged.
 fn is_recent_entry(record: RecordRef<'_>, cutoff: Cutoff) -> bool {
     match LedgerEntry::from_record(record) {
+        Ok(Some(entry)) if cutoff.source_batch.is_some_and(|batch| entry.batch > batch) => true,
         Ok(Some(entry)) => {
             entry.batch > cutoff.last_earlier_batch
                 && entry.visible_ms.is_none_or(|visible_ms| visible_ms >= cutoff.time_ms)

@@ -177,6 +177,7 @@ impl IngestVerifier {
             .find_deleted_data(
                 &self.ledger_key,
                 self.ingest.cutoff_ms,
+                None,
                 BlockRecords::new(&blocks),
                 &entry_positions,
             )

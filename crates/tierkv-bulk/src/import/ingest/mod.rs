@@ -13,7 +13,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
-use tierkv_engine::{BuildSummary, EngineConfig, Source, read_cluster_record};
+use tierkv_engine::{BuildSummary, EngineConfig, IngestError, Source, read_cluster_record};
 use tierkv_format::NamespaceId;
 use tierkv_format::ledger::LedgerKey;
 use tierkv_runtime::Env;
@@ -61,7 +61,7 @@ pub fn ingest_files(
         time_ms: runtime.block_on(sources.read_source_time_ms(options))?,
         accepts_lost_deletes: options.accept_lost_deletes,
         ignores_flushall: options.undo_flushall,
-        is_mirror: false,
+        ..Source::default()
     };
     let mut state = ImportState::open(options, &target, Some((bulk.get_shard(), source.time_ms)))?;
     let job = IngestJob {
@@ -81,8 +81,8 @@ pub fn ingest_files(
         state.check_generations(&sender.owners)?;
         ensure!(
             resume_ingests(&job, &namespaces, source, &state, &mut ingests)?,
-            "an ingest of the interrupted import has expired, was aborted or did not open, so resuming \
-             would replace the writes since its start; delete {} to start a new import that replaces them",
+            "the interrupted import had not read its input, or one of its ingests has ended; delete {} to \
+             start a new import, which would replace the writes since the first start",
             options.state_file.display()
         );
     }
@@ -105,12 +105,22 @@ pub fn ingest_files(
             "--bulk needs one source time for all files; import each export by itself, and name its own directory"
         );
         state.check_inputs(&files)?;
-        state.save_progress()?;
-        let encoder = RowEncoder::new(
-            &job.cluster,
-            &namespaces,
-            target.unix_ms + start_time.elapsed().as_millis() as u64,
+        let source_batches = BTreeMap::from_iter(
+            files
+                .iter()
+                .filter_map(|file| file.snapshot)
+                .map(|snapshot| (snapshot.namespace, snapshot.last_batch)),
         );
+        let is_cleared = source_batches
+            .iter()
+            .any(|(namespace, batch)| state.get_cleared_batch(*namespace) > *batch);
+        ensure!(options.undo_flushall || !is_cleared, IngestError::Cleared);
+        let now_ms = target.unix_ms + start_time.elapsed().as_millis() as u64;
+        if !is_resumed {
+            state.id.start_ms = now_ms;
+        }
+        state.save_progress()?;
+        let encoder = RowEncoder::new(&job.cluster, &namespaces, now_ms);
         let (import_id, state) = (state.id, Mutex::new(&mut state));
         let save_summary = |namespace: NamespaceId, summary: BuildSummary| {
             let mut state = state.lock().expect("no thread panics");
@@ -133,7 +143,7 @@ pub fn ingest_files(
                 chunk.encoded_rows.list_records().try_for_each(|record| sink.add_record(record))
             })
         };
-        job.ingest_records(&ingests, read_records, &save_summary)
+        job.ingest_records(&ingests, &source_batches, read_records, &save_summary)
     };
 
     match run_import() {
@@ -158,6 +168,7 @@ pub fn ingest_files(
 
 /// Fills `ingests`, and returns whether each namespace has committed or still has the ingest in `state`.
 /// Otherwise it aborts the job's ingests, because a new one would replace the writes since the start.
+/// So it does if `state` has no inputs: the present ones may be newer than those writes.
 fn resume_ingests(
     job: &IngestJob<'_>,
     namespaces: &[NamespaceId],
@@ -166,7 +177,8 @@ fn resume_ingests(
     ingests: &mut OpenIngests,
 ) -> Result<bool> {
     let committed_count = job.begin_ingests(namespaces, source, BusyPolicy::Skip, ingests)?;
-    let is_intact = committed_count + ingests.len() == namespaces.len()
+    let is_intact = state.has_inputs()
+        && committed_count + ingests.len() == namespaces.len()
         && ingests
             .iter()
             .all(|(namespace, ingest)| state.ingest_ids.get(namespace) == Some(&ingest.id));

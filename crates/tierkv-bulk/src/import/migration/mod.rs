@@ -86,9 +86,6 @@ impl<'a> Migration<'a> {
     /// source acknowledged before that is copied.
     pub fn copy_keys(&self, is_stopping: &AtomicBool) -> Result<()> {
         let prefix = &self.options.prefix;
-        if !self.options.accept_removals {
-            self.check_target_keys()?;
-        }
         let (mut inputs, mut stale_key_senders) = (Vec::new(), BTreeMap::new());
         for node in self.source.list_nodes() {
             let (sender, stale_keys) = sync_channel(1);
@@ -98,6 +95,9 @@ impl<'a> Migration<'a> {
                 ChangeFeed::subscribe(self.source.connect(node)?, prefix)?,
                 stale_keys,
             ));
+        }
+        if !self.options.accept_removals {
+            self.check_target_keys(inputs.iter_mut().map(|(_, feed, _)| feed).collect())?;
         }
         self.topology.check_all_nodes(&self.source)?;
         let progress = ProgressBar::no_length()
@@ -205,7 +205,9 @@ impl<'a> Migration<'a> {
     }
 
     /// Protects the cluster's keys from a wrong source, and from a source node that has restarted empty.
-    fn check_target_keys(&self) -> Result<()> {
+    /// `feeds` report a flush meanwhile. Their keys are discarded, because the copy starts later.
+    fn check_target_keys(&self, feeds: Vec<&mut ChangeFeed>) -> Result<()> {
+        let feeds = Mutex::new(feeds);
         // The cluster's keys in the slots of each source node, and those of them that it lacks.
         let counts = Mutex::new(BTreeMap::<&str, [usize; 2]>::new());
         self.visit_target_keys(|keys, absent_keys| {
@@ -214,6 +216,9 @@ impl<'a> Migration<'a> {
                 "the cluster already has keys that --prefix selects; pass --resume only if an earlier \
                  migration wrote all of them"
             );
+            for feed in feeds.lock().expect("no thread panics").iter_mut() {
+ feed.take_changed_keys()?;
+ }
             let mut counts = counts.lock().expect("no thread panics");
             for (index, keys) in [keys, absent_keys].into_iter().enumerate() {
                 for (node, keys) in self.source.group_by_node(keys) {

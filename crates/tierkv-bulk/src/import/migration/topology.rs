@@ -41,6 +41,8 @@ impl NodeView {
             // A line starts with `ip=HOST,port=PORT`.
             view.replicas
                 .extend(lines.map(|line| Vec::from_iter(line.split(',').take(2)).join(",")));
+            // A client that only downloads an RDB file has no port.
+            view.replicas.retain(|replica| !replica.ends_with("port=0"));
         }
         Ok(view)
     }

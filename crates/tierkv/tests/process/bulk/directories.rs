@@ -9,7 +9,9 @@ fn row_of_the_last_file_wins_or_the_order_is_refused() {
         ("00000009", "0000000a", ""),
         ("019e70b1-9f00-7000", "019e7120-7c00-7000", ""),
         ("part-9", "part-10", ""),
-        ("2024-9-30", "2024-10-1", " --name-order numeric"),
+        ("2024-9-30", "2024-10-1", ""),
+        ("019e71b0-9", "019e71b0-10", ""),
+        ("m9d30", "m10d1", " --name-order numeric"),
         ("09", "0a", " --name-order bytes"),
         ("019e7120-9", "019e71b0-10", " --name-order bytes"),
     ];
@@ -37,6 +39,9 @@ fn part_of_a_table_with_a_transaction_log_is_refused() {
         fixture.write_file(name, "key,v\na,1\n");
         store.write_object(name, "key,v\na,1\n".into());
     }
+    (0..1001).for_each(|index| {
+        store.write_object(&format!("iceberg/metadata/snap-{index}.avro"), "1".into())
+    });
     for path in ["delta/day=1", "delta/day=1/part.csv", "iceberg/data"] {
         fixture.assert_import_fails(path, "transaction log");
         fixture.assert_import_fails(&fixture.format_object_arguments(path), "transaction log");

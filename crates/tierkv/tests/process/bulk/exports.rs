@@ -122,3 +122,30 @@ fn export_that_another_program_saved_is_not_taken_for_a_table() {
     fixture.run_import("subset.parquet --accept-unverified-export --accept-lost-deletes");
     fixture.assert_hash("{a}card", "email=a");
 }
+
+#[test]
+fn export_of_a_backup_at_the_same_location_restores_nothing_deleted() {
+    let mut fixture = Fixture::start();
+    for key in ["erased", "reduced"] {
+        fixture.run_command(&format!("HSET {key} a 1 b 2"));
+    }
+    fixture.cluster.stop_node(0);
+    let backup = fixture.cluster.store.read_all_objects();
+    fixture.cluster.start_all_nodes();
+    for command in ["ERASE erased", "HDEL reduced a", "FLUSHALL"] {
+        fixture.run_command(command);
+    }
+    // The deletes must precede the source time by more than max_clock_skew.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    fixture.cluster.stop_node(0);
+    let current = fixture.cluster.store.read_all_objects();
+    fixture.cluster.store.restore_objects(&backup);
+    fixture.run_export();
+    fixture.cluster.store.restore_objects(&current);
+    fixture.cluster.start_all_nodes();
+    fixture.assert_import_fails("export", "a FLUSHALL after the source time");
+    fixture.assert_bulk_import_fails("export", "a FLUSHALL after the source time");
+    for run_import in [Fixture::run_import, Fixture::run_bulk_import] {
+        assert_eq!(run_import(&fixture, "export --undo-flushall"), format_summary(1, 1, 1));
+    }
+}

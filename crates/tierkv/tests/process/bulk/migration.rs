@@ -47,6 +47,10 @@ fn live_cluster_is_copied_through_kills_of_the_tool_and_of_a_node() {
     let mut target = Cluster::start(3, 6, "");
     let keys: Vec<_> = (0..KEY_COUNT).map(|index| format!("key:{index}")).collect();
     write_round(&mut writer, &keys, 0);
+    // A round can delete over half of the keys that a killed run has left, which needs --accept-removals.
+    let create_stable_key =
+        |key: &String| vec!["SET".into(), format!("stable:{key}"), "value".into()];
+    writer.run_commands(&Vec::from_iter(keys[..1000].iter().map(create_stable_key)));
     let first_run = std::thread::scope(|scope| {
         scope.spawn(|| (1..10).for_each(|round| write_round(&mut writer, &keys, round)));
         start_migration(
@@ -70,7 +74,7 @@ fn live_cluster_is_copied_through_kills_of_the_tool_and_of_a_node() {
     write_round(&mut writer, &keys, 11);
     let is_successful = second_run.terminate(WAIT_TIMEOUT);
     let log = std::fs::read_to_string(log_file).unwrap();
-    assert!(is_successful && log.ends_with("Equal keys: 2000\n"), "{log}");
+    assert!(is_successful && log.ends_with("Equal keys: 3000\n"), "{log}");
     assert_eq!(target.create_client().read_keys(&keys), writer.read_keys(&keys));
 }
 

@@ -1,5 +1,7 @@
 //! The conditions under which `tierkv migrate` stops, and what it keeps of each row.
 
+use std::io::Write;
+use std::net::TcpStream;
 use std::time::Duration;
 
 use serde_json::json;
@@ -179,4 +181,35 @@ fn followed_deletes_block_an_older_export_but_not_the_source() {
     fixture.run_import("export");
     fixture.assert_hash("deleted", "");
     fixture.assert_hash("reduced", "b=2");
+}
+
+#[test]
+#[ignore = "needs valkey-server on PATH"]
+fn changes_are_tracked_before_the_removals_are_counted() {
+    let (source, fixture) = (
+        Valkey::start(&["--slowlog-log-slower-than", "0", "--slowlog-max-len", "100000"]),
+        Fixture::start(),
+    );
+    source.execute("SET key 1");
+    fixture.run_command("SET key 1");
+    drop(fixture.start_migration(&source, &["--resume"]));
+    let mut connection = redis::Client::open(format!("redis://{}", source.address)).unwrap();
+    let entries: Vec<(u64, u64, u64, Vec<String>, String, String)> =
+        redis::cmd("SLOWLOG").arg(("GET", -1)).query(&mut connection).unwrap();
+    let mut commands = entries.iter().rev().map(|entry| &*entry.3[0]);
+    assert_eq!(commands.find(|name| ["SUBSCRIBE", "EXISTS"].contains(name)), Some("SUBSCRIBE"));
+}
+
+#[test]
+#[ignore = "needs valkey-server on PATH"]
+fn download_of_an_rdb_file_is_no_failover() {
+    let (source, fixture) = (Valkey::start(&[]), Fixture::start());
+    let has_replica = || source.execute("INFO replication").as_text().unwrap().contains("port=0");
+    let mut download = TcpStream::connect(source.address).unwrap();
+    download.write_all(b"SYNC\r\n").unwrap();
+    wait_until("the download starts", has_replica);
+    let migration = fixture.start_migration(&source, &[]);
+    drop(download);
+    wait_until("the download ends", || !has_replica());
+    assert!(migration.terminate(WAIT_TIMEOUT), "{}", fixture.take_migration_log());
 }

@@ -13,13 +13,19 @@ use crate::harness::{Cluster, Process, WAIT_TIMEOUT, wait_until};
 const STATE_FILE: &str = "tierkv-import-state.json";
 
 impl Fixture {
-    /// Imports `text` from standard input, and calls `run_meanwhile` while the import waits for it.
-    fn import_standard_input(&self, arguments: &str, text: &str, run_meanwhile: impl FnOnce()) {
+    /// Returns an import that waits for its standard input.
+    fn start_piped_import(&self, arguments: &str) -> Process {
         let mut command = create_import(&self.cluster, self.directory.path(), arguments);
         command.stdin(Stdio::piped());
-        let mut import = Process::spawn(command).unwrap();
+        let import = Process::spawn(command).unwrap();
         let copy = self.directory.path().join(format!("{STATE_FILE}.sources/0/stdin"));
         wait_until("the import reads its input", || copy.exists());
+        import
+    }
+
+    /// Imports `text` from standard input, and calls `run_meanwhile` while the import waits for it.
+    fn import_standard_input(&self, arguments: &str, text: &str, run_meanwhile: impl FnOnce()) {
+        let mut import = self.start_piped_import(arguments);
         run_meanwhile();
         import.child.stdin.take().unwrap().write_all(text.as_bytes()).unwrap();
         assert!(import.wait_for_exit(WAIT_TIMEOUT).unwrap().success());
@@ -144,4 +150,30 @@ fn write_before_the_ingests_are_open_wins() {
     import.send_signal(Signal::CONT);
     assert!(import.wait_for_exit(WAIT_TIMEOUT).unwrap().success());
     fixture.assert_hash("early", "v=written");
+}
+
+#[test]
+fn bulk_import_without_known_input_does_not_resume() {
+    let fixture = Fixture::start();
+    let arguments = fixture.format_bulk_arguments("- --format csv --replace");
+    drop(fixture.start_piped_import(&arguments));
+    fixture.run_command("HSET a v earlier");
+    fixture.assert_import_fails(&arguments, "had not read its input");
+    fixture.remove_state_file();
+    fixture.import_standard_input(&arguments, "key,v\na,imported\n", || {});
+    fixture.assert_hash("a", "v=imported");
+}
+
+#[test]
+fn ttl_of_a_bulk_import_starts_after_its_input_has_arrived() {
+    let fixture = Fixture::start();
+    let arguments = fixture.format_bulk_arguments("- --format csv --replace --ttl 1h");
+    fixture.import_standard_input(&arguments, "key,v\nimported,1\n", || {
+        fixture.run_command("SET earlier 1 EX 3600");
+        std::thread::sleep(Duration::from_secs(1));
+    });
+    let get_expiry_ms = |key| {
+        redis::from_redis_value::<i64>(fixture.run_command(&format!("PEXPIRETIME {key}"))).unwrap()
+    };
+    assert!(get_expiry_ms("imported") > get_expiry_ms("earlier"));
 }
