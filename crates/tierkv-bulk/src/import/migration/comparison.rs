@@ -102,7 +102,7 @@ pub fn compare_servers(
         while !scan.is_finished() {
             let mut keys = scan.take_keys(PIPELINE_KEY_COUNT)?;
             if !is_source {
-                keys = source_reader.select_absent_keys(&keys)?;
+                keys = source_reader.select_absent_keys(&target.select_owned_keys(node, keys))?;
             }
             let mut expected_rows = BTreeMap::new();
             source_reader.read_rows(&keys, |key, row| {

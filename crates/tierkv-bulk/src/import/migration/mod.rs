@@ -248,7 +248,7 @@ impl<'a> Migration<'a> {
             let mut scan = KeyScan::new(self.target.connect(node)?, &self.options.prefix);
             let mut reader = RowReader::new(&self.source);
             while !scan.is_finished() {
-                let keys = scan.take_keys(ROUND_KEY_COUNT)?;
+                let keys = self.target.select_owned_keys(node, scan.take_keys(ROUND_KEY_COUNT)?);
                 visit(&keys, &reader.select_absent_keys(&keys)?)?;
             }
             Ok(())

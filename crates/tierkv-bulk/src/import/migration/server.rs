@@ -51,11 +51,20 @@ impl<'a> Server<'a> {
         self.owners.values().map(String::as_str).collect()
     }
 
+    fn get_owner(&self, key: &[u8]) -> &str {
+        self.owners.range(..=get_slot(key)).next_back().expect("slot 0 has an owner").1
+    }
+
+    /// A scan of one tierkv node can list the keys of all.
+    pub fn select_owned_keys(&self, node: &str, mut keys: Keys) -> Keys {
+        keys.retain(|key| self.get_owner(key) == node);
+        keys
+    }
+
     pub fn group_by_node<'k>(&self, keys: &'k Keys) -> BTreeMap<&str, Vec<&'k [u8]>> {
         let mut keys_by_node: BTreeMap<&str, Vec<&[u8]>> = BTreeMap::new();
         for key in keys {
-            let owner = self.owners.range(..=get_slot(key)).next_back();
-            keys_by_node.entry(owner.expect("slot 0 has an owner").1).or_default().push(key);
+            keys_by_node.entry(self.get_owner(key)).or_default().push(key);
         }
         keys_by_node
     }

@@ -141,3 +141,14 @@ fn key_that_expires_between_its_read_and_its_import_keeps_no_older_value() {
     let ttls = target.create_client().run_commands(&commands);
     assert_eq!(ttls.iter().filter(|ttl| **ttl == Reply::Integer(-1)).count(), 0);
 }
+
+#[test]
+#[ignore = "needs valkey-server on PATH"]
+fn extra_key_is_counted_once_after_a_restart() {
+    let (source, mut target) = (Valkey::start(&[]), Cluster::start(3, 6, ""));
+    target.create_client().run_command(&["SET", "extra", "v"]);
+    target.kill_all_nodes();
+    target.start_all_nodes();
+    let output = create_migrate_command(&source, &target, &["--compare"]).output().unwrap();
+    assert!(output.stdout.ends_with(b"Only in the cluster: 1\n"), "{output:?}");
+}
