@@ -19,4 +19,4 @@ The row index takes no loaded data row while its flushed batch is below its clea
 
 ## Cost
 
-Such rows are read from the SSD cache, not from RAM, until the namespace next flushes or changes its owner.
+None, because [an ingest forces that flush](ingested-rows-uncached-after-flushall.md).

@@ -87,11 +87,15 @@ impl Namespace {
         key_bytes: usize,
         deadline: Instant,
     ) -> Read {
-        let Read::Pending(mut load) = read else { return read };
+        let mut load = match read {
+            Read::Ready(_) => return read,
+            Read::Loaded(read) => return Read::Loaded(read.limit_commit_wait(deadline)),
+            Read::Pending(load) => load,
+        };
         let namespace = self.clone();
         let limited_load = async move {
             if let Ok(result) = timeout_at(deadline, &mut load).await {
-                return result;
+                return result.map(|read| read.limit_commit_wait(deadline));
             }
             namespace.engine.counters.timed_out_reads_total.inc();
             if let Some(memory) =

@@ -125,6 +125,14 @@ pub struct LoadedRead {
 }
 
 impl LoadedRead {
+    /// Makes a wait for a commit fail at `deadline`, if not earlier.
+    pub(crate) fn limit_commit_wait(mut self, deadline: Instant) -> Self {
+        if let Some(queued) = &mut self.queued {
+            queued.deadline = queued.deadline.min(deadline);
+        }
+        self
+    }
+
     /// Returns the snapshot from which to reply. `is_same_reply` tells whether two snapshots give the
     /// same reply, so that data which the reply does not use can neither delay it nor make it fail.
     pub async fn resolve_expiry(

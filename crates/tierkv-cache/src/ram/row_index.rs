@@ -194,6 +194,11 @@ impl RowIndex {
         })
     }
 
+    /// Returns whether loaded data rows are refused until the next flush.
+    pub fn has_unflushed_clear(&self) -> bool {
+        self.table.header.flushed_batch.load(SeqCst) < self.table.header.cleared_batch.load(SeqCst)
+    }
+
     /// Refuses loaded rows until [`Self::resume_fills`], because the runs are about to gain rows.
     pub fn suspend_fills(&self) {
         self.update(|_| {
@@ -528,7 +533,7 @@ impl LockedIndex<'_, '_> {
         let is_unchecked = is_bug_planted("stale_cache_fill");
         let key = row.get_record().get_key();
         // The row would get `flushed_batch`, so `is_cleared` would hide one that a later ingest added.
-        let would_be_cleared = flushed_batch < cleared_batch && !is_request(key.position);
+        let would_be_cleared = self.index.has_unflushed_clear() && !is_request(key.position);
         if self.state.is_closed || would_be_cleared || !(is_current || is_unchecked) {
             return false;
         } else if let Some(entry) = self.table.find(key) {

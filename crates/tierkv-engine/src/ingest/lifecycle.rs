@@ -102,6 +102,11 @@ impl Namespace {
             return Err(IngestError::Cleared);
         }
         if !is_bug_planted("ingest_begins_without_flush") {
+            // A FLUSHALL has no log, so no flush would run, and no ingested row could be cached.
+            if self.index.has_unflushed_clear() {
+                let slots = self.engine.get_cluster_record().get_slot_map().get_slots(self.id);
+                self.writer.queue_filler_record(*slots.start());
+            }
             self.flush_memtable().await?;
         }
         let ingest = IngestInfo {

@@ -149,10 +149,7 @@ impl Writer {
             && !is_bug_planted("delete_of_expired_key_writes_nothing")
         {
             record_probe("engine.expiry_stored");
-            // No client can use the empty request ID.
-            let secret = &self.context.engine.get_cluster_record().secret;
-            let unused_id = RequestId::new(secret, request.slot, b"", []);
-            transaction.add_write(Record::new_tombstone(unused_id.get_key()));
+            transaction.add_write(self.create_filler_record(request.slot));
         }
         if let Some(request_id) = &request.request_id
             && (transaction.has_writes() || !is_bug_planted("no_failure_record"))
@@ -169,7 +166,7 @@ impl Writer {
             if let Some(batch) = input_batch.filter(|batch| *batch > 0)
                 && !is_bug_planted("read_ignores_queued_read")
             {
-                add_expiry_dependencies(&mut state.expiry_dependencies, transaction, batch);
+                self.add_expiry_dependencies(&mut state.expiry_dependencies, transaction, batch);
             }
             let batch = input_batch.filter(|_| !is_bug_planted("early_failure_reply"));
             let outcome = Outcome { reply, confirmation: Some(required_clock_ms) };
@@ -190,7 +187,7 @@ impl Writer {
         let batch =
             state.queue.try_reserve(transaction.get_memory_bytes(), now_ms, request.admission);
         let batch = batch.ok_or(WriteError::QueueFull)?;
-        add_expiry_dependencies(&mut state.expiry_dependencies, transaction, batch.number);
+        self.add_expiry_dependencies(&mut state.expiry_dependencies, transaction, batch.number);
         let mut slot_queue = state.slot_queues.get_mut(&request.slot);
         let (versions, changes) = transaction.take_writes();
         for version in versions {
@@ -209,20 +206,45 @@ impl Writer {
         let batch = if is_bug_planted("ack_before_publish") { 0 } else { batch };
         Ok(Evaluation { result: Ok(Outcome { reply, confirmation: None }), batch, may_apply: true })
     }
-}
 
-/// Orders `transaction`, whose reply waits for `batch`, before the expiry of the data that it used.
-#[inline]
-fn add_expiry_dependencies(
-    dependencies: &mut ExpiryDependencies,
-    transaction: &Transaction,
-    batch: u64,
-) {
-    let Some(expiry_ms) = transaction.time.get_used_expiry_ms() else { return };
-    let has_other_keys = transaction.list_data_positions().nth(1).is_some();
-    for position in transaction.list_data_positions() {
-        dependencies
-            .add_dependency(position, ExpiryDependency { batch, expiry_ms, has_other_keys });
+    /// Orders `transaction`, whose reply waits for `batch`, before the expiry of the data that it used.
+    #[inline]
+    fn add_expiry_dependencies(
+        &self,
+        dependencies: &mut ExpiryDependencies,
+        transaction: &Transaction,
+        batch: u64,
+    ) {
+        let Some(expiry_ms) = transaction.time.get_used_expiry_ms() else { return };
+        let has_other_keys = transaction.list_data_positions().nth(1).is_some();
+        for position in transaction.list_data_positions() {
+            dependencies
+                .add_dependency(position, ExpiryDependency { batch, expiry_ms, has_other_keys });
+            // So far the index has only the expiry time of each input, under its own key.
+            if has_other_keys {
+                let visible_batch = self.context.progress.get_visible_batch();
+                self.context.expiry_index.record_input(position, expiry_ms, batch, visible_batch);
+            }
+        }
+    }
+
+    /// Returns a record without effect: a tombstone of the empty request ID, which no client can use.
+    fn create_filler_record(&self, slot: u16) -> Record {
+        let secret = &self.context.engine.get_cluster_record().secret;
+        Record::new_tombstone(RequestId::new(secret, slot, b"", []).get_key())
+    }
+
+    /// Queues a record without effect in `slot`, so that its batch has a log.
+    pub fn queue_filler_record(&self, slot: u16) {
+        let mut state = self.state.lock();
+        let conditions =
+            Conditions { slot, request_id: None, watches: &[], admission: Admission::Continued };
+        if state.is_accepting {
+            self.evaluate_commands(&mut state, conditions, &mut Inputs::new(), |transaction| {
+                transaction.add_write(self.create_filler_record(slot));
+                Vec::new()
+            });
+        }
     }
 }
 

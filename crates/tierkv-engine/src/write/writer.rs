@@ -54,7 +54,7 @@ pub(crate) struct WriteContext {
 
 pub(super) struct WriteState {
     pub queue: Queue,
-    is_accepting: bool,
+    pub is_accepting: bool,
     /// An ingest is committing, so every request waits in `slot_queues`.
     pub is_paused: bool,
     /// The requests that wait for a read, or for an earlier request of their slot.

@@ -6,7 +6,7 @@ use tierkv_engine::{
     CommitProgress, IngestBuilder, IngestError, IngestState, IngestTarget, Source, WriteError,
 };
 use tierkv_format::{Expiry, Record, RecordKind};
-use tierkv_store::Fault;
+use tierkv_store::{Fault, FaultRule, Method};
 
 use crate::harness::{Cluster, Node, get_reply, sleep_seconds};
 
@@ -45,6 +45,9 @@ async fn rows_that_are_ingested_after_a_clear_stay_readable() {
     for _ in 0..2 {
         assert_eq!(node.get("key").await.as_deref(), Some("ingested"));
     }
+    node.client.set_client_faults([Fault::Unavailable.into()]);
+    assert_eq!(node.get("key").await.as_deref(), Some("ingested"));
+    node.client.clear_faults();
     assert_eq!(get_reply(node.submit_append("key", "!", None)).await.unwrap(), "ingested!");
 }
 
@@ -111,4 +114,24 @@ async fn write_that_only_finds_its_key_expired_does_not_hide_an_ingested_row() {
     };
     ingest_string(&cluster, &node, "key", "ingested", run_write).await;
     assert_eq!(node.get("key").await.as_deref(), Some("ingested"));
+}
+
+/// Known issue: journal/bugs/outage-during-ingest-commit.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the row left RAM before the ingest was published")]
+async fn row_stays_cached_while_the_swap_of_an_ingest_fails() {
+    let cluster = Cluster::create(1).await;
+    let node = cluster.take_over().await;
+    node.set("key", "old").await;
+    let refuse_swaps = async {
+        let rule = FaultRule::new(Fault::Unavailable).with_method(Method::Put);
+        node.client.set_client_faults([rule.with_key("/manifest/")]);
+    };
+    let ingest = ingest_string(&cluster, &node, "key", "ingested", refuse_swaps);
+    assert!(tokio::time::timeout(Duration::from_secs(10), ingest).await.is_err());
+    node.client.set_client_faults([Fault::Unavailable.into()]);
+    assert!(
+        node.start_get("key").await.is_ok(),
+        "the row left RAM before the ingest was published"
+    );
 }

@@ -349,3 +349,17 @@ async fn pipelined_reads_of_a_sliding_window_wait_for_the_same_commit() {
     };
     tokio::join!(join_all((0..400).map(add_field)), read_window);
 }
+
+#[tokio::test(start_paused = true)]
+async fn read_timeout_of_the_client_bounds_the_wait_for_a_commit() {
+    let fixture = Fixture::start(1 << 20).await;
+    fixture.run_pipeline(STEP, &["SET @lease 1 PX 100", "SET @balance old PX 200"]).await;
+    fixture.pause_commits(5 * STEP);
+    let transaction = ["WATCH @lease", "MULTI", "SET @balance new", "EXEC"];
+    let reads = ["@lease", "@balance"].map(async |key| {
+        fixture.run_pipeline(STEP, &["CLIENT READTIMEOUT 20", &format!("GET {key}")]).await
+    });
+    let (_, replies) =
+        tokio::join!(fixture.run_pipeline(Duration::ZERO, &transaction), join_all(reads));
+    assert!(replies.iter().all(|replies| replies[1].starts_with("-UNAVAILABLE")), "{replies:?}");
+}

@@ -1,0 +1,22 @@
+# `APPEND` and `SETRANGE` of cold large rows passed `memory_limit` and the queue limit
+
+- ID: K16
+- State: fixed
+- Found by: the project's own measurements; an independent model tester reproduced it
+- Test: `appends_to_cold_large_rows_stay_within_the_queue_limit` in `crates/tierkv-engine/tests/engine/large_requests.rs`
+
+## Symptom
+
+With rows of 16 MB, a node of 512 MiB reached 619 MiB, and its queue 1.5 times its limit.
+
+## Cause
+
+A large row was loaded whenever the queue was below its limit, although its write then makes three more copies.
+
+## Fix
+
+A row above 256 KiB is loaded only if the queue has room for four copies, or is three quarters empty. Three runs then peaked at 419 to 485 MiB. The queue's gauge, which includes unflushed rows beyond their own limit, still reached 1.05 to 1.18 times its limit.
+
+## Cost
+
+Such writes get `UNAVAILABLE` sooner. On a node of 512 MiB, one request can load three rows of 16 MB instead of seven.
