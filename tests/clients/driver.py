@@ -43,7 +43,7 @@ _PARTIAL_PROGRAMS = {
     "go-redis": [str(GO_DRIVER)],
 }
 STANDALONE_LIBRARIES = [f"{name}/standalone" for name in LIBRARIES if _PROGRAMS[name] != _RUST]
-"""Non-cluster clients. They have the modes `command` and `pipeline`."""
+"""Non-cluster clients. They have the modes `command` and `pipeline`; GLIDE and ioredis also `multi`."""
 
 
 class ClientError(Exception):

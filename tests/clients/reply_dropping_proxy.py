@@ -27,7 +27,7 @@ class ReplyDroppingProxy(socketserver.ThreadingTCPServer):
                 if not (data := source.recv(65536)):
                     return
                 if source is request:
-                    has_increment = has_increment or b"INCRBY" in data
+                    has_increment = has_increment or b"INCRBY" in data.upper()
                     node.sendall(data)
                 elif has_increment and self._is_armed.is_set() and b":" in data:
                     return self._is_armed.clear()

@@ -50,8 +50,8 @@ def connect_standalone_glide(port: int, timeout_ms: int | None) -> Modes:
     )
     client = glide_sync.GlideClient.create(configuration)
 
-    def send_pipeline(commands: list[list[Any]]) -> object:
-        batch = glide_sync.Batch(is_atomic=False)
+    def send_batch(commands: list[list[Any]], is_atomic: bool) -> object:
+        batch = glide_sync.Batch(is_atomic)
         for command in commands:
             batch.custom_command(command)
         return client.exec(batch, raise_on_error=True)
@@ -64,7 +64,8 @@ def connect_standalone_glide(port: int, timeout_ms: int | None) -> Modes:
 
     return {
         "command": lambda commands: client.custom_command(commands[0]),
-        "pipeline": send_pipeline,
+        "pipeline": lambda commands: send_batch(commands, is_atomic=False),
+        "multi": lambda commands: send_batch(commands, is_atomic=True),
         "scan": scan_keys,
     }
 

@@ -1,0 +1,87 @@
+"""Wrong results that stock clients cause: lost watches, reordered calls and resent writes.
+
+Each test has a control without the trigger. Only its last check may fail as expected.
+"""
+
+import signal
+import threading
+from contextlib import ExitStack, suppress
+
+import pytest
+import redis
+
+from cluster import Cluster
+from driver import ClientError, start_driver
+from reply_dropping_proxy import ReplyDroppingProxy
+from test_failover import send_until_acknowledged
+from tools.launcher import HOST
+
+
+class WrongResultError(AssertionError):
+    """Separates a known issue from a failure of the test's setup."""
+
+
+def check_result(actual: object, expected: object) -> None:
+    if actual != expected:
+        raise WrongResultError(f"got {actual!r}, expected {expected!r}")
+
+
+def mark_known_issue(name: str, *values: object) -> object:
+    reason = f"journal/bugs/{name}.md"
+    mark = pytest.mark.xfail(reason=reason, raises=WrongResultError, strict=False)
+    return pytest.param(*values, marks=mark)
+
+
+@pytest.mark.parametrize(
+    "has_crash", [False, mark_known_issue("clients-lose-watch-after-crash", True)]
+)
+@pytest.mark.parametrize("library", ["glide", "ioredis", "glide/standalone", "ioredis/standalone"])
+def test_watched_transaction_does_not_restore_a_deleted_key(
+    cluster: Cluster, library: str, has_crash: bool
+) -> None:
+    key, is_standalone = f"watched:{library}:{has_crash}", library.endswith("/standalone")
+    with start_driver(library, cluster.proxy_ports if is_standalone else cluster.ports) as driver:
+        send_until_acknowledged(driver, ["SET", key, "secret"])
+        assert driver.send("command", ["WATCH", key]) == "OK"
+        assert driver.send("command", ["GET", key]) == "secret"
+        with redis.RedisCluster(HOST, cluster.ports[0]) as client:
+            assert client.delete(key) == 1
+            owner = client.get_node_from_key(key)
+            assert owner
+        if has_crash:
+            node_index = 0 if is_standalone else cluster.ports.index(owner.port)
+            cluster.stop_node(node_index, signal.SIGKILL)
+            cluster.start_node(node_index)
+            cluster.wait_until_converged()
+            send_until_acknowledged(driver, ["GET", f"{{{key}}}other"])
+        with suppress(ClientError):
+            driver.send("multi", ["SET", key, "secret"])
+        check_result(driver.send("command", ["GET", key]), None)
+        assert driver.send("multi", ["SET", key, "new"]) == ["OK"]
+
+
+@pytest.mark.parametrize(
+    "library",
+    ["node-redis/standalone", mark_known_issue("node-redis-reorders-calls", "node-redis")],
+)
+def test_concurrent_calls_keep_their_order(cluster: Cluster, library: str) -> None:
+    key, is_standalone = f"ordered:{library}", library.endswith("/standalone")
+    with start_driver(library, cluster.proxy_ports if is_standalone else cluster.ports) as driver:
+        send_until_acknowledged(driver, ["SET", key, "secret"])
+        check_result(driver.send("fetch", ["DEL", key], ["GET", key]), [1, None])
+
+
+@pytest.mark.parametrize("is_reply_lost", [False, mark_known_issue("clients-resend-writes", True)])
+@pytest.mark.parametrize("library", ["redis-py-7", "redis-py-8", "ioredis"])
+def test_increment_applies_once(cluster: Cluster, library: str, is_reply_lost: bool) -> None:
+    key, is_armed = f"counter:{library}:{is_reply_lost}", threading.Event()
+    with ExitStack() as resources:
+        proxy = resources.enter_context(ReplyDroppingProxy(cluster.proxy_ports[0], is_armed))
+        threading.Thread(target=proxy.serve_forever, args=[0.02], daemon=True).start()
+        resources.callback(proxy.shutdown)
+        ports = [proxy.server_address[1]]
+        driver = resources.enter_context(start_driver(f"{library}/standalone", ports))
+        send_until_acknowledged(driver, ["SET", key, "0"])
+        if is_reply_lost:
+            is_armed.set()
+        check_result(driver.send("command", ["INCRBY", key, "5"]), 5)
