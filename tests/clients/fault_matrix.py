@@ -66,6 +66,16 @@ class FaultyCluster(Cluster):
         for index, settings in enumerate(self.node_settings):
             settings["peer_listen"] = f"{PEER_NETWORK_PREFIX}{index + 1}:8000"
 
+    def is_node_missing(self) -> bool:
+        statistics = self.fetch_status(CLUSTER_SIZE - 1)["cluster"]["statistics"]
+        return bool(statistics["live_nodes"] < len(self.nodes))
+
+    @contextmanager
+    def pause_node(self, index: int) -> Iterator[None]:
+        with super().pause_node(index):
+            wait_until(self.is_node_missing, "the detection of the pause")
+            yield
+
     @contextmanager
     def kill_node(self, index: int) -> Iterator[None]:
         self.stop_node(index, signal.SIGKILL)
@@ -90,12 +100,8 @@ class FaultyCluster(Cluster):
             rules = "".join(f"rule {action} preference 1 {text} lookup 100\n" for text in selectors)
             subprocess.run(["ip", "-batch", "-"], input=rules, text=True, check=True)
 
-        def is_node_missing() -> bool:
-            statistics = self.fetch_status(CLUSTER_SIZE - 1)["cluster"]["statistics"]
-            return bool(statistics["live_nodes"] < len(self.nodes))
-
         change_rules("add")
-        wait_until(is_node_missing, "the detection of the partition")
+        wait_until(self.is_node_missing, "the detection of the partition")
         wait_until(
             lambda: not self.fetch_status(index)["server"]["is_ready"], "the node to be unready"
         )
@@ -156,6 +162,9 @@ def run_faults(cluster: FaultyCluster, options: argparse.Namespace) -> Results:
 def list_violations(
     fault: str, observations: Observations, options: argparse.Namespace
 ) -> list[str]:
+    if options.port == "endpoint" and fault == "entry-restart":
+        # The connection closes between two pipelines, so no client resends a write that ran.
+        return list(observations.wrong_answers)
     if options.port != "endpoint" or fault.startswith("entry-"):
         return sorted(set(observations.wrong_answers) - RESEND_EFFECTS)
     violations = list(observations.wrong_answers)

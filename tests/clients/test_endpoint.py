@@ -1,10 +1,8 @@
 """Plain, non-cluster clients on one node's endpoint, while nodes fail.
 
-A busy machine can stretch a failover beyond the 2 s for which a command is held, so these runs of
-fault_matrix.py have no time limit. The simulation checks that reads get no error.
+While another node fails, no read may get an error, and no fetch may take over 2 s.
 """
 
-import math
 import os
 import signal
 import subprocess
@@ -21,7 +19,7 @@ from test_failover import write_and_read
 
 def run_fault_matrix(*faults: str) -> None:
     command = [sys.executable, fault_matrix.__file__, "endpoint", "--verbose", "--faults", *faults]
-    flags = ["--fault-seconds=0", f"--max-read-pause={math.inf}"]
+    flags = ["--fault-seconds=0"]
     subprocess.run(command + flags, env={**os.environ, "PYTHONPATH": str(REPOSITORY)}, check=True)
 
 
@@ -29,10 +27,14 @@ def test_replies_are_exact_while_other_nodes_fail() -> None:
     run_fault_matrix("kill", "restart", "pause", "add")
 
 
-def test_replies_are_exact_while_another_node_is_partitioned() -> None:
+def test_no_write_is_lost_or_reordered_while_the_entry_node_fails() -> None:
+    run_fault_matrix("entry-restart", "entry-kill", "entry-pause")
+
+
+def test_replies_are_exact_while_a_node_is_partitioned() -> None:
     if not fault_matrix.can_create_partitions():
         pytest.skip("this user cannot set up a network namespace")
-    run_fault_matrix("partition")
+    run_fault_matrix("partition", "entry-partition")
 
 
 def test_clients_recover_when_the_entry_node_returns(cluster: Cluster) -> None:
