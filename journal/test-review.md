@@ -1,0 +1,60 @@
+# Review of changed tests and promises
+
+An independent model reviewer, who wrote none of these changes, compared each with the version before it. The last commit reviewed is 5ee787a.
+The verdicts on Rust tests come from reading. The reviewer restored a6c708e, and that repair has no second reviewer.
+
+## Changes up to 0d1a70d
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 4efb97e | No seed combined real damage with wrong 404s | **Still weaker** at that commit. A later change, read as a draft, combines them again. Its oracle excuses only ranges whose withdrawal needs a really damaged object, which is an open bug with an expected failure |
+| f2c6f87 | `CORRUPT` was accepted for 30 s after a misread | **Still weaker** at that commit. A later change, read as a draft, restores it: 2 s remain, for downloads in flight |
+| 13a90de | A replaced owner without witnesses was killed | Restored by 3c9e1f0. Several processes can now be replaced at once |
+| be1539e | The scan oracle omitted keys that can expire | Restored. The `PING` that hid stale maps is gone too |
+| b666e4a | Two required probes were removed | **Still weaker**: require `engine.leader_finds_seal` and `engine.stream_log_renamed` again. Of the 600 seeds, 11 and 10 reached them |
+| 93a6c52, 6ca5450 | No ingests in the default seeds; two writes in the log model | Restored by 681047b |
+| a6c708e | The endpoint test allowed any read pause, and ran no fault of the entry node | Restored: no read error, 2 s for a fetch, and four faults of the entry node. Its graceful restart may repeat no write |
+| 63fe134 | Half of the reads of a former owner are single; some clients prefer long transactions | As strict. No oracle or required probe changed, both earlier workloads remain, and the forced SSD reads apply only to two new planted bugs |
+| bf8a537, 117e55d, ea05b57 | The promise on abandoned writes got exceptions | **Still weaker** for a hidden FIN. The exceptions for deletes and for 12 ms are gone |
+| 781e079 | Failover lost its limit of 2 s | **Still weaker** in the guarantees: restore the limit. `tierkv check` still requires it for a kill, a pause and an isolation |
+| e5d4d7a | A cluster-port scan could miss keys | Restored: it is complete or fails |
+| 77de0be | "Service resumes once faults stop" was removed | **Still weaker**: restore the sentence. The simulation still requires it |
+| e6ee91a | P4 starts at the seal, not at the claim | As strict for clients: a successor serves only after the seal, and includes what the stream committed before it |
+
+The seven changes in [scenarios.md](scenarios.md#where-the-test-was-wrong):
+
+| Change | Verdict |
+|---|---|
+| Partitions must block a datagram | Stricter |
+| The outage excludes its first 6 s, and sends no `DEL` of an absent key | The 6 s are as strict, because `send_early_writes` covers them. **Still weaker** for the `DEL`, which now needs a commit for the ledger: send it there |
+| Most outage writes create rows | Stricter: the queues now fill, and must |
+| Hedges are counted from one sample later | As strict: no node can react before the first refusal, and the limit is unchanged |
+| The churn must send 99% of its writes | Stricter |
+| Overlapping GETs are counted for each node and interval | Stricter: other intervals' hedges excuse nothing. Two nodes cannot share a fetch |
+| The outage's nodes get more threads | **Still weaker**: with 2 threads a 1 GB queue missed the drain limit, and with 32 the memory limit failed once. Run both again |
+
+## Changes since 0d1a70d
+
+Moved helpers, new signatures and added cases are omitted.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Server, `expiry.rs` | One read in an outage now gets `UNAVAILABLE` | As strict: its answer would show an expiry before an earlier write. The served case remains with a later expiry |
+| Server, `interleavings.rs`, `failures.rs`, `libraries.rs` | One outcome instead of two; both ports; a named library | Stricter |
+| Server, `import.rs`; process, `bulk/ingest.rs` | Other exact replies and counts | As strict: they follow the ledger's new rules for `DEL` and `HDEL` |
+| Server, `proxy.rs` | A cross-slot delete is refused | As strict. Split receipts and unread deletes are still tested |
+| Server, `keyspace.rs`; `test_stale_slot_map.py` | `SCAN` may repeat keys and fails in a partition; `DBSIZE` fails | As strict on completeness. The repeats and errors are the fix's cost, and the errors are asserted |
+| Server, `keyspace.rs`; `clients/history.rs` | Five tests were deleted | As strict: scans from the store and the guesses at a map's age are gone. New tests wait 200 s and name no library |
+| Simulation, `keyspace.rs` | Two planted bugs were deleted, and three moved | As strict: the code of the two is gone, their scenarios still run, and the three must still be detected |
+| Admin, `streams.rs` | Fewer keys are `CORRUPT` after a repair | Stricter: all other keys must have their latest value |
+| Commands, `glob.rs`, `table.rs`; the differential test | Errors omit the argument | As strict: the texts are still exact |
+| Clock model; simulation's abandonment and expiry; `tierkv check` | More defects, commands and histories | Stricter |
+| Identity and clock models | A stale read is excused only with `presume_exit`; a restart without witnesses | Stricter |
+| Cluster and simulation: identity, membership, ledger | Six tests set `presume_exit` | As strict: they test that mode's rules, and new tests cover the default |
+| Simulation, `recovery.rs`; cache | No restart for a node without its disk; a directory that cannot be locked does not open | Stricter |
+| Cluster, `planted_bugs.rs` | Outages cover only manifests; more attempts | As strict: otherwise the new registration check hides the planted bugs, which must still be detected |
+| Simulation, `abandoned_writes.rs` | No `FLUSHALL` beside the checked rows; one planted bug has a directed scenario | As strict: `FLUSHALL` has seeds of its own |
+| Server, `libraries.rs` | The survivor's challenges fail | As strict: the same assertions, in the state that still reaches them |
+| Simulation, `clocks.rs` | After all nodes pause in an outage, a cached read must fail instead of succeed | **Still weaker**, as the cost of a safe `node forget`. State the exception in P6, and keep the old assertion as an expected failure |
+| Simulation's random seeds; cluster, `random_faults.rs` | An operator forgets former processes whenever a status asks | **Still weaker**: a needless request after a plain crash passes. Allow it only after a fault that destroys the proof of an exit |
+| `test_async_failures.py` | 5ee787a deleted the test that every `flush` raises until a failed write has run | **Still weaker**, with the rule and its promise: consumers that share a client must now call `submit` and `flush` in one task. Restore the rule, or keep the deleted assertion as an expected failure |
