@@ -15,7 +15,7 @@ A node reported a redirected write to the owner only if its own process had seen
 
 ## Fix
 
-It also reports it if it was not the namespace's previous owner, because no slot map sends the write there.
+It also reports it if [a recent map may name a peer that is down](glide-order-after-second-move.md).
 
 ## Cost
 

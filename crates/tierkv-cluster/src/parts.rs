@@ -41,7 +41,11 @@ impl Parts {
         ));
         Self {
             health: Arc::new(HealthContext::new(ownership.clone())),
-            clients: ClientState::new(ownership.clone(), registration.is_restart),
+            clients: ClientState::new(
+                ownership.clone(),
+                registration.is_restart,
+                registration.is_after_crash,
+            ),
             node,
             transport,
             membership,

@@ -61,6 +61,9 @@ pub(super) struct SlotMapHistory {
     entry_versions: BTreeMap<NodeKey, SlotMapVersion>,
     /// A process of this or another node has ended, and with it the record of the maps that it sent.
     pub has_lost_process: bool,
+    pub failure_time: Option<Instant>,
+    /// For each node, when a namespace last left it.
+    pub departure_times: BTreeMap<NodeKey, Instant>,
     /// The version at the first of the latest consecutive calls of `SCAN`, and the time of the last.
     scan: Option<(SlotMapVersion, Instant)>,
 }
@@ -75,6 +78,8 @@ impl SlotMapHistory {
             namespaces: vec![NamespaceHistory::default(); namespace_count.into()],
             entry_versions: BTreeMap::new(),
             has_lost_process: false,
+            failure_time: None,
+            departure_times: BTreeMap::new(),
             scan: None,
         }
     }
@@ -91,14 +96,6 @@ impl SlotMapHistory {
     /// Returns whether no other node has been in any version.
     pub fn has_only_local_node(&self) -> bool {
         self.entry_versions.keys().all(|node| *node == self.local_node)
-    }
-
-    /// Returns whether the latest move of `namespace` took it from this node.
-    pub fn was_previous_node(&self, namespace: NamespaceId) -> bool {
-        let former_nodes = self.get_namespace(namespace).former_nodes.iter();
-        former_nodes
-            .max_by_key(|(_, version)| **version)
-            .is_some_and(|(node, _)| *node == self.local_node)
     }
 
     pub fn get_namespace(&self, namespace: NamespaceId) -> &NamespaceHistory {
@@ -125,11 +122,15 @@ impl SlotMapHistory {
             let old = history.current.replace(*new);
             let has_restarted =
                 old.is_some_and(|old| old.node == new.node && old.process_id != new.process_id);
+            if new.has_owner_failed && old.is_none_or(|old| !old.has_owner_failed) {
+                self.failure_time = Some(now);
+            }
             if new.has_owner_failed || has_restarted {
                 history.crash_time = Some(now);
             }
             if old.is_none_or(|old| old.node != new.node) {
                 self.version = next_version;
+                self.departure_times.extend(old.map(|old| (old.node, now)));
                 history.former_nodes.extend(old.map(|old| (old.node, next_version)));
                 (history.change_time, history.has_changed_while_cut_off) = (Some(now), is_cut_off);
             }

@@ -45,11 +45,12 @@ pub(crate) struct ClientState {
 }
 
 impl ClientState {
-    pub fn new(ownership: Arc<Ownership>, is_restart: bool) -> Self {
+    pub fn new(ownership: Arc<Ownership>, is_restart: bool, is_after_crash: bool) -> Self {
         let node = ownership.node.clone();
         let mut history =
             SlotMapHistory::new(node.key, node.process_id, node.slot_map.get_namespace_count());
         history.has_lost_process = is_restart;
+        history.failure_time = is_after_crash.then(Instant::now);
         Self {
             node,
             transport: ownership.transport.clone(),
@@ -71,6 +72,11 @@ impl ClientState {
 pub struct ClientSupport<'a>(pub(crate) &'a ClientState);
 
 impl ClientSupport<'_> {
+    /// Returns when this process last saw an owner fail, or started after a crash.
+    pub fn get_failure_time(self) -> Option<Instant> {
+        self.0.history.lock().failure_time
+    }
+
     pub fn has_replica_port(self) -> bool {
         self.0.node.config.replica_port.is_some()
     }

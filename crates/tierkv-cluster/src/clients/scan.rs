@@ -11,6 +11,7 @@ use tierkv_format::NamespaceId;
 use tierkv_runtime::instrument::is_bug_planted;
 use tokio::time::Instant;
 
+use super::history::MAX_SCAN_GAP;
 use super::{ClientSupport, SlotMapVersion, can_send_client_requests};
 use crate::membership::Member;
 use crate::transport::{Attempts, RequestKind};
@@ -44,9 +45,11 @@ impl ClientSupport<'_> {
         self.0.history.lock().get_first_version()
     }
 
-    /// Returns whether this process has never seen a namespace on another node.
-    pub fn is_only_node(self) -> bool {
-        self.0.history.lock().has_only_local_node()
+    /// Returns whether no client can be counting a namespace on a node that has lost it.
+    pub fn is_map_settled(self) -> bool {
+        let history = self.0.history.lock();
+        history.has_only_local_node()
+            || history.get_change_time().is_some_and(|time| time.elapsed() > MAX_SCAN_GAP)
     }
 
     /// Returns the version with this [tag](SlotMapVersion::get_tag), if this process has had one.

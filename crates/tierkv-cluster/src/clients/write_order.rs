@@ -179,14 +179,17 @@ impl ClientSupport<'_> {
 
     /// Returns whether [`Self::report_redirected_write`] must precede a redirect in `namespace`.
     ///
-    /// A write at a node that no recent map names was sent at random, also if no node saw a crash.
+    /// A recent map may name a peer that is down. One that recorded its stop may have been killed since.
     pub fn needs_redirect_report(self, namespace: NamespaceId, splits_in_any_move: bool) -> bool {
-        let history = self.0.history.lock();
-        let crash_time = history.get_namespace(namespace).crash_time;
-        (splits_in_any_move
-            || crash_time.is_some_and(|time| time.elapsed() < Self::SLOT_MAP_LIFETIME)
-            || !history.was_previous_node(namespace))
-            && has_client_requests(self.0)
+        let has_dead_node = || {
+            let peers = self.0.membership.list_peers(|peer| !peer.is_live());
+            let history = self.0.history.lock();
+            let start_time = &self.0.node.start_time;
+            (peers.iter().map(|peer| *history.departure_times.get(&peer.key).unwrap_or(start_time)))
+                .chain(history.get_namespace(namespace).crash_time)
+                .any(|time| time.elapsed() < Self::SLOT_MAP_LIFETIME)
+        };
+        has_client_requests(self.0) && (splits_in_any_move || has_dead_node())
     }
 
     /// Returns whether writes in `namespace` must pass [`Self::is_write_in_order`]. A process that

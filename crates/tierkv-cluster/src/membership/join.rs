@@ -24,6 +24,8 @@ pub(crate) struct NewRegistration {
     pub start_time: Instant,
     /// The node ID was registered before.
     pub is_restart: bool,
+    /// Its previous process did not record a stop.
+    pub is_after_crash: bool,
 }
 
 pub(crate) async fn register_process(
@@ -92,6 +94,7 @@ pub(crate) async fn register_process(
         member,
         stored,
         start_time,
+        is_after_crash: previous.get_member().is_some_and(|member| !member.is_terminated()),
         is_restart: previous != Registration::Missing,
     })
 }

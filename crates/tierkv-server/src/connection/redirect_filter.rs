@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use tierkv_commands::{CommandKind, Role};
+use tierkv_commands::{CommandId, CommandKind, Role};
 use tierkv_runtime::instrument::record_probe;
 
 use crate::failure::{Failure, Redirect};
@@ -23,6 +23,8 @@ struct WatchSpan {
 pub(crate) struct RedirectFilter {
     /// The client resends each command by itself after `TRYAGAIN`, in any order.
     pub refuses_try_again: bool,
+    /// The client ends each watch, so every redirect of a watched slot can be refused until then.
+    pub ends_watches: bool,
     /// If present, a connection that predates a failover is redirected to this node itself.
     pub local_address: Option<Arc<str>>,
     /// The client may resend a read to a replica port, where it passes an earlier write.
@@ -63,7 +65,7 @@ impl RedirectFilter {
         label: CommandLabel,
         failure: Failure,
     ) -> Failure {
-        let failure = self.filter_redirect(sequence, label.slot, failure);
+        let failure = self.filter_redirect(sequence, label, failure);
         if self.has_separate_read_port
             && let (Failure::Redirect(_), Some(slot), Some(command)) =
                 (&failure, label.slot, label.get_command())
@@ -83,7 +85,9 @@ impl RedirectFilter {
         self.written_slots.clear();
     }
 
-    fn filter_redirect(&mut self, sequence: u64, slot: Option<u16>, failure: Failure) -> Failure {
+    fn filter_redirect(&mut self, sequence: u64, label: CommandLabel, failure: Failure) -> Failure {
+        let (slot, is_watch) =
+            (label.slot, label.get_command().is_some_and(|command| command.id == CommandId::Watch));
         self.remove_spans_before(sequence);
         let redirect = match &failure {
             Failure::Redirect(redirect) => redirect,
@@ -103,7 +107,9 @@ impl RedirectFilter {
         if let Some(span) = self.spans.front_mut()
             && span.first_sequence <= sequence
             && Some(span.slot) == slot
-            && (std::mem::take(&mut span.refuses_next_redirect) || sequence == span.last_sequence)
+            && (std::mem::take(&mut span.refuses_next_redirect)
+                || sequence == span.last_sequence
+                || (self.ends_watches && !is_watch))
         {
             record_probe("server.watched_redirect_refused");
             return Failure::for_lost_watch();

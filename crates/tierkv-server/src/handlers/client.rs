@@ -296,10 +296,11 @@ impl Session {
                     }
                 };
                 let value = parse_attribute(arguments.get(3), &attribute_name)?;
-                self.library = self.update_client_info(|info| {
+                (self.library, self.lost_watches.is_enabled) = self.update_client_info(|info| {
                     *select(info) = value;
-                    info.get_library()
+                    (info.get_library(), Library::from_name(&info.library_name).loses_watches())
                 });
+                self.replies.redirect_filter.ends_watches = self.library == Library::RedisPy;
                 self.replies.redirect_filter.local_address =
                     self.library.needs_redirect_to_reconnect().then(|| {
                         self.worker.server.cluster.get_client_support().get_local_address().into()

@@ -47,6 +47,11 @@ impl Library {
         self == Self::RedisPy
     }
 
+    /// Returns whether it sends a transaction without its watch after a reconnect, on either port.
+    pub fn loses_watches(self) -> bool {
+        matches!(self, Self::Glide | Self::IoRedis)
+    }
+
     /// Returns whether it forgets a node that closes its connection, until a redirect names that node.
     pub fn needs_redirect_to_reconnect(self) -> bool {
         self == Self::IoRedis

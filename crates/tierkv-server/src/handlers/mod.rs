@@ -12,6 +12,7 @@ mod import;
 mod ingest;
 mod keyspace;
 mod library;
+mod lost_watches;
 mod proxy;
 pub(crate) mod read;
 mod read_transaction;
@@ -37,6 +38,7 @@ use tokio::time::Instant;
 pub(crate) use self::client::ClientInfo;
 pub(crate) use self::forwarded::LinkWatches;
 use self::library::Library;
+use self::lost_watches::LostWatches;
 use self::proxy::Proxy;
 use self::transaction::{OpenTransaction, WatchedKeys};
 use crate::connection::{
@@ -99,6 +101,7 @@ pub(crate) struct Session {
     accepts_notifications: bool,
     transaction: Option<Box<OpenTransaction>>,
     watched_keys: WatchedKeys,
+    lost_watches: LostWatches,
     read_sequence: tierkv_engine::ReadSequence,
     /// A command without a key is running, and later commands wait for it.
     is_behind_barrier: bool,
@@ -144,6 +147,7 @@ impl Session {
             transaction: None,
             watched_keys: WatchedKeys::default(),
             read_sequence: Default::default(),
+            lost_watches: LostWatches::new(connect_time),
             is_behind_barrier: false,
             waited_sequences: 0..0,
         }

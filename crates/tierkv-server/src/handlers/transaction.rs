@@ -145,6 +145,15 @@ impl Session {
             return Err(Refusal::Fixed(
                 "EXECABORT Transaction discarded because of previous errors.",
             ));
+        } else if let (Some(slot), None, None) =
+            (transaction.slot, &proxy_watch, transaction.script.watches.first())
+            && !transaction.script.is_read_only()
+            && self.take_lost_watch_refusal(slot)
+        {
+            let reason = "a node has crashed, so a WATCH may be lost; start the transaction again";
+            self.replies
+                .push_failure(CommandLabel::new(request, None), Failure::unavailable(reason));
+            return Ok(Flow::Started);
         } else if self.proxy.is_some()
             && let Some(flow) = self.forward_transaction(request, &mut transaction, proxy_watch)?
         {

@@ -296,3 +296,22 @@ async fn transaction_of_a_reset_connection_keeps_its_reads() {
         assert_eq!(client.run_pipeline(&transaction).await[4], "*[:1 :1]");
     }
 }
+
+/// The FIN follows the write after 1 s, because it is lost or a proxy delays it.
+/// Known issue: journal/bugs/abandoned-write-with-hidden-close.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the abandoned write restored the key")]
+async fn write_whose_close_is_hidden_does_not_undo_a_delete() {
+    let node = start_single_node(ServerConfig::default()).await;
+    let mut client = node.connect();
+    sleep(Duration::from_secs(1)).await;
+    node.connect().call("DEL key").await;
+    client.send(&["SET key old"]).await;
+    sleep(Duration::from_secs(1)).await;
+    drop(client);
+    assert_eq!(
+        read_final_value(&node, "key").await,
+        "$null",
+        "the abandoned write restored the key"
+    );
+}

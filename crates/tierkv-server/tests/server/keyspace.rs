@@ -271,3 +271,12 @@ async fn flush_clears_every_owner_before_the_format_upgrade() {
     assert_eq!(nodes[0].connect().call("FLUSHALL").await, "+OK");
     assert_eq!(client.call(&format!("EXISTS {key}")).await, ":0");
 }
+
+#[tokio::test(start_paused = true)]
+async fn count_succeeds_in_a_cluster_that_has_shrunk_to_one_node() {
+    let nodes: [_; 2] = create_deployment().start_nodes().await;
+    write_keys(&nodes).await;
+    nodes[1].cluster.shut_down().await;
+    sleep(Duration::from_secs(80)).await;
+    assert_eq!(nodes[0].connect().call("DBSIZE").await, format!(":{KEY_COUNT}"));
+}

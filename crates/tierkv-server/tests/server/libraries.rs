@@ -290,3 +290,60 @@ async fn stopping_node_does_not_wait_for_redis_py_to_reload_its_map() {
     node.cluster.shut_down().await;
     tokio::time::timeout(Duration::from_secs(10), node.server.drain()).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn redis_py_gets_no_redirect_of_a_watched_slot_until_its_next_watch() {
+    let [node, _successor] = Deployment::default().start_nodes().await;
+    let [watch, read] = ["WATCH", "GET"].map(|name| format!("{name} {}", node.find_owned_key()));
+    let mut client = connect_as(&node, "redis-py").await;
+    assert_eq!(client.call(&watch).await, "+OK");
+    node.cluster.drain().await.unwrap();
+    let steps = [(&*read, "-UNAVAILABLE"), (&read, "-UNAVAILABLE"), (&watch, "-MOVED")];
+    client.check_steps(false, &steps).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn glide_write_is_checked_after_a_second_move_only_if_the_first_owner_has_stopped() {
+    for (has_stopped, expected) in [(true, "-UNAVAILABLE"), (false, "+OK")] {
+        let [first, mut nodes @ ..] = Deployment::default().start_nodes::<3>().await;
+        let key = first.find_owned_key();
+        sleep(Duration::from_secs(130)).await;
+        first.cluster.drain().await.unwrap();
+        if has_stopped {
+            first.cluster.shut_down().await;
+        }
+        nodes.sort_by_key(|node| !is_owner(node, &key));
+        nodes[0].cluster.drain().await.unwrap();
+        let (write, delete) = (format!("SET {key} 1"), format!("DEL {key}"));
+        let redirecting_node = if has_stopped { &nodes[0] } else { &first };
+        connect_as(redirecting_node, "GlideJS").await.check_pipeline(&[(&write, "-MOVED")]).await;
+        connect_as(&nodes[1], "GlideJS")
+            .await
+            .check_pipeline(&[(&delete, ":0"), (&write, expected)])
+            .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn transaction_that_may_have_lost_its_watch_in_a_crash_is_refused_once() {
+    for (has_crashed, first_reply) in [(true, "-UNAVAILABLE"), (false, "*[+OK]")] {
+        let deployment = Deployment::default();
+        let [former, nodes @ ..] = deployment.start_nodes::<3>().await;
+        let key = former.find_owned_key();
+        match has_crashed {
+            true => disconnect_node(&deployment, &former, &nodes),
+            false => former.cluster.shut_down().await,
+        }
+        wait_until(|| nodes.iter().any(|node| is_owner(node, &key))).await;
+        let owner = nodes.iter().find(|node| is_owner(node, &key)).unwrap();
+        for port in [Port::Cluster, Port::Proxy] {
+            let (mut client, write) = (owner.connect_to_port(port), format!("SET {key} 1"));
+            client.call("CLIENT SETINFO LIB-NAME ioredis").await;
+            for expected in [first_reply, "*[+OK]"] {
+                client
+                    .check_pipeline(&[("MULTI", "+OK"), (&write, "+QUEUED"), ("EXEC", expected)])
+                    .await;
+            }
+        }
+    }
+}

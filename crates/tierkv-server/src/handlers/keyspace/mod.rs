@@ -112,7 +112,7 @@ async fn find_stable_namespaces(
     }
     let has_all_namespaces =
         guards.len() == usize::from(worker.server.slot_map.get_namespace_count());
-    if has_all_namespaces && support.is_only_node() {
+    if has_all_namespaces && support.is_map_settled() {
         return Ok(guards);
     } else if !support.confirm_client_maps().await.map_err(create_silent_node_error)?
         || support.get_slot_map_version() != connection_version
