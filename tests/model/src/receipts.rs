@@ -9,6 +9,7 @@ const LAST_TIME: u8 = 4;
 pub enum Defect {
     NoEntryCheck,
     IgnoreLaterErase,
+    IgnoreLaterDelete,
     IgnoreCurrentRecord,
     SuccessorSkipsConfirmation,
     ConfirmLaterMerge,
@@ -19,6 +20,7 @@ pub const DEFECTS: &[Defect] = {
     &[
         NoEntryCheck,
         IgnoreLaterErase,
+        IgnoreLaterDelete,
         IgnoreCurrentRecord,
         SuccessorSkipsConfirmation,
         ConfirmLaterMerge,
@@ -43,6 +45,8 @@ struct Bucket {
     has_replaced_object: bool,
     /// The time of the key's last ERASE, from the ledger.
     erase_time: Option<u8>,
+    /// The time of its last DEL, from the ledger.
+    delete_time: Option<u8>,
     cleaned_before: u8,
     erased_before: u8,
 }
@@ -74,6 +78,8 @@ impl Receipts {
             None => return false,
         };
         erase_time < bucket.erased_before
+            && (bucket.delete_time < Some(bucket.erased_before)
+                || self.has_defect(Defect::IgnoreLaterDelete))
             && (bucket.key == StoredKey::Absent || self.has_defect(Defect::IgnoreCurrentRecord))
     }
 
@@ -122,9 +128,15 @@ impl Protocol for Receipts {
             state.receipt_time.get_or_insert(state.time);
         });
         steps.add(0, "writes the same value again", |state| state.bucket.key = StoredKey::Readable);
+        if state.bucket.key == StoredKey::Readable {
+            steps.add(0, "deletes the value", |state| {
+                (state.bucket.key, state.bucket.delete_time) =
+                    (StoredKey::Hidden, Some(state.time));
+            });
+        }
         if state.bucket.key == StoredKey::Readable && state.bucket.erase_time < state.receipt_time {
             steps
-                .add(0, "deletes the restored value", |state| state.bucket.key = StoredKey::Hidden);
+                .add(0, "expires the restored value", |state| state.bucket.key = StoredKey::Hidden);
         }
         steps.add(1, "caches the value", |state| {
             state.has_cached_copy |= state.bucket.key == StoredKey::Readable

@@ -1,11 +1,12 @@
 //! Issuing the receipts of ERASE, and checking them against the stored state.
 
-use tierkv_format::ledger::{Deletion, LedgerEntry};
+use futures::future::join3;
+use tierkv_format::ledger::LedgerEntry;
 use tierkv_format::receipt::ReceiptSigner;
 use tierkv_format::{Key, Record, RecordKind};
 use tokio::time::Instant;
 
-use super::Ledger;
+use super::{Ledger, Source};
 use crate::error::ReadError;
 use crate::namespace::Namespace;
 
@@ -40,6 +41,12 @@ impl Ledger {
         }
     }
 
+    /// Returns `time_ms` of an entry of `batch`, or an earlier time at which that batch was visible.
+    /// Entries keep their times if a repair lowers the namespace clock.
+    fn limit_entry_time(&self, batch: u64, time_ms: u64) -> u64 {
+        self.get_visible_ms(batch).map_or(time_ms, |visible_ms| visible_ms.min(time_ms))
+    }
+
     pub fn create_receipt(&self, time_ms: u64, keys: &[Key<'_>]) -> String {
         self.get_signer().create_receipt(time_ms, keys.iter().map(|key| key.bytes))
     }
@@ -57,15 +64,27 @@ impl Namespace {
         let signed_ms = self.ledger.get_signer().verify_receipt(receipt, key.bytes);
         let unbound_ms = parse_unbound_receipt(receipt);
         let has_ledger = self.ledger.get_recording_key().is_some();
-        let entry_key = self.ledger.key.compute_entry_key(key, Deletion::Erase);
-        let entry = self.load_stored_record(entry_key.view(), deadline);
+        let entry_keys = self.ledger.key.compute_row_keys(key);
+        let [key_entry, erase_entry, field_entry] =
+            entry_keys.map(|entry_key| self.load_stored_record(entry_key.view(), deadline));
         let erased_before_ms = self.get_published().erased_before_ms;
         let record = self.load_stored_record(key, deadline);
+        let (ledger, is_cleared) = (
+            self.ledger.clone(),
+            self.ledger.is_cleared_since(Source::default(), erased_before_ms),
+        );
         async move {
+            // The entries share a block, and so a request to the store.
+            let (key_entry, erase_entry, field_entry) =
+                join3(key_entry, erase_entry, field_entry).await;
             let erase_ms = match (signed_ms, unbound_ms) {
-                (Some(receipt_ms), _) => match entry.await.and_then(get_erase_time_ms) {
+                (Some(receipt_ms), _) => match erase_entry.and_then(decode_entry) {
                     // A later ERASE may have followed a restore, so only its completion is evidence.
-                    Ok(Some(erase_ms)) if erase_ms >= receipt_ms => erase_ms,
+                    Ok(Some(LedgerEntry { batch, receipt_ms: Some(erase_ms), .. }))
+                        if erase_ms >= receipt_ms =>
+                    {
+                        ledger.limit_entry_time(batch, erase_ms)
+                    }
                     Ok(_) => return Ok(ErasureState::Lost),
                     Err(ReadError::Tree(_)) if receipt_ms >= erased_before_ms => {
                         return Ok(ErasureState::Pending);
@@ -79,12 +98,22 @@ impl Namespace {
             if erase_ms >= erased_before_ms {
                 return Ok(ErasureState::Pending);
             }
-            Ok(match record.await?.map(|record| record.get_kind()) {
-                None => ErasureState::Complete,
+            match record.await?.map(|record| record.get_kind()) {
+                None => {}
                 // It hides a later version, whose bytes still exist.
-                Some(RecordKind::Tombstone) => ErasureState::Pending,
-                Some(_) => ErasureState::Rewritten,
-            })
+                Some(RecordKind::Tombstone) => return Ok(ErasureState::Pending),
+                Some(_) => return Ok(ErasureState::Rewritten),
+            }
+            // Those bytes also outlast a tombstone that compaction has dropped, and a FLUSHALL.
+            for entry in [key_entry, field_entry] {
+                if let Some(LedgerEntry { batch, visible_ms, .. }) = decode_entry(entry?)?
+                    && ledger.limit_entry_time(batch, visible_ms.unwrap_or(u64::MAX))
+                        >= erased_before_ms
+                {
+                    return Ok(ErasureState::Pending);
+                }
+            }
+            Ok(if is_cleared { ErasureState::Pending } else { ErasureState::Complete })
         }
     }
 
@@ -105,7 +134,7 @@ impl Namespace {
     }
 }
 
-fn get_erase_time_ms(entry: Option<Record>) -> Result<Option<u64>, ReadError> {
-    let Some(record) = entry else { return Ok(None) };
-    Ok(LedgerEntry::from_record(record.view())?.and_then(|entry| entry.receipt_ms))
+fn decode_entry(record: Option<Record>) -> Result<Option<LedgerEntry>, ReadError> {
+    let Some(record) = record else { return Ok(None) };
+    Ok(LedgerEntry::from_record(record.view())?)
 }

@@ -45,15 +45,15 @@ impl Namespace {
     pub(super) fn get_retention(&self) -> Retention {
         let (manifest, settings) = (self.get_published(), self.engine.get_settings());
         let now_ms = self.get_expiry_cutoff_ms(manifest.clock_ms);
+        let floor_ms = manifest.ledger.as_ref().and_then(|ledger| ledger.floor_ms).unwrap_or(0);
+        let retention_start_ms =
+            manifest.clock_ms.saturating_sub(settings.ledger_retention.as_millis() as u64);
         Retention {
             now_ms,
             request_floor_ms: manifest.request_floor_ms,
             ledger_commit: self.ledger.get_oldest_commit(),
-            ledger_floor_ms: manifest
-                .ledger
-                .as_ref()
-                .and_then(|ledger| ledger.floor_ms)
-                .unwrap_or(0),
+            // A repair raises the floor past intact entries, and ERASURE needs those of unerased deletes.
+            ledger_floor_ms: floor_ms.min(retention_start_ms).min(manifest.erased_before_ms),
             reply_cutoff_ms: manifest
                 .clock_ms
                 .saturating_sub(settings.get_reply_retention_ms())

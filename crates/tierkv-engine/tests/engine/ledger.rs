@@ -162,3 +162,67 @@ async fn receipt_is_not_complete_after_a_restore_of_an_older_bucket() {
     assert_eq!(check_erasure(&node, "key", &receipt).await, ErasureState::Complete);
     assert!(!cluster.contains_bytes("MARKER"));
 }
+
+#[tokio::test(start_paused = true)]
+async fn new_floor_discards_no_entry_within_the_retention() {
+    let cluster = create_cluster(FeatureSet::STABLE).await;
+    cluster.take_over().await.delete("key").await;
+    sleep_seconds(10).await;
+    cluster.take_over().await.namespace.flush_memtable().await.unwrap();
+    // A repair that may have lost entries removes the floor.
+    for key in cluster.list_objects("/manifest/") {
+        let bytes = cluster.backend.read_object(&key).unwrap().bytes;
+        let mut manifest = tierkv_format::Manifest::from_bytes(&bytes).unwrap();
+        manifest.ledger.as_mut().unwrap().floor_ms = None;
+        cluster.backend.write_object(&key, manifest.to_bytes());
+    }
+    sleep_seconds(10).await;
+    let node = cluster.take_over().await;
+    sleep_seconds(200).await;
+    assert_eq!(filter_row_below_floor(&node, "key").await, "Deleted");
+}
+
+/// Erases a key, writes it again, and removes it with `remove_key`. Checks that the receipt is complete
+/// again only once the later value is gone.
+async fn check_receipt_of_rewritten_key(remove_key: impl AsyncFn(&Node)) {
+    let mut cluster = create_cluster(FeatureSet::STABLE).await;
+    cluster.config.gc_grace = Duration::from_secs(3).into();
+    let node = cluster.take_over().await;
+    let receipt = erase_key(&node, "key").await;
+    sleep_seconds(100).await;
+    node.set("key", "MARKER").await;
+    node.namespace.flush_memtable().await.unwrap();
+    remove_key(&node).await;
+    for _ in 0..100 {
+        let is_complete = check_erasure(&node, "key", &receipt).await == ErasureState::Complete;
+        assert!(!is_complete || !cluster.contains_bytes("MARKER"), "the later value is stored");
+        node.delete("other").await;
+        node.namespace.flush_memtable().await.unwrap();
+        sleep_seconds(1).await;
+    }
+    assert_eq!(check_erasure(&node, "key", &receipt).await, ErasureState::Complete);
+}
+
+#[tokio::test(start_paused = true)]
+async fn receipt_is_pending_until_a_later_deleted_value_is_gone() {
+    check_receipt_of_rewritten_key(async |node| node.delete("key").await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn receipt_is_pending_until_a_later_flushed_value_is_gone() {
+    check_receipt_of_rewritten_key(async |node| {
+        _ = get_reply(node.namespace.clear()).await.unwrap()
+    })
+    .await;
+}
+
+/// Known issue: journal/bugs/erasure-complete-with-later-value.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the later value is stored")]
+async fn receipt_is_pending_until_a_later_expired_value_is_gone() {
+    check_receipt_of_rewritten_key(async |node| {
+        let key_ms = node.namespace.get_time_ms() + 1000;
+        get_reply(node.submit_write("key", Some("MARKER"), Some(key_ms))).await.unwrap();
+    })
+    .await;
+}
