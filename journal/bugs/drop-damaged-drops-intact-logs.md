@@ -17,7 +17,7 @@ The apply read all logs again, and dropped every damaged range. Four 404s within
 
 The result is [checked against the plan](plain-repair-loses-intact-run.md) before anything is dropped, and an object that the plan restores is never dropped. A plan that gives keys up is made three times, a second apart, and must not change; a missing object must be absent from a listing too.
 
-A store that returns the same wrong bytes for all of those reads cannot be told from a corrupt object.
+A [probe](repair-trusts-damaged-downloads.md) detects a store that damages all of those downloads.
 
 ## Cost
 

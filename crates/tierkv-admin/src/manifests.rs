@@ -66,9 +66,9 @@ impl<M: PairedManifest> ManifestPair<M> {
         self.find_overwritten().filter(|index| self.0[*index as usize].state == ManifestState::Void)
     }
 
-    pub fn list_missing_keys(&self, id: M::Id) -> Vec<String> {
-        let missing = (0..).zip(&self.0).filter(|(_, stored)| stored.etag.is_none());
-        missing.map(|(index, _)| M::get_object_key(id, index)).collect()
+    pub fn list_lost_keys(&self, id: M::Id, problem: Problem) -> Vec<String> {
+        let lost = self.list_lost().into_iter().filter(|(_, other)| *other == problem);
+        lost.map(|(index, _)| M::get_object_key(id, index)).collect()
     }
 
     /// Returns the index and problem of each object that stops a node from reading the head.

@@ -17,6 +17,7 @@ use crate::manifest::{read_head, read_pair_head};
 use crate::namespace::Namespace;
 use crate::rows::DirtyPage;
 use crate::snapshot::{Snapshot, get_live_record};
+use crate::unlocated_batches::has_wrong_filter;
 
 /// The live records of a range of positions.
 pub struct ScanResult {
@@ -133,6 +134,12 @@ impl StoredSnapshot {
             return Err(EngineError::Timeout(
                 "reading a snapshot between two ingests or FLUSHALLs",
             ));
+        }
+        if let Some(range) =
+            tree.runs.iter().flat_map(|run| &run.damage).find(|range| has_wrong_filter(range))
+        {
+            let object = range.object.get_object_key(namespace, range.get_object_kind());
+            return Err(ReadError::for_corrupt_object(object).into());
         }
         let now_ms = manifest.clock_ms.max(validated_ms);
         Ok(Self {

@@ -26,6 +26,7 @@ impl Admin {
     /// Applies `plan`. The caller ensures that no node runs: the lost manifest may have named an
     /// owner or witnesses that the repaired one does not, and nobody would revoke them.
     pub async fn apply_repair(&self, plan: &RepairPlan) -> Result<()> {
+        self.probe_downloads(plan).await?;
         store_record_copies(&self.store, &self.cluster_record).await?;
         let mut unfinished_namespaces = Vec::new();
         for namespace_plan in plan.namespaces.iter().filter(|each| each.has_changes(&plan.options))
@@ -124,6 +125,10 @@ impl Admin {
         }
         let allocator = Arc::new(EpochAllocator { env: self.env.clone(), epoch: manifest.epoch });
         let mut tree = self.open_tree(plan.namespace, manifest);
+        // A range cannot be withdrawn once newly recorded damage overlaps it.
+        if !plan.restorable.is_empty() {
+            tree = tree.restore_damage(allocator.clone(), &plan.restorable).await?;
+        }
         let mut loaded_ids = BTreeSet::new();
         let is_in_run = |kind| !matches!(kind, ObjectKind::HeatSummary | ObjectKind::LogSegment);
         for finding in findings
@@ -143,9 +148,6 @@ impl Admin {
         }
         tree =
             rebuild_provisional_runs(&self.store, plan.namespace, allocator.clone(), tree).await?;
-        if !plan.restorable.is_empty() {
-            tree = tree.restore_damage(allocator.clone(), &plan.restorable).await?;
-        }
         // Only runs can record damage, and a run is older than every log.
         if has_finding(ObjectKind::LogSegment) || plan.is_salvaged || !plan.uncertain.is_empty() {
             let logs = std::mem::take(&mut manifest.logs);

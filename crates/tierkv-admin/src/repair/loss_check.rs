@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
+use bytes::Bytes;
 use tierkv_engine::read_logs;
 use tierkv_format::{Manifest, SegmentId};
-use tierkv_store::{Download, Priority};
+use tierkv_store::{Download, Object, Priority, StoreError};
 use tierkv_tree::{Tree, is_log_id_shared};
 
 use super::{NamespacePlan, RepairPlan};
@@ -13,6 +14,8 @@ use crate::Admin;
 use crate::damage_bound::DamageBound;
 use crate::finding::{ObjectKind, Problem};
 
+const MAX_PROBE_UPLOAD_COUNT: usize = 10;
+const PROBE_BYTES: usize = 1024;
 pub(super) const RETRY_ADVICE: &str = "repeat the repair when the store's replies are reliable";
 
 impl NamespacePlan {
@@ -35,6 +38,20 @@ impl NamespacePlan {
             );
         }
         Ok(())
+    }
+}
+
+impl RepairPlan {
+    fn list_lost_manifest_keys(&self, problem: Problem) -> BTreeSet<String> {
+        let namespace_keys = self
+            .namespaces
+            .iter()
+            .flat_map(|plan| plan.stored.list_lost_keys(plan.namespace, problem));
+        let stream_keys = self
+            .lost_streams
+            .iter()
+            .flat_map(|(stream, pair)| pair.list_lost_keys(*stream, problem));
+        namespace_keys.chain(stream_keys).collect()
     }
 }
 
@@ -95,14 +112,48 @@ impl Admin {
 
     /// Fails if a manifest object that `plan` takes for missing appears in a listing.
     pub(super) async fn check_missing_manifests(&self, plan: &RepairPlan) -> Result<()> {
-        let namespace_keys =
-            plan.namespaces.iter().flat_map(|each| each.stored.list_missing_keys(each.namespace));
-        let stream_keys =
-            plan.lost_streams.iter().flat_map(|(stream, pair)| pair.list_missing_keys(*stream));
-        for key in namespace_keys.chain(stream_keys) {
+        for key in plan.list_lost_manifest_keys(Problem::Missing) {
             self.check_absence(&key).await?;
         }
         Ok(())
+    }
+
+    /// Fails unless a new object beside each corrupt one that `plan` gives up downloads intact. Nothing
+    /// else tells a corrupt object from a store that damages every download in the same way.
+    pub(super) async fn probe_downloads(&self, plan: &RepairPlan) -> Result<()> {
+        let mut keys = plan.list_lost_manifest_keys(Problem::Corrupt);
+        for each in plan.namespaces.iter().filter(|each| each.is_irreversible(&plan.options)) {
+            let findings =
+                each.findings.iter().filter(|finding| finding.problem != Problem::Missing);
+            keys.extend(findings.map(|finding| finding.object.clone()));
+            keys.extend(each.continuation.unreadable_log.clone());
+        }
+        for key in keys {
+            ensure!(
+                matches!(self.download_probe(&key).await?, Download::Intact(_)),
+                "downloads of a new object beside {key} fail too, so it may be intact; {RETRY_ADVICE}"
+            );
+        }
+        Ok(())
+    }
+
+    /// Uploads, downloads and deletes an object whose key starts with `key_prefix`.
+    async fn download_probe(&self, key_prefix: &str) -> Result<Download> {
+        for _ in 0..MAX_PROBE_UPLOAD_COUNT {
+            let key = format!("{key_prefix}.probe-{:016x}", self.env.next_u64());
+            let bytes = Bytes::copy_from_slice(&self.env.next_bytes::<PROBE_BYTES>());
+            let download = async {
+                self.store.create(&key, bytes.clone(), Priority::Compaction).await?;
+                let verify = |object: &Object| object.bytes == bytes;
+                self.store.get_verified_object(&key, Priority::Compaction, verify).await
+            };
+            let download = download.await;
+            self.store.delete(&[key]).await?;
+            if !matches!(download, Err(StoreError::Damaged { .. })) {
+                return Ok(download?);
+            }
+        }
+        bail!("{MAX_PROBE_UPLOAD_COUNT} uploads beside {key_prefix} were damaged; {RETRY_ADVICE}")
     }
 
     /// Fails if a listing shows `key`, whose download got 404.

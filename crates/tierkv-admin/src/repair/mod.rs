@@ -117,6 +117,13 @@ impl NamespacePlan {
         !self.stored.list_lost().is_empty()
             || self.continuation.unreadable_log.is_some()
             || !self.continuation.uncertain.is_empty()
+            || self.has_lost_stream()
+    }
+
+    /// Returns whether the stream of the open attachment has lost a manifest object.
+    fn has_lost_stream(&self) -> bool {
+        let attachment = self.stored.get_newest().and_then(|newest| newest.get_open_attachment());
+        attachment.is_some_and(|open| self.streams.lost_manifests.contains_key(&open.stream))
     }
 
     fn needs_accepted_rollback(&self, options: &RepairOptions) -> bool {
@@ -163,6 +170,11 @@ impl NamespacePlan {
         if self.needs_accepted_rollback(options) {
             let step = "its manifests were restored from an old copy: it stays unavailable without --accept-rollback";
             return vec![step.to_owned()];
+        }
+        if self.has_lost_stream() && self.needs_trusted_logs(options) {
+            return vec![
+                "it stays unchanged until its commit stream is restored or rebuilt".to_owned(),
+            ];
         }
         let mut steps = Vec::new();
         if let Some(object) = &self.continuation.unreadable_log {
@@ -272,6 +284,11 @@ impl RepairPlan {
     pub fn needs_trusted_logs(&self) -> bool {
         (!self.lost_streams.is_empty() && !self.options.accepts_lost_logs())
             || self.namespaces.iter().any(|plan| plan.needs_trusted_logs(&self.options))
+    }
+
+    /// Returns whether a namespace stays unavailable for lack of [`RepairOptions::accepts_rollback`].
+    pub fn needs_accepted_rollback(&self) -> bool {
+        self.namespaces.iter().any(|plan| plan.needs_accepted_rollback(&self.options))
     }
 
     /// Returns whether some keys will still return errors after the repair.

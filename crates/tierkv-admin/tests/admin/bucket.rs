@@ -7,10 +7,11 @@ use bytes::Bytes;
 use tierkv_admin::{Admin, RepairOptions};
 use tierkv_cache::{DiskCache, MetadataCache, RowCache};
 use tierkv_engine::{
-    Activation, ClusterSettings, Engine, EngineConfig, Namespace, PeerPurger, ReadError, Ticket,
-    WriteRequest, initialize_cluster, read_cluster_record, read_head,
+    Activation, ClusterSettings, Engine, EngineConfig, ErasureState, Namespace, PeerPurger,
+    ReadError, Ticket, Transaction, WriteRequest, initialize_cluster, read_cluster_record,
+    read_head,
 };
-use tierkv_format::{Expiry, KeyHasher, NamespaceId, RecordKind};
+use tierkv_format::{Expiry, Key, KeyHasher, NamespaceId, RecordKind};
 use tierkv_runtime::{Env, MemoryPool};
 use tierkv_store::{Latency, MemoryBackend, Objects};
 use tierkv_tree::{TreeConfig, TreeContext};
@@ -228,6 +229,34 @@ impl NamedProcess {
         value: Option<String>,
         key_ms: Option<u64>,
     ) -> Ticket {
+        self.submit_request(key, move |transaction, key| {
+            match value {
+                Some(value) => {
+                    let expiry = Expiry { key_ms, ..Expiry::NEVER };
+                    transaction.put(key, RecordKind::String, expiry, value.as_bytes())
+                }
+                None => transaction.delete(key),
+            }
+            Vec::new()
+        })
+    }
+
+    /// Returns the receipt.
+    pub async fn erase_key(&self, key: &str) -> Vec<u8> {
+        let mut ticket =
+            self.submit_request(key, |transaction, key| transaction.erase_keys(&[key]).into());
+        ticket.wait().await.unwrap().reply
+    }
+
+    pub async fn check_erasure(&self, key: &str, receipt: &[u8]) -> ErasureState {
+        self.namespace.check_erasure(self.hasher.hash_key(key.as_bytes()), receipt).await.unwrap()
+    }
+
+    fn submit_request(
+        &self,
+        key: &str,
+        evaluate: impl FnOnce(&mut Transaction, Key<'_>) -> Vec<u8> + Send + 'static,
+    ) -> Ticket {
         let key = self.hasher.hash_key(key.as_bytes()).to_owned_key();
         self.namespace.submit(WriteRequest {
             slot: key.view().get_slot(),
@@ -237,18 +266,7 @@ impl NamedProcess {
             watches: Vec::new(),
             replaces_records: false,
             imported_fields: Vec::new(),
-            evaluate: Box::new(move |transaction| {
-                match value {
-                    Some(value) => transaction.put(
-                        key.view(),
-                        RecordKind::String,
-                        Expiry { key_ms, ..Expiry::NEVER },
-                        value.as_bytes(),
-                    ),
-                    None => transaction.delete(key.view()),
-                }
-                Vec::new()
-            }),
+            evaluate: Box::new(move |transaction| evaluate(transaction, key.view())),
         })
     }
 

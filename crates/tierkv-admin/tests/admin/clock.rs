@@ -1,13 +1,24 @@
 //! Repairs with a wrong clock, and of a wrong clock.
 
 use tierkv_admin::RepairOptions;
-use tierkv_engine::read_head;
+use tierkv_engine::{ErasureState, read_head};
 use tierkv_format::Manifest;
 
 use crate::bucket::{Bucket, format_key};
 
 const DAY_MS: u64 = 86_400_000;
 const YEAR_MS: u64 = 365 * DAY_MS;
+
+fn advance_namespace_clock(bucket: &Bucket) {
+    for key in bucket.backend.list_keys("/manifest/") {
+        let mut manifest =
+            Manifest::from_bytes(&bucket.backend.read_object(&key).unwrap().bytes).unwrap();
+        manifest.clock_ms += YEAR_MS;
+        manifest.request_floor_ms += YEAR_MS;
+        manifest.erased_before_ms += YEAR_MS;
+        bucket.backend.write_object(&key, manifest.to_bytes());
+    }
+}
 
 #[tokio::test(start_paused = true)]
 async fn repair_changes_nothing_while_its_clock_disagrees_with_the_store() {
@@ -40,14 +51,7 @@ async fn clock_reset_lowers_the_clock_and_the_floor_and_keeps_expired_keys_absen
         }
     }
     drop(owner);
-    for key in bucket.backend.list_keys("/manifest/") {
-        let mut manifest =
-            Manifest::from_bytes(&bucket.backend.read_object(&key).unwrap().bytes).unwrap();
-        manifest.clock_ms += YEAR_MS;
-        manifest.request_floor_ms += YEAR_MS;
-        manifest.erased_before_ms += YEAR_MS;
-        bucket.backend.write_object(&key, manifest.to_bytes());
-    }
+    advance_namespace_clock(&bucket);
     assert_eq!(bucket.read_values().await, Vec::from_iter(values.iter().cloned().map(Some)));
     let lead_ms = bucket.start_owner(1 << 20).await.namespace.get_statistics().clock_lead_ms;
     assert!(lead_ms > YEAR_MS - DAY_MS, "{lead_ms}");
@@ -66,4 +70,17 @@ async fn clock_reset_lowers_the_clock_and_the_floor_and_keeps_expired_keys_absen
     assert!(!bucket.start_owner(1 << 20).await.namespace.get_time().is_disputed());
     assert_eq!(bucket.read_values().await, Vec::from_iter(values.into_iter().map(Some)));
     assert_eq!(admin.verify(&[]).await.unwrap().count_damaged_objects(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn receipt_from_the_future_completes_after_a_clock_reset() {
+    let (mut bucket, _) = Bucket::create_with_data().await;
+    advance_namespace_clock(&bucket);
+    let receipt = bucket.start_owner(1 << 20).await.erase_key("key").await;
+    bucket.repair_with_options(RepairOptions { resets_clock: true, ..Default::default() }).await;
+    bucket.erasure_deadline = std::time::Duration::from_secs(64);
+    let owner = bucket.start_owner(1 << 20).await;
+    assert_eq!(owner.check_erasure("key", &receipt).await, ErasureState::Pending);
+    tokio::time::sleep(bucket.erasure_deadline).await;
+    assert_eq!(owner.check_erasure("key", &receipt).await, ErasureState::Complete);
 }

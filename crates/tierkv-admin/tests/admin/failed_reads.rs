@@ -139,3 +139,16 @@ async fn plan_lists_every_key_that_is_dropped_with_a_truncated_segment() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn repair_gives_nothing_up_while_all_downloads_of_an_object_are_damaged() {
+    let (bucket, values) = Bucket::create_with_data().await;
+    let admin = bucket.open_admin().await;
+    for pattern in ["/manifest/", &get_log_key(&bucket).await] {
+        bucket.backend.set_faults([FaultRule::new(Fault::RepeatedFlipDownload).with_key(pattern)]);
+        let plan = admin.plan_repair(create_options(true)).await.unwrap();
+        assert!(admin.apply_repair(&plan).await.is_err(), "{plan}");
+    }
+    bucket.backend.clear_faults();
+    assert_eq!(count_corrupt_keys(&bucket, &values).await, 0);
+}

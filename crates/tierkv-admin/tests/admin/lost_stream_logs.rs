@@ -1,5 +1,7 @@
 //! Streams that have lost a log together with their manifests.
 
+use tierkv_admin::RepairOptions;
+
 use crate::bucket::KEY_COUNT;
 use crate::logs::{ROUND_KEY_COUNT, count_corrupt_keys};
 use crate::streams::create_crashed_bucket;
@@ -38,4 +40,17 @@ async fn corrupt_log_affects_only_its_keys_if_its_directory_is_intact() {
 #[should_panic(expected = " is not ")]
 async fn loss_of_the_newest_log_shows_no_older_value() {
     repair_without_log(2, None).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn repair_of_other_damage_does_not_give_up_a_lost_stream() {
+    let (bucket, values, manifests, logs) = create_crashed_bucket().await;
+    let (snapshot, stream_keys) = (bucket.take_snapshot(), [manifests, logs].concat());
+    stream_keys.iter().for_each(|key| assert!(bucket.backend.remove_object(key)));
+    // Damage to the footer of a log loses no record.
+    let key = bucket.backend.list_keys("/log/").remove(0);
+    bucket.backend.corrupt_object(&key, snapshot[&key].len() - 1);
+    bucket.repair_with_options(RepairOptions::default()).await;
+    stream_keys.iter().for_each(|key| bucket.backend.write_object(key, snapshot[key].clone()));
+    assert_eq!(count_corrupt_keys(&bucket, &values).await, 0);
 }

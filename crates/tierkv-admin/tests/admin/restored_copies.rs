@@ -22,6 +22,8 @@ async fn copy_that_spans_a_flush_keeps_the_writes_from_before_it() {
     copy.extend(bucket.take_snapshot().into_iter().filter(|(key, _)| key.starts_with(['s', 'w'])));
 
     let bucket = Bucket::restore(&copy, 1);
+    let plan = bucket.open_admin().await.plan_repair(RepairOptions::default()).await.unwrap();
+    assert!(plan.needs_accepted_rollback());
     let plan = accept_rollback(&bucket).await;
     assert_eq!(count_corrupt_keys(&bucket, &values).await, 0);
     assert!(plan.contains("repeat the deletes made since 20"), "{plan}");

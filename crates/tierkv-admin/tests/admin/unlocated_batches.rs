@@ -109,3 +109,15 @@ async fn filter_of_another_batch_in_a_stored_manifest_shows_no_older_value() {
         assert_eq!(count_corrupt_keys(&bucket, &values).await > 0, is_merged);
     }
 }
+
+#[cfg(debug_assertions)]
+#[tokio::test(start_paused = true)]
+async fn snapshot_refuses_a_dropped_range_with_the_filter_of_another_batch() {
+    let (bucket, _, keys) = create_reattached_bucket().await;
+    keys.iter().for_each(|key| assert!(bucket.backend.remove_object(key)));
+    tierkv_runtime::instrument::plant_bug(Some("filter_shared_by_log_id"));
+    bucket.repair(true).await;
+    tierkv_runtime::instrument::plant_bug(None);
+    let error = tierkv_engine::StoredSnapshot::open(bucket.create_context(), 0).await.err();
+    assert!(error.is_some_and(|error| error.to_string().contains("is corrupt")));
+}

@@ -123,6 +123,10 @@ pub async fn run_repair(args: RepairArgs) -> Result<()> {
         ))?;
     }
     ensure!(
+        !plan.needs_accepted_rollback(),
+        "a namespace was restored from an old copy; restore its newer objects, or add --accept-rollback"
+    );
+    ensure!(
         !plan.needs_trusted_logs(),
         "the last commit is unreadable; check that no other log segment was lost, and add --trust-logs"
     );
