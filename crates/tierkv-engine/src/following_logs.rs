@@ -39,11 +39,16 @@ fn find_following_batch(id: SegmentId, manifest: &Manifest) -> Option<u64> {
 /// Selects the batch and the ID of the log segment `name` if it follows `manifest`, from its owner or
 /// from a later one.
 pub fn parse_following_log_name(name: &str, manifest: &Manifest) -> ListedName<(u64, SegmentId)> {
-    match SegmentId::parse_object_key(name) {
-        Some(id) if !name.contains('/') => find_following_batch(id, manifest)
-            .map_or(ListedName::Ignored, |batch| ListedName::Selected((batch, id))),
-        _ => ListedName::Malformed,
+    let Some(id) = SegmentId::parse_object_key(name).filter(|_| !name.contains('/')) else {
+        return ListedName::Malformed;
+    };
+    if let Some(batch) = find_following_batch(id, manifest) {
+        return ListedName::Selected((batch, id));
     }
+    // The names of one epoch are adjacent, and in the order of their batch numbers.
+    let last_batch =
+        if id.epoch < manifest.get_owner_epoch() { u64::MAX } else { manifest.last_batch };
+    ListedName::IgnoredThrough(SegmentId::for_log(id.epoch, last_batch, u64::MAX).to_string())
 }
 
 async fn list_following_logs(

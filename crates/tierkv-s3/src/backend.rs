@@ -10,8 +10,8 @@ use base64::engine::general_purpose::STANDARD as BASE64;
 use hyper::{Method, StatusCode};
 use md5::{Digest, Md5};
 use tierkv_store::{
-    Backend, BackendError, Condition, ListEntry, ListPage, Object, ObjectMetadata, RangeReply,
-    Upload,
+    Backend, BackendError, Condition, ListEntry, ListPage, ListStart, Object, ObjectMetadata,
+    RangeReply, Upload,
 };
 
 use crate::client::{S3Client, S3Request};
@@ -125,10 +125,15 @@ impl Backend for S3Backend {
         reply.get_metadata()
     }
 
-    async fn list(&self, prefix: &str, token: Option<&str>) -> Result<ListPage, BackendError> {
+    async fn list(&self, prefix: &str, start: &ListStart) -> Result<ListPage, BackendError> {
         let prefix = self.add_prefix(prefix);
         let mut query = vec![("list-type", "2"), ("prefix", &prefix)];
-        query.extend(token.map(|token| ("continuation-token", token)));
+        let start = match start {
+            ListStart::FirstKey => None,
+            ListStart::Token(token) => Some(("continuation-token", token.clone())),
+            ListStart::AfterKey(key) => Some(("start-after", self.add_prefix(key))),
+        };
+        query.extend(start.as_ref().map(|(name, value)| (*name, value.as_str())));
         let request = S3Request { query: &query, ..S3Request::new(Method::GET, "") };
         let reply = self.client.send_request(request).await?.require_success()?;
         let result: ListBucketResult = reply.parse_xml("ListBucketResult")?;

@@ -113,6 +113,15 @@ pub struct ListPage {
     pub next_token: Option<String>,
 }
 
+/// Where a page of a listing starts.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ListStart {
+    FirstKey,
+    /// The `next_token` of the previous page.
+    Token(String),
+    AfterKey(String),
+}
+
 /// The failure of one request.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BackendError {
@@ -157,7 +166,7 @@ pub trait Backend: Send + Sync + 'static {
         condition: &Condition,
     ) -> Result<ObjectMetadata, BackendError>;
 
-    async fn list(&self, prefix: &str, token: Option<&str>) -> Result<ListPage, BackendError>;
+    async fn list(&self, prefix: &str, start: &ListStart) -> Result<ListPage, BackendError>;
 
     /// Deletes up to [`MAX_DELETE_KEY_COUNT`] objects, and returns the keys that are now absent.
     async fn delete(&self, keys: &[String]) -> Result<Vec<String>, BackendError>;

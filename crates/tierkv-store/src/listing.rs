@@ -21,6 +21,8 @@ pub enum ListedName<T> {
     Selected(T),
     /// A well-formed name that does not matter, so listings may differ in it.
     Ignored,
+    /// Like `Ignored`, for all names from this one through the given one. They need not be listed.
+    IgnoredThrough(String),
     Malformed,
 }
 
@@ -93,11 +95,15 @@ impl Store {
         parse_name: &impl Fn(&str) -> ListedName<T>,
     ) -> Result<Option<BTreeSet<T>>, StoreError> {
         let mut names = BTreeSet::new();
-        for entry in self.list_all(prefix, priority).await? {
+        let find_last_skipped_key = |key: &str| match parse_name(key.strip_prefix(prefix)?) {
+            ListedName::IgnoredThrough(name) => Some(format!("{prefix}{name}")),
+            _ => None,
+        };
+        for entry in self.list_with_skips(prefix, priority, find_last_skipped_key).await? {
             match entry.key.strip_prefix(prefix).map(parse_name) {
                 None => return Ok(None),
                 Some(ListedName::Selected(name)) => drop(names.insert(name)),
-                Some(ListedName::Ignored) => {}
+                Some(ListedName::Ignored | ListedName::IgnoredThrough(_)) => {}
                 Some(ListedName::Malformed) => match self.get_etag(&entry.key, priority).await {
                     Ok(_) => {}
                     // A store refuses a key with characters that it does not allow.

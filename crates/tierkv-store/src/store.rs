@@ -7,7 +7,8 @@ use std::time::Duration;
 use tierkv_runtime::Env;
 
 use crate::backend::{
-    Backend, ETag, ListEntry, ListPage, MAX_DELETE_KEY_COUNT, Method, Object, ObjectMetadata,
+    Backend, ETag, ListEntry, ListPage, ListStart, MAX_DELETE_KEY_COUNT, Method, Object,
+    ObjectMetadata,
 };
 use crate::config::{Priority, StoreConfig};
 use crate::error::StoreError;
@@ -88,7 +89,8 @@ impl Store {
         prefix: &str,
         token: Option<&str>,
     ) -> Result<ListPage, StoreError> {
-        self.list_page_at(prefix, token, Priority::Compaction).await
+        let start = token.map_or(ListStart::FirstKey, |token| ListStart::Token(token.into()));
+        self.list_page_at(prefix, &start, Priority::Compaction).await
     }
 
     /// Lists every key that starts with `prefix`. For prefixes with few objects, such as `nodes/`.
@@ -97,17 +99,28 @@ impl Store {
         prefix: &str,
         priority: Priority,
     ) -> Result<Vec<ListEntry>, StoreError> {
-        let mut entries = Vec::new();
-        let mut token = None;
+        self.list_with_skips(prefix, priority, |_| None).await
+    }
+
+    /// Like [`Self::list_all`], but may omit the keys from any listed key through the one that
+    /// `find_last_skipped_key` returns for it.
+    pub(crate) async fn list_with_skips(
+        &self,
+        prefix: &str,
+        priority: Priority,
+        find_last_skipped_key: impl Fn(&str) -> Option<String>,
+    ) -> Result<Vec<ListEntry>, StoreError> {
+        let (mut entries, mut start) = (Vec::<ListEntry>::new(), ListStart::FirstKey);
         loop {
-            let page = self.list_page_at(prefix, token.as_deref(), priority).await?;
+            let page = self.list_page_at(prefix, &start, priority).await?;
             entries.extend(page.entries);
-            match page.next_token {
-                None => return Ok(entries),
-                next_token if next_token == token => {
-                    return Err(StoreError::from_cause(prefix, "the continuation token repeats"));
-                }
-                next_token => token = next_token,
+            let Some(token) = page.next_token else { return Ok(entries) };
+            let skipped_key = entries.last().and_then(|last| {
+                find_last_skipped_key(&last.key).filter(|skipped_key| *skipped_key > last.key)
+            });
+            let next_start = skipped_key.map_or(ListStart::Token(token), ListStart::AfterKey);
+            if std::mem::replace(&mut start, next_start) == start {
+                return Err(StoreError::from_cause(prefix, "the continuation token repeats"));
             }
         }
     }
@@ -115,13 +128,13 @@ impl Store {
     async fn list_page_at(
         &self,
         prefix: &str,
-        token: Option<&str>,
+        start: &ListStart,
         priority: Priority,
     ) -> Result<ListPage, StoreError> {
         let call = self.executor.describe_call(Method::List, prefix, priority);
         let send = |backend: Arc<dyn Backend>, prefix: String| {
-            let token = token.map(str::to_owned);
-            async move { backend.list(&prefix, token.as_deref()).await }
+            let start = start.clone();
+            async move { backend.list(&prefix, &start).await }
         };
         let mut page = self.executor.run_call(call, send).await?;
         if self.hides_fences {

@@ -79,6 +79,9 @@ pub struct TreeContext {
     has_disk_cache: bool,
     has_paged_filters: AtomicBool,
     pub(crate) filter_load_permits: Arc<tokio::sync::Semaphore>,
+    /// The downloaded rows of warm-ups, until the SSD has them.
+    warm_up_memory: MemoryPool,
+    warm_up_memory_queue: tokio::sync::Mutex<()>,
     pub(crate) deferred_heat_memory: MemoryPool,
     pub(crate) warm_ups: WarmUpRegistry,
 }
@@ -94,6 +97,7 @@ impl TreeContext {
     ) -> Arc<Self> {
         Arc::new(Self {
             has_disk_cache: disk_cache.get_statistics().capacity_bytes > 0,
+            warm_up_memory: MemoryPool::new(0),
             deferred_heat_memory: MemoryPool::new(compaction_memory.get_limit_bytes() / 8),
             env,
             store,
@@ -104,6 +108,7 @@ impl TreeContext {
             counters: Counters::default(),
             has_paged_filters: AtomicBool::new(false),
             filter_load_permits: Arc::new(tokio::sync::Semaphore::new(FILTER_LOAD_CONCURRENCY)),
+            warm_up_memory_queue: Default::default(),
             memory_queue: Default::default(),
             warm_ups: WarmUpRegistry::default(),
         })
@@ -126,6 +131,13 @@ impl TreeContext {
     pub(crate) async fn reserve_memory(&self, byte_count: usize) -> Reservation {
         let _turn = self.memory_queue.lock().await;
         self.compaction_memory.reserve(byte_count).await
+    }
+
+    /// Limits the warm-ups that hold or wait for [`Self::reserve_memory`] to half of it.
+    pub(crate) async fn reserve_warm_up_memory(&self, byte_count: usize) -> Reservation {
+        let _turn = self.warm_up_memory_queue.lock().await;
+        self.warm_up_memory.set_limit_bytes(self.compaction_memory.get_limit_bytes() / 2);
+        self.warm_up_memory.reserve(byte_count).await
     }
 
     pub fn get_statistics(&self) -> TreeStatistics {

@@ -168,6 +168,9 @@ impl Tree {
             range.load_filter(&self.source, access).await?;
             if range.affects(key.position) {
                 record_probe("tree.read_in_damaged_range");
+                if let Some(deadline) = access.deadline.filter(|_| !run.source_logs.is_empty()) {
+                    self.source.log_checks.confirm_damage(run.id, deadline).await?;
+                }
                 return if range.info.is_dropped {
                     Ok(true)
                 } else {

@@ -24,6 +24,8 @@ pub(crate) enum DamagePolicy {
     Accept,
     /// Continues only past segments whose damage is confirmed.
     AcceptConfirmed,
+    /// Continues past damaged segments without listing them. The caller must count the records.
+    Skip,
     Fail,
 }
 
@@ -140,6 +142,7 @@ impl Cursor {
                     DamagePolicy::AcceptConfirmed => {
                         self.source.suspects.lock().is_confirmed(chunk.segment)
                     }
+                    DamagePolicy::Skip => continue,
                     DamagePolicy::Fail => false,
                 };
                 if !is_accepted {

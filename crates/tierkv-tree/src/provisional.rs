@@ -46,6 +46,10 @@ pub fn is_log_id_shared<'a>(logs: impl IntoIterator<Item = &'a LogEntry>, id: Se
 pub struct ProvisionalRun(Arc<Run>);
 
 impl ProvisionalRun {
+    pub fn get_id(&self) -> u64 {
+        self.0.id
+    }
+
     /// Returns the logs that the run stands in for, oldest first.
     pub fn get_source_logs(&self) -> &[LogEntry] {
         &self.0.source_logs

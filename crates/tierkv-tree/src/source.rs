@@ -18,6 +18,7 @@ use crate::context::TreeContext;
 use crate::error::ReadError;
 use crate::heat::SaveSchedule;
 use crate::inherited_heat::DeferredHeat;
+use crate::log_checks::LogChecks;
 use crate::merged_heat::RunningMerges;
 use crate::suspects::Suspects;
 use crate::warm_up::WarmUpProgress;
@@ -60,6 +61,7 @@ pub(crate) struct Source {
     pub namespace: NamespaceId,
     pub suspects: Mutex<Suspects>,
     pub suspect_added: Notify,
+    pub log_checks: Arc<LogChecks>,
     pub filter_demand: OnceLock<Mutex<FilterDemand>>,
     pub withdrawal_count: AtomicU64,
     /// Another node owns the namespace, and may delete any object.
@@ -75,6 +77,7 @@ impl Source {
         Self {
             suspects: Suspects::new(context.store.get_damage_confirmation_time()).into(),
             suspect_added: Notify::new(),
+            log_checks: Arc::default(),
             filter_demand: OnceLock::new(),
             withdrawal_count: AtomicU64::new(0),
             context,
@@ -121,7 +124,9 @@ impl Source {
             && let Some(id) = SegmentId::parse_object_key(object)
         {
             record_probe("tree.merge_stopped_by_damage");
-            self.suspects.lock().record_failed_merge(id, Instant::now());
+            let mut suspects = self.suspects.lock();
+            suspects.record_unmergeable(id);
+            suspects.record_failed_merge(id, Instant::now());
             self.suspect_added.notify_one();
         }
     }

@@ -45,6 +45,8 @@ struct Suspect {
     state: State,
     check_time: Instant,
     check_delay: Duration,
+    /// A merge failed although the damage was confirmed, and no check has passed since.
+    is_unmergeable: bool,
 }
 
 pub(crate) struct Suspects {
@@ -62,8 +64,12 @@ impl Suspects {
     }
 
     fn set_state(&mut self, id: SegmentId, state: State, now: Instant) {
-        let new =
-            Suspect { state, check_time: now + FIRST_CHECK_DELAY, check_delay: FIRST_CHECK_DELAY };
+        let new = Suspect {
+            state,
+            check_time: now + FIRST_CHECK_DELAY,
+            check_delay: FIRST_CHECK_DELAY,
+            is_unmergeable: false,
+        };
         self.entries.entry(id).or_insert(new).state = state;
     }
 
@@ -114,6 +120,16 @@ impl Suspects {
         } else {
             self.set_state(id, State::Unreachable, now);
         }
+    }
+
+    /// Records that a merge could not pass `id`. Call it before [`Self::record_failed_merge`].
+    pub fn record_unmergeable(&mut self, id: SegmentId) {
+        let is_confirmed = self.is_confirmed(id);
+        self.entries.entry(id).and_modify(|suspect| suspect.is_unmergeable |= is_confirmed);
+    }
+
+    pub fn is_unmergeable(&self, id: SegmentId) -> bool {
+        self.entries.get(&id).is_some_and(|suspect| suspect.is_unmergeable)
     }
 
     /// Records an attempt to republish or restore `id`. The next one follows the next check.

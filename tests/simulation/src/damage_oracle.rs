@@ -7,7 +7,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tierkv_format::key::get_slot_positions;
 use tierkv_format::stream::StreamLogFooter;
-use tierkv_format::{Manifest, NamespaceId, Position, RunIndex, SegmentId, SegmentInfo};
+use tierkv_format::{
+    Manifest, NamespaceId, Position, RunIndex, SegmentId, SegmentInfo, SegmentKind,
+};
 
 use crate::request::{KeyKind, Request, get_key_name};
 use crate::world::World;
@@ -16,6 +18,43 @@ use crate::world::World;
 pub struct DamageOracle {
     /// Requests that start before this time may meet wrong 404s or equally damaged downloads.
     wrong_replies_end_us: Mutex<u64>,
+    /// Known issue: journal/bugs/real-damage-blocks-withdrawal.md
+    blocked_ranges: Mutex<Vec<RangeInclusive<Position>>>,
+}
+
+/// Returns the ranges that `head` records for intact objects, each with whether its withdrawal needs
+/// an object that is really damaged.
+fn list_ranges_of_intact_objects(
+    world: &World,
+    head: &Manifest,
+) -> Vec<(RangeInclusive<Position>, bool)> {
+    let is_damaged = |id: SegmentId, kind| {
+        world.monitor.is_damaged(&id.get_object_key(head.namespace as NamespaceId, kind))
+    };
+    let mut ranges = Vec::new();
+    for run in &head.tree.runs {
+        for range in
+            run.damage.iter().filter(|range| !is_damaged(range.object, range.get_object_kind()))
+        {
+            let positions = range.get_positions();
+            let is_blocked = match run.source_logs.is_empty() {
+                true => world
+                    .monitor
+                    .list_damaged_ranges()
+                    .iter()
+                    .any(|damaged| has_overlap(damaged, &positions)),
+                false => {
+                    run.source_logs.iter().any(|log| is_damaged(log.segment.id, SegmentKind::Log))
+                }
+            };
+            ranges.push((positions, is_blocked));
+        }
+    }
+    ranges
+}
+
+fn has_overlap(left: &RangeInclusive<Position>, right: &RangeInclusive<Position>) -> bool {
+    left.start() <= right.end() && right.start() <= left.end()
 }
 
 impl DamageOracle {
@@ -33,13 +72,10 @@ impl DamageOracle {
             let namespace = head.namespace as NamespaceId;
             let nodes = world.list_processes().into_iter().filter_map(|process| process.get_node());
             let mut owned = nodes.flat_map(|node| node.cluster.list_owned_namespaces());
-            let mut ranges = head.tree.runs.iter().flat_map(|run| &run.damage);
             owned.any(|owned| (owned.get_id(), owned.get_epoch()) == (namespace, head.epoch))
-                && ranges.all(|range| {
-                    world.monitor.is_damaged(
-                        &range.object.get_object_key(namespace, range.get_object_kind()),
-                    )
-                })
+                && list_ranges_of_intact_objects(world, head)
+                    .iter()
+                    .all(|(_, is_blocked)| *is_blocked)
         };
         let description = "the end of the damage of intact objects";
         let are_all_recovered = || world.monitor.list_heads().iter().all(is_recovered);
@@ -49,6 +85,11 @@ impl DamageOracle {
         world.wait_until(description, are_all_recovered).await;
         // A request can share a load that began earlier.
         tokio::time::sleep(world.parameters.node.engine.read_timeout.get()).await;
+        for head in world.monitor.list_heads() {
+            let ranges = list_ranges_of_intact_objects(world, &head).into_iter();
+            let blocked = ranges.filter_map(|(range, is_blocked)| is_blocked.then_some(range));
+            self.blocked_ranges.lock().extend(blocked);
+        }
         *self.wrong_replies_end_us.lock() = world.take_timestamp_us();
     }
 
@@ -74,12 +115,11 @@ impl DamageOracle {
         start_us: u64,
     ) -> bool {
         let is_read = |damaged: &RangeInclusive<Position>| {
-            read_ranges
-                .iter()
-                .any(|read| read.start() <= damaged.end() && damaged.start() <= read.end())
+            read_ranges.iter().any(|read| has_overlap(read, damaged))
         };
         start_us < *self.wrong_replies_end_us.lock()
             || world.monitor.list_damaged_ranges().iter().any(is_read)
+            || self.blocked_ranges.lock().iter().any(is_read)
     }
 }
 

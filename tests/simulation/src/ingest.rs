@@ -16,8 +16,8 @@ use tierkv_format::{Expiry, NamespaceId, ObjectInfo, Record, RecordKind, get_slo
 use tierkv_runtime::MemoryPool;
 use tierkv_runtime::instrument::record_probe;
 use tierkv_store::{
-    Backend, BackendError, Condition, ListPage, MemoryBackend, Object, ObjectMetadata, RangeReply,
-    Store, Upload,
+    Backend, BackendError, Condition, ListPage, ListStart, MemoryBackend, Object, ObjectMetadata,
+    RangeReply, Store, Upload,
 };
 use tierkv_tree::TreeContext;
 use tokio::time::{sleep, timeout};
@@ -64,8 +64,8 @@ impl Backend for BuilderBackend {
         self.client.put(key, upload, condition).await
     }
 
-    async fn list(&self, prefix: &str, token: Option<&str>) -> Result<ListPage, BackendError> {
-        self.client.list(prefix, token).await
+    async fn list(&self, prefix: &str, start: &ListStart) -> Result<ListPage, BackendError> {
+        self.client.list(prefix, start).await
     }
 
     async fn delete(&self, keys: &[String]) -> Result<Vec<String>, BackendError> {

@@ -161,9 +161,6 @@ impl Parameters {
         };
         if random.draw_flag(0.1) && epilogue != Epilogue::AwaitErasure {
             fault_kinds.push(FaultKind::DamagedSegment);
-            // Real damage can keep the damage that wrong replies caused from being withdrawn.
-            let wrong_replies = [FaultKind::WrongNotFound, FaultKind::RepeatedDamagedDownloads];
-            fault_kinds.retain(|kind| !wrong_replies.contains(kind));
         }
         // These seeds stand for faults that last for hours.
         if seed.is_multiple_of(2) {

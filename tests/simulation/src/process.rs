@@ -17,8 +17,8 @@ use tierkv_runtime::instrument::record_probe;
 use tierkv_runtime::{Clock, Env, Executor, TaskClass};
 use tierkv_server::{Port, Worker};
 use tierkv_store::{
-    Backend, BackendError, Condition, ListPage, MemoryBackend, Method, Object, ObjectMetadata,
-    RangeReply, Upload,
+    Backend, BackendError, Condition, ListPage, ListStart, MemoryBackend, Method, Object,
+    ObjectMetadata, RangeReply, Upload,
 };
 use tokio::io::DuplexStream;
 use tokio::sync::oneshot;
@@ -252,9 +252,9 @@ impl Backend for Process {
         result
     }
 
-    async fn list(&self, prefix: &str, token: Option<&str>) -> Result<ListPage, BackendError> {
+    async fn list(&self, prefix: &str, start: &ListStart) -> Result<ListPage, BackendError> {
         self.observe_request(Method::List, prefix);
-        self.link.client.list(prefix, token).await
+        self.link.client.list(prefix, start).await
     }
 
     async fn delete(&self, keys: &[String]) -> Result<Vec<String>, BackendError> {

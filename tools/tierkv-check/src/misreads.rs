@@ -7,11 +7,8 @@ use parking_lot::Mutex;
 
 use crate::DropGuard;
 
-/// A request can share a table download that started this much earlier.
-const TABLE_RECOVERY_TIME: Duration = Duration::from_secs(2);
-/// An owner must reread a log and publish the result, which other faults can delay.
-const LOG_RECOVERY_TIME: Duration = Duration::from_secs(30);
-const FAULT_FREE_RECOVERY_TIME: Duration = Duration::from_secs(10);
+/// A request can rely on a download that started this much earlier.
+const RECOVERY_TIME: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Default)]
 enum State {
@@ -31,20 +28,19 @@ impl Misreads {
         DropGuard(|| *self.0.lock() = State::EndedAt(Instant::now()))
     }
 
-    /// Returns whether an episode explains the `CORRUPT` reply `message` to a request from `send_time`.
-    pub fn explains_reply(&self, message: &str, send_time: Instant) -> bool {
+    /// Returns whether an episode explains a `CORRUPT` reply to a request from `send_time`.
+    pub fn explains_reply(&self, send_time: Instant) -> bool {
         match *self.0.lock() {
             State::Inactive => false,
             State::Active => true,
-            State::EndedAt(end) if message.contains("/log/") => send_time < end + LOG_RECOVERY_TIME,
-            State::EndedAt(end) => send_time < end + TABLE_RECOVERY_TIME,
+            State::EndedAt(end) => send_time < end + RECOVERY_TIME,
         }
     }
 
     /// Gives the nodes time to recover once all faults have stopped. No later reply is explained.
     pub fn wait_for_recovery(&self) {
-        if matches!(*self.0.lock(), State::EndedAt(end) if end.elapsed() < LOG_RECOVERY_TIME) {
-            std::thread::sleep(FAULT_FREE_RECOVERY_TIME);
+        if matches!(*self.0.lock(), State::EndedAt(end) if end.elapsed() < RECOVERY_TIME) {
+            std::thread::sleep(RECOVERY_TIME);
         }
         *self.0.lock() = State::Inactive;
     }

@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join;
 use tierkv_format::{SegmentId, SegmentKind};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_store::DamageEvidence;
 use tierkv_tree::ProvisionalRun;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::error::EngineError;
 use crate::log_replay::{LogReread, reread_source_logs};
@@ -23,27 +24,36 @@ impl Namespace {
     pub(super) async fn run_log_recovery(self: Arc<Self>) {
         let start_time = Instant::now();
         let mut evidence = BTreeMap::new();
+        let Ok(checks) = self.get_tree().map(|tree| tree.start_log_checks()) else { return };
         for attempt_count in 1.. {
+            let (check_time, mut unreadable_run_ids) = (Instant::now(), Vec::new());
             let runs = self.get_tree().map(|tree| tree.list_provisional_runs()).unwrap_or_default();
             if runs.is_empty() || is_bug_planted("no_log_recovery") {
-                return;
+                return checks.record_check(check_time, unreadable_run_ids);
             }
             for run in runs {
-                if let Err(error) = self.recover_logs(&run, &mut evidence).await {
-                    self.report_error("log recovery", &error, attempt_count);
+                match self.recover_logs(&run, &mut evidence).await {
+                    Ok(is_rebuilt) => {
+                        unreadable_run_ids.extend((!is_rebuilt).then(|| run.get_id()))
+                    }
+                    Err(error) => self.report_error("log recovery", &error, attempt_count),
                 }
             }
-            sleep((start_time.elapsed() / 4).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY)).await;
+            checks.record_check(check_time, unreadable_run_ids);
+            // Lookups shorten the delay, but the downloads take at most half of the time.
+            let min_delay = check_time.elapsed().clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+            let delay = (start_time.elapsed() / 4).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+            let _ = timeout(delay, join(sleep(min_delay), checks.wait_for_request())).await;
         }
     }
 
     /// Rebuilds `run` if more of its logs is readable, or gives them up once all have failed for
-    /// the store's confirmation time, if that can be undone.
+    /// the store's confirmation time, if that can be undone. Returns whether it rebuilt the run.
     async fn recover_logs(
         self: &Arc<Self>,
         run: &ProvisionalRun,
         evidence: &mut BTreeMap<SegmentId, DamageEvidence>,
-    ) -> Result<(), EngineError> {
+    ) -> Result<bool, EngineError> {
         let store = &self.engine.store;
         let logs = match reread_source_logs(store, self.id, run).await? {
             LogReread::Unimproved(logs) => logs,
@@ -55,7 +65,7 @@ impl Namespace {
                 self.publish_edit(edit, uploads).await?;
                 record_probe("engine.unreadable_log_recovered");
                 tracing::info!(namespace = self.id, "a log segment is readable again");
-                return Ok(());
+                return Ok(true);
             }
         };
         let failed_logs = logs.iter().filter(|log| !log.damaged.is_empty());
@@ -83,6 +93,6 @@ impl Namespace {
                 );
             }
         }
-        Ok(())
+        Ok(false)
     }
 }

@@ -75,7 +75,9 @@ pub(super) async fn list_stream_logs(
     let parse_name = |name: &str| match SegmentId::parse_object_key(name) {
         Some(id) if id.get_stream() != Some(stream) || name.contains('/') => ListedName::Malformed,
         Some(id) if id.get_log_number() >= first_log => ListedName::Selected(id),
-        Some(_) => ListedName::Ignored,
+        Some(_) => {
+            ListedName::IgnoredThrough(stream.get_log_id(first_log - 1, u32::MAX).to_string())
+        }
         None => ListedName::Malformed,
     };
     Ok(Vec::from_iter(store.list_confirmed(&stream.get_log_prefix(), priority, parse_name).await?))

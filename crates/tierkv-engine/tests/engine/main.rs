@@ -15,6 +15,7 @@ mod memory;
 mod model;
 mod reads;
 mod requests;
+mod retained_logs;
 mod store_assumptions;
 mod stored_snapshots;
 mod streams;

@@ -1,4 +1,4 @@
-//! Stores that ignore a condition, restore an object, or apply a request very late.
+//! Stores that ignore a condition, restore or lock an object, or apply a request very late.
 
 use std::time::Duration;
 
@@ -97,4 +97,16 @@ async fn erasure_outlasts_the_uploads_of_a_crashed_process() {
 #[should_panic(expected = "an erased key is stored")]
 async fn erasure_with_a_short_deadline_outlasts_the_uploads_of_a_crashed_process() {
     check_upload_of_crashed_process(Duration::from_secs(3600)).await;
+}
+
+/// Known issue: journal/bugs/minio-locks-manifest-during-upload.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the takeover is late")]
+async fn takeover_does_not_wait_for_a_locked_manifest_object() {
+    let cluster = Cluster::create(5).await;
+    let sequence = start_idle_owner(&cluster).await.namespace.get_published_sequence();
+    let rule = FaultRule::new(Fault::Timeout).with_key(&get_manifest_key(0, sequence + 1));
+    cluster.backend.set_faults([rule]);
+    let takeover = tokio::time::timeout(Duration::from_secs(2), cluster.take_over());
+    assert!(takeover.await.is_ok(), "the takeover is late");
 }

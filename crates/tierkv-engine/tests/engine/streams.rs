@@ -114,7 +114,9 @@ async fn seal_fails_no_write_of_the_other_namespaces() {
     let mut late_write = nodes[0].submit_write(&get_key(&nodes[0], 1), Some("late"), None);
     write_round(&nodes[1..], 2, "after").await;
     assert!(late_write.wait().await.is_err());
-    assert!(take_probe_counts()["engine.unresolved_batch_copied"] > 1);
+    let probe_counts = take_probe_counts();
+    assert!(probe_counts["engine.unresolved_batch_copied"] > 1);
+    assert!(probe_counts.contains_key("engine.leader_finds_seal"));
 
     crash_process(nodes);
     crash_process(successor);
@@ -253,6 +255,7 @@ async fn damaged_upload_of_an_embedded_log_is_replaced() {
         write_round(&nodes, index, "value").await;
     }
     assert_eq!(read_stream(&cluster, 0).await.logs[0].attempt, 1);
+    assert!(take_probe_counts().contains_key("engine.stream_log_renamed"));
     crash_process(nodes);
     assert_round(&start_process(&cluster, 0..NAMESPACE_COUNT).await, 1, Some("value")).await;
 }

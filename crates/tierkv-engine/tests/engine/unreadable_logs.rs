@@ -155,3 +155,20 @@ async fn digests_move_from_the_manifest_to_later_logs() {
         assert_eq!(node.start_get(&format!("key{index}")).await.is_err(), index / 500 == 21);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn keys_are_not_corrupt_a_second_after_wrong_replies_end() {
+    let (cluster, [_, log, _]) = create_cluster().await;
+    cluster.backend.set_faults([FaultRule::new(Fault::NotFound).with_key(&log)]);
+    let node = cluster.take_over().await;
+    sleep_seconds(200).await;
+    let is_corrupt = async || {
+        matches!(node.start_get("key60").await, Err(ReadError::Tree(TreeError::Corrupt { .. })))
+    };
+    assert!(is_corrupt().await);
+    cluster.backend.clear_faults();
+    sleep_seconds(1).await;
+    assert!(!is_corrupt().await);
+    sleep_seconds(1).await;
+    assert_eq!(node.get("key60").await, None);
+}

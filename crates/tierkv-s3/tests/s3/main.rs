@@ -12,7 +12,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tierkv_runtime::Env;
 use tierkv_s3::{S3Backend, S3Config, check_store};
-use tierkv_store::{Condition, Priority, PutOutcome, Store, StoreConfig, StoreError, UploadProof};
+use tierkv_store::{
+    Backend, Condition, ListStart, Priority, PutOutcome, Store, StoreConfig, StoreError,
+    UploadProof,
+};
 use tierkv_testkit::launcher::{ACCESS_KEY, SECRET_KEY};
 
 /// Set in a child process of the test binary, to the endpoint that it must use.
@@ -97,6 +100,8 @@ async fn check_all_operations(config: S3Config) {
     let entries = store.list_all("a00001/", Priority::Commit).await.unwrap();
     assert_eq!((entries.len(), entries[0].key.as_str(), entries[0].length), (1, key, 3_000_000));
     assert!(entries[0].modified_unix_ms.abs_diff(now_ms) < 120_000);
+    let page = backend.list("", &ListStart::AfterKey("b".into())).await.unwrap();
+    assert!(page.entries.iter().map(|entry| &entry.key).eq(["empty"]));
     let mut keys = [key, "absent", "empty"].map(String::from);
     let mut deleted_keys = store.delete(&keys).await.unwrap();
     keys.sort();

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
-use tierkv_store::{Backend, BackendError, Condition, Priority, PutOutcome};
+use tierkv_store::{Backend, BackendError, Condition, ListStart, Priority, PutOutcome};
 
 use crate::mock::{MockServer, create_response};
 use crate::{connect_store, create_config, get_check_error};
@@ -38,7 +38,10 @@ async fn invalid_success_is_not_an_empty_listing_or_a_deletion() {
         "<ListBucketResult><IsTruncated>false</IsTruncated><Contents>",
     ] {
         let (backend, _) = connect_to_fixed_reply(200, &[], body).await;
-        assert!(matches!(backend.list("", None).await, Err(BackendError::Failed(_))), "{body}");
+        assert!(
+            matches!(backend.list("", &ListStart::FirstKey).await, Err(BackendError::Failed(_))),
+            "{body}"
+        );
         assert!(
             matches!(backend.delete(&["a".into()]).await, Err(BackendError::Failed(_))),
             "{body}"

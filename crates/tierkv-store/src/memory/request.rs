@@ -13,7 +13,8 @@ use super::bucket::{StoredObject, Write};
 use super::fault::{Fault, RequestLine, flip_random_bit, truncate_randomly};
 use super::{MemoryBackend, State};
 use crate::backend::{
-    Backend, BackendError, Condition, ListPage, Method, Object, ObjectMetadata, RangeReply, Upload,
+    Backend, BackendError, Condition, ListPage, ListStart, Method, Object, ObjectMetadata,
+    RangeReply, Upload,
 };
 use crate::clock::ClockSample;
 
@@ -213,7 +214,12 @@ impl Backend for MemoryBackend {
         receiver.try_recv().expect("an acknowledged write applies before its reply")
     }
 
-    async fn list(&self, prefix: &str, token: Option<&str>) -> Result<ListPage, BackendError> {
+    async fn list(&self, prefix: &str, start: &ListStart) -> Result<ListPage, BackendError> {
+        // A token is the last key of its page.
+        let token = match start {
+            ListStart::FirstKey => None,
+            ListStart::Token(key) | ListStart::AfterKey(key) => Some(key.as_str()),
+        };
         self.run_read(Method::List, prefix, |state, fault| {
             let mut page = state.bucket.list_page(prefix, token);
             if fault == Some(Fault::OmitListEntry) && !page.entries.is_empty() {

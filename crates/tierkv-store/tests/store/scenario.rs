@@ -11,8 +11,9 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tierkv_runtime::Env;
 use tierkv_store::{
-    Backend, BackendError, Condition, Fault, FaultRule, Latency, ListPage, MemoryBackend, Object,
-    ObjectMetadata, Priority, RangeReply, Store, StoreConfig, StoreStatistics, Upload,
+    Backend, BackendError, Condition, Fault, FaultRule, Latency, ListPage, ListStart,
+    MemoryBackend, Object, ObjectMetadata, Priority, RangeReply, Store, StoreConfig,
+    StoreStatistics, Upload,
 };
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -83,8 +84,8 @@ impl Backend for RecordingBackend {
         self.inner.put(key, upload, condition).await
     }
 
-    async fn list(&self, prefix: &str, token: Option<&str>) -> Result<ListPage, BackendError> {
-        self.inner.list(prefix, token).await
+    async fn list(&self, prefix: &str, start: &ListStart) -> Result<ListPage, BackendError> {
+        self.inner.list(prefix, start).await
     }
 
     async fn delete(&self, keys: &[String]) -> Result<Vec<String>, BackendError> {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tierkv_format::{Retention, SegmentId};
+use tierkv_format::{Retention, SegmentId, SegmentInfo};
 use tierkv_runtime::TaskClass;
 use tierkv_runtime::instrument::record_probe;
 
@@ -12,7 +12,7 @@ use crate::context::SegmentAllocator;
 use crate::damage::DamagedRange;
 use crate::edit::TreeEdit;
 use crate::error::{ReadError, catch_damage};
-use crate::merge::DamagePolicy;
+use crate::merge::{DamagePolicy, Merger};
 use crate::run::{Run, intersect};
 use crate::source::Access;
 use crate::tree::Tree;
@@ -55,7 +55,8 @@ fn has_filter_object(range: &DamagedRange, object: SegmentId) -> bool {
 }
 
 /// Unless `allows_loss`, returns an edit only if nothing is lost. Damage that is left in place gives
-/// the same errors as a recorded range, and ends if the operator restores the object.
+/// the same errors as a recorded range, and ends if the operator restores the object. The exception is
+/// confirmed damage that no merge can pass: it is recorded in its own run if it can be withdrawn there.
 pub(super) async fn repair_object(
     tree: Arc<Tree>,
     uploader: Uploader,
@@ -63,6 +64,12 @@ pub(super) async fn repair_object(
     allows_loss: bool,
 ) -> Result<Option<TreeEdit>, ReadError> {
     let Some(old_run) = tree.find_run_of(object) else { return Ok(None) };
+    let is_recordable = tree.source.suspects.lock().is_unmergeable(object)
+        && old_run.list_loaded_segments().any(|segment| {
+            segment.id == object
+                && old_run.damage.iter().all(|range| range.clip(&segment.get_positions()).is_none())
+        });
+    let allows_loss = allows_loss || is_recordable;
     let mut repair = Repair {
         tree: &tree,
         uploader: &uploader,
@@ -119,6 +126,7 @@ impl Repair<'_> {
         if let Some(segment_index) = segments.iter().position(|segment| segment.id == self.object) {
             let older_runs = self.tree.runs.iter().skip_while(|run| run.id != self.run.id).skip(1);
             let older_bytes = older_runs.map(|run| run.get_record_bytes()).sum();
+            let record_count = self.count_recoverable_records(&segments[segment_index]).await?;
             // Copies every readable record unchanged, and returns only the new damage.
             let merge = RangeMerge {
                 uploader: self.uploader,
@@ -126,10 +134,16 @@ impl Repair<'_> {
                 positions: segments[segment_index].get_positions(),
                 retention: Retention::default(),
                 has_older_runs: true,
-                damage_policy: self.damage_policy,
+                damage_policy: record_count.map_or(self.damage_policy, |_| DamagePolicy::Skip),
                 run_size: RunSize { record_bytes: self.run.get_record_bytes(), older_bytes },
             };
-            let output = merge.write_segments().await?;
+            let mut output = merge.write_segments().await?;
+            let counts = output.segments.iter().map(|segment| segment.summary.record_count);
+            // The SSD may have lost rows since they were counted.
+            if record_count.is_some_and(|record_count| record_count != counts.sum::<u64>()) {
+                let merge = RangeMerge { damage_policy: self.damage_policy, ..merge };
+                output = merge.write_segments().await?;
+            }
             damage = output.damage;
             self.added.extend(output.segments.iter().map(|segment| segment.id));
             segments.splice(segment_index..=segment_index, output.segments);
@@ -141,6 +155,33 @@ impl Repair<'_> {
         self.run.parts.splice(index..=index, parts);
         self.run.damage.splice(..0, damage);
         Ok(())
+    }
+
+    /// If the intact blocks and the SSD's rows together are all records of `segment`, returns the number
+    /// of those that count in the run.
+    async fn count_recoverable_records(
+        &self,
+        segment: &SegmentInfo,
+    ) -> Result<Option<u64>, ReadError> {
+        let source = &self.tree.source;
+        if source.context.disk_cache.get_segment_state(source.namespace, segment.id).cached_bytes
+            == 0
+        {
+            return Ok(None);
+        }
+        let inputs =
+            [(Arc::new(Run { damage: Vec::new(), first_position: 0, ..self.run.clone() }), false)];
+        let positions = segment.get_positions();
+        let _memory = source.context.reserve_memory(segment.summary.record_bytes as usize).await;
+        let mut merger =
+            Merger::open(source, &inputs, &positions, Access::COMPACTION, DamagePolicy::Skip)
+                .await?;
+        let (mut total_count, mut run_count) = (0, 0);
+        while merger.advance().await? {
+            total_count += 1;
+            run_count += u64::from(merger.get_record().get_position() >= self.run.first_position);
+        }
+        Ok((total_count == segment.summary.record_count).then_some(run_count))
     }
 
     async fn replace_filter(&mut self) -> Result<(), ReadError> {

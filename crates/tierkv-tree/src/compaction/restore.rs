@@ -4,12 +4,13 @@
 //! records are older. That gives the order only if no other range of the run overlaps it.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use tierkv_format::{
-    DamageInfo, Record, RecordKind, SegmentId, SegmentInfo, SegmentKind, decode_segment,
+    DamageInfo, Position, Record, RecordKind, SegmentId, SegmentInfo, SegmentKind, decode_segment,
 };
 use tierkv_runtime::instrument::record_probe;
 use tierkv_store::{Object, Priority};
@@ -49,6 +50,16 @@ async fn read_lost_records(
     Ok(records)
 }
 
+/// Opens the records of `run` within `positions`, without its recorded damage.
+pub(super) async fn open_own_records(
+    source: &Arc<Source>,
+    run: &Run,
+    positions: &RangeInclusive<Position>,
+) -> Result<Merger, ReadError> {
+    let inputs = [(Arc::new(Run { damage: Vec::new(), ..run.clone() }), false)];
+    Merger::open(source, &inputs, positions, Access::COMPACTION, DamagePolicy::Accept).await
+}
+
 /// Writes the newest version of each key in `damage` that has no current record in `run`.
 /// Returns false if `run` has unrecorded damage there, which may hide newer versions.
 async fn write_range(
@@ -58,10 +69,7 @@ async fn write_range(
     damage: &DamageInfo,
     lost_records: Vec<Record>,
 ) -> Result<bool, ReadError> {
-    let inputs = [(Arc::new(Run { damage: Vec::new(), ..run.clone() }), false)];
-    let positions = damage.get_positions();
-    let mut merger =
-        Merger::open(source, &inputs, &positions, Access::COMPACTION, DamagePolicy::Accept).await?;
+    let mut merger = open_own_records(source, run, &damage.get_positions()).await?;
     let mut lost_records = lost_records.into_iter().peekable();
     while merger.advance().await? {
         let record = merger.get_record();
@@ -80,6 +88,33 @@ async fn write_range(
         writer.add(lost.view(), 0).await?;
     }
     Ok(merger.list_damage().next().is_none())
+}
+
+/// Returns the sorted ranges within `positions` in which `run` has damage that it does not record.
+async fn find_unrecorded_damage(
+    source: &Arc<Source>,
+    run: &Run,
+    positions: &RangeInclusive<Position>,
+) -> Result<Vec<RangeInclusive<Position>>, ReadError> {
+    let mut merger = open_own_records(source, run, positions).await?;
+    while merger.advance().await? {}
+    let mut ranges = Vec::from_iter(merger.list_damage().map(|range| range.info.get_positions()));
+    ranges.sort_by_key(|range| *range.start());
+    Ok(ranges)
+}
+
+/// Returns the parts of `positions` outside the sorted, disjoint `ranges`, which lie within it.
+fn subtract_ranges(
+    positions: RangeInclusive<Position>,
+    ranges: &[RangeInclusive<Position>],
+) -> Vec<RangeInclusive<Position>> {
+    let starts = ranges.iter().map(|range| range.end().checked_add(1));
+    let ends = ranges.iter().map(|range| range.start().checked_sub(1));
+    let parts = [Some(*positions.start())]
+        .into_iter()
+        .chain(starts)
+        .zip(ends.chain([Some(*positions.end())]));
+    parts.filter_map(|(start, end)| Some(start?..=end?)).filter(|part| !part.is_empty()).collect()
 }
 
 impl Tree {
@@ -115,8 +150,8 @@ impl Tree {
         Ok(&restorable - &unrestorable)
     }
 
-    /// Returns the version in which the keys of the recorded ranges of `objects` are readable. A run
-    /// with further damage in such a range stays unchanged. No compaction may be running.
+    /// Returns the version in which the keys of the recorded ranges of `objects` are readable, except
+    /// where their run has further damage. No compaction may be running.
     pub async fn restore_damage(
         self: &Arc<Self>,
         allocator: Arc<dyn SegmentAllocator>,
@@ -205,21 +240,34 @@ async fn restore_run(
     ranges.sort_by_key(|damage| damage.first_position);
     let run_size = RunSize { record_bytes: 0, older_bytes: run.get_record_bytes() };
     let mut writer = RunWriter::new(uploader.clone(), run_size, 0);
+    let mut remaining_damage = run.damage.clone();
     for damage in &ranges {
+        // An unreadable block of the run may hold newer versions, so the range stays in its positions.
+        let kept_ranges = find_unrecorded_damage(source, run, &damage.get_positions()).await?;
         let object = source.get_object_key(damage.object, SegmentKind::Table);
         let records = read_lost_records(source, damage).await?;
         let records = records.ok_or(ReadError::Corrupt { object })?;
-        if !write_range(&mut writer, source, run, damage, records).await? {
-            return Ok((None, run.clone()));
+        for positions in subtract_ranges(damage.get_positions(), &kept_ranges) {
+            let (first_position, last_position) = positions.into_inner();
+            let part = DamageInfo { first_position, last_position, ..*damage };
+            let records =
+                records.iter().filter(|record| part.contains_position(record.get_position()));
+            if !write_range(&mut writer, source, run, &part, records.cloned().collect()).await? {
+                return Ok((None, run.clone()));
+            }
+            record_probe("tree.recorded_damage_restored");
         }
-        record_probe("tree.recorded_damage_restored");
+        let index = remaining_damage.iter().position(|range| range.info == *damage);
+        let index = index.expect("each withdrawable range is replaced once");
+        let range = remaining_damage[index].clone();
+        remaining_damage
+            .splice(index..=index, kept_ranges.iter().filter_map(|kept| range.clip(kept)));
     }
     let mut restored = Run {
         first_position: run.first_position,
         ..Run::new(source.context.env.next_u64(), run.first_batch..=run.last_batch)
     };
     uploader.append_segments(&mut restored, writer.finish().await?).await?;
-    let mut run = run.clone();
-    run.damage.retain(|range| !ranges.contains(&range.info));
+    let run = Run { damage: remaining_damage, ..run.clone() };
     Ok(((!restored.is_empty()).then_some(restored), run))
 }

@@ -6,7 +6,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use tierkv_format::edit::{Edit, resolve_edit};
@@ -19,9 +18,9 @@ use tierkv_format::{
 use tierkv_runtime::instrument::record_probe;
 use tierkv_store::{Download, Object, Priority};
 
+use super::restore::open_own_records;
 use crate::damage::DamagedRange;
 use crate::error::{ReadError, catch_damage};
-use crate::merge::{DamagePolicy, Merger};
 use crate::run::{Run, overlaps};
 use crate::source::Access;
 use crate::tree::Tree;
@@ -136,10 +135,7 @@ impl IntactLogs {
             return Ok(vec![run.clone()]);
         };
 
-        let inputs = [(Arc::new(Run { damage: Vec::new(), ..run.clone() }), false)];
-        let mut merger =
-            Merger::open(source, &inputs, &positions, Access::COMPACTION, DamagePolicy::Accept)
-                .await?;
+        let mut merger = open_own_records(source, run, &positions).await?;
         let run_size = RunSize { record_bytes: 0, older_bytes: run.get_record_bytes() };
         let mut writer = RunWriter::new(uploader.clone(), run_size, 0);
         let (mut restored, mut uncertain_positions) =

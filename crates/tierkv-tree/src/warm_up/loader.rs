@@ -2,13 +2,16 @@
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tierkv_cache::DEAD_HEAT;
 use tierkv_format::segment::BlockRecords;
 use tierkv_format::{Position, RecordRef, SegmentId, SegmentInfo};
 use tierkv_runtime::{TaskClass, yield_if_due};
+use tokio::time::timeout;
 
 use super::space::URGENT_PERMIT_COUNT;
 use crate::context::MAX_CHUNK_BYTES;
@@ -20,6 +23,8 @@ use crate::tree::Tree;
 
 /// The SSD's metadata at this offset says that a segment's hot rows were loaded once.
 const MARKER_OFFSET: u64 = u64::MAX;
+/// A load that waits this long for the SSD returns its share of the memory that compaction needs.
+const MAX_COMPACTION_DELAY: Duration = Duration::from_millis(500);
 
 /// The content of a marker: what the node was when it cached the segment's rows.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -138,7 +143,9 @@ impl Source {
             return Ok(0);
         }
         self.warm_up.lock().record_download();
-        let _memory = self.context.reserve_memory(segment.summary.record_bytes as usize).await;
+        let byte_count = segment.summary.record_bytes as usize;
+        let _warm_up_memory = self.context.reserve_warm_up_memory(byte_count).await;
+        let shared_memory = self.context.reserve_memory(byte_count).await;
         let reads = ranges.into_iter().map(|positions| (segment.clone(), positions)).collect();
         let mut chunks = read_segments(self, reads, MAX_CHUNK_BYTES as u64, Access::WARM_UP);
         let (mut blocks, mut rows, mut fetched_bytes) = (Vec::new(), Vec::new(), 0);
@@ -158,11 +165,20 @@ impl Source {
             }
             yield_if_due(0).await;
         }
-        // The SSD reports a key as absent if a whole extract lacks it.
-        if rows.len() as u64 == segment.summary.record_count {
-            self.context.disk_cache.write_extract(self.namespace, segment.id, rows).await;
-        } else {
-            self.context.disk_cache.write_partial_extract(self.namespace, segment.id, rows).await;
+        let mut write = pin!(async {
+            // The SSD reports a key as absent if a whole extract lacks it.
+            if rows.len() as u64 == segment.summary.record_count {
+                self.context.disk_cache.write_extract(self.namespace, segment.id, rows).await;
+            } else {
+                self.context
+                    .disk_cache
+                    .write_partial_extract(self.namespace, segment.id, rows)
+                    .await;
+            }
+        });
+        if timeout(MAX_COMPACTION_DELAY, &mut write).await.is_err() {
+            drop(shared_memory);
+            write.await;
         }
         Ok(fetched_bytes)
     }

@@ -1,10 +1,12 @@
-//! Warm-ups in which reads of intact objects fail.
+//! Warm-ups in which reads of intact objects fail, or the disk stalls.
 
-use tierkv_cache::MemoryDisk;
+use std::time::Duration;
+
+use tierkv_cache::{DiskFaults, MemoryDisk};
 use tierkv_store::{Fault, FaultRule};
 use tierkv_tree::TreeConfig;
 
-use crate::caching::create_medium_config;
+use crate::caching::{LARGE_CAPACITY_BYTES, create_medium_config, create_rows};
 use crate::harness::*;
 
 const CAPACITY_BYTES: u64 = 1 << 20;
@@ -46,4 +48,25 @@ async fn failure_of_any_reads_in_a_warm_up_hides_no_row() {
             }
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn warm_up_on_a_slow_disk_does_not_delay_compaction() {
+    let (mut harness, disk) = (Harness::new(1, create_medium_config()), MemoryDisk::new(1));
+    harness.flush(create_rows("value")).await;
+    harness.reopen_on_disk(&disk, LARGE_CAPACITY_BYTES).await;
+    harness.context.compaction_memory.set_limit_bytes(1 << 20);
+    disk.set_faults(DiskFaults {
+        page_write_time: Duration::from_millis(200),
+        ..Default::default()
+    });
+    let compact = async {
+        while harness.context.get_statistics().warm_up_fetched_bytes_total < 400 << 10 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        let compaction = harness.tree.plan_full_compaction().unwrap();
+        tokio::time::timeout(Duration::from_secs(5), harness.run_step(&compaction)).await
+    };
+    let ((), step) = tokio::join!(harness.warm_up(), compact);
+    assert!(step.expect("the step waits for the disk").unwrap().is_some());
 }

@@ -12,5 +12,6 @@ mod model;
 mod outputs;
 mod reads;
 mod recorded_logs;
+mod recovery;
 mod run_builder;
 mod warm_up;

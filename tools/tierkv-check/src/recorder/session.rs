@@ -204,7 +204,7 @@ impl Recorder {
         self.increment_count(code);
         let send_time = self.start + Duration::from_micros(start_us);
         match code {
-            "CORRUPT" if self.misreads.explains_reply(message, send_time) => Outcome::Refused,
+            "CORRUPT" if self.misreads.explains_reply(send_time) => Outcome::Refused,
             "CORRUPT" => {
                 self.corrupt_replies.lock().push(format!(
                     "{:.3} {address}: {message}",

@@ -78,7 +78,8 @@ impl ObjectStore {
             .unwrap();
         let store = runtime.block_on(async {
             let backend = Arc::new(S3Backend::connect(config).await.unwrap());
-            let list = || tierkv_store::Backend::list(&*backend, "", None);
+            let list =
+                || tierkv_store::Backend::list(&*backend, "", &tierkv_store::ListStart::FirstKey);
             tokio::task::block_in_place(|| {
                 wait_until("the store answers", || runtime.handle().block_on(list()).is_ok())
             });

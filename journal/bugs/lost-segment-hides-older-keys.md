@@ -1,0 +1,22 @@
+# On a cold node, one lost small segment makes most of its namespace `CORRUPT`
+
+- ID: tiers-5
+- State: open
+- Found by: an independent model tester of the read path and cache tiers
+- Test: the expected failure `lost_segment_does_not_hide_older_keys_from_a_cold_node` in `crates/tierkv-tree/tests/tree/recovery.rs`
+
+## Symptom
+
+After a segment of 50 keys was deleted, a node with an empty cache returned `CORRUPT` for nearly all older keys. No answer is wrong.
+
+## Cause
+
+The only stored filter is in the lost object, and a flush spans the namespace. Nothing tells which older keys it replaced.
+
+## Fix
+
+It needs a second stored copy of every filter, which is a format change and a further PUT for each segment. That was not implemented.
+
+## Cost
+
+None
