@@ -1,7 +1,7 @@
 //! The machines, the bucket and the network of one run.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -66,6 +66,7 @@ pub struct World {
     pub record: ClusterRecord,
     pub machines: Vec<Machine>,
     pub history: Mutex<Vec<Event>>,
+    pub has_replaced_machine: AtomicBool,
     processes: Mutex<Vec<Arc<Process>>>,
     extra_processes: Mutex<Vec<Arc<Process>>>,
     last_timestamp_us: Mutex<u64>,
@@ -132,6 +133,7 @@ impl World {
             record: record.expect("init succeeds without faults"),
             machines,
             history: Mutex::default(),
+            has_replaced_machine: AtomicBool::new(false),
             processes: Mutex::default(),
             extra_processes: Mutex::default(),
             last_timestamp_us: Mutex::default(),
@@ -318,7 +320,8 @@ impl World {
         forget_node(&self.env, &store, &self.record, &*network, &get_node_id(index)).await.is_ok()
     }
 
-    /// Acts as an operator whom the status asks to confirm that former processes have ended.
+    /// Acts as an operator whom the status asks to confirm that former processes have ended. It acts
+    /// only after a fault that can destroy the proof of an exit, so any other request blocks the run.
     pub async fn forget_dead_processes_on_request(self: Arc<Self>) {
         let store = self.backend.create_store(&self.env);
         let is_requested = |node: Arc<Node>| {
@@ -328,11 +331,17 @@ impl World {
         };
         loop {
             sleep(OPERATOR_INTERVAL).await;
-            if !self
-                .list_processes()
-                .iter()
-                .filter_map(|process| process.get_node())
-                .any(is_requested)
+            let fault_counts = self.backend.get_statistics().fault_counts;
+            let may_lack_proof = self.has_replaced_machine.load(Ordering::Relaxed)
+                || ["torn_write", "flip_upload", "repeated_flip_download"]
+                    .iter()
+                    .any(|name| fault_counts.contains_key(*name));
+            if !may_lack_proof
+                || !self
+                    .list_processes()
+                    .iter()
+                    .filter_map(|process| process.get_node())
+                    .any(is_requested)
             {
                 continue;
             }

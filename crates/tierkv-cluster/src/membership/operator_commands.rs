@@ -7,18 +7,20 @@ use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tierkv_format::ClusterRecord;
 use tierkv_runtime::Env;
-use tierkv_store::Store;
+use tierkv_store::{Condition, PutOutcome, Store};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::member::{Member, NodeState};
 use super::registration::Registration;
 use super::registration_lease::READ_VALIDITY;
 use super::registry::{
-    READ_CONCURRENCY, clear_unusable_registration, create_unreadable_error, list_node_ids,
-    read_registration, update_registration,
+    READ_CONCURRENCY, StoredRegistration, clear_unusable_registration, create_transient_error,
+    create_unreadable_error, get_registration_key, list_node_ids, read_registration,
+    read_stored_registration, update_registration,
 };
 use crate::config::validate_name;
 use crate::error::ClusterError;
@@ -113,17 +115,23 @@ async fn challenge_legacy_node(
     network: &dyn Network,
     node_id: &str,
 ) -> Result<Option<Registration>, ClusterError> {
-    let registration = read_registration(store, node_id).await?;
+    let StoredRegistration { content: registration, etag } =
+        read_stored_registration(store, node_id).await?;
     let is_legacy = |member: &&Member| {
         member.message_version == MessageVersion::Legacy && !member.is_terminated()
     };
     let Some(member) = registration.get_member().filter(is_legacy) else { return Ok(None) };
     ensure_no_ping_reply(env, cluster_record, network, member).await?;
-    let decide = |latest: &Registration| {
-        Ok(if *latest == registration { Registration::Damaged } else { latest.clone() })
-    };
-    update_registration(env, store, node_id, None, decide).await?;
-    Ok(Some(registration))
+    // That release takes only a failed envelope for damage, so an empty record would not do.
+    let (key, condition) =
+        (get_registration_key(node_id), etag.map_or(Condition::IfAbsent, Condition::IfMatch));
+    match store.put_once(&key, Bytes::from_static(b"challenge"), condition).await {
+        PutOutcome::Stored { .. } => Ok(Some(registration)),
+        PutOutcome::Rejected => {
+            Err(create_transient_error(node_id, "it changed; repeat the command"))
+        }
+        PutOutcome::Unknown(error) => Err(error.into()),
+    }
 }
 
 fn get_last_record(

@@ -120,6 +120,22 @@ async fn pause_of_one_node_in_an_outage_does_not_end_cached_reads() {
 
 /// Known issue: journal/bugs/forgotten-node-serves-stale-reads.md
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "the cached read fails")]
+async fn pause_of_all_nodes_in_an_outage_does_not_end_cached_reads() {
+    let (cluster, namespace) = start_with_values(3).await;
+    cluster.start_store_outage();
+    (0..3).for_each(|index| cluster.pause_node(index));
+    sleep(60 * SECOND).await;
+    (0..3).for_each(|index| cluster.resume_node(index));
+    sleep(5 * SECOND).await;
+    assert!(
+        cluster.is_value_served(&cluster.get_node(0), namespace).await,
+        "the cached read fails"
+    );
+}
+
+/// Known issue: journal/bugs/forgotten-node-serves-stale-reads.md
+#[tokio::test(start_paused = true)]
 #[should_panic(expected = "a forgotten owner serves a deleted key")]
 async fn owner_that_is_forgotten_together_with_its_running_witness_serves_no_read() {
     let (cluster, namespace) = start_with_values(3).await;

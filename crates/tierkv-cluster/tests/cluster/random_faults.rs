@@ -143,6 +143,7 @@ async fn run_seed(seed: u64, has_mixed_witness_counts: bool) {
             .flat_map(|status| status.error)
             .any(|error| error.contains("--former-processes"))
         {
+            assert!(cluster.backend.get_statistics().fault_counts.contains_key("torn_write"));
             cluster.forget_former_processes(node_count).await;
         }
         cluster.wait_until_converged().await;

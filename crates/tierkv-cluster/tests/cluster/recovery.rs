@@ -160,3 +160,37 @@ async fn planned_move_on_a_slow_store_does_not_interrupt_reads() {
     .await;
     assert!(unserved_poll_count <= 1, "{unserved_poll_count} polls found no owner");
 }
+
+/// Each successor downloads `link_ratio` times as fast as the failed owner wrote.
+async fn check_failover_with_unflushed_writes(link_ratio: f64) {
+    let cluster = TestCluster::create(1, 480).await;
+    cluster.start_nodes(0..3).await;
+    let namespaces = cluster.list_owned_namespaces(0);
+    for _ in 0..60 {
+        let write = |namespace: &u16| cluster.send_request(0, *namespace, Request::Increment);
+        let _writes = Vec::from_iter(namespaces.iter().map(write));
+        sleep(SECOND).await;
+    }
+    let logs = cluster.copy_bucket().into_iter().filter(|(key, _)| key.contains("/log/"));
+    let log_bytes: usize = logs.map(|(_, bytes)| bytes.len()).sum();
+    // The two successors share the simulated link.
+    cluster.backend.set_download_rate(2.0 * link_ratio * log_bytes as f64 / 60.0);
+    cluster.kill_node(0);
+    let count_owned = || cluster.sum_statistic(|statistics| statistics.owned_namespaces);
+    let duration = wait_until("the failover", || count_owned() == 480).await;
+    assert!(duration <= 2 * SECOND, "the failover took {duration:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_namespaces_fail_over_within_two_seconds_on_a_fast_link() {
+    check_failover_with_unflushed_writes(10_000.0).await;
+}
+
+/// The ratio is that of 1 Gbit/s to 3,333 writes/s of 1 KiB.
+///
+/// Known issue: journal/bugs/slow-failover-with-many-namespaces.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the failover took")]
+async fn many_namespaces_fail_over_within_two_seconds_on_a_slow_link() {
+    check_failover_with_unflushed_writes(37.0).await;
+}

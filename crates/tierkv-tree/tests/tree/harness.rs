@@ -125,11 +125,14 @@ impl Harness {
         disk.release_lock();
         let env = &self.context.env;
         // After a disk error a node exits, and is started again.
-        let directory = loop {
-            if let Ok(directory) = CacheDirectory::open(env, disk.clone()).await {
-                break directory;
+        let mut directory = None;
+        for _ in 0..10 {
+            directory = CacheDirectory::open(env, disk.clone()).await.ok();
+            if directory.is_some() {
+                break;
             }
-        };
+        }
+        let directory = directory.expect("10 attempts cannot open the cache directory");
         let disk_cache = DiskCache::open(env, directory, DiskCacheConfig::new(capacity_bytes, 1));
         disk_cache.set_owned_epoch(NAMESPACE, Some(1));
         self.reopen_with(disk_cache);

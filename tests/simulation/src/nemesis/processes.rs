@@ -1,6 +1,7 @@
 //! Crashes, pauses, replacements and shutdowns.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
@@ -171,6 +172,7 @@ impl Injection {
             return process.resume();
         }
         record_probe("fault.replacement");
+        world.has_replaced_machine.store(true, Ordering::Relaxed);
         world.replace_disk(index);
         world.start_node(index);
         self.hold_fault(200, 3000).await;
