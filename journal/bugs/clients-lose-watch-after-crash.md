@@ -1,9 +1,9 @@
 # After a crash, GLIDE and ioredis send a transaction without its `WATCH`
 
 - ID: K10
-- State: open
+- State: partly fixed
 - Found by: the project's own tests of client libraries
-- Test: the expected failure `test_watched_transaction_does_not_restore_a_deleted_key` in `tests/clients/test_client_limits.py`
+- Test: `test_watched_transaction_does_not_restore_a_deleted_key` in `tests/clients/test_client_limits.py`; the expected failure `transaction_that_lost_its_watch_in_a_reconnect_without_a_crash_is_refused` in `crates/tierkv-server/tests/server/libraries.rs`
 
 ## Symptom
 
@@ -16,13 +16,13 @@ A watch belongs to a connection. The library reconnects silently, and sends `MUL
 
 ## Fix
 
-Not built. No node can tell this transaction from one that never had a watch, but refusing both is safe, so a fix can exist.
-After a crash, or the close of a connection with an open watch, a node could answer `UNAVAILABLE` to these libraries' first transaction without a watch,
-once for each connection and namespace. Once is enough, because any `EXEC` ends a connection's watches.
-That must stop after a fixed time, or every new connection would fail once, so a later transaction stays unprotected.
+No node can tell this transaction from one that never had a watch, but refusing both is safe.
+For two minutes after a node has seen an owner fail, or has itself restarted after a crash, it answers `UNAVAILABLE` to these libraries' first transaction
+on each connection and moved namespace, if that writes without a watch. Once is enough, because any `EXEC` ends a connection's watches.
 
-Until then, use a conditional write such as `SET IFEQ`, or redis-py 8.
+A watch is still lost in a reconnect without a crash, on the endpoint before the crash is detected, and after those two minutes.
+Use a conditional write such as `SET IFEQ`, or redis-py 8.
 
 ## Cost
 
-None. The proposed fix would fail some transactions that never had a watch, after a crash.
+After a crash, some transactions fail that never had a watch.

@@ -32,9 +32,7 @@ def mark_known_issue(name: str, *values: object) -> object:
     return pytest.param(*values, marks=mark)
 
 
-@pytest.mark.parametrize(
-    "has_crash", [False, mark_known_issue("clients-lose-watch-after-crash", True)]
-)
+@pytest.mark.parametrize("has_crash", [False, True])
 @pytest.mark.parametrize("library", ["glide", "ioredis", "glide/standalone", "ioredis/standalone"])
 def test_watched_transaction_does_not_restore_a_deleted_key(
     cluster: Cluster, library: str, has_crash: bool

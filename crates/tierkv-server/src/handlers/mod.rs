@@ -102,6 +102,8 @@ pub(crate) struct Session {
     transaction: Option<Box<OpenTransaction>>,
     watched_keys: WatchedKeys,
     lost_watches: LostWatches,
+    /// The latest write that passed the order check. If it is blocked, it must not arrive a second time.
+    order_checked_sequence: Option<u64>,
     read_sequence: tierkv_engine::ReadSequence,
     /// A command without a key is running, and later commands wait for it.
     is_behind_barrier: bool,
@@ -148,6 +150,7 @@ impl Session {
             watched_keys: WatchedKeys::default(),
             read_sequence: Default::default(),
             lost_watches: LostWatches::new(connect_time),
+            order_checked_sequence: None,
             is_behind_barrier: false,
             waited_sequences: 0..0,
         }

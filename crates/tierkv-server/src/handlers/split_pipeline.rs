@@ -32,11 +32,18 @@ impl Session {
         let write = summarize_write(&worker.server, request);
         let label = CommandLabel::new(request, Some(slot));
         let is_increment = WriteKind::from_command(request.command.id) == WriteKind::Increment;
+        let sequence = self.replies.get_next_sequence();
         match failure {
+            None if self.order_checked_sequence == Some(sequence) => {
+                return self.start_other_command(request);
+            }
             _ if !support.is_write_in_order(&write, is_increment) => {
                 self.replies.push_failure(label, Failure::unavailable(UNORDERED_WRITE_ERROR));
             }
-            None => return self.start_other_command(request),
+            None => {
+                self.order_checked_sequence = Some(sequence);
+                return self.start_other_command(request);
+            }
             Some(Failure::Redirect(redirect))
                 if support.needs_redirect_report(
                     namespace,

@@ -145,10 +145,10 @@ impl Session {
             return Err(Refusal::Fixed(
                 "EXECABORT Transaction discarded because of previous errors.",
             ));
-        } else if let (Some(slot), None, None) =
-            (transaction.slot, &proxy_watch, transaction.script.watches.first())
+        } else if transaction.slot.is_some_and(|slot| self.take_lost_watch_refusal(slot))
+            && proxy_watch.is_none()
+            && transaction.script.watches.is_empty()
             && !transaction.script.is_read_only()
-            && self.take_lost_watch_refusal(slot)
         {
             let reason = "a node has crashed, so a WATCH may be lost; start the transaction again";
             self.replies

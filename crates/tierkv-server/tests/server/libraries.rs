@@ -347,3 +347,29 @@ async fn transaction_that_may_have_lost_its_watch_in_a_crash_is_refused_once() {
         }
     }
 }
+
+/// The connection predates the move, so its first write is offered again after a check for a close.
+#[tokio::test(start_paused = true)]
+async fn whole_pipeline_that_is_resent_on_an_idle_connection_is_in_order() {
+    let [former, owner] = Deployment::default().start_nodes().await;
+    let (key, mut client) = (former.find_owned_key(), connect_as(&owner, "redis-py").await);
+    sleep(Duration::from_secs(1)).await;
+    former.cluster.shut_down().await;
+    let (write, delete) = (format!("SET {key} 1"), format!("DEL {key}"));
+    connect_as(&former, "redis-py")
+        .await
+        .check_pipeline(&[(&write, "-MOVED"), (&delete, "-MOVED")])
+        .await;
+    client.check_pipeline(&[(&write, "+OK"), (&delete, ":1")]).await;
+}
+
+/// Known issue: journal/bugs/clients-lose-watch-after-crash.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "EXEC: *[+OK], not -UNAVAILABLE")]
+async fn transaction_that_lost_its_watch_in_a_reconnect_without_a_crash_is_refused() {
+    let [node] = Deployment::default().start_nodes().await;
+    connect_as(&node, "ioredis").await.run_pipeline(&["SET key 1", "WATCH key"]).await;
+    node.connect().call("DEL key").await;
+    let steps = [("MULTI", "+OK"), ("SET key 1", "+QUEUED"), ("EXEC", "-UNAVAILABLE")];
+    connect_as(&node, "ioredis").await.check_pipeline(&steps).await;
+}
