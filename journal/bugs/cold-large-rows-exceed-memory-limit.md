@@ -19,4 +19,4 @@ A row above 256 KiB is loaded only if the queue has room for four copies, or is 
 
 ## Cost
 
-Such writes get `UNAVAILABLE` sooner. On a node of 512 MiB, one request can load three rows of 16 MB instead of seven.
+Such writes get `UNAVAILABLE` sooner.

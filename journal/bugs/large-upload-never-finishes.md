@@ -15,7 +15,7 @@ A call's deadline ignored its size. Its hedge and its abandoned requests then sh
 
 ## Fix
 
-The deadline of each call that no reader waits for covers its request. A log above 8 MiB is not hedged, and each timeout of one doubles the next timeout, down to a rate of 2 Mbit/s. Scaling the deadline alone was rejected: two copies, or a link below 32 Mbit/s, would still time out forever.
+The deadline of each call that no reader waits for covers its request. A log above 8 MiB is not hedged, and each timeout of one lengthens the next timeout, down to a rate of 8 Mbit/s. Scaling the deadline alone was rejected: two copies, or a link below 32 Mbit/s, would still time out forever.
 
 ## Cost
 

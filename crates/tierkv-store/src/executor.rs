@@ -278,7 +278,8 @@ impl Executor {
     ) {
         let duration =
             self.timeout_factor.get_timeout(&self.config, call.priority, call.byte_count);
-        let usual_timeout = self.config.get_request_timeout(call.priority, call.byte_count);
+        let usual_timeout = self.config.get_request_timeout(call.priority, call.byte_count)
+            - self.config.get_request_timeout(call.priority, 0);
         let factor =
             is_large_transfer(call.priority, call.byte_count).then(|| self.timeout_factor.clone());
         self.traffic.update_statistics(|statistics| {

@@ -9,15 +9,15 @@ use crate::config::{Priority, StoreConfig};
 
 /// Only a single large write makes a longer log.
 const MIN_LARGE_BYTES: u64 = 8 << 20;
-/// The longest timeout suffices for a link of 2 Mbit/s.
-const MAX_TIMEOUT_FACTOR: u32 = 16;
+/// The longest timeout suffices for a link of 8 Mbit/s. A longer one would delay the repeat of a hung request.
+const MAX_TIMEOUT_FACTOR: u32 = 4;
 
 /// Such a request is not hedged, because the copies would share the link and all time out.
 pub(crate) fn is_large_transfer(priority: Priority, byte_count: u64) -> bool {
     priority == Priority::Commit && byte_count > MIN_LARGE_BYTES
 }
 
-/// The multiple of the usual request timeout that large transfers get.
+/// The multiple of the usual time for each byte that large transfers get.
 pub(crate) struct TimeoutFactor(AtomicU32);
 
 impl TimeoutFactor {
@@ -32,10 +32,11 @@ impl TimeoutFactor {
         byte_count: u64,
     ) -> Duration {
         let factor = if is_large_transfer(priority, byte_count) { self.0.load(Relaxed) } else { 1 };
-        config.get_request_timeout(priority, byte_count) * factor
+        config.get_request_timeout(priority, byte_count.saturating_mul(factor.into()))
     }
 
     /// Allows the next large transfer twice the `duration` of one that has finished or timed out.
+    /// `usual_timeout` is the part of its usual timeout that depends on its length.
     pub fn record_duration(&self, duration: Duration, usual_timeout: Duration) {
         let factor = (2.0 * duration.div_duration_f64(usual_timeout)) as u32;
         self.0.store(factor.clamp(1, MAX_TIMEOUT_FACTOR), Relaxed);

@@ -80,9 +80,36 @@ pub struct Transaction {
     pub bytes: Vec<u8>,
     /// The row of each command after ONCE.
     pub origins: Vec<Origin>,
+    /// Where each of those commands starts in `bytes`.
+    command_offsets: Vec<usize>,
+    routing_key: Vec<u8>,
+    request_id: String,
 }
 
 impl Transaction {
+    fn encode_header(&mut self, routing_key: &[u8], request_id: String) {
+        self.encode_command(&[b"MULTI"]);
+        self.encode_command(&[b"ONCE", routing_key, request_id.as_bytes()]);
+        (self.routing_key, self.request_id) = (routing_key.into(), request_id);
+    }
+
+    /// Returns its two halves, unless it has one row. A rerun derives the same request IDs for them.
+    pub fn split_in_half(&self) -> Option<[Self; 2]> {
+        let row_count = self.origins.len();
+        let create_part = |(part_index, rows): (u8, std::ops::Range<usize>)| {
+            let mut part = Self { origins: self.origins[rows.clone()].into(), ..Self::default() };
+            part.encode_header(&self.routing_key, format!("{}-{part_index}", self.request_id));
+            for index in rows {
+                let end = self.command_offsets.get(index + 1).copied().unwrap_or(self.bytes.len());
+                part.command_offsets.push(part.bytes.len());
+                part.bytes.extend_from_slice(&self.bytes[self.command_offsets[index]..end]);
+            }
+            part
+        };
+        (row_count > 1)
+            .then(|| [(0, 0..row_count / 2), (1, row_count / 2..row_count)].map(create_part))
+    }
+
     fn encode_command(&mut self, arguments: &[&[u8]]) {
         let mut writer = ReplyWriter::new(&mut self.bytes, Protocol::Resp2);
         writer.write_array_header(arguments.len());
@@ -135,6 +162,7 @@ impl Transaction {
             arguments.extend(field_expiries.get(entry_index).map(String::as_bytes));
         }
         arguments.extend(encoded_fields);
+        self.command_offsets.push(self.bytes.len());
         self.encode_command(&arguments);
         self.origins.push(origin);
     }
@@ -248,8 +276,7 @@ impl ChunkBuilder {
         let transaction = self.chunk.transactions.entry(get_slot(key)).or_default();
         let start_length = transaction.bytes.len();
         if start_length == 0 {
-            transaction.encode_command(&[b"MULTI"]);
-            transaction.encode_command(&[b"ONCE", key, self.request_id.as_bytes()]);
+            transaction.encode_header(key, self.request_id.clone());
         }
         transaction.add_row(origin, row, mode, wide_row.as_ref(), &self.filter);
 

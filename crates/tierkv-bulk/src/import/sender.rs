@@ -24,6 +24,8 @@ enum Outcome {
     /// Holds the reply to each IMPORT command, or nil if the cluster no longer has it.
     Applied(Vec<Value>),
     Retry(anyhow::Error),
+    /// The transaction exceeds a limit that depends on the stored rows, so it was not applied.
+    TooLarge(anyhow::Error),
     Fatal(anyhow::Error),
 }
 
@@ -152,6 +154,18 @@ impl<'a> Sender<'a> {
                         remaining.push(slot);
                         last_error = Some(error);
                     }
+                    Outcome::TooLarge(error) => {
+                        for part in chunk.transactions[&slot].split_in_half().ok_or(error)? {
+                            let mut part_chunk = Chunk::default();
+                            part_chunk.transactions.insert(slot, part);
+                            refused_rows.extend(self.send_slots(
+                                &part_chunk,
+                                vec![slot],
+                                summary,
+                            )?);
+                        }
+                        progress_time = Instant::now();
+                    }
                     Outcome::Fatal(error) => return Err(error),
                 }
             }
@@ -228,6 +242,7 @@ fn interpret_replies(transaction: &Transaction, mut replies: Vec<Value>) -> Outc
         return match error.code() {
             "APPLIED" => Outcome::Applied(vec![Value::Nil; transaction.origins.len()]),
             code if RETRIED_CODES.contains(&code) => Outcome::Retry(anyhow!(description)),
+            "ERR" if description.ends_with("; split it") => Outcome::TooLarge(anyhow!(description)),
             _ => Outcome::Fatal(anyhow!("the cluster refused the import: {description}")),
         };
     }

@@ -212,18 +212,31 @@ pub(crate) fn set_expiring_fields(
     let (options, fields) = parse_options_and_fields(context, 2)?;
     let (old, now_ms) = (context.load_old_value()?, context.now_ms);
     let hash = old.get_hash()?;
+    // Only then could the command delete the data of an older copy.
+    let accepts_present_data = options.key_condition.accepts_presence(true)
+        && options.field_condition.accepts_presence(true);
     if !options.key_condition.accepts_presence(old.is_present()) {
         writer.write_integer(0);
         // Valkey reports no invalid time here.
         let expiry_ms = context.parse_expiry_option(options.expiry, 0).unwrap_or(None);
-        return delete_absent_fields(context, hash, fields, expiry_ms);
+        return delete_absent_fields(
+            context,
+            hash,
+            fields,
+            expiry_ms.filter(|_| accepts_present_data),
+        );
     }
     let expiry_ms = context.parse_expiry_option(options.expiry, 0)?;
     let mut editor = HashEditor::new(hash, fields.len() / 2);
     for (field, value) in fields.iter_pairs() {
         if !options.field_condition.accepts_presence(hash.get_value(field)?.is_some()) {
             writer.write_integer(0);
-            return delete_absent_fields(context, hash, fields, expiry_ms);
+            return delete_absent_fields(
+                context,
+                hash,
+                fields,
+                expiry_ms.filter(|_| accepts_present_data),
+            );
         }
         editor.update_field(field, |current| {
             let entry =

@@ -58,10 +58,11 @@ impl Engine {
     }
 
     /// Returns whether a write may keep a loaded row of `byte_count`. A nearly empty queue takes any row.
-    pub(super) fn has_room_for_large_row(&self, byte_count: usize) -> bool {
+    /// `own_bytes` are loaded for the same request, which would otherwise refuse itself on every attempt.
+    pub(super) fn has_room_for_large_row(&self, byte_count: usize, own_bytes: usize) -> bool {
         let limit_bytes = self.queue_memory.get_limit_bytes();
         let headroom_bytes = (byte_count * LARGE_ROW_COPY_COUNT).min(limit_bytes / 4 * 3);
-        self.get_queued_bytes() + headroom_bytes <= limit_bytes
+        self.get_queued_bytes() + headroom_bytes.saturating_sub(own_bytes) <= limit_bytes
     }
 
     /// Returns the admission of a batch of requests that starts now.

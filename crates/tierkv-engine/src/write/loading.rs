@@ -4,7 +4,7 @@
 //! Invariant: every write to a slot with a queue also updates the queue's records, so a loaded
 //! record is the key's newest one however long its request waits.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -89,6 +89,14 @@ impl SlotQueue {
             self.requests[0].loaded_key_count += 1;
         }
         true
+    }
+
+    /// Returns the memory of the rows that the first request has loaded, if it also reads `key`.
+    fn count_request_bytes(&self, key: &OwnedKey) -> usize {
+        let first_keys = self.requests.front().map(|waiting| &waiting.request.read_keys);
+        let keys =
+            BTreeSet::from_iter(first_keys.filter(|keys| keys.contains(key)).into_iter().flatten());
+        keys.into_iter().map(|key| self.keys[key].reservation.get_byte_count()).sum()
     }
 
     fn release_keys(&mut self, request: &WriteRequest) {
@@ -247,16 +255,22 @@ impl Writer {
     ) {
         let slot = key.view().get_slot();
         let mut state = self.state.lock();
+        let length = result.as_ref().map_or(0, |record| record.as_bytes().len());
+        let has_room = |own_bytes| {
+            self.context.engine.has_room_for_large_row(get_memory_bytes(length), own_bytes)
+        };
+        let is_admitted = length < LARGE_ROW_BYTES
+            || has_room(0)
+            // Counting visits every key of the request, so it comes last.
+            || (has_room(usize::MAX) && state.slot_queues.get(&slot).is_some_and(|queue| has_room(queue.count_request_bytes(key))));
         if let Some(loaded) =
             state.slot_queues.get_mut(&slot).and_then(|queue| queue.keys.get_mut(key))
             && matches!(loaded.state, LoadState::Loading { load_id, .. } if load_id == finished_load_id)
         {
-            let length = result.as_ref().map_or(0, |record| record.as_bytes().len());
             let (pool, byte_count) = (&self.context.engine.queue_memory, get_memory_bytes(length));
             loaded.state = LoadState::Finished(
                 match length <= REQUEST_OVERHEAD_BYTES / 2
-                    || ((length < LARGE_ROW_BYTES
-                        || self.context.engine.has_room_for_large_row(byte_count))
+                    || (is_admitted
                         && Admission::Continued.try_grow(pool, &mut loaded.reservation, byte_count))
                 {
                     true => result,

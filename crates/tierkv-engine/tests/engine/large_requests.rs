@@ -28,6 +28,14 @@ fn submit_rows(node: &Node, key_count: usize, value_bytes: usize) -> Ticket {
     }))
 }
 
+/// Submits one request that loads `key_count` keys, and writes nothing.
+fn submit_loads(node: &Node, key_count: usize) -> Ticket {
+    let read_keys =
+        list_keys(key_count).iter().map(|key| node.hash_key(key).to_owned_key()).collect();
+    let request = node.create_request("{tag}0", |_, _| String::new());
+    node.namespace.submit(WriteRequest { read_keys, ..request })
+}
+
 async fn create_cold_rows(cluster: &Cluster, key_count: usize, value_bytes: usize) -> Node {
     let node = cluster.take_over().await;
     get_reply(submit_rows(&node, key_count, value_bytes)).await.unwrap();
@@ -108,11 +116,8 @@ async fn edits_that_a_flush_turns_into_whole_rows_are_not_embedded_in_the_manife
 async fn write_of_many_cold_keys_collects_its_inputs_once() {
     const KEY_COUNT: usize = 5000;
     let node = create_cold_rows(&Cluster::create(1).await, KEY_COUNT, 10).await;
-    let read_keys =
-        list_keys(KEY_COUNT).iter().map(|key| node.hash_key(key).to_owned_key()).collect();
-    let request = node.create_request("{tag}0", |_, _| String::new());
     take_probe_counts();
-    get_reply(node.namespace.submit(WriteRequest { read_keys, ..request })).await.unwrap();
+    get_reply(submit_loads(&node, KEY_COUNT)).await.unwrap();
     assert_eq!(take_probe_counts()["engine.loaded_inputs_collected"], 1);
 }
 
@@ -144,4 +149,23 @@ async fn appends_to_cold_large_rows_stay_within_the_queue_limit() {
     let results = futures::future::join_all(tickets.into_iter().map(get_reply)).await;
     assert!(results.iter().any(Result::is_ok));
     assert!(!results.iter().any(|result| matches!(result, Err(WriteError::Indeterminate))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_request_can_load_large_rows_up_to_the_queue_limit() {
+    let node = create_cold_rows(&Cluster::create(1).await, 6, 2_000_000).await;
+    node.engine.set_write_queue_limit(14_000_000);
+    get_reply(submit_loads(&node, 6)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_log_commits_soon_after_its_uploads_stop_hanging() {
+    for outage_seconds in [60, 115, 300] {
+        let node = Cluster::create(1).await.take_over().await;
+        node.client.set_client_faults([FaultRule::new(Fault::Timeout).with_key("/log/")]);
+        let commit = get_reply(submit_rows(&node, 9, 1_000_000));
+        sleep_seconds(outage_seconds).await;
+        node.client.clear_faults();
+        timeout(Duration::from_secs(20), commit).await.expect("the commit is late").unwrap();
+    }
 }

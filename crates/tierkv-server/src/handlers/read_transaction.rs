@@ -56,7 +56,7 @@ fn render_script(script: &Script, snapshot: &Snapshot, wall_ms: u64, writer: &mu
             writer.write_error(REPLY_TOO_LARGE);
         } else if command.kind == CommandKind::Read {
             let row_bytes = records.iter().flatten().map(|row| row.get_value().len()).sum();
-            work_bytes += estimate_work_bytes(command, row_bytes);
+            work_bytes += estimate_work_bytes(command, arguments, row_bytes);
             if work_bytes > MAX_WORK_BYTES {
                 writer.truncate(start);
                 return writer.write_error(format_args!("ERR {TOO_MUCH_WORK}"));

@@ -1,6 +1,6 @@
 //! Bounds the time for which one transaction occupies its thread, by the stored bytes that it processes.
 
-use tierkv_commands::{Command, CommandId};
+use tierkv_commands::{Arguments, Command, CommandId, MAX_PATTERN_BYTES};
 
 /// Copying this much takes about a second.
 pub(super) const MAX_WORK_BYTES: u64 = 4 << 30;
@@ -9,10 +9,19 @@ pub(super) const TOO_MUCH_WORK: &str = "the transaction processes too much store
 const FIELD_SCAN_FACTOR: u64 = 8;
 
 /// Returns the work of `command` on a row of `row_bytes`, as a number of copied bytes.
-pub(super) fn estimate_work_bytes(command: &Command, row_bytes: usize) -> u64 {
+pub(super) fn estimate_work_bytes(
+    command: &Command,
+    arguments: Arguments<'_>,
+    row_bytes: usize,
+) -> u64 {
     use CommandId::*;
     let factor = match command.id {
-        HGetAll | HKeys | HVals | HScan => FIELD_SCAN_FACTOR,
+        HGetAll | HKeys | HVals => FIELD_SCAN_FACTOR,
+        // Matching takes one step for every 64 elements of the pattern.
+        HScan => {
+            let pattern_bytes = arguments.skip(2).iter().map(<[u8]>::len).max().unwrap_or(0);
+            FIELD_SCAN_FACTOR * (1 + pattern_bytes.min(MAX_PATTERN_BYTES) as u64 / 64)
+        }
         _ => command.is_write().into(),
     };
     factor * row_bytes as u64

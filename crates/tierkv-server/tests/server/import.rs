@@ -121,6 +121,18 @@ async fn transaction_sees_its_own_deletions_and_a_rewrite_keeps_their_entries() 
         (["ERASE f", "SET f 1"], "*[$", "IMPORT f 0 STRING 2", ":-1"),
         (["SET g 1", "DELIFEQ g 2"], "*[+OK :0]", "IMPORT g 0 STRING 2", ":0"),
         (["SET h 1", "EXPIRE h 0 XX"], "*[+OK :0]", "IMPORT h 0 STRING 2", ":0"),
+        (
+            ["HSET j a 1", "HSETEX j NX PXAT 1 FIELDS 1 b 1"],
+            "*[:1 :0]",
+            "IMPORT j 0 MERGE b 2",
+            ":0",
+        ),
+        (
+            ["HSET k a 1", "HSETEX k FNX PXAT 1 FIELDS 2 a 1 b 1"],
+            "*[:1 :0]",
+            "IMPORT k 0 MERGE b 2",
+            ":0",
+        ),
         (["SET i 1", "HDEL i f"], "*[+OK -WRONGTYPE", "IMPORT i 0 REPLACE f 2", ":0"),
     ] {
         let replies =

@@ -11,10 +11,12 @@ async fn transaction_that_processes_too_many_bytes_is_refused_whole() {
     let mut client = node.connect();
     assert_eq!(client.call(&format!("HSET row large {}", "v".repeat(8 << 20))).await, ":1");
     for (command, command_count, expected, expected_count) in [
-        ("HINCRBY row count 1", 100, "*[:1 :2", "$100"),
-        ("HINCRBY row count 1", 600, REFUSED, "$100"),
-        ("HGET row count", 600, "*[$100 $100", "$100"),
-        ("HSCAN row 0 MATCH absent", 600, REFUSED, "$100"),
+        ("HINCRBY row count 1", 600, "*[:1 :2", "$600"),
+        ("HSET row count 1 other 1", 100, "*[:1 :0", "$1"),
+        ("HSET row count 2 other 2", 600, REFUSED, "$1"),
+        ("HGET row count", 600, "*[$1 $1", "$1"),
+        ("HSCAN row 0 MATCH absent", 600, REFUSED, "$1"),
+        (&format!("HSCAN row 0 MATCH {}", "?".repeat(1000)), 20, REFUSED, "$1"),
     ] {
         let commands = [vec!["MULTI"], vec![command; command_count], vec!["EXEC"]].concat();
         let reply = client.run_pipeline(&commands).await.pop().unwrap();

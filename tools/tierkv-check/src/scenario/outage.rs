@@ -236,8 +236,8 @@ fn observe_outage(
     Ok(Observations { first_index, end_index, memory, cold_reads, has_same_owners, drain_time })
 }
 
-/// Writes new keys in each of the first [`BOUNDARY_INTERVAL_COUNT`] seconds, on connections of their own, so that no
-/// reply can be from before the outage. Returns each reply or error code.
+/// Writes new keys and deletes absent ones in each of the first [`BOUNDARY_INTERVAL_COUNT`] seconds, on connections
+/// of their own, so that no reply can be from before the outage. Returns each reply or error code.
 fn send_early_writes(target: &Target, key_prefix: &str, outage_duration: Duration) -> Vec<String> {
     let round_count = (BOUNDARY_INTERVAL_COUNT as u64).min(outage_duration.as_secs());
     let send_round = |second: u64| {
@@ -245,7 +245,16 @@ fn send_early_writes(target: &Target, key_prefix: &str, outage_duration: Duratio
         let keys: Vec<_> = (0..COUNTER_PROBE_COUNT)
             .map(|index| format!("{key_prefix}early{second}-{index}"))
             .collect();
-        execute_on_counters(target, &keys, |key| vec!["SET", key, "0"])
+        let absent_keys = Vec::from_iter(keys.iter().map(|key| format!("{key}-absent")));
+        std::thread::scope(|scope| {
+            let deletes =
+                scope.spawn(|| execute_on_counters(target, &absent_keys, |key| vec!["DEL", key]));
+            let mut codes = execute_on_counters(target, &keys, |key| vec!["SET", key, "0"]);
+            let delete_codes = deletes.join().expect("a write probe panicked");
+            // A DEL fails as a cold read does if its filter is not cached.
+            codes.extend(delete_codes.into_iter().filter(|code| code != "UNAVAILABLE"));
+            codes
+        })
     };
     std::thread::scope(|scope| {
         let threads: Vec<_> =

@@ -157,8 +157,11 @@ impl Evaluator {
                 writer.truncate(start);
                 writer.write_error(REPLY_TOO_LARGE);
             }
-            work_bytes +=
-                estimate_work_bytes(step.command, std::mem::take(&mut keyspace.max_row_bytes));
+            work_bytes += estimate_work_bytes(
+                step.command,
+                step.arguments.view(),
+                std::mem::take(&mut keyspace.max_row_bytes),
+            );
             if work_bytes > MAX_WORK_BYTES {
                 keyspace.transaction.refuse_request(WriteError::TooLarge(TOO_MUCH_WORK));
             }

@@ -12,6 +12,7 @@ pub(crate) struct TransactionKeyspace<'a, 't> {
     /// A key whose position is already computed.
     known_key: Option<Key<'a>>,
     /// The length of the longest value that was read or written since this was last reset.
+    /// A patched value counts only in part.
     pub(super) max_row_bytes: usize,
 }
 
@@ -76,6 +77,9 @@ impl Keyspace for TransactionKeyspace<'_, '_> {
     }
 
     fn patch_record(&mut self, key: &[u8], patch: RecordPatch) {
+        // A patch applies in place, and moves part of the value only if its length changes.
+        let is_resized = matches!(&patch, RecordPatch::Field(patch) if patch.get_new_length() != self.max_row_bytes);
+        self.max_row_bytes = if is_resized { self.max_row_bytes / 4 } else { 0 };
         self.transaction.patch_record(self.hash_key(key), patch);
     }
 

@@ -5,6 +5,7 @@ mod directories;
 mod export_faults;
 mod exports;
 mod ingest;
+mod large_transactions;
 mod migration;
 mod migration_guards;
 mod parquet_files;
