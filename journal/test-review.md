@@ -11,7 +11,7 @@ The verdicts on Rust tests come from reading. The reviewer restored a6c708e, and
 | f2c6f87 | `CORRUPT` was accepted for 30 s after a misread | **Still weaker** at that commit. A later change, read as a draft, restores it: 2 s remain, for downloads in flight |
 | 13a90de | A replaced owner without witnesses was killed | Restored by 3c9e1f0. Several processes can now be replaced at once |
 | be1539e | The scan oracle omitted keys that can expire | Restored. The `PING` that hid stale maps is gone too |
-| b666e4a | Two required probes were removed | **Still weaker**: require `engine.leader_finds_seal` and `engine.stream_log_renamed` again. Of the 600 seeds, 11 and 10 reached them |
+| b666e4a | Two required probes were removed | Restored: `engine.leader_finds_seal` and `engine.stream_log_renamed` are required again. Of the 600 seeds, 11 and 10 reached them |
 | 93a6c52, 6ca5450 | No ingests in the default seeds; two writes in the log model | Restored by 681047b |
 | a6c708e | The endpoint test allowed any read pause, and ran no fault of the entry node | Restored: no read error, 2 s for a fetch, and four faults of the entry node. Its graceful restart may repeat no write |
 | 63fe134 | Half of the reads of a former owner are single; some clients prefer long transactions | As strict. No oracle or required probe changed, both earlier workloads remain, and the forced SSD reads apply only to two new planted bugs |

@@ -31,6 +31,8 @@ pub(crate) struct StreamContent {
     pub is_ahead: bool,
     /// The number of the first log of that stream which its surviving manifest does not name.
     pub next_log: u32,
+    /// No batch that `tail` lacks is from before this time. The manifest's clock can be later.
+    pub complete_until_ms: u64,
 }
 
 impl StreamContent {
@@ -62,6 +64,7 @@ impl<'a> StreamChecker<'a> {
             let pair = admin.read_pair(stream).await?;
             if manifest.get_open_attachment().is_some_and(|open| open.stream == stream) {
                 let newest = admin.get_surviving_manifest(stream, &pair);
+                content.complete_until_ms = newest.created_ms;
                 content.next_log = newest.get_next_log();
                 let mut tail = match self.reader.read_live_tail(manifest, &newest).await {
                     Err(EngineError::StreamIsAhead { .. }) => {

@@ -80,6 +80,11 @@ impl Admin {
         plan.continuation.following.append_to(&mut manifest);
         if plan.is_rollback(options) {
             add_attachments(&mut manifest, streams_with_data);
+        }
+        // Any number of batches may be lost with a stream. Their keys are all uncertain.
+        if plan.is_rollback(options)
+            || plan.uncertain.iter().any(|range| range.object.get_stream().is_some())
+        {
             // Nodes remember unknown later numbers. No namespace has an epoch for each millisecond
             // since 1970, nor a manifest for each microsecond. The sequence keeps its parity.
             manifest.epoch = manifest.epoch.max(now_ms);

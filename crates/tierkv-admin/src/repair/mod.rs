@@ -252,7 +252,8 @@ impl NamespacePlan {
         }
         if self.streams.is_ahead {
             let lead_ms = self.clock_lead_ms.unwrap_or(MAX_CLOCK_LEAD_MS);
-            let time = UNIX_EPOCH + Duration::from_millis(base.clock_ms.saturating_sub(lead_ms));
+            let time = UNIX_EPOCH
+                + Duration::from_millis(self.streams.complete_until_ms.saturating_sub(lead_ms));
             steps.push(format!(
                 "its commit stream is newer than that manifest: repeat the deletes made since {}, \
                  also if the copy was taken later",

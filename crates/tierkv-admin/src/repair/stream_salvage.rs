@@ -150,9 +150,10 @@ impl<'a> StreamSalvager<'a> {
         batches.sort_by_key(|(log, entry, _)| (entry.batch, !log.is_intact));
 
         let lost_pair = streams.lost_manifests.get(&attachment.stream);
-        // Without a manifest, nothing tells which of the oldest logs were deleted as garbage.
-        let mut next_log = match lost_pair.is_some_and(|pair| pair.get_newest().is_none()) {
-            true => logs.first().map_or(0, |log| log.id.get_log_number()),
+        // Without a manifest, nothing tells whether the oldest logs were lost or deleted as garbage.
+        let is_start_unknown = lost_pair.is_some_and(|pair| pair.get_newest().is_none());
+        let mut next_log = match is_start_unknown && self.options.accepts_rollback {
+            true => logs.first().map_or(u32::MAX, |log| log.id.get_log_number()),
             false => first_log,
         };
         let tail = streams.tail.get_or_insert_default();
@@ -167,6 +168,7 @@ impl<'a> StreamSalvager<'a> {
                 manifest.clock_ms = manifest.clock_ms.max(entry.clock_ms);
             }
             next_log = log.id.get_log_number() + 1;
+            streams.complete_until_ms = entry.clock_ms;
         }
 
         let readable_logs = logs.iter().filter(|log| log.layout.is_some());
@@ -177,6 +179,7 @@ impl<'a> StreamSalvager<'a> {
         };
         // A missing log can have been acknowledged only by a lost manifest.
         let end_log = lost_pair.and(logs.last()).map_or(0, |log| log.id.get_log_number());
+        let end_log = end_log.max(is_start_unknown.into());
         let earlier_ids = (next_log..end_log).map(|number| attachment.stream.get_log_id(number, 0));
         Ok(logs.iter().map(|log| log.id).chain(earlier_ids).find(may_hold_batch))
     }

@@ -2,7 +2,8 @@
 
 use tierkv_admin::RepairOptions;
 
-use crate::bucket::KEY_COUNT;
+use crate::bucket::{Bucket, KEY_COUNT};
+use crate::failed_reads::read_manifest;
 use crate::logs::{ROUND_KEY_COUNT, count_corrupt_keys};
 use crate::streams::create_crashed_bucket;
 
@@ -53,4 +54,26 @@ async fn repair_of_other_damage_does_not_give_up_a_lost_stream() {
     bucket.repair_with_options(RepairOptions::default()).await;
     stream_keys.iter().for_each(|key| bucket.backend.write_object(key, snapshot[key].clone()));
     assert_eq!(count_corrupt_keys(&bucket, &values).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn namespace_without_a_stored_batch_in_a_lost_stream_is_uncertain() {
+    let (bucket, values, manifests, logs) = create_crashed_bucket().await;
+    manifests.iter().chain(&logs).for_each(|key| assert!(bucket.backend.remove_object(key)));
+    bucket.repair(false).await;
+    assert_eq!(count_corrupt_keys(&bucket, &values).await, KEY_COUNT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn uncertain_namespace_passes_the_rollback_guard() {
+    let mut original = Bucket::create().await;
+    let _owner = original.write_to_stream(10, &mut vec![None; KEY_COUNT]).await;
+    let bucket = Bucket::restore(&original.take_snapshot(), 1);
+    let logs = bucket.list_stream_keys("/log/");
+    let sequence = read_manifest(&bucket).await.get_commit_sequence() + logs.len() as u64;
+    for key in bucket.list_stream_keys("/manifest/").iter().chain(&logs[..1]) {
+        assert!(bucket.backend.remove_object(key));
+    }
+    bucket.repair(false).await;
+    assert!(read_manifest(&bucket).await.get_commit_sequence() >= sequence);
 }

@@ -1,6 +1,6 @@
 //! `--accept-rollback` on copies whose streams are newer than their namespace manifests.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use tierkv_admin::RepairOptions;
 
@@ -47,4 +47,25 @@ async fn erasure_waits_for_streams_that_are_newer_than_the_copy() {
     tokio::time::sleep(bucket.erasure_deadline).await;
     assert!(owner.namespace.is_erased(receipt_ms));
     assert_eq!(bucket.list_stream_keys("/log/").len(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn plan_names_a_time_before_every_lost_batch() {
+    let (mut bucket, mut values) = (Bucket::create().await, vec![None; KEY_COUNT]);
+    let owner = bucket.write_to_stream(5, &mut values).await;
+    let write_time = UNIX_EPOCH + Duration::from_millis(owner.namespace.get_time_ms());
+    tokio::time::sleep(Duration::from_secs(20)).await;
+    // This swap advances the manifest's clock, while the batches are only in the stream.
+    owner.namespace.change_witnesses(Vec::new()).await.unwrap();
+    let mut copy = bucket.take_snapshot();
+    owner.namespace.flush_memtable().await.unwrap();
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    copy.retain(|key, _| !key.starts_with('w'));
+    copy.extend(bucket.take_snapshot().into_iter().filter(|(key, _)| key.starts_with('s')));
+
+    let bucket = Bucket::restore(&copy, 1);
+    tokio::time::sleep(Duration::from_secs(60)).await;
+    let plan = accept_rollback(&bucket).await;
+    let time = plan.split([' ', ',']).find_map(|word| humantime::parse_rfc3339(word).ok());
+    assert!(time.is_some_and(|time| time < write_time), "{plan}");
 }

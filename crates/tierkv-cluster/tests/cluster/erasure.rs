@@ -92,6 +92,24 @@ async fn erasure_waits_for_a_stopped_node_whose_registration_is_deleted_or_unusa
     }
 }
 
+/// Known issue: journal/bugs/erasure-complete-after-restore.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the erasure ignores a stopped node")]
+async fn erasure_waits_for_a_stopped_node_whose_registration_a_restore_deleted() {
+    let mut cluster = TestCluster::create(1, 2).await;
+    cluster.engine_config.default_settings.erasure_deadline = 40 * SECOND;
+    cluster.start_nodes(0..2).await;
+    for index in [1, 0] {
+        cluster.shut_down_node(index).await;
+    }
+    cluster.backend.remove_object("nodes/node1");
+    cluster.start_nodes([0]).await;
+    let namespace = cluster.get_node(0).cluster.list_owned_namespaces().remove(0);
+    let receipt_ms = namespace.get_time_ms();
+    sleep(80 * SECOND).await;
+    assert!(!namespace.is_erased(receipt_ms), "the erasure ignores a stopped node");
+}
+
 fn copy_manifests(cluster: &TestCluster) -> Vec<(String, Object)> {
     let keys = cluster.backend.list_keys("/manifest/");
     keys.into_iter().map(|key| (key.clone(), cluster.backend.read_object(&key).unwrap())).collect()

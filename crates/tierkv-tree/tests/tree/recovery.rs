@@ -134,3 +134,16 @@ async fn lost_segment_does_not_hide_older_keys_from_a_cold_node() {
         "keys of an intact segment fail"
     );
 }
+
+/// Known issue: journal/bugs/many-damaged-runs-stop-writes.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "writes stop")]
+async fn writes_continue_with_a_lost_segment_in_every_run() {
+    let mut harness = Harness::new(1, TreeConfig::default());
+    for _ in 0..64 {
+        let id = flush_segment(&mut harness, create_strings(0..10, "value")).await;
+        harness.backend.remove_object(&get_table_key(id));
+        run_maintenance(&mut harness, 1).await;
+        assert!(harness.tree.get_debt() < 1.0, "writes stop");
+    }
+}

@@ -26,7 +26,7 @@ const REQUIRED_PROBES: &str = "
     engine.edit_logged engine.edit_replayed engine.row_load_shared engine.void_manifest
     engine.stream_aborted engine.stream_collected engine.stream_expired
     engine.stream_log_deleted engine.stream_tail_read
-    engine.following_stream_log_adopted
+    engine.following_stream_log_adopted engine.leader_finds_seal engine.stream_log_renamed
     fault.breakpoint fault.clock_freeze fault.clock_jump fault.crash fault.crash_all
     fault.damaged_manifest
     fault.damaged_segment fault.disk_errors fault.disk_loss fault.forget fault.interrupted_takeover

@@ -1,0 +1,22 @@
+# Lost segments in dozens of runs stop the writes of their namespace
+
+- ID: simulation-1599
+- State: open
+- Found by: the project's own simulation
+- Test: the expected failure `writes_continue_with_a_lost_segment_in_every_run` in `crates/tierkv-tree/tests/tree/recovery.rs`
+
+## Symptom
+
+In a seed with a low limit on runs and at least seven lost segments in one namespace, a `DEL` still failed 50 s after the faults.
+
+## Cause
+
+No merge passes a run with unconfirmed or overlapping damage, and flushes stop at 56 runs by default. The seed's trace fits that: 12 runs, and 16 unflushed logs.
+
+## Fix
+
+Not counting those runs was rejected without a trial: the manifest and the cost of a lookup would have no bound while new segments keep vanishing. Restoring the objects or `--drop-damaged` lets the runs merge.
+
+## Cost
+
+None
