@@ -15,8 +15,9 @@ The guard's file was named by the cluster ID alone, which copies share.
 
 ## Fix
 
-The name also has a hash of the endpoint and store. That alone would let nodes serve a backup under a new prefix, so a location without a file starts from the highest numbers of the cluster's other files.
+The name also has a hash of the bucket and prefix. That alone would let nodes serve a backup under a new prefix, so a location without a file starts from the highest numbers of the cluster's other files.
 
 ## Cost
 
-A directory that served a copy before it ever served the original still blocks the original.
+A directory that served a copy before it ever served the original still blocks the original, as does a copy with the same bucket and prefix on another server.
+Nodes that move to a copy under another name, and later return, serve the original without `--accept-rollback`: that looks like a restore test.

@@ -22,8 +22,8 @@ use crate::local_node::LocalNode;
 use crate::membership::{
     GOSSIP_QUEUE_CAPACITY, Incarnation, LinkSupport, NodeState, StopHandler, poll_registration,
     register_process, renew_registration, rewrite_registration_on_request, run_gossip,
-    set_upload_gate, store_requested_settings, wait_until_known_to_legacy_nodes,
-    watch_cluster_record, watch_members,
+    save_exited_processes, set_upload_gate, store_requested_settings,
+    wait_until_known_to_legacy_nodes, watch_cluster_record, watch_members,
 };
 use crate::ownership::{
     drain_namespaces, load_sequences, manage_namespaces, purge_at_start, purge_periodically,
@@ -236,6 +236,7 @@ impl Cluster {
         }
         // Successors take the registration as proof that this process no longer serves or confirms.
         parts.ownership.stop_serving();
+        save_exited_processes(&self.0.directory, vec![parts.node.process_id]).await;
         let deregister = renew_registration(&parts.membership, NodeState::Stopped, 0);
         if !matches!(timeout(DEREGISTRATION_TIMEOUT, deregister).await, Ok(Ok(()))) {
             tracing::warn!("cannot record a clean shutdown in the object store");

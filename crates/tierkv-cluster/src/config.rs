@@ -30,7 +30,7 @@ pub struct ClusterConfig {
     /// Identifies the cache directory's path and mount point; 0 if they are unknown. When it differs
     /// from the node's previous start, files may remain where no purge reaches them.
     pub cache_location: u64,
-    /// Identifies the store's server, bucket and prefix. The rollback guard has one state for each.
+    /// The bucket and prefix. The rollback guard has one state for each.
     pub store_location: String,
     /// Counts a superseded process as exited, so that a cluster whose machines all reboot or are
     /// replaced needs no operator. It is off because replaced processes that still run without the

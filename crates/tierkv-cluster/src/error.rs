@@ -14,9 +14,8 @@ pub enum ClusterError {
     #[error("node {node_id} is running at {address}; stop it first")]
     NodeIsRunning { node_id: String, address: String },
     #[error(
-        "these nodes did not stop cleanly, and may be paused or cut off: {}; start each one and stop \
-         it with SIGTERM or, if all its processes have certainly ended, run `tierkv node forget \
-         NODE_ID --keep-cache`",
+        "the current or a former process of these nodes may still run: {}; for each node whose \
+         processes have certainly all ended, run `tierkv node forget NODE_ID --keep-cache`",
         .0.join(", ")
     )]
     NodesMayRun(Vec<String>),

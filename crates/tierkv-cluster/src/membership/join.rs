@@ -5,6 +5,7 @@ use tierkv_engine::Engine;
 use tierkv_format::FeatureSet;
 use tokio::time::Instant;
 
+use super::exited_processes::{load_exited_processes, save_exited_processes};
 use super::member::{Member, NodeState};
 use super::operator_commands::ensure_no_ping_reply;
 use super::registration::Registration;
@@ -72,6 +73,14 @@ pub(crate) async fn register_process(
         ledger_key_fingerprint: record.ledger_key_fingerprint,
         ..Default::default()
     };
+    let exited_process_ids = load_exited_processes(directory).await;
+    let create_successor = |registration: &Registration| {
+        registration
+            .create_successor(member.clone(), details.clone(), cache_location != 0)
+            .with_exited_predecessors(&exited_process_ids)
+    };
+    // A torn upload destroys `previous`, from which these exits follow.
+    save_exited_processes(directory, create_successor(&previous).list_exited_predecessors()).await;
     let decide = |registration: &Registration| match registration {
         Registration::Unreadable => Err(create_unreadable_error(node_id)),
         Registration::Intact(old, _) if !old.is_terminated() && old.address != member.address => {
@@ -83,9 +92,7 @@ pub(crate) async fn register_process(
         _ if find_other_process(registration).is_some_and(|old| Some(old) != pinged) => {
             Err(create_transient_error(node_id, "it changed while this node registered"))
         }
-        _ => {
-            Ok(registration.create_successor(member.clone(), details.clone(), cache_location != 0))
-        }
+        _ => Ok(create_successor(registration)),
     };
     let start_time = Instant::now();
     let stored = update_registration(env, store, node_id, None, decide).await?;

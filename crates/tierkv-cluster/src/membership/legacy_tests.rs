@@ -16,7 +16,7 @@ use super::*;
 use crate::membership::Member;
 use crate::membership::Registration;
 use crate::transport::{
-    Codec, Confirm, ConfirmEntry, MAX_DATAGRAM_BYTES, Message, Update, Verdict,
+    Codec, Confirm, ConfirmEntry, MAX_DATAGRAM_BYTES, Message, RegistrationDetails, Update, Verdict,
 };
 use crate::{Cluster, ClusterConfig, ClusterContext, ClusterError, MemoryNetwork, Socket};
 
@@ -180,4 +180,39 @@ async fn tools_detect_a_legacy_node_that_only_reaches_the_store() {
     let result = tokio::select! { biased; result = forget() => result, result = repair_registration => result };
     assert!(matches!(result, Err(ClusterError::NodeIsRunning { .. })), "{result:?}");
     forget().await.unwrap();
+}
+
+/// Known issue: journal/bugs/proof-of-exit-is-lost.md
+#[test]
+#[should_panic(expected = "the exit is not proven")]
+fn successor_with_a_new_disk_proves_the_exit_of_an_earlier_release() {
+    let former = Registration::Intact(Member::for_test(0, ""), Default::default());
+    let member = Member { process_id: 2, disk_id: 2, ..Member::for_test(0, "") };
+    let details = RegistrationDetails { socket_id: Some(1), ..Default::default() };
+    let exited = former.create_successor(member, details, false).list_exited_predecessors();
+    assert_eq!(exited, [1], "the exit is not proven");
+}
+
+/// Known issue: journal/bugs/old-owner-with-paused-witnesses.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the paused witness does not confirm")]
+async fn paused_witness_confirms_an_earlier_release_in_an_outage() {
+    let peer = LegacyPeer::start(FeatureSet::EMPTY).await;
+    peer.backend.clear_faults();
+    peer.send_view().await;
+    let is_confirmed = async || {
+        let entries = vec![ConfirmEntry { epoch: 100, ..ConfirmEntry::default() }];
+        let round = Body::Confirm(Confirm { entries, ..Confirm::default() });
+        // The first round leaves time for the reads of the head and the registration.
+        peer.exchange_messages(round.clone()).await;
+        sleep(Duration::from_secs(2)).await;
+        peer.exchange_messages(round)
+            .await
+            .contains(&Body::Verdicts(vec![Verdict::Confirmed as u8]))
+    };
+    assert!(is_confirmed().await);
+    peer.backend.set_faults([Fault::Unavailable.into()]);
+    assert!(is_confirmed().await);
+    tokio::time::advance(Duration::from_secs(4)).await;
+    assert!(is_confirmed().await, "the paused witness does not confirm");
 }

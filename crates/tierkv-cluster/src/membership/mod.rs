@@ -2,6 +2,7 @@
 //! the gossiped view of members and owners.
 
 mod discovery;
+mod exited_processes;
 mod gossip;
 mod inbox;
 mod incarnation;
@@ -21,6 +22,7 @@ mod upgrade;
 mod view;
 
 pub(crate) use self::discovery::watch_members;
+pub(crate) use self::exited_processes::save_exited_processes;
 pub(crate) use self::gossip::{GOSSIP_QUEUE_CAPACITY, run_gossip};
 pub(crate) use self::inbox::Inbox;
 pub use self::incarnation::Incarnation;

@@ -209,7 +209,7 @@ fn have_all_processes_exited(network: &dyn Network, registration: &Registration)
     let is_socket_closed = |id| network.identify_unused_address(member.peer_address) == Some(id);
     member.state == NodeState::Forgotten
         || ((member.is_terminated() || details.socket_id.is_some_and(is_socket_closed))
-            && details.predecessors.iter().all(|process| process.has_exited))
+            && !details.may_predecessor_run())
 }
 
 /// Fails if one of `node_ids` answers. Otherwise returns the registrations that exist.

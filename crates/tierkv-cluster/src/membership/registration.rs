@@ -8,7 +8,7 @@ use crate::transport::{MemberRecord, Predecessor, RegistrationDetails};
 
 const REGISTRATION: Envelope = Envelope { name: "node registration", magic: *b"TKVN", version: 1 };
 /// An earlier process counts as superseded, even if it is known to have exited.
-const PREDECESSOR_LIMIT: usize = 16;
+pub(super) const PREDECESSOR_LIMIT: usize = 16;
 
 #[derive(Clone, Debug, PartialEq)]
 #[expect(clippy::large_enum_variant, reason = "nearly every value is `Intact`")]
@@ -52,6 +52,26 @@ impl Registration {
             Self::Intact(member, _) => Some(member),
             _ => None,
         }
+    }
+
+    pub fn list_exited_predecessors(&self) -> Vec<u64> {
+        let Self::Intact(_, details) = self else { return Vec::new() };
+        let exited = details.predecessors.iter().filter(|process| process.has_exited);
+        exited.map(|process| process.process_id).collect()
+    }
+
+    /// Records the exits of `process_ids`, as far as [`PREDECESSOR_LIMIT`] allows.
+    pub fn with_exited_predecessors(mut self, process_ids: &[u64]) -> Self {
+        if let Self::Intact(_, RegistrationDetails { predecessors, .. }) = &mut self {
+            for &process_id in process_ids {
+                match predecessors.iter_mut().find(|process| process.process_id == process_id) {
+                    Some(process) => process.has_exited = true,
+                    None => predecessors.push(Predecessor { process_id, has_exited: true }),
+                }
+            }
+            predecessors.truncate(PREDECESSOR_LIMIT);
+        }
+        self
     }
 
     /// Returns the registration with which the process `member` replaces this one. `details` has the IDs

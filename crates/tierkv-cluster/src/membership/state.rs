@@ -145,6 +145,11 @@ impl Membership {
         self.incarnation.get_incarnation()
     }
 
+    /// Returns whether this node alone cannot reach the store, also if another state hides that.
+    pub fn has_lost_store(&self) -> bool {
+        self.health.lock().unreachable_method_count > 0
+    }
+
     pub fn are_neighbors_overloaded(&self) -> bool {
         self.health.lock().are_neighbors_overloaded
     }

@@ -11,8 +11,8 @@ use crate::transport::NamespaceReport;
 
 /// Allows for monotonic clocks that run at different rates during [`READ_VALIDITY`].
 const CLOCK_RATE_MARGIN: Duration = Duration::from_millis(500);
-/// The process ID of a witness that release 0.1.0 has named. Any process of that node counts for it.
-const ANY_PROCESS: u64 = 0;
+/// The process ID of a witness that release 0.1.0 has named. It stands for all processes of that node.
+pub(super) const ANY_PROCESS: u64 = 0;
 
 /// Returns the owner of `manifest`, unless it has released the namespace.
 pub(super) fn get_named_owner(manifest: &Manifest) -> Option<NamedOwner> {
@@ -62,7 +62,12 @@ impl Evidence {
     /// `registration` must have been read after the manifest that names `named`.
     pub fn from_registration(named: &NamedProcess, registration: &Registration) -> Option<Self> {
         let Registration::Intact(member, details) = registration else { return None };
-        if [ANY_PROCESS, member.process_id].contains(&named.process_id) {
+        if named.process_id == ANY_PROCESS
+            && member.state != NodeState::Forgotten
+            && details.may_predecessor_run()
+        {
+            return Some(Self::Superseded { age: Duration::ZERO });
+        } else if [ANY_PROCESS, member.process_id].contains(&named.process_id) {
             return member.is_terminated().then_some(Self::EXITED);
         }
         let has_exited = member.state == NodeState::Forgotten

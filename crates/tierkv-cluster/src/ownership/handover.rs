@@ -266,8 +266,6 @@ pub(crate) async fn hand_over_namespace(
     namespace: NamespaceId,
     requester: NodeKey,
 ) -> bool {
-    let has_lost_store =
-        || ownership.membership.get_local_member().state == NodeState::StoreUnreachable;
     let permit = match ownership.membership.get_local_member().state {
         // Every request suffers until the last namespace has left, so only the targets limit these moves.
         NodeState::StoreUnreachable | NodeState::Slow => None,
@@ -278,7 +276,7 @@ pub(crate) async fn hand_over_namespace(
     };
     let Some(target) = ownership.membership.get_member(requester) else { return false };
     // A move that the target or the store cannot finish would leave the namespace without an owner.
-    let is_store_unreachable = has_lost_store();
+    let is_store_unreachable = ownership.membership.has_lost_store();
     let upload_latency = match is_store_unreachable {
         true => Some(Duration::ZERO),
         false => measure_upload_latency(&ownership).await,
@@ -322,7 +320,7 @@ async fn measure_upload_latency(ownership: &Ownership) -> Option<Duration> {
 /// the ownership would only end cached reads.
 async fn wait_beyond_outage(ownership: &Ownership, duration: Duration) {
     sleep(duration).await;
-    while ownership.membership.get_local_member().state != NodeState::StoreUnreachable
+    while !ownership.membership.has_lost_store()
         && measure_upload_latency(ownership).await.is_none()
     {
         record_probe("cluster.move_waits_for_store");

@@ -13,7 +13,7 @@ use tierkv_format::{Manifest, NamedOwner, NamedProcess, NamespaceId};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use super::evidence::{Evidence, RevocationTracker, get_named_owner};
+use super::evidence::{ANY_PROCESS, Evidence, RevocationTracker, get_named_owner};
 use super::state::Ownership;
 use crate::hash::{NodeKey, hash_node_id};
 use crate::transport::{Attempts, Body, NamespaceReport, Revoke};
@@ -216,7 +216,17 @@ async fn find_evidence(
 ) -> Option<Evidence> {
     let key = hash_node_id(&named.node_id);
     let ask_process = async {
-        Evidence::from_report(named, &request_report(ownership, key, namespace, epoch).await?)
+        let report = request_report(ownership, key, namespace, epoch).await?;
+        if named.process_id == ANY_PROCESS && !is_bug_planted("revoke_by_node_id") {
+            // The report says nothing about the node's former processes, which may still vote.
+            let registration = ownership.membership.refresh_registration(&named.node_id).await?;
+            if let Some(Evidence::Superseded { .. }) =
+                Evidence::from_registration(named, &registration)
+            {
+                return None;
+            }
+        }
+        Evidence::from_report(named, &report)
     };
     let ask_store = async {
         sleep(epoch.map_or(REGISTRATION_DELAY, |_| REGISTRATION_DELAY_AFTER_CLAIM)).await;

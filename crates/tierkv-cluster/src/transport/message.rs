@@ -337,6 +337,10 @@ pub(crate) struct RegistrationDetails {
 }
 
 impl RegistrationDetails {
+    pub fn may_predecessor_run(&self) -> bool {
+        self.predecessors.iter().any(|process| !process.has_exited)
+    }
+
     pub fn mark_predecessors_exited(&mut self) {
         self.have_all_predecessors_exited = true;
         self.predecessors.iter_mut().for_each(|process| process.has_exited = true);

@@ -2,7 +2,9 @@
 
 use futures::future::join_all;
 use tierkv_engine::read_head;
-use tierkv_store::Latency;
+use tierkv_format::Manifest;
+use tierkv_format::id::get_manifest_key;
+use tierkv_store::{Fault, Latency};
 use tokio::time::{sleep, timeout};
 
 use crate::client::{Reply, Request};
@@ -158,7 +160,54 @@ async fn repair_refuses_a_silent_node_that_has_not_stopped() {
     // The clean stop of a replacement says nothing about its predecessor.
     replace_machines(&cluster, 1).await;
     cluster.shut_down_node(0).await;
-    cluster.ensure_no_node_runs().await.unwrap_err();
+    let error = cluster.ensure_no_node_runs().await.unwrap_err();
+    assert!(error.to_string().contains("a former process"), "{error}");
     cluster.forget_all_processes(0).await;
     cluster.ensure_no_node_runs().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn replacement_does_not_revoke_a_witness_that_is_named_only_by_its_node_id() {
+    let (cluster, namespace) = start_with_values(3).await;
+    let _former_nodes = cluster.list_running_nodes();
+    isolate_nodes(&cluster, 3);
+    // Release 0.1.0 writes such manifests.
+    for key in [0, 1].map(|sequence| get_manifest_key(namespace, sequence)) {
+        let mut manifest =
+            Manifest::from_bytes(&cluster.backend.read_object(&key).unwrap().bytes).unwrap();
+        manifest.witness_processes.clear();
+        cluster.backend.write_object(&key, manifest.to_bytes());
+    }
+    replace_machines(&cluster, 3).await;
+    sleep(20 * SECOND).await;
+    assert_eq!(cluster.count_takeovers(), 0);
+    cluster.forget_former_processes(3).await;
+    assert_eq!(cluster.execute(0, namespace, Request::Get).await, Some(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_that_stopped_cleanly_in_an_outage_needs_no_operator_after_a_reboot() {
+    let (cluster, _) = start_with_values(1).await;
+    cluster.start_store_outage();
+    cluster.shut_down_node(0).await;
+    cluster.backend.clear_faults();
+    // A reboot keeps the files, and changes the IDs of the lock and the socket.
+    cluster.get_disk(0).restore_snapshot(cluster.get_disk(0).take_snapshot());
+    let mut config = cluster.create_config(0);
+    config.peer_address = get_peer_address(10);
+    cluster.try_start_node(0, config, 0).await.unwrap();
+    cluster.execute_everywhere(0, Request::Get, Some(1)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn proof_of_an_exit_outlasts_a_start_whose_uploads_are_torn() {
+    let (cluster, _) = start_with_values(1).await;
+    cluster.kill_node(0);
+    cluster.remove_disk(0);
+    cluster.backend.set_faults([Fault::TornWrite { is_acknowledged: true }.into()]);
+    cluster.try_start_node(0, cluster.create_config(0), 0).await.unwrap_err();
+    cluster.backend.clear_faults();
+    cluster.get_disk(0).release_lock();
+    cluster.start_node(0).await;
+    cluster.execute_everywhere(0, Request::Get, Some(1)).await;
 }

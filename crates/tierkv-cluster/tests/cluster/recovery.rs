@@ -74,6 +74,14 @@ async fn two_of_three_nodes_that_lose_the_store_together_fail_over() {
     expect_sole_owner(&cluster, 2).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn draining_node_that_has_lost_the_store_fails_over() {
+    let cluster = start_in_two_zones(2).await;
+    cluster.cut_off_store(0);
+    let node = cluster.get_node(0);
+    tokio::join!(biased; node.cluster.drain(), expect_sole_owner(&cluster, 1)).0.unwrap();
+}
+
 /// Separates `side` from the other nodes, and checks that it takes no namespace from them.
 async fn check_partition(cluster: &TestCluster, side: &[usize]) {
     let list_owned = || side.iter().flat_map(|index| cluster.list_owned_namespaces(*index));

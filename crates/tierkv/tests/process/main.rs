@@ -17,4 +17,5 @@ mod memory;
 mod model;
 mod reload;
 mod repair;
+mod rollback_guard;
 mod status;

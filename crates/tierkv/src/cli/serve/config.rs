@@ -97,9 +97,8 @@ impl ServeOptions {
             replica_port,
             zone: self.zone.clone().unwrap_or_default(),
             cache_location: identify_location(&self.cache_dir).context("invalid cache_dir")?,
-            store_location: [self.location.endpoint.as_deref().unwrap_or(""), &self.location.store]
-                .map(|part| part.trim_end_matches('/'))
-                .join(" "),
+            // One bucket can have several endpoints, so the rollback guard ignores `endpoint`.
+            store_location: self.location.store.trim_end_matches('/').to_owned(),
             presume_exit: self.presume_exit,
             heartbeat_interval: self.heartbeat_interval.into(),
             shutdown_timeout: self.shutdown_timeout.into(),

@@ -1,0 +1,23 @@
+//! The rollback guard across changes of a node's settings.
+
+use crate::harness::{Cluster, wait_until};
+
+#[test]
+fn node_refuses_a_backup_that_precedes_its_deletes_through_another_endpoint() {
+    let mut cluster = Cluster::start(1, 1, "--shutdown-delay=0s");
+    cluster.create_client().run_command(&["SET", "key", "value"]);
+    cluster.stop_node(0);
+    let (backup, original_flags) = (cluster.store.read_all_objects(), cluster.flags.clone());
+    let command = cluster.create_serve_command(0);
+    let mut arguments = command.get_args().map(|argument| argument.to_str().unwrap());
+    let port = arguments.find_map(|argument| argument.strip_prefix("http://127.0.0.1:")).unwrap();
+    cluster.flags += &format!(" --endpoint=http://localhost:{port}");
+    cluster.start_all_nodes();
+    cluster.create_client().run_command(&["DEL", "key"]);
+    cluster.stop_node(0);
+
+    cluster.store.restore_objects(&backup);
+    cluster.flags = original_flags;
+    cluster.start_node(0);
+    wait_until("the refusal", || cluster.read_log(0).contains("restored from an old copy"));
+}

@@ -1,0 +1,22 @@
+# During an upgrade, a pause of only the witnesses ends an old owner's cached reads for the rest of an outage
+
+- ID: test-cluster-5
+- State: open
+- Found by: an independent model tester of the fixes to the cluster layer
+- Test: `paused_witness_confirms_an_earlier_release_in_an_outage` in `crates/tierkv-cluster/src/membership/legacy_tests.rs`
+
+## Symptom
+
+After upgraded witnesses were paused for 4 s in a store outage, the reads of an owner that runs an earlier release get `UNAVAILABLE`.
+
+## Cause
+
+That owner does not say whether it was paused too, so the witnesses must assume that [all were forgotten](forgotten-node-serves-stale-reads.md).
+
+## Fix
+
+None. The opposite assumption would allow stale reads.
+
+## Cost
+
+None
