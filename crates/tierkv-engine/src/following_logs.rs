@@ -20,7 +20,6 @@ use tierkv_tree::LogContent;
 use crate::error::EngineError;
 use crate::log_reader::LogReader;
 use crate::manifest::{read_head, read_pair_head};
-use crate::stream::{FollowingStreamLogs, read_later_head};
 
 /// An owner has at most this many unpublished uploads.
 const DOWNLOAD_CONCURRENCY: usize = 16;
@@ -164,25 +163,6 @@ async fn read_upload(
     let digest = Some(PositionDigest::new(decoded.records.iter().map(Record::get_position)));
     let entry = LogEntry { batch, segment, digest, ..LogEntry::default() };
     Ok(Some((LogContent { entry, records: decoded.records, damaged: Vec::new() }, metadata)))
-}
-
-/// Returns whether the next owner after `manifest` may adopt a log that no manifest names.
-pub async fn has_following_logs(store: &Store, manifest: &Manifest) -> Result<bool, EngineError> {
-    let following = FollowingLogs::read(store, manifest).await?;
-    if !following.logs.is_empty() || following.later_owner_log.is_some() {
-        return Ok(true);
-    }
-    let Some(attachment) = manifest.get_open_attachment() else { return Ok(false) };
-    let stream = read_pair_head::<StreamManifest>(store, attachment.stream).await?;
-    let following = FollowingStreamLogs::read(store, &stream.manifest).await;
-    if !following.as_ref().is_ok_and(|following| following.unreadable_log.is_none())
-        && read_later_head(store, &stream.manifest).await.is_some_and(|later| !later.is_sealed)
-    {
-        return Ok(false);
-    }
-    let (following, namespace) = (following?, manifest.namespace as NamespaceId);
-    Ok(following.unreadable_log.is_some()
-        || following.logs.iter().any(|(directory, _)| directory.find_entry(namespace).is_some()))
 }
 
 /// Returns the head, extended by the logs that its next owner must adopt.

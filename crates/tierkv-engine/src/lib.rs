@@ -56,7 +56,7 @@ pub use direct_read::{DirectRead, RowLoad};
 pub use engine::{Engine, RollbackGuard};
 pub use error::{EngineError, ReadError, TreeError, WriteError};
 pub use expiry::{ReadSequence, TransactionTime};
-pub use following_logs::{FollowingLogs, has_following_logs, parse_following_log_name};
+pub use following_logs::{FollowingLogs, parse_following_log_name};
 pub use foreign_cache::ForeignCache;
 pub use ingest::{
     BuildSummary, CommitProgress, CommitRequest, IngestBuilder, IngestError, IngestState,

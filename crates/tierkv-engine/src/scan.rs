@@ -154,11 +154,6 @@ impl StoredSnapshot {
         self.last_batch
     }
 
-    /// Keeps a node from reporting an object that the owner has collected as damage.
-    pub fn mark_as_unpinned(&self) {
-        self.tree.mark_as_unpinned();
-    }
-
     /// Returns the live records from `cursor` on, and the cursor of the next page.
     pub async fn scan(
         &self,

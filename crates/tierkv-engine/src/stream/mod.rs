@@ -18,4 +18,4 @@ pub(crate) use extraction::{AnnouncedTakeovers, ExtractedSegments};
 pub(crate) use membership::{EndedMembership, Membership, StreamHandle};
 pub(crate) use registry::StreamRegistry;
 pub use tail::StreamTail;
-pub(crate) use tail::{FollowingStreamLogs, read_later_head};
+pub(crate) use tail::FollowingStreamLogs;
