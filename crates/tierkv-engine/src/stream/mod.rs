@@ -17,5 +17,5 @@ pub use extraction::TakeoverAnnouncement;
 pub(crate) use extraction::{AnnouncedTakeovers, ExtractedSegments};
 pub(crate) use membership::{EndedMembership, Membership, StreamHandle};
 pub(crate) use registry::StreamRegistry;
-pub use tail::StreamTail;
 pub(crate) use tail::FollowingStreamLogs;
+pub use tail::StreamTail;

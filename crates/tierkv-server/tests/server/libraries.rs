@@ -373,3 +373,15 @@ async fn transaction_that_lost_its_watch_in_a_reconnect_without_a_crash_is_refus
     let steps = [("MULTI", "+OK"), ("SET key 1", "+QUEUED"), ("EXEC", "-UNAVAILABLE")];
     connect_as(&node, "ioredis").await.check_pipeline(&steps).await;
 }
+
+/// Known issue: journal/bugs/order-check-refuses-independent-writes.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "-UNAVAILABLE writes to this key were sent to different nodes")]
+async fn redirected_write_of_redis_py_succeeds_after_a_write_of_another_client() {
+    let [former, owner] = Deployment::default().start_nodes().await;
+    let [first, second] = [1, 2].map(|value| format!("SET {} {value}", former.find_owned_key()));
+    former.cluster.shut_down().await;
+    connect_as(&owner, "redis-py").await.call(&first).await;
+    connect_as(&former, "redis-py").await.check_pipeline(&[(&second, "-MOVED")]).await;
+    connect_as(&owner, "redis-py").await.check_pipeline(&[(&second, "+OK")]).await;
+}

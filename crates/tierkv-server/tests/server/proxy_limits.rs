@@ -63,3 +63,11 @@ async fn reads_that_wait_for_a_queued_renewal_share_one_read_timeout() {
     let reads = client.check_pipeline(&[("GET key", "-UNAVAILABLE"); 10]);
     tokio::time::timeout(Duration::from_secs(2), reads).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn unread_replies_do_not_delay_a_write_with_a_small_reply() {
+    let (_node, mut client) = start_node_with_rows(ServerConfig::default(), 1).await;
+    client.send(&[&["GET 0"; 20][..], &["DEL 0"]].concat()).await;
+    sleep(Duration::from_secs(4)).await;
+    assert_eq!(client.receive_replies(21).await[20], ":1");
+}

@@ -11,7 +11,7 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use smallvec::SmallVec;
-use tierkv_commands::{CommandError, CommandKind, Protocol};
+use tierkv_commands::{CommandError, CommandId, CommandKind, Protocol};
 use tierkv_format::Position;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -57,6 +57,7 @@ pub(crate) struct Forward {
 struct WriteState {
     arrival: Arrival,
     was_overtaken: bool,
+    may_return_value: bool,
     chain: ChainMember,
 }
 
@@ -115,7 +116,9 @@ impl Part {
         let is_behind_slow_command = replies.get_reply_bytes() >= DEFAULT_LIMITS.reply_bytes
             && replies.is_first_running()
             && replies.get_first_sequence() < self.sequence;
-        self.write.as_ref().is_some_and(|write| !write.chain.is_continuation)
+        self.write
+            .as_ref()
+            .is_some_and(|write| write.may_return_value && !write.chain.is_continuation)
             && (unsent_bytes >= DEFAULT_LIMITS.unsent_bytes || is_behind_slow_command)
     }
 
@@ -249,12 +252,18 @@ impl Dispatcher {
         let hold_deadline = backlog_start_time.unwrap_or(batch.start_time) + HOLD_TIMEOUT;
         let allows_entry_round = request.command.kind == CommandKind::Read;
         let read_deadline = read_timeout.map(|timeout| batch.start_time + timeout);
+        let may_return_value = is_write
+            && match request.command.kind {
+                CommandKind::Write => !request.command.is_reply_storable(request.arguments),
+                _ => request.command.id == CommandId::Exec,
+            };
         let mut backlog = batch.backlog;
         backlog.record_stall(batch.start_time, false);
         for (index, (slot, request)) in parts.into_iter().enumerate() {
             let mut create_write_state = || WriteState {
                 arrival: batch.arrival,
                 was_overtaken: false,
+                may_return_value,
                 chain: self.continuations.add_write(write_target, batch),
             };
             let part = Part {

@@ -259,9 +259,7 @@ impl ReplyQueue {
     }
 
     pub(super) fn finish_forwarded(&mut self, sequence: u64, cost: Cost, result: OperationResult) {
-        if cost.read_count > 0
-            && result.as_ref().is_ok_and(|reply| reply.starts_with(b"-UNAVAILABLE"))
-        {
+        if cost.read_count > 0 && result.as_ref().is_ok_and(|reply| is_load_failure(reply)) {
             self.last_load_failure = Some(Instant::now());
         }
         self.record_completion(Completion::Reply { sequence, cost, result });
@@ -582,6 +580,14 @@ impl ReplyQueue {
     }
 }
 
+/// Returns whether an owner's `reply` shows a failed load. A read that was shed must not prolong the shedding.
+fn is_load_failure(reply: &[u8]) -> bool {
+    reply.starts_with(b"-UNAVAILABLE")
+        && ![Failure::Overdue, Failure::DiskOverloaded]
+            .iter()
+            .any(|failure| reply[1..].starts_with(failure.describe(0).to_string().as_bytes()))
+}
+
 fn is_loading_read(condition: ReleaseCondition, cost: Cost) -> bool {
     matches!(
         condition,
@@ -592,4 +598,21 @@ fn is_loading_read(condition: ReleaseCondition, cost: Cost) -> bool {
 fn may_apply(condition: ReleaseCondition, failure: Option<&Failure>) -> bool {
     condition == ReleaseCondition::Committed
         && matches!(failure, None | Some(Failure::Indeterminate(_)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn forwarded_read_that_was_shed_is_no_failed_load() {
+        for (failure, expected) in
+            [(Failure::Overdue, false), (Failure::unavailable("timeout"), true)]
+        {
+            assert_eq!(
+                is_load_failure(format!("-{}\r\n", failure.describe(0)).as_bytes()),
+                expected
+            );
+        }
+    }
 }
