@@ -72,9 +72,17 @@ impl ClientState {
 pub struct ClientSupport<'a>(pub(crate) &'a ClientState);
 
 impl ClientSupport<'_> {
-    /// Returns when this process last saw an owner fail, or started after a crash.
+    /// Returns when this process last saw an owner fail, or started after a crash of any node.
     pub fn get_failure_time(self) -> Option<Instant> {
-        self.0.history.lock().failure_time
+        let (failure_time, start_time) =
+            (self.0.history.lock().failure_time, self.0.node.start_time);
+        let has_failed_peer = || {
+            !self.0.membership.list_peers(|peer| peer.is_failed && !peer.is_terminated()).is_empty()
+        };
+        failure_time.or_else(|| {
+            (start_time.elapsed() < Self::SLOT_MAP_LIFETIME && has_failed_peer())
+                .then_some(start_time)
+        })
     }
 
     pub fn has_replica_port(self) -> bool {

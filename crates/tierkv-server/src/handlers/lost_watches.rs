@@ -28,7 +28,7 @@ impl LostWatches {
 }
 
 impl Session {
-    /// Records an `EXEC` on `slot`. Returns whether it must be refused, if it writes without a watch.
+    /// Records an `EXEC` on `slot`. Returns whether it must be refused, if it writes.
     pub(super) fn take_lost_watch_refusal(&mut self, slot: u16) -> bool {
         let (server, watches) = (&self.worker.server, &mut self.lost_watches);
         let support = server.cluster.get_client_support();

@@ -146,8 +146,6 @@ impl Session {
                 "EXECABORT Transaction discarded because of previous errors.",
             ));
         } else if transaction.slot.is_some_and(|slot| self.take_lost_watch_refusal(slot))
-            && proxy_watch.is_none()
-            && transaction.script.watches.is_empty()
             && !transaction.script.is_read_only()
         {
             let reason = "a node has crashed, so a WATCH may be lost; start the transaction again";

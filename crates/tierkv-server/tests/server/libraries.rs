@@ -385,3 +385,18 @@ async fn redirected_write_of_redis_py_succeeds_after_a_write_of_another_client()
     connect_as(&former, "redis-py").await.check_pipeline(&[(&second, "-MOVED")]).await;
     connect_as(&owner, "redis-py").await.check_pipeline(&[(&second, "+OK")]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn replacement_of_a_crashed_node_refuses_a_transaction_despite_a_later_watch() {
+    let deployment = Deployment::default();
+    let [crashed, nodes @ ..] = deployment.start_nodes::<3>().await;
+    disconnect_node(&deployment, &crashed, &nodes);
+    deployment.network.partition(&[crashed.peer_address], &[([127, 0, 0, 1], 8003).into()]);
+    sleep(Duration::from_secs(5)).await;
+    let replacement = deployment.start_node(3).await;
+    wait_until(|| !replacement.cluster.list_owned_namespaces().is_empty()).await;
+    let [watch, write] =
+        ["WATCH", "INCR"].map(|name| format!("{name} {}", replacement.find_owned_key()));
+    let steps = [(&*watch, "+OK"), ("MULTI", "+OK"), (&write, "+QUEUED"), ("EXEC", "-UNAVAILABLE")];
+    connect_as(&replacement, "GlideJS").await.check_pipeline(&steps).await;
+}

@@ -112,8 +112,14 @@ impl Part {
     }
 
     /// Returns whether this is a write for whose reply the connection has no room. It cannot be dropped.
-    fn must_wait_for_client(&self, replies: &ReplyQueue, unsent_bytes: usize) -> bool {
+    fn must_wait_for_client(
+        &self,
+        server: &Server,
+        replies: &ReplyQueue,
+        unsent_bytes: usize,
+    ) -> bool {
         let is_behind_slow_command = replies.get_reply_bytes() >= DEFAULT_LIMITS.reply_bytes
+            && server.is_client_memory_exhausted()
             && replies.is_first_running()
             && replies.get_first_sequence() < self.sequence;
         self.write
@@ -366,7 +372,9 @@ impl Dispatcher {
             }
             match (worker.links.lock().find_link(&worker, namespace), group.first()) {
                 (_, None) => self.queues.release_slot(slot),
-                (_, Some(first)) if first.must_wait_for_client(replies, unsent_bytes) => {
+                (_, Some(first))
+                    if first.must_wait_for_client(&worker.server, replies, unsent_bytes) =>
+                {
                     unsent.extend(group.drain(..).map(|part| (part, Decision::Delay)))
                 }
                 (None, _) => unsent.extend(group.drain(..).map(|part| (part, Decision::Hold))),
