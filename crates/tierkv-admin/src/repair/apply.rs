@@ -146,8 +146,9 @@ impl Admin {
                 tree = tree.apply(&edit)?;
             }
             let object = &finding.object;
+            // No run index lists a filter, and a restored range has taken its filter with it.
             ensure!(
-                loaded_ids.contains(&id),
+                loaded_ids.contains(&id) || finding.kind == ObjectKind::DamageFilter,
                 "the run index of {object} is unreadable; {RETRY_ADVICE}"
             );
         }

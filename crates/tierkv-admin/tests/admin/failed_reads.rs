@@ -152,3 +152,17 @@ async fn repair_gives_nothing_up_while_all_downloads_of_an_object_are_damaged() 
     bucket.backend.clear_faults();
     assert_eq!(count_corrupt_keys(&bucket, &values).await, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn restored_segment_is_served_although_its_damage_filter_is_lost() {
+    let (bucket, values) = Bucket::create_with_data().await;
+    bucket.start_owner(1 << 20).await.merge_all_runs().await;
+    let key = list_segment_keys(&bucket).await.remove(0);
+    bucket.backend.corrupt_object(&key, 30);
+    bucket.start_owner(1 << 20).await.merge_all_runs().await;
+    bucket.backend.corrupt_object(&key, 30);
+    let filter = read_manifest(&bucket).await.tree.runs[0].damage[0].filter.unwrap();
+    bucket.backend.remove_object(&filter.id.get_object_key(0, SegmentKind::Table));
+    bucket.repair(true).await;
+    assert_eq!(count_corrupt_keys(&bucket, &values).await, 0);
+}
