@@ -74,12 +74,14 @@ async fn unread_replies_do_not_delay_a_write_with_a_small_reply() {
 
 #[tokio::test(start_paused = true)]
 async fn large_replies_behind_a_write_do_not_give_each_write_its_own_commit() {
-    const KEY_COUNT: usize = 100;
-    let (_node, mut client) = start_node_with_rows(ServerConfig::default(), 1).await;
-    let pairs = (1..=KEY_COUNT)
-        .flat_map(|key| [format!("SETRANGE {key} 200000 x"), format!("GETDEL {key}")]);
-    let commands = Vec::from_iter(pairs.chain(std::iter::repeat_n("GET 0".to_owned(), 10)));
+    const KEY_COUNT: usize = 200;
+    let (_node, mut client) = start_node_with_rows(ServerConfig::default(), 0).await;
+    let mut commands = Vec::new();
+    for key in 0..KEY_COUNT {
+        client.call(&format!("SETRANGE {key} 200000 x")).await;
+        commands.extend([format!("GET {key}"), format!("GETDEL {{{key}}}other")]);
+    }
     let replies =
-        tokio::time::timeout(Duration::from_secs(3), client.run_pipeline(&commands)).await;
+        tokio::time::timeout(Duration::from_secs(1), client.run_pipeline(&commands)).await;
     assert!(replies.unwrap().iter().all(|reply| !reply.starts_with('-')));
 }
