@@ -7,6 +7,9 @@ use tierkv_format::{Expiry, KeyHasher, RecordKind};
 
 use super::write::TransactionKeyspace;
 
+/// A copy can expire this much later than its source, so a removal within this time is an expiry.
+const MIRRORED_EXPIRY_TOLERANCE_MS: u64 = 1000;
+
 fn get_source(row: &ImportRow<'_>) -> Source {
     Source {
         time_ms: row.source_ms,
@@ -72,15 +75,19 @@ fn mirror_row(
     let outcome = row.write_row(keyspace, dropped_indexes)?;
     if outcome == ImportOutcome::Expired {
         keyspace.put(row.key, RecordKind::Tombstone, Expiry::NEVER, &[]);
+        return Ok(outcome);
     }
-    match (old, keyspace.get(row.key)) {
-        (_, None) => keyspace.transaction.record_mirrored_deletion(key, None),
+    let expiry_limit_ms = keyspace.get_time_ms() + MIRRORED_EXPIRY_TOLERANCE_MS;
+    let is_lasting =
+        |expiry_ms: Option<u64>| expiry_ms.is_none_or(|time_ms| time_ms > expiry_limit_ms);
+    match (old.filter(|old| is_lasting(old.view().get_expiry_ms())), keyspace.get(row.key)) {
+        (Some(_), None) => keyspace.transaction.record_mirrored_deletion(key, None),
         (Some(old), Some(new)) if [old.get_kind(), new.get_kind()] == [RecordKind::Hash; 2] => {
             let new_hash = HashView::parse(new.get_value())?;
             for entry in HashView::parse(old.get_value())?.iter() {
-                let field = entry?.field;
-                if new_hash.get_value(field)?.is_none() {
-                    keyspace.transaction.record_mirrored_deletion(key, Some(field));
+                let entry = entry?;
+                if is_lasting(entry.expiry_ms) && new_hash.get_value(entry.field)?.is_none() {
+                    keyspace.transaction.record_mirrored_deletion(key, Some(entry.field));
                 }
             }
         }

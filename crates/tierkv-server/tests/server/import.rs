@@ -216,6 +216,7 @@ async fn flushall_drops_earlier_sources_and_entries_are_no_keys() {
 async fn mirror_ignores_only_its_own_deletions() {
     let node = start_single_node(ServerConfig::default()).await;
     let deletions = [
+        ("SET mirrored v", "+OK"),
         ("IMPORT mirrored 0 MIRROR REPLACE", ":0"),
         ("DEL deleted", ":0"),
         ("IMPORT deleted 0 MIRROR REPLACE", ":-1"),
@@ -235,4 +236,18 @@ async fn mirror_ignores_only_its_own_deletions() {
         ("HLEN hash", ":2"),
     ];
     node.connect().check_pipeline(&imports).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn mirror_records_no_deletion_of_an_absent_or_expiring_key() {
+    let node = start_single_node(ServerConfig::default()).await;
+    let mut client = node.connect();
+    client.check_pipeline(&[("SET expiring v PX 900", "+OK"), ("SET expired v", "+OK")]).await;
+    for (key, row) in
+        [("absent", "REPLACE"), ("expiring", "REPLACE"), ("expired", "PXAT 1 STRING v")]
+    {
+        client.call(&format!("IMPORT {key} 0 MIRROR {row}")).await;
+        assert_eq!(client.call(&format!("EXISTS {key}")).await, ":0", "{key}");
+        assert_eq!(client.call(&format!("IMPORT {key} 0 STRING v")).await, ":0", "{key}");
+    }
 }

@@ -17,6 +17,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
+use tierkv_commands::CommandError;
 use tierkv_format::hash::HashEntry;
 
 use self::changes::ChangeFeed;
@@ -307,6 +308,10 @@ impl<'a> Migration<'a> {
                 ensure!(
                     summary.flushed_row_count == 0,
                     "the cluster drops the rows because of a FLUSHALL; pass a --source-time after it"
+                );
+                ensure!(
+                    refused_rows.iter().all(|row| row.cause != CommandError::Syntax.to_string()),
+                    "a node does not support IMPORT MIRROR; upgrade all nodes first"
                 );
                 summary.bad_row_count = (refused_rows.len() + chunk.bad_rows.len()) as u64;
                 self.summary.lock().expect("no thread panics").add_counts(summary);

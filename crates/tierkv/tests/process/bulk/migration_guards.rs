@@ -213,3 +213,20 @@ fn download_of_an_rdb_file_is_no_failover() {
     wait_until("the download ends", || !has_replica());
     assert!(migration.terminate(WAIT_TIMEOUT), "{}", fixture.take_migration_log());
 }
+
+/// Known issue: journal/bugs/migration-copies-rolled-back-source.md
+#[test]
+#[ignore = "needs valkey-server on PATH"]
+#[should_panic(expected = "key deleted")]
+fn resume_from_an_older_copy_of_the_source_restores_no_followed_delete() {
+    let (source, older_copy, fixture) = (Valkey::start(&[]), Valkey::start(&[]), Fixture::start());
+    for server in [&source, &older_copy] {
+        server.execute("HSET deleted a 1");
+    }
+    let migration = fixture.start_migration(&source, &[]);
+    source.execute("DEL deleted");
+    assert!(migration.terminate(WAIT_TIMEOUT));
+    fixture.take_migration_log();
+    drop(fixture.start_migration(&older_copy, &["--resume"]));
+    fixture.assert_hash("deleted", "");
+}
