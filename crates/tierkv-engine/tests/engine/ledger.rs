@@ -226,3 +226,18 @@ async fn receipt_is_pending_until_a_later_expired_value_is_gone() {
     })
     .await;
 }
+
+/// Known issue: journal/bugs/export-of-backup-outlasts-ledger.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the deleted row is kept")]
+async fn recent_export_of_a_batch_older_than_the_retention_restores_nothing() {
+    let mut cluster = create_cluster(FeatureSet::STABLE).await;
+    cluster.config.default_settings.ledger_retention = Duration::from_secs(300);
+    let node = cluster.take_over().await;
+    node.delete("key").await;
+    sleep_seconds(450).await;
+    let time_ms = node.namespace.get_time_ms();
+    let source = Source { time_ms, last_batch: Some(0), ..Source::default() };
+    let result = try_filter_row(&node, "key", source).await;
+    assert_ne!(result.as_deref(), Ok(KEEP), "the deleted row is kept");
+}
