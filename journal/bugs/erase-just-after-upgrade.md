@@ -19,4 +19,4 @@ If any node may run, `upgrade` waits until every namespace has the format and a 
 
 ## Cost
 
-`upgrade` takes a few seconds.
+`upgrade` takes a few seconds. It fails while a namespace clock is in the future, and names `repair --reset-clock`.

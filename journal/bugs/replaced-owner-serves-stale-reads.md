@@ -22,4 +22,4 @@ The simulation now replaces any number of processes, and no longer kills a repla
 
 ## Cost
 
-After an owner and its witnesses crash and reboot or move, an operator must act, unless `presume_exit` is set. That includes a power loss of a single node. Registrations have two new optional fields.
+After an owner and its witnesses crash and reboot or move, an operator must act, unless `presume_exit` is set. That includes a power loss of a single node. So must one after 256 restarts with new disks and without a takeover; with a limit of 16, 2 of 8,000 simulation seeds blocked. Registrations have two new optional fields.

@@ -8,7 +8,7 @@ use crate::transport::{MemberRecord, Predecessor, RegistrationDetails};
 
 const REGISTRATION: Envelope = Envelope { name: "node registration", magic: *b"TKVN", version: 1 };
 /// An earlier process counts as superseded, even if it is known to have exited.
-pub(super) const PREDECESSOR_LIMIT: usize = 16;
+pub(super) const PREDECESSOR_LIMIT: usize = 256;
 
 #[derive(Clone, Debug, PartialEq)]
 #[expect(clippy::large_enum_variant, reason = "nearly every value is `Intact`")]

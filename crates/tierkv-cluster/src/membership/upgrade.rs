@@ -43,7 +43,8 @@ pub enum UpgradeError {
     OutdatedNodes(Vec<String>),
     #[error(
         "the format is enabled, but namespace {0} has not adopted it within {ADOPTION_TIMEOUT:?}; see \
-         `tierkv status`, and then repeat the upgrade"
+         `tierkv status`, run `tierkv repair --reset-clock` if its clock is in the future, and then \
+         repeat the upgrade"
     )]
     NotAdopted(NamespaceId),
 }

@@ -211,3 +211,16 @@ async fn proof_of_an_exit_outlasts_a_start_whose_uploads_are_torn() {
     cluster.start_node(0).await;
     cluster.execute_everywhere(0, Request::Get, Some(1)).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn proof_of_an_exit_outlasts_a_crash_loop() {
+    let (cluster, _) = start_with_values(1).await;
+    for _ in 0..100 {
+        cluster.kill_node(0);
+        cluster.remove_disk(0);
+        cluster.start_node(0).await;
+    }
+    assert_eq!(cluster.get_node(0).cluster.get_statistics().takeovers_total, 0);
+    cluster.execute_everywhere(0, Request::Get, Some(1)).await;
+    assert_eq!(cluster.get_namespace_status(0, 0).epoch, Some(2));
+}
