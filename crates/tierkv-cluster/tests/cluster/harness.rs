@@ -174,7 +174,10 @@ impl TestCluster {
         let result =
             Cluster::start(ClusterContext { engine: engine.clone(), network, directory }, config)
                 .await;
-        let cluster = result.inspect_err(|_| process.set_state(RunState::Killed))?;
+        let cluster = result.inspect_err(|_| {
+            process.set_state(RunState::Killed);
+            self.network.release_socket(socket_id);
+        })?;
         let worker = cluster.create_worker()?;
         self.nodes.lock().insert(
             index,
