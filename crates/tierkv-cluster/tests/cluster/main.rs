@@ -21,4 +21,5 @@ mod rollback;
 mod scale;
 mod slow_nodes;
 mod store_access;
+mod throttling;
 mod upgrade;

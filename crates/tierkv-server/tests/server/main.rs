@@ -31,6 +31,7 @@ mod proxy;
 mod proxy_limits;
 mod replica_port;
 mod security;
+mod slow_stores;
 mod sockets;
 mod ssd_reads;
 mod threads;

@@ -3,6 +3,9 @@
 use std::time::Duration;
 
 use tierkv_commands::{COMMANDS, CommandKind, Role};
+use tierkv_format::ClusterRecord;
+use tierkv_format::id::CLUSTER_RECORD_KEY;
+use tierkv_format::ledger::LedgerKey;
 use tierkv_server::{Port, ServerConfig, UserRole, Users};
 
 use crate::client::CLOSED;
@@ -135,4 +138,34 @@ async fn idle_transaction_does_not_keep_scarce_client_buffers() {
     }
     tokio::time::sleep(Duration::from_secs(2)).await;
     assert_eq!(node.server.get_statistics().connections, 0);
+}
+
+/// Known issue: journal/bugs/unlimited-guesses-of-passwords-and-deleted-keys.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "1000 wrong passwords caused no refusal and no delay")]
+async fn wrong_passwords_are_limited_across_connections() {
+    let node = start_secured_node().await;
+    let start_time = tokio::time::Instant::now();
+    for index in 0..1000 {
+        assert_ne!(node.connect().call(&format!("AUTH wrong-{index}")).await, "+OK");
+    }
+    let reply = node.connect().call("AUTH admin-secret").await;
+    assert!(
+        reply != "+OK" || start_time.elapsed() > Duration::from_secs(10),
+        "1000 wrong passwords caused no refusal and no delay"
+    );
+}
+
+/// Known issue: journal/bugs/unlimited-guesses-of-passwords-and-deleted-keys.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the ledger key derives from the bucket")]
+async fn default_ledger_key_is_not_in_the_bucket() {
+    let node = start_secured_node().await;
+    let object = node.backend.read_object(CLUSTER_RECORD_KEY).unwrap();
+    let record = ClusterRecord::from_bytes(&object.bytes).unwrap();
+    assert_ne!(
+        LedgerKey::from_secret(&record.secret).get_fingerprint(),
+        node.engine.get_ledger_key().get_fingerprint(),
+        "the ledger key derives from the bucket"
+    );
 }

@@ -1,0 +1,24 @@
+# A rolling restart and growth fail a few writes
+
+- ID: K20
+- State: open
+- Found by: measurements on 40 nodes
+- Test: `joining_node_fails_no_write_on_a_slow_store` in `crates/tierkv-server/tests/server/slow_stores.rs` (expected to fail)
+
+## Symptom
+
+[A rolling restart](../../docs/performance/fleet.md) failed 121 writes, all at one generator that lacked CPU time. During growth from 3 to 40 nodes, 52 writes got `TRYAGAIN`.
+
+The test gets the same error when a node joins while each store request takes 500 ms. No write fails before the join, or with 300 ms. No test shows the rolling restart's failures.
+
+## Cause
+
+A write is held for at most 2.8 s, and a move needs several store requests in sequence. Whether slow requests also caused the failures on 40 nodes is unknown.
+
+## Fix
+
+No new fix was tried. [Earlier work](../planned-moves.md) ended the failed reads, and raised the hold from 0.7 s.
+
+## Cost
+
+None.

@@ -1,0 +1,141 @@
+"""Writes that fail, instead of being slowed, when a node lacks store connections or CPU time.
+
+Only timing shows these known issues, so a run may also pass.
+"""
+
+import asyncio
+import itertools
+import socket
+from collections import Counter
+from collections.abc import Coroutine, Iterable
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+
+from cluster import Cluster
+from tools.launcher import HOST, is_listening
+
+pytestmark = pytest.mark.anyio
+
+SUCCESS = b"+OK"
+
+
+class FailedWritesError(AssertionError):
+    """Separates a known issue from a failure of the test's setup."""
+
+
+def expect_failed_writes(name: str) -> pytest.MarkDecorator:
+    reason = f"journal/bugs/{name}.md"
+    return pytest.mark.xfail(reason=reason, raises=FailedWritesError, strict=False)
+
+
+def encode_writes(row_count: int, value_bytes: int) -> bytes:
+    command = b"*3\r\n$3\r\nSET\r\n$6\r\n%06d\r\n$%d\r\n%s\r\n"
+    return b"".join(command % (row, value_bytes, b"v" * value_bytes) for row in range(row_count))
+
+
+async def send_writes(
+    port: int, chunks: Iterable[bytes], interval_seconds: float, codes: Counter[bytes]
+) -> None:
+    """Send `chunks` on one connection, and count the first word of each reply until cancelled."""
+    reader, writer = await asyncio.open_connection(HOST, port)
+
+    async def send_chunks() -> None:
+        for chunk in chunks:
+            writer.write(chunk)
+            await writer.drain()
+            await asyncio.sleep(interval_seconds)
+
+    async def count_replies() -> None:
+        async for line in reader:
+            codes.update(line.split()[:1])
+
+    try:
+        await asyncio.gather(send_chunks(), count_replies())
+    except OSError:
+        codes[b"disconnected"] += 1
+    finally:
+        writer.transport.abort()
+
+
+async def run_for_duration(seconds: float, *coroutines: Coroutine[None, None, None]) -> None:
+    with suppress(asyncio.TimeoutError):
+        await asyncio.wait_for(asyncio.gather(*coroutines), seconds)
+
+
+async def relay_connections(listener: socket.socket, port: int, accepts_per_second: int) -> None:
+    loop = asyncio.get_running_loop()
+
+    async def copy_stream(source: socket.socket, destination: socket.socket) -> None:
+        with suppress(OSError):
+            while data := await loop.sock_recv(source, 1 << 18):
+                await loop.sock_sendall(destination, data)
+        with suppress(OSError):
+            destination.shutdown(socket.SHUT_WR)
+
+    async def relay_connection(client: socket.socket) -> None:
+        with client, socket.create_connection((HOST, port)) as server:
+            for stream in (client, server):
+                stream.setblocking(False)
+                stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            await asyncio.gather(copy_stream(client, server), copy_stream(server, client))
+
+    listener.setblocking(False)
+    async with asyncio.TaskGroup() as tasks:
+        while True:
+            tasks.create_task(relay_connection((await loop.sock_accept(listener))[0]))
+            await asyncio.sleep(1 / accepts_per_second)
+
+
+@expect_failed_writes("slow-accepts-stop-writes")
+async def test_writes_recover_on_a_store_that_accepts_connections_slowly(tmp_path: Path) -> None:
+    with (
+        Cluster(tmp_path, ["--threads=1"]) as cluster,
+        socket.create_server((HOST, 0), backlog=512) as listener,
+    ):
+        cluster.start_stand_in()
+        cluster.initialize_store(480)
+        cluster.store_flags.append(f"--endpoint=http://{HOST}:{listener.getsockname()[1]}")
+        for index in range(len(cluster.ports)):
+            cluster.start_node(index)
+        codes: Counter[bytes] = Counter()
+
+        async def run_client(port: int) -> None:
+            while not is_listening(port):
+                await asyncio.sleep(0.1)
+            await send_writes(port, itertools.repeat(encode_writes(200, 100)), 0.1, codes)
+
+        async def discard_early_replies() -> None:
+            await asyncio.sleep(12)
+            codes.clear()
+
+        relay = relay_connections(listener, cluster.store_port, accepts_per_second=50)
+        await run_for_duration(20, relay, discard_early_replies(), *map(run_client, cluster.ports))
+    # Every node gets every write, and only the owner's reply counts.
+    del codes[b"-MOVED"]
+    if codes[SUCCESS] <= 0.9 * codes.total():
+        raise FailedWritesError(codes)
+
+
+@expect_failed_writes("writes-fail-without-cpu-time")
+async def test_backfill_is_slowed_on_a_node_that_lacks_cpu_time(tmp_path: Path) -> None:
+    """Pauses leave the node 3% of the time. Busy processes would also slow the other tests."""
+    with Cluster(tmp_path, ["--threads=1"], node_count=1) as cluster:
+        cluster.start_stand_in()
+        cluster.initialize_store(3)
+        cluster.start_node(0)
+        cluster.wait_until_converged()
+
+        async def throttle_node() -> None:
+            while True:
+                with cluster.pause_node(0):
+                    await asyncio.sleep(0.3)
+                await asyncio.sleep(0.01)
+
+        codes: Counter[bytes] = Counter()
+        chunks = [encode_writes(100, 1000)] * 50
+        pipelines = [send_writes(cluster.ports[0], chunks, 0, codes) for _ in range(128)]
+        await run_for_duration(15, throttle_node(), *pipelines)
+    if set(codes) != {SUCCESS}:
+        raise FailedWritesError(codes)
