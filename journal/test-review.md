@@ -1,14 +1,14 @@
 # Review of changed tests and promises
 
-An independent model reviewer, who wrote none of these changes, compared each with the version before it. The last commit reviewed is 5ee787a.
-The verdicts on Rust tests come from reading. The reviewer restored a6c708e, and that repair has no second reviewer.
+An independent model reviewer, who wrote none of these changes, compared each with the version before it. A second one reviewed the changes after 5ee787a. The last commit reviewed is 783eebb.
+The verdicts on Rust tests come from reading. The first reviewer restored a6c708e in 68c10f5, which the second checked.
 
 ## Changes up to 0d1a70d
 
 | Commit | Change | Verdict |
 |---|---|---|
-| 4efb97e | No seed combined real damage with wrong 404s | **Still weaker** at that commit. A later change, read as a draft, combines them again. Its oracle excuses only ranges whose withdrawal needs a really damaged object, which is an open bug with an expected failure |
-| f2c6f87 | `CORRUPT` was accepted for 30 s after a misread | **Still weaker** at that commit. A later change, read as a draft, restores it: 2 s remain, for downloads in flight |
+| 4efb97e | No seed combined real damage with wrong 404s | Restored, with one exception, in which it is **still weaker**: the oracle excuses ranges whose withdrawal needs a really damaged object. That is [an open bug](bugs/real-damage-blocks-withdrawal.md) |
+| f2c6f87 | `CORRUPT` was accepted for 30 s after a misread | Restored: 2 s remain, for downloads in flight |
 | 13a90de | A replaced owner without witnesses was killed | Restored by 3c9e1f0. Several processes can now be replaced at once |
 | be1539e | The scan oracle omitted keys that can expire | Restored. The `PING` that hid stale maps is gone too |
 | b666e4a | Two required probes were removed | Restored: `engine.leader_finds_seal` and `engine.stream_log_renamed` are required again. Of the 600 seeds, 11 and 10 reached them |
@@ -16,9 +16,9 @@ The verdicts on Rust tests come from reading. The reviewer restored a6c708e, and
 | a6c708e | The endpoint test allowed any read pause, and ran no fault of the entry node | Restored: no read error, 2 s for a fetch, and four faults of the entry node. Its graceful restart may repeat no write |
 | 63fe134 | Half of the reads of a former owner are single; some clients prefer long transactions | As strict. No oracle or required probe changed, both earlier workloads remain, and the forced SSD reads apply only to two new planted bugs |
 | bf8a537, 117e55d, ea05b57 | The promise on abandoned writes got exceptions | **Still weaker** for a hidden FIN. The exceptions for deletes and for 12 ms are gone |
-| 781e079 | Failover lost its limit of 2 s | **Still weaker** in the guarantees: restore the limit. `tierkv check` still requires it for a kill, a pause and an isolation |
+| 781e079 | Failover lost its limit of 2 s | Restored in the guarantees |
 | e5d4d7a | A cluster-port scan could miss keys | Restored: it is complete or fails |
-| 77de0be | "Service resumes once faults stop" was removed | **Still weaker**: restore the sentence. The simulation still requires it |
+| 77de0be | "Service resumes once faults stop" was removed | Restored, except where the guarantees name a step for the operator |
 | e6ee91a | P4 starts at the seal, not at the claim | As strict for clients: a successor serves only after the seal, and includes what the stream committed before it |
 
 The seven changes in [scenarios.md](scenarios.md#where-the-test-was-wrong):
@@ -26,7 +26,7 @@ The seven changes in [scenarios.md](scenarios.md#where-the-test-was-wrong):
 | Change | Verdict |
 |---|---|
 | Partitions must block a datagram | Stricter |
-| The outage excludes its first 6 s, and sends no `DEL` of an absent key | The 6 s are as strict, because `send_early_writes` covers them. **Still weaker** for the `DEL`, which now needs a commit for the ledger: send it there |
+| The outage excludes its first 6 s, and sends no `DEL` of an absent key | Restored: `send_early_writes` covers the 6 s, and sends the `DEL`. That may get `UNAVAILABLE`, but no success |
 | Most outage writes create rows | Stricter: the queues now fill, and must |
 | Hedges are counted from one sample later | As strict: no node can react before the first refusal, and the limit is unchanged |
 | The churn must send 99% of its writes | Stricter |
@@ -55,6 +55,23 @@ Moved helpers, new signatures and added cases are omitted.
 | Cluster, `planted_bugs.rs` | Outages cover only manifests; more attempts | As strict: otherwise the new registration check hides the planted bugs, which must still be detected |
 | Simulation, `abandoned_writes.rs` | No `FLUSHALL` beside the checked rows; one planted bug has a directed scenario | As strict: `FLUSHALL` has seeds of its own |
 | Server, `libraries.rs` | The survivor's challenges fail | As strict: the same assertions, in the state that still reaches them |
-| Simulation, `clocks.rs` | After all nodes pause in an outage, a cached read must fail instead of succeed | **Still weaker**, as the cost of a safe `node forget`. State the exception in P6, and keep the old assertion as an expected failure |
-| Simulation's random seeds; cluster, `random_faults.rs` | An operator forgets former processes whenever a status asks | **Still weaker**: a needless request after a plain crash passes. Allow it only after a fault that destroys the proof of an exit |
+| Simulation, `clocks.rs` | After all nodes pause in an outage, a cached read must fail instead of succeed | **Still weaker**, as the cost of a safe `node forget`. P6 now states the exception, and the old assertion is an expected failure |
+| Simulation's random seeds; cluster, `random_faults.rs` | An operator forgets former processes whenever a status asks | Restored for plain crashes: the operator acts only in a run that has replaced a machine or damaged a transfer |
 | `test_async_failures.py` | 5ee787a deleted the test that every `flush` raises until a failed write has run | **Still weaker**, with the rule and its promise: consumers that share a client must now call `submit` and `flush` in one task. Restore the rule, or keep the deleted assertion as an expected failure |
+
+## Changes after 5ee787a
+
+All verdicts come from reading. The restorations above are not repeated.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_endpoint.py`, `fault_matrix.py` (68c10f5) | A read limit, faults of the entry node, and pauses that last until detected | Stricter |
+| `test_client_limits.py`, `reply_dropping_proxy.py` | An expected failure must now pass; lowercase commands also lose replies | Stricter |
+| Server, `import.rs` (2c5b361) | The key exists before its mirrored delete | **Weaker**, with the rule: a key that the source deletes before it was copied gets no ledger entry, so an older export can restore it. That is [a fix's cost](bugs/migration-records-false-deletes.md), and has no expected failure |
+| Process, `bulk/migration.rs` | The kill test has 1,000 more keys, which are never deleted | As strict on data, but an **easier workload**: it avoids the guard that sometimes refused this correct resume without `--accept-removals` |
+| Server, `transaction_work.rs` | 600 `HINCRBY`s are accepted | As strict: other commands test the refusal, and that it applies nothing |
+| Server, `proxy_limits.rs` | 200 pairs of a large `GET` and a small `GETDEL` in 1 s replace 100 large `GETDEL`s in 3 s | Stricter on time. The test no longer has writes with large replies |
+| Process, `bulk/directories.rs` | Dates without padding need no `--name-order` | As strict: the last file must still win, and another pair needs the flag |
+| Engine, `ledger_times.rs`, `clears.rs`, `streams.rs`; cluster, `former_processes.rs`; admin, `restored_copies.rs`; required probes | More crashes and assertions | Stricter |
+| Receipts model | A `DEL` can run at any time; one more defect | Stricter. Expiry still cannot follow a rewrite, which is [an open bug](bugs/erasure-complete-with-later-value.md) |
+| Tree harness | Ten attempts to open the cache instead of any number | Stricter |
