@@ -1,6 +1,6 @@
 # Review of changed tests and promises
 
-An independent model reviewer, who wrote none of these changes, compared each with the version before it. A second one reviewed the changes after 5ee787a. The last commit reviewed is 783eebb.
+An independent model reviewer, who wrote none of these changes, compared each with the version before it. A second one reviewed the changes after 5ee787a. The last commit reviewed is 8c62348.
 The verdicts on Rust tests come from reading. The first reviewer restored a6c708e in 68c10f5, which the second checked.
 
 ## Changes up to 0d1a70d
@@ -75,3 +75,4 @@ All verdicts come from reading. The restorations above are not repeated.
 | Engine, `ledger_times.rs`, `clears.rs`, `streams.rs`; cluster, `former_processes.rs`; admin, `restored_copies.rs`; required probes | More crashes and assertions | Stricter |
 | Receipts model | A `DEL` can run at any time; one more defect | Stricter. Expiry still cannot follow a rewrite, which is [an open bug](bugs/erasure-complete-with-later-value.md) |
 | Tree harness | Ten attempts to open the cache instead of any number | Stricter |
+| Cluster harness (8c62348) | A node whose start fails releases its socket | As strict: a real process does so when it exits, and no assertion changed |
