@@ -15,8 +15,8 @@ The guard's [state for each location](rollback-guard-shared-with-copy.md) was na
 
 ## Fix
 
-The name has only the bucket and prefix.
+The name has only the cluster ID again.
 
 ## Cost
 
-A copy with the same bucket and prefix on another server shares the state, so it needs its own cache directories.
+A copy shares the state, so it needs its own cache directories.

@@ -94,7 +94,7 @@ impl Cluster {
             key: CLUSTER_RECORD_KEY.into(),
             cause: error.to_string(),
         })?;
-        let sequences = load_sequences(&engine, &config, &directory).await;
+        let sequences = load_sequences(&engine, &directory).await;
         let sequences =
             sequences.map_err(|error| ClusterError::RollbackGuard(error.to_string()))?;
         let registration = register_process(&engine, &*network, &directory, &config).await?;

@@ -30,8 +30,6 @@ pub struct ClusterConfig {
     /// Identifies the cache directory's path and mount point; 0 if they are unknown. When it differs
     /// from the node's previous start, files may remain where no purge reaches them.
     pub cache_location: u64,
-    /// The bucket and prefix. The rollback guard has one state for each.
-    pub store_location: String,
     /// Counts a superseded process as exited, so that a cluster whose machines all reboot or are
     /// replaced needs no operator. It is off because replaced processes that still run without the
     /// store can then serve stale values. Turn it on, on every node, where the platform ends a
@@ -82,7 +80,6 @@ impl ClusterConfig {
             replica_port: None,
             peer_address,
             cache_location: 0,
-            store_location: String::new(),
             presume_exit: false,
             heartbeat_interval: Duration::from_millis(100).into(),
             missed_heartbeat_limit: 3,

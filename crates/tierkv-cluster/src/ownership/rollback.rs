@@ -11,10 +11,8 @@ use tierkv_cache::CacheDirectory;
 use tierkv_engine::{Engine, RollbackGuard};
 use tierkv_format::NamespaceId;
 use tokio::time::sleep;
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::state::Ownership;
-use crate::config::ClusterConfig;
 use crate::membership::Member;
 use crate::transport::{Attempts, Body, Revoke};
 
@@ -24,41 +22,28 @@ const PEER_ATTEMPTS: Attempts = Attempts::new(20, 100);
 /// The most peers that a claimant asks for their sequences.
 const PEER_LIMIT: usize = 64;
 
-/// Returns the start of the state names of this cluster. Earlier releases use it as the whole name.
-fn get_state_prefix(engine: &Engine) -> String {
+/// All copies of a bucket share the state. With one for each location, nodes that have moved to a copy
+/// would serve the outdated original again.
+fn get_state_name(engine: &Engine) -> String {
     format!("manifests-{:016x}", engine.get_cluster_record().cluster_id)
 }
 
-/// Copies of a bucket have one cluster ID and unrelated sequences, so each location has its own state.
-fn get_state_name(engine: &Engine, config: &ClusterConfig) -> String {
-    format!("{}-{:016x}", get_state_prefix(engine), xxh3_64(config.store_location.as_bytes()))
-}
-
-/// Returns the saved sequence of each namespace. A store location without a state may hold a backup,
-/// so it starts from the highest sequences of the cluster's other locations.
+/// Returns the saved sequence of each namespace.
 pub(crate) async fn load_sequences(
     engine: &Engine,
-    config: &ClusterConfig,
     directory: &CacheDirectory,
 ) -> io::Result<Vec<u64>> {
-    let (own_name, prefix) = (get_state_name(engine, config), get_state_prefix(engine));
-    let mut names = directory.list_states().await?;
-    if names.contains(&own_name) {
-        names = vec![own_name];
-    }
     let mut sequences = vec![0; engine.get_cluster_record().namespace_count.into()];
-    for name in names.iter().filter(|name| name.starts_with(&prefix)) {
-        let bytes = match directory.read_state(name).await {
-            // No retry restores a damaged file. As after the loss of the disk, the peers remember.
-            Err(error) if error.kind() == ErrorKind::InvalidData => {
-                tracing::warn!(%error, "the known manifest numbers are lost");
-                continue;
-            }
-            result => result?.unwrap_or_default(),
-        };
-        for (sequence, saved_bytes) in sequences.iter_mut().zip(bytes.as_chunks().0) {
-            *sequence = u64::from_le_bytes(*saved_bytes).max(*sequence);
+    let bytes = match directory.read_state(&get_state_name(engine)).await {
+        // No retry restores a damaged file. As after the loss of the disk, the peers remember.
+        Err(error) if error.kind() == ErrorKind::InvalidData => {
+            tracing::warn!(%error, "the known manifest numbers are lost");
+            return Ok(sequences);
         }
+        result => result?.unwrap_or_default(),
+    };
+    for (sequence, saved_bytes) in sequences.iter_mut().zip(bytes.as_chunks().0) {
+        *sequence = u64::from_le_bytes(*saved_bytes);
     }
     Ok(sequences)
 }
@@ -102,10 +87,7 @@ pub(crate) async fn save_sequences(
     };
     let bytes: Vec<u8> = ownership.node.list_namespaces().flat_map(encode_sequence).collect();
     if bytes != *saved_bytes {
-        match directory
-            .write_state(&get_state_name(&ownership.node.engine, &ownership.node.config), &bytes)
-            .await
-        {
+        match directory.write_state(&get_state_name(&ownership.node.engine), &bytes).await {
             Ok(()) => *saved_bytes = bytes,
             Err(error) => tracing::debug!(%error, "cannot save the known manifest numbers"),
         }

@@ -97,8 +97,6 @@ impl ServeOptions {
             replica_port,
             zone: self.zone.clone().unwrap_or_default(),
             cache_location: identify_location(&self.cache_dir).context("invalid cache_dir")?,
-            // One bucket can have several endpoints, so the rollback guard ignores `endpoint`.
-            store_location: self.location.store.trim_end_matches('/').to_owned(),
             presume_exit: self.presume_exit,
             heartbeat_interval: self.heartbeat_interval.into(),
             shutdown_timeout: self.shutdown_timeout.into(),
