@@ -1,6 +1,6 @@
 # A state file of an earlier release was refused with a misleading cause
 
-- ID: issue-34
+- ID: reading-1
 - State: fixed
 - Found by: a model's review of the version change
 - Test: `state_file_of_an_earlier_release_is_refused` in `crates/tierkv/tests/process/bulk/resuming.rs`

@@ -1,6 +1,6 @@
 # A takeover discarded the commit times of a stream
 
-- ID: causes-E
+- ID: reading-2
 - State: fixed
 - Found by: a model's review of the causes of other bugs
 - Test: `successor_inherits_the_commit_times_of_a_stream` in `crates/tierkv-engine/tests/engine/ledger_times.rs`

@@ -1,0 +1,219 @@
+# Bugs
+
+Each file says who found a bug, how it showed, its cause, its fix with the cost, and its test. The [known issues](../../README.md#known-issues) rank those that are not fixed.
+
+| State | ID | Bug |
+|---|---|---|
+| open | K9 | [A manifest that is lost with its log, or an old one put back over a claim, undoes writes](restored-manifest-undoes-writes.md) |
+| open | K13 | [Writes time out for over a minute after an outage that filled the queues](writes-time-out-after-outage.md) |
+| open | K14 | [Writes keep failing on an HTTP store that accepts connections slowly](slow-accepts-stop-writes.md) |
+| open | K15 | [A cold start under request caps has late reads and stalled takeovers](cold-start-under-request-caps.md) |
+| open | K18 | [A node that lacks CPU time fails pipelined writes instead of slowing them](writes-fail-without-cpu-time.md) |
+| open | K19 | [A failover takes over 2 s with 480 namespaces on three nodes and a link of 1 Gbit/s](slow-failover-with-many-namespaces.md) |
+| open | K20 | [A rolling restart and growth fail a few writes](planned-moves-fail-writes.md) |
+| open | K21 | [A cluster of 1,000 nodes never became stable](thousand-nodes-are-unstable.md) |
+| open | K26 | [Password guesses are not limited across connections, and the default ledger key is in the bucket](unlimited-guesses-of-passwords-and-deleted-keys.md) |
+| open | operator-8, tiers-2 | [A restore test with a node's usual cache directory later blocked the live cluster](rollback-guard-shared-with-copy.md) |
+| open | simulation-1599 | [Lost segments in dozens of runs stop the writes of their namespace](many-damaged-runs-stop-writes.md) |
+| open | test-clients-5 | [With `scaleReads: "slave"`, an ioredis pipeline that starts with a read gets `UNAVAILABLE` for its writes](ioredis-pipeline-on-replica-port.md) |
+| open | test-cluster-5 | [During an upgrade, a pause of only the witnesses ends an old owner's cached reads for the rest of an outage](old-owner-with-paused-witnesses.md) |
+| open | test-core-8 | [An outage during the commit of a bulk import ends the reads of rows that only RAM cached](outage-during-ingest-commit.md) |
+| open | test-damage-3 | [An export of a backup older than `ledger_retention`, at the cluster's own URL, restores deleted keys](export-of-backup-outlasts-ledger.md) |
+| open | test-endpoint-3 | [In a graceful restart, a redirected redis-py write gets `UNAVAILABLE` if another client has just written its key](order-check-refuses-independent-writes.md) |
+| open | test-endpoint-6 | [`migrate --resume` restores followed deletes if the source has returned to an older state](migration-copies-rolled-back-source.md) |
+| open | tiers-5 | [On a cold node, one lost small segment makes most of its namespace `CORRUPT`](lost-segment-hides-older-keys.md) |
+| partly fixed | bulk-3 | [A bulk import replaced writes that were acknowledged after it started](bulk-import-replaces-early-writes.md) |
+| partly fixed | cluster-2 | [After a machine was suspended, acknowledged writes with a TTL expired at once](ttl-after-suspension.md) |
+| partly fixed | cluster-7 | [Nodes that were cut off took namespaces from healthy ones](cut-off-nodes-take-namespaces.md) |
+| partly fixed | commit-2 | [MinIO 2025-01-20 can ignore the condition of a PUT](minio-ignores-conditional-put.md) |
+| partly fixed | K2 | [An abandoned write can restore a deleted key or replace a later write if its close is hidden](abandoned-write-with-hidden-close.md) |
+| partly fixed | K7 | [A paused or cut-off node served deleted values after `node forget` or `repair --apply`](forgotten-node-serves-stale-reads.md) |
+| partly fixed | K10, test-damage-1, test-damage-2 | [After a crash, GLIDE and ioredis send a transaction without its `WATCH`](clients-lose-watch-after-crash.md) |
+| partly fixed | K11 | [Real damage keeps the damage from wrong 404s from being withdrawn](real-damage-blocks-withdrawal.md) |
+| partly fixed | K22 | [With a short erasure deadline, a late PUT outlives `complete`](late-upload-outlives-erasure.md) |
+| partly fixed | operator-6 | [After a restore, `ERASURE` said `complete` while the bytes existed](erasure-complete-after-restore.md) |
+| partly fixed | test-cluster-4 | [A restart with wiped disks on the same machines needed an operator](proof-of-exit-is-lost.md) |
+| partly fixed | test-scan-4 | [redis-py 7 lost its `WATCH` in a graceful stop if the application repeated a refused read](repeated-read-loses-watch.md) |
+| partly fixed | test-scan-5, test-scan-6, test-scan-7 | [AsyncClient resends a failed submit that its application never replays](abandoned-submit-is-resent.md) |
+| partly fixed | test-tools-3, test-core-4 | [`ERASURE` said `complete` while a later value of the key was stored](erasure-complete-with-later-value.md) |
+| no fix exists | commit-7 | [On MinIO, a death during a manifest upload delays failover by 30 s](minio-locks-manifest-during-upload.md) |
+| no fix exists | K10 | [A stock client resends a write whose reply was lost, and it applies twice](clients-resend-writes.md) |
+| no fix exists | K10 | [The cluster client of node-redis sends a `DEL` after a later concurrent `GET`](node-redis-reorders-calls.md) |
+| fixed | bulk-1 | [After `FLUSHALL` and a bulk import, rows read as nil, writes destroyed them, and deletes did not stick](ingested-rows-vanish-after-flushall.md) |
+| fixed | bulk-2 | [An export of a bucket backup restored erased keys](export-of-backup-restores-erased-keys.md) |
+| fixed | bulk-4 | [Two imports in one directory lost or exchanged rows](concurrent-imports-share-sources.md) |
+| fixed | bulk-5 | [`migrate --resume` removed most keys without `--accept-removals`](migration-resume-removes-most-keys.md) |
+| fixed | bulk-6 | [`migrate` missed a failover or a moved slot](migration-misses-topology-change.md) |
+| fixed | bulk-7 | [A delete counted as up to 24 s later, so a restore dropped live keys](delete-time-lost-before-flush.md) |
+| fixed | bulk-8 | [An import that resumed after `FLUSHALL` skipped most rows](import-resumes-after-flushall.md) |
+| fixed | bulk-9 | [Files with hexadecimal names were read out of order](import-misorders-hexadecimal-names.md) |
+| fixed | bulk-10 | [A delete that `migrate` followed did not stick](migrated-deletes-return.md) |
+| fixed | bulk-11 | [The 0.1.0 importer accepted a new export, and restored erased keys](old-importer-accepts-new-export.md) |
+| fixed | bulk-12 | [After a takeover with an unreadable log, a bulk import dropped live keys](ingest-drops-rows-after-unreadable-log.md) |
+| fixed | bulk-13 | [`import s3://` stored bytes that failed the object's checksum](import-ignores-source-checksum.md) |
+| fixed | bulk-14 | [An export from a machine with a fast clock restored erased keys](export-source-time-too-late.md) |
+| fixed | bulk-15 | [`export` failed within seconds on a throttled or slow store](export-fails-on-throttled-store.md) |
+| fixed | bulk-16 | [`import` never followed a failover if the isolated node sorted first](import-follows-isolated-node.md) |
+| fixed | bulk-17 | [After a `FLUSHALL`, `migrate` copied nothing and reported all keys as copied](migration-reports-dropped-rows-as-copied.md) |
+| fixed | bulk-18 | [`migrate` reordered the fields of hashes](migration-reorders-fields.md) |
+| fixed | bulk-19 | [`upgrade` after `ledger-key` let running nodes use the bucket's key](upgrade-ignores-ledger-key.md) |
+| fixed | bulk-20 | [A wide hash stopped a restore on small nodes](wide-hash-stalls-restore.md) |
+| fixed | clients-1 | [Forked Python workers created equal request IDs, so acknowledged writes were dropped](forked-request-ids.md) |
+| fixed | clients-2 | [After a Python transaction with HINCRBYFLOAT, calls got other commands' replies](float-transaction-replies.md) |
+| fixed | clients-3, test-python-1, test-python-2, test-python-5, test-python-6 | [One task's flush took the failure of another task's write](flush-takes-other-error.md) |
+| fixed | clients-4 | [The replay after a failed flush restored an erased key](replay-after-user-reload.md) |
+| fixed | clients-6 | [A graceful stop of the entry node interrupted pipelines, and redis-py doubled increments](drain-interrupts-pipeline.md) |
+| fixed | clients-8 | [Client on redis-py 8 and the GLIDE example stopped retrying, and lost the request ID](unreachable-cluster-ends-retries.md) |
+| fixed | clients-9, test-python-8 | [aclose hung at the end of asyncio.run](aclose-hangs-at-shutdown.md) |
+| fixed | clients-10 | [A cross-slot `MGET` ignored the reply and memory limits](split-read-ignores-reply-limit.md) |
+| fixed | clients-12, server-7 | [A healthy node refused pipelined writes that each need a commit](short-serial-pipeline-expires.md) |
+| fixed | clients-13, test-python-10 | [After a join, execute_batch passed its 30 s limit](batch-resent-serially.md) |
+| fixed | cluster-1, history-2 | [An abandoned or paused `FLUSHALL` ran at any later time, and deleted acknowledged writes](abandoned-flushall.md) |
+| fixed | cluster-3 | [A node with a new disk served a restored bucket while its peers remembered later manifests](new-disk-serves-restored-bucket.md) |
+| fixed | cluster-4 | [An expired key returned when only its owner restarted with a slow clock](expired-key-returns-after-owner-restart.md) |
+| fixed | cluster-5 | [A sole survivor never declared two dead nodes failed](sole-survivor-never-takes-over.md) |
+| fixed | cluster-6 | [A store outage during a planned move ended cached reads until the store returned](outage-during-planned-move.md) |
+| fixed | cluster-9 | [If two of three nodes lost the store together, neither failed over](two-of-three-lose-the-store.md) |
+| fixed | commit-1, leads-7 | [Unreadable stream logs gave deleted and older values instead of `CORRUPT`](unlocated-batch-gets-another-filter.md) |
+| fixed | commit-3 | [One `DEL` of 20,000 cold keys stalled a thread for up to 46 s](delete-of-many-cold-keys-stalls.md) |
+| fixed | commit-4 | [A large log that no manifest named blocked every takeover on a slow link](large-following-log-blocks-takeover.md) |
+| fixed | commit-5 | [An `INDETERMINATE` write applied after a later `FLUSHALL`](waiting-write-applies-after-flushall.md) |
+| fixed | commit-6 | [`IMPORT` dropped a row for a `FLUSHALL` that never committed](import-reports-uncommitted-flushall.md) |
+| fixed | commit-8 | [Failover time grew with `gc_grace`](failover-lists-retained-logs.md) |
+| fixed | expiry-1, history-1, server-2 | [`EXEC` committed although its watched key had expired](exec-misses-expiry-of-watched-key.md) |
+| fixed | expiry-2, history-6 | [A pipeline's second read returned an older state than its first](pipelined-read-returns-older-state.md) |
+| fixed | expiry-3, history-7 | [Two clients saw a write and an expiry in opposite orders](write-and-expiry-in-opposite-orders.md) |
+| fixed | history-3 | [An abandoned `DEL` deleted a later `SET` after a failover, or after many other writes](abandoned-delete-after-failover.md) |
+| fixed | history-4, clients-5, test-core-5 | [In an outage the endpoint took an `HSET` and refused its `EXPIRE`](endpoint-separates-expire.md) |
+| fixed | history-5, server-3, clients-7 | [The exact repeat of an applied `ONCE` transaction was refused as a reused ID](reset-connection-shortens-transaction.md) |
+| fixed | history-8, cluster-8, clients-11, test-order-2 | [On the endpoint, cold reads took 3 to 9 s to fail in an outage](endpoint-cold-read-deadline.md) |
+| fixed | history-9, leads-18 | [`DBSIZE` omitted the keys of a draining node, or counted them twice](dbsize-across-drain.md) |
+| fixed | history-10 | [An abandoned write restored its key after a `FLUSHALL` that another node had received](abandoned-write-after-flushall.md) |
+| fixed | K1 | [After a short client partition, an abandoned `DEL` deleted a later acknowledged `SET`](delayed-delete-after-partition.md) |
+| fixed | K4 | [Cluster-port `SCAN` and `DBSIZE` omitted keys with a stale slot map](scan-trusts-stale-slot-map.md) |
+| fixed | K5 | [With an unreachable owner, `SCAN` listed expired keys and omitted live ones](scan-judges-without-owner.md) |
+| fixed | K6 | [A replaced owner that still ran without the store served deleted values](replaced-owner-serves-stale-reads.md) |
+| fixed | K8 | [An expired key returned when its owner and witnesses restarted with slower clocks](expired-key-returns-after-full-restart.md) |
+| fixed | K12 | [`CORRUPT` outlasted wrong 404s by seconds](corrupt-outlasts-wrong-replies.md) |
+| fixed | K16 | [`APPEND` and `SETRANGE` of cold large rows passed `memory_limit` and the queue limit](cold-large-rows-exceed-memory-limit.md) |
+| fixed | K17 | [A node that could not lock its cache directory saved no rollback guard, and blocked erasure and moves](unlockable-cache-directory.md) |
+| fixed | K23 | [An import restored fields that `MULTI`, `DEL`, `HSET`, `EXEC` had removed](import-restores-fields-of-replaced-row.md) |
+| fixed | K24 | [A cross-slot `DEL` on the endpoint applied in part](partial-cross-slot-delete.md) |
+| fixed | K25 | [An export that outlasted `gc_grace` failed](export-outlasts-gc-grace.md) |
+| fixed | K27 | [A node exited if it restarted during an outage or wrong 404s](node-exits-at-start-in-outage.md) |
+| fixed | leads-1 | [aclose returned normally and dropped a submitted ERASE](aclose-drops-waiting-submit.md) |
+| fixed | leads-2 | [submit raised another write's request ID, so its repeat was acknowledged but not applied](submit-raises-other-request-id.md) |
+| fixed | leads-3 | [A queued `FLUSHALL` started after its connection had closed](flushall-starts-after-close.md) |
+| fixed | leads-4 | [One transaction made a log that nothing could download, so its namespace never opened again](log-above-download-limit.md) |
+| fixed | leads-5 | [`--trust-logs` gave up every attached namespace for one flipped bit](trust-logs-gives-up-attached-namespaces.md) |
+| fixed | leads-6 | [`--trust-logs` ignored a gap in the logs of a stream, and erased keys returned](trust-logs-ignores-stream-gap.md) |
+| fixed | leads-8 | [After the runbook's deletion of a registration, `ERASURE` said `complete` while a cache held the values](erasure-after-deleted-registration.md) |
+| fixed | leads-9 | [One failing object stopped the scrubber, so a recoverable loss became permanent](failing-object-stops-scrubber.md) |
+| fixed | leads-10 | [`--accept-rollback` on a live copy undid writes from before the copy](rollback-discards-stream-tail.md) |
+| fixed | leads-11 | [A `clock_skewed` survivor never returned](skewed-survivor-never-returns.md) |
+| fixed | leads-12 | [An upload that needed over 10 s blocked its namespace's writes for good](large-upload-never-finishes.md) |
+| fixed | leads-13 | [Increments of large hashes put 14 MB into a manifest, and a failover took a minute](edits-enlarge-manifest.md) |
+| fixed | leads-14 | [Three cold `MGET`s took up to three times `memory_limit`](cold-mget-exceeds-memory-limit.md) |
+| fixed | leads-15 | [Repeats of `FLUSHALL` never reached the last namespaces](flushall-misses-last-namespaces.md) |
+| fixed | leads-16 | [`--trust-logs` lost writes if listings omitted entries](trust-logs-trusts-incomplete-listings.md) |
+| fixed | leads-17 | [Two lost segments over one range were never recorded, and compaction kept failing](overlapping-lost-segments-not-recorded.md) |
+| fixed | leads-19 | [With `scaleReads`, an ioredis pipeline read a value after its `DEL`](redirected-read-passes-write.md) |
+| fixed | leads-20 | [A Delta Lake partition was imported with its removed files](import-accepts-table-partition.md) |
+| fixed | leads-21 | [A single node whose clocks ran fast destroyed a live counter in an outage](fast-clock-in-outage.md) |
+| fixed | leads-22 | [A split `MSET` answered `ERR` and set a key](split-mset-error-applies.md) |
+| fixed | leads-23 | [After `HDEL` of a hash's only field, an import dropped the row's other fields](last-field-delete-drops-whole-row.md) |
+| fixed | leads-24 | [`SET XX` with a past expiry time added no ledger entry for an absent key](conditional-past-expiry-has-no-entry.md) |
+| fixed | leads-25 | [`ERASE` just after `upgrade` gave an invalid receipt and no ledger entry](erase-just-after-upgrade.md) |
+| fixed | leads-26 | [An outage during `migrate` lengthened TTLs](migration-outage-lengthens-ttls.md) |
+| fixed | leads-27 | [A node whose drain timed out did not exit](timed-out-drain-never-exits.md) |
+| fixed | leads-28 | [`CONFIG SET` shrank the row cache](reload-shrinks-row-cache.md) |
+| fixed | operator-1 | [Plain `repair --apply` made an intact run unreadable for good](plain-repair-loses-intact-run.md) |
+| fixed | operator-2 | [`--drop-damaged` dropped intact logs that its plan did not name](drop-damaged-drops-intact-logs.md) |
+| fixed | operator-3 | [For a truncated table, `verify` and the plan listed a fraction of what was dropped](verify-understates-truncated-table.md) |
+| fixed | operator-4 | [A repeated `repair --trust-logs` revived a deleted key](repeated-repair-revives-deleted-key.md) |
+| fixed | operator-5 | [`export`, `verify` and the plan of `repair` failed beside a cluster that took writes](tools-fail-beside-writes.md) |
+| fixed | operator-7 | [A torn newest manifest blocked a namespace while `verify` passed and `repair` did nothing](torn-manifest-is-not-repaired.md) |
+| fixed | operator-9 | [One node's flags relaxed the cluster's default erasure deadline and retention](node-relaxes-default-settings.md) |
+| fixed | operator-10 | [Beside a 0.1.0 node, `FLUSHALL` replied `OK` and cleared one node](flushall-in-mixed-cluster.md) |
+| fixed | operator-11 | [`tierkv dev` deleted unrelated directories named `node-NUMBER`](dev-deletes-unrelated-directory.md) |
+| fixed | reading-1 | [A state file of an earlier release was refused with a misleading cause](import-state-of-earlier-release.md) |
+| fixed | reading-2 | [A takeover discarded the commit times of a stream](takeover-discards-commit-times.md) |
+| fixed | server-1 | [A key whose TTL was renewed twice read as expired, and then returned](twice-renewed-key-reads-as-expired.md) |
+| fixed | server-4 | [One large transaction stalled a thread for up to 50 s](long-transaction-stalls-thread.md) |
+| fixed | server-5 | [Unread replies to forwarded writes took three times `memory_limit`](forwarded-write-replies-unbounded.md) |
+| fixed | server-6 | [A lone client that half-closed got false refusals](half-close-false-refusals.md) |
+| fixed | server-8 | [A connection that streamed blank lines outlived the `AUTH` deadline](blank-lines-outlive-auth-deadline.md) |
+| fixed | server-9 | [A removed user's connection stayed open](removed-user-stays-connected.md) |
+| fixed | server-10 | [`backfill_percent` could not be changed live](backfill-percent-not-live.md) |
+| fixed | server-11 | [`DBSIZE` and `SCAN` got `OOM` on an idle node of 256 MiB](scan-needs-all-client-buffers.md) |
+| fixed | server-12 | [An existing cache directory kept mode 0755](cache-directory-mode.md) |
+| fixed | server-13 | [An error text could hold a key](error-repeats-misplaced-key.md) |
+| fixed | test-clients-1 | [redis-py 7 lost its `WATCH` in a graceful stop, and `EXEC` restored a deleted key](redis-py-loses-watch.md) |
+| fixed | test-clients-3, test-python-3, test-python-4, test-scan-1 | [AsyncClient.write overtook a failed submit, so the replay restored an erased key](write-overtakes-failed-submit.md) |
+| fixed | test-clients-4 | [With TLS or `QUIT`, an abandoned write destroyed a later acknowledged one](trailing-bytes-hide-close-time.md) |
+| fixed | test-clients-6 | [GLIDE's `SET` overtook its `DEL` if the redirecting node had not seen the crash](glide-order-without-seen-crash.md) |
+| fixed | test-clients-7 | [Idle connections with an open `MULTI` held all client buffers](idle-transaction-keeps-buffers.md) |
+| fixed | test-clients-8 | [In a rolling restart, a redis-py pipeline's `SET` overtook its `DEL` if threads shared the client](shared-redis-py-splits-pipeline.md) |
+| fixed | test-cluster-1 | [Replaced 0.1.0 processes that still ran without the store served deleted keys](replaced-old-release-serves-stale-reads.md) |
+| fixed | test-cluster-2 | [After a node's `endpoint` was changed and changed back, it served a restored bucket](rollback-guard-after-endpoint-change.md) |
+| fixed | test-cluster-3 | [Nodes that stopped cleanly while the store was down needed an operator after a reboot](clean-stop-in-outage-needs-operator.md) |
+| fixed | test-cluster-6 | [A node that lost the store and got SIGTERM blocked writes for 36 s](draining-node-without-store.md) |
+| fixed | test-cluster-7 | [`repair --apply` said that cleanly stopped nodes had not stopped cleanly](repair-blames-clean-stop.md) |
+| fixed | test-core-1 | [A write that only found its key expired made a bulk import discard that row](write-without-effect-hides-ingested-row.md) |
+| fixed | test-core-2 | [The repeat of an applied `ONCE` transaction got a null reply if its watched slot had moved](lost-watch-hides-request-id.md) |
+| fixed | test-core-3 | [Cluster-port `SCAN` omitted a key whose TTL renewal was queued](scan-omits-renewed-key.md) |
+| fixed | test-core-6 | [A pipelined `ERASURE` saw the write behind it](erasure-query-sees-later-write.md) |
+| fixed | test-core-7 | [An ingest step applied after it got `UNAVAILABLE`](refused-ingest-step-applies.md) |
+| fixed | test-damage-4 | [`repair --drop-damaged` always failed if a restored segment's damage filter was lost](repair-fails-on-filter-of-restored-segment.md) |
+| fixed | test-endpoint-1 | [After a short outage, an endpoint connection's pipelined cold reads kept failing](shedding-outlasts-outage.md) |
+| fixed | test-endpoint-2 | [`migrate` recorded expired and unsupported keys as deleted](migration-records-false-deletes.md) |
+| fixed | test-endpoint-4 | [The endpoint refused the writes of a pipeline whose large replies were read late](slow-reader-loses-small-writes.md) |
+| fixed | test-endpoint-5 | [`migrate` skipped all keys of a node of an earlier release](migration-skips-keys-of-earlier-node.md) |
+| fixed | test-endpoint-7 | [An endpoint pipeline with large replies ran one write per commit](endpoint-serializes-writes.md) |
+| fixed | test-order-1 | [Reads of a hash with field TTLs ran one for each commit, and stalled their connection](sliding-window-stalls-connection.md) |
+| fixed | test-order-2 | [In an outage, each pipelined endpoint read of a renewed key took its own `read_timeout`](endpoint-reads-time-out-serially.md) |
+| fixed | test-order-3 | [A read that waited for a commit could order a later write before an expiry](waiting-read-reverses-expiry.md) |
+| fixed | test-order-4, test-order-6 | [A graceful stop withheld the reply to a write, so a client with a short timeout applied it twice](drain-withholds-short-reply.md) |
+| fixed | test-order-5 | [A closed connection's `INCR` applied, and the `EXPIRE` behind it was dropped](closed-increment-loses-expire.md) |
+| fixed | test-order-7 | [After `FLUSHALL` and a bulk import, RAM cached no imported row](ingested-rows-uncached-after-flushall.md) |
+| fixed | test-order-lead-1 | [`CLIENT READTIMEOUT` did not bound a read that waited for another client's commit](client-timeout-ignores-commit-wait.md) |
+| fixed | test-python-7 | [A Python write that waited for capacity overtook a failed write of its key](waiting-write-overtakes-failed-write.md) |
+| fixed | test-python-9 | [The Python Client did not follow a failover from an isolated node](client-stays-on-isolated-node.md) |
+| fixed | test-repair-1 | [The plan of `--accept-rollback` named too late a time for repeating deletes](rollback-plan-names-late-time.md) |
+| fixed | test-repair-2 | [`--trust-logs` restored erased keys if a stream had lost its oldest logs](trust-logs-ignores-oldest-stream-logs.md) |
+| fixed | test-repair-3 | [The work limit stopped `tierkv import`, and refused cheap transactions](work-limit-stops-import.md) |
+| fixed | test-repair-4 | [An idle node refused every `DEL` of several large cold rows](delete-of-cold-large-rows-refused.md) |
+| fixed | test-repair-5 | [After `--trust-logs` gave up a gap in a stream, the rollback guard still refused the namespace](guard-refuses-repaired-namespace.md) |
+| fixed | test-repair-6 | [After log uploads had hung, a large write blocked its namespace for as long again](hung-large-log-delays-recovery.md) |
+| fixed | test-repair-7 | [`HSETEX NX` or `FNX` with a past expiry time recorded a delete although it could not run](failed-nx-condition-records-delete.md) |
+| fixed | test-restore-1 | [`migrate --resume` missed a flush during its removal check](migration-misses-flush-during-check.md) |
+| fixed | test-restore-2 | [A bulk import of other data adopted the ingests of an interrupted one](bulk-import-adopts-other-input.md) |
+| fixed | test-restore-3 | [After an unreadable log, each restart made old deletes recent](restart-makes-old-deletes-recent.md) |
+| fixed | test-restore-4 | [An export of a backup at the cluster's own URL restored erased keys](export-of-backup-at-same-url.md) |
+| fixed | test-restore-5 | [`import s3://` accepted an Iceberg table with over 1,000 manifest files](import-misses-iceberg-log.md) |
+| fixed | test-restore-6 | [A download of the source's RDB file ended a migration](rdb-download-ends-migration.md) |
+| fixed | test-restore-7 | [`import` refused file names whose order is clear](import-refuses-unambiguous-names.md) |
+| fixed | test-restore-8 | [`export` wrote deleted values from a bucket that an earlier release had repaired](export-ignores-wrong-filter.md) |
+| fixed | test-restore-9 | [`repair --drop-damaged` emptied an intact namespace, and then failed](repair-trusts-damaged-downloads.md) |
+| fixed | test-scan-2, test-scan-3 | [After a second move, GLIDE's order check missed split pipelines and refused single writes](glide-order-after-second-move.md) |
+| fixed | test-scan-8 | [`migrate --compare` counted each extra key once for each node](migration-counts-keys-per-node.md) |
+| fixed | test-scan-9 | [`DBSIZE` stayed `UNAVAILABLE` in a cluster that had shrunk to one node](dbsize-after-shrinking.md) |
+| fixed | test-tools-1 | [Plain `repair --apply` gave up a lost stream, and erased keys returned](plain-repair-gives-up-lost-stream.md) |
+| fixed | test-tools-2 | [A restored namespace that was refused was later served without a repair](evacuation-defeats-rollback-guard.md) |
+| fixed | test-tools-4 | [After a lossy repair, compaction discarded every intact `DEL` entry](new-floor-discards-ledger-entries.md) |
+| fixed | test-tools-5 | [`migrate` from a disconnected replica exited 0 with stale keys](migration-from-disconnected-replica.md) |
+| fixed | test-tools-6 | [With `--replace`, an earlier row won if all fields of the last were deleted](replace-keeps-earlier-row.md) |
+| fixed | test-tools-7 | [A refused wide row was applied in part](wide-row-applies-in-part.md) |
+| fixed | test-tools-8 | [An export that another program had saved again was imported as a table](resaved-export-imported-as-table.md) |
+| fixed | test-tools-9 | [Text keys such as `42.0` passed in Parquet and JSON Lines](typed-text-keys-unchecked.md) |
+| fixed | test-tools-10 | [Malformed UTF-16 was imported with replacement characters](malformed-utf-16-imported.md) |
+| fixed | test-tools-11 | [The advised `--accept-lost-deletes` failed until the state file was deleted](accept-lost-deletes-cannot-resume.md) |
+| fixed | test-tools-12 | [`migrate` ignored the source's other databases](migration-ignores-other-databases.md) |
+| fixed | test-tools-13 | [A takeover kept waiting for a mistyped `max_clock_skew` after its correction](takeover-ignores-corrected-clock-skew.md) |
+| fixed | test-tools-14 | [`repair --apply` and `node forget` missed a healthy 0.1.0 node from a machine that reached only the store](tools-miss-running-old-node.md) |
+| fixed | test-tools-15 | [A paused bulk importer uploaded erased rows after their receipts were complete](paused-importer-uploads-erased-rows.md) |
+| fixed | test-tools-16 | [An export beside a bulk commit was no snapshot](export-mixes-states-across-ingest.md) |
+| fixed | test-tools-17 | [After `repair --reset-clock`, earlier receipts stayed `pending`](receipt-pending-after-clock-reset.md) |
+| fixed | tiers-1 | [Failed downloads during a warm-up marked a partial cache file as complete](warm-up-marks-partial-cache-file-complete.md) |
+| fixed | tiers-3 | [A slow cache disk during a warm-up stopped compaction, and then all writes](slow-disk-stops-compaction.md) |
+| fixed | tiers-4 | [A damaged segment was not republished although the SSD held its lost rows](segment-not-republished-from-cached-rows.md) |
