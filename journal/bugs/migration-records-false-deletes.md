@@ -1,9 +1,9 @@
 # `migrate` recorded expired and unsupported keys as deleted
 
 - ID: test-endpoint-2
-- State: fixed
+- State: partly fixed
 - Found by: an independent model tester of the first fixes
-- Test: `mirror_records_no_deletion_of_an_absent_or_expiring_key` in `crates/tierkv-server/tests/server/import.rs`
+- Test: `mirror_records_no_deletion_of_an_absent_or_expiring_key` and the expected failure `mirrored_deletion_of_an_uncopied_key_drops_the_row_of_an_earlier_source` in `crates/tierkv-server/tests/server/import.rs`
 
 ## Symptom
 
@@ -19,4 +19,4 @@ Every mirrored row that left its key absent added a ledger entry.
 
 ## Cost
 
-A key that the source deletes before it was ever copied gets no entry.
+Still open: a key that the source deletes before it was ever copied gets no ledger entry, so an import of an older source restores it.

@@ -19,4 +19,4 @@ The importer halves a transaction that exceeds the work or size limit, with requ
 
 ## Cost
 
-Each refused attempt takes about a second, and the IDs of the halves are kept forever. If the importer is killed in a split chunk, and the rows shrink so much before its rerun that the whole transaction is accepted, rows of that transaction are written again.
+Each refused attempt takes about a second, and the IDs of the halves are kept forever. The first version of this fix let [a resumed import repeat a split transaction](resumed-import-repeats-split-transaction.md), so each split now also writes the state file.

@@ -83,7 +83,7 @@ pub struct Transaction {
     /// Where each of those commands starts in `bytes`.
     command_offsets: Vec<usize>,
     routing_key: Vec<u8>,
-    request_id: String,
+    pub request_id: String,
 }
 
 impl Transaction {

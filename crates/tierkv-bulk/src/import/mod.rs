@@ -138,7 +138,11 @@ pub fn import_files(
             state.summary.bad_row_count + bad_rows.len() as u64 <= options.max_bad_rows;
         if is_within_limit {
             state.save_progress()?;
-            let mut refused_rows = sender.send_chunk(&chunk, &mut state.summary)?;
+            // A split saves the state, whose summary must count only complete chunks.
+            let mut summary = ImportSummary::default();
+            let mut refused_rows = sender.send_chunk(&chunk, &mut summary, Some(&mut state))?;
+            state.summary.add_counts(summary);
+            state.split_transactions.clear();
             bad_rows.append(&mut refused_rows);
         }
         print_bad_rows(&mut bad_rows, options, &files, &progress);

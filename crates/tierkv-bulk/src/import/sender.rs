@@ -8,7 +8,7 @@ use anyhow::{Context, Result, anyhow, bail};
 use redis::Value;
 
 use super::chunk::{BadRow, Chunk, Transaction};
-use super::state::Target;
+use super::state::{ImportState, Target};
 use super::summary::{ImportSummary, RowOutcome};
 use crate::slot_owners::{Connect, OwnerMap, RETRIED_CODES};
 
@@ -104,10 +104,12 @@ impl<'a> Sender<'a> {
     }
 
     /// Counts the rows in `summary`, except those that the server refused, which it returns.
+    /// A caller whose rerun reuses request IDs passes `state`, which records split transactions.
     pub fn send_chunk(
         &mut self,
         chunk: &Chunk,
         summary: &mut ImportSummary,
+        mut state: Option<&mut ImportState>,
     ) -> Result<Vec<BadRow>> {
         // Each node owns ranges of slots, so this order spreads every group over all nodes.
         let mut slots: Vec<_> = chunk.transactions.keys().copied().collect();
@@ -120,7 +122,7 @@ impl<'a> Sender<'a> {
                 duration += self.time_per_row * chunk.transactions[&slot].origins.len() as u32;
                 group.push(slot);
             }
-            refused_rows.extend(self.send_slots(chunk, group, summary)?);
+            refused_rows.extend(self.send_slots(chunk, group, summary, state.as_deref_mut())?);
             std::thread::sleep(duration.saturating_sub(start_time.elapsed()));
         }
         Ok(refused_rows)
@@ -132,12 +134,21 @@ impl<'a> Sender<'a> {
         chunk: &Chunk,
         mut remaining: Vec<u16>,
         summary: &mut ImportSummary,
+        mut state: Option<&mut ImportState>,
     ) -> Result<Vec<BadRow>> {
         let mut refused_rows = Vec::new();
         let mut progress_time = Instant::now();
         loop {
             let mut last_error = None;
-            let outcomes = self.send_once(chunk, std::mem::take(&mut remaining));
+            let (split_slots, whole_slots): (Vec<_>, _) = remaining.drain(..).partition(|slot| {
+                let request_id = &chunk.transactions[slot].request_id;
+                state.as_ref().is_some_and(|state| state.is_split(*slot, request_id))
+            });
+            let mut outcomes = self.send_once(chunk, whole_slots);
+            for slot in split_slots {
+                let error = anyhow!("an earlier attempt split the transaction of slot {slot}");
+                outcomes.push((slot, Outcome::TooLarge(error)));
+            }
             self.may_have_written |=
                 outcomes.iter().any(|(_, outcome)| !matches!(outcome, Outcome::Fatal(_)));
             for (slot, outcome) in outcomes {
@@ -155,13 +166,19 @@ impl<'a> Sender<'a> {
                         last_error = Some(error);
                     }
                     Outcome::TooLarge(error) => {
-                        for part in chunk.transactions[&slot].split_in_half().ok_or(error)? {
+                        let transaction = &chunk.transactions[&slot];
+                        let parts = transaction.split_in_half().ok_or(error)?;
+                        if let Some(state) = &mut state {
+                            state.record_split(slot, &transaction.request_id)?;
+                        }
+                        for part in parts {
                             let mut part_chunk = Chunk::default();
                             part_chunk.transactions.insert(slot, part);
                             refused_rows.extend(self.send_slots(
                                 &part_chunk,
                                 vec![slot],
                                 summary,
+                                state.as_deref_mut(),
                             )?);
                         }
                         progress_time = Instant::now();

@@ -1,6 +1,6 @@
 //! The file that lets an interrupted import resume.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -61,6 +61,10 @@ pub struct ImportState {
     /// The number of chunks that are known to be applied.
     pub chunk_count: u32,
     pub summary: ImportSummary,
+    /// The slot and request ID of each split transaction of the current chunk. The cluster records
+    /// only the IDs of its halves, so a resumed import must not send it whole.
+    #[serde(default)]
+    pub split_transactions: BTreeSet<(u16, String)>,
     /// The counts of each namespace that a bulk import has built.
     #[serde(default)]
     pub namespace_summaries: BTreeMap<u16, ImportSummary>,
@@ -98,6 +102,7 @@ impl ImportState {
             id: ImportId::new(target.unix_ms),
             chunk_count: 0,
             summary: ImportSummary::default(),
+            split_transactions: BTreeSet::new(),
             namespace_summaries: BTreeMap::new(),
             ingest_ids: BTreeMap::new(),
             generations: Generations::new(),
@@ -181,6 +186,16 @@ impl ImportState {
             .with_context(|| format!("cannot write --state-file {}", self.path.display()))?;
         self.is_started = true;
         Ok(())
+    }
+
+    pub fn is_split(&self, slot: u16, request_id: &str) -> bool {
+        self.split_transactions.contains(&(slot, request_id.into()))
+    }
+
+    /// Durably records the split of a transaction. Call it before sending either half.
+    pub fn record_split(&mut self, slot: u16, request_id: &str) -> Result<()> {
+        self.split_transactions.insert((slot, request_id.into()));
+        self.save_progress()
     }
 
     pub fn remove_file(&self) -> Result<()> {

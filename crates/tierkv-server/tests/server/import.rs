@@ -251,3 +251,16 @@ async fn mirror_records_no_deletion_of_an_absent_or_expiring_key() {
         assert_eq!(client.call(&format!("IMPORT {key} 0 STRING v")).await, ":0", "{key}");
     }
 }
+
+/// Known issue: journal/bugs/migration-records-false-deletes.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "an older import restored the deleted key")]
+async fn mirrored_deletion_of_an_uncopied_key_drops_the_row_of_an_earlier_source() {
+    let node = start_single_node(ServerConfig::default()).await;
+    let mut client = node.connect();
+    let export_ms = wait_for_source_time(&mut client).await;
+    let migration_ms = wait_for_source_time(&mut client).await;
+    assert_eq!(client.call(&format!("IMPORT key {migration_ms} MIRROR REPLACE")).await, ":0");
+    client.call(&format!("IMPORT key {export_ms} STRING v")).await;
+    assert_ne!(client.call("EXISTS key").await, ":1", "an older import restored the deleted key");
+}

@@ -304,7 +304,7 @@ impl<'a> Migration<'a> {
             });
             for chunk in chunks {
                 let mut summary = ImportSummary::default();
-                let refused_rows = sender.send_chunk(&chunk, &mut summary)?;
+                let refused_rows = sender.send_chunk(&chunk, &mut summary, None)?;
                 ensure!(
                     summary.flushed_row_count == 0,
                     "the cluster drops the rows because of a FLUSHALL; pass a --source-time after it"
