@@ -9,6 +9,8 @@ use crate::transport::{MemberRecord, Predecessor, RegistrationDetails};
 const REGISTRATION: Envelope = Envelope { name: "node registration", magic: *b"TKVN", version: 1 };
 /// An earlier process counts as superseded, even if it is known to have exited.
 pub(super) const PREDECESSOR_LIMIT: usize = 256;
+/// Stands for the predecessors beyond [`PREDECESSOR_LIMIT`] if one of them may run. No process has this ID.
+const OMITTED_PROCESSES_ID: u64 = 0;
 
 #[derive(Clone, Debug, PartialEq)]
 #[expect(clippy::large_enum_variant, reason = "nearly every value is `Intact`")]
@@ -57,7 +59,7 @@ impl Registration {
     pub fn list_exited_predecessors(&self) -> Vec<u64> {
         let Self::Intact(_, details) = self else { return Vec::new() };
         let exited = details.predecessors.iter().filter(|process| process.has_exited);
-        exited.map(|process| process.process_id).collect()
+        exited.map(|process| process.process_id).filter(|&id| id != OMITTED_PROCESSES_ID).collect()
     }
 
     /// Records the exits of `process_ids`, as far as [`PREDECESSOR_LIMIT`] allows.
@@ -69,7 +71,7 @@ impl Registration {
                     None => predecessors.push(Predecessor { process_id, has_exited: true }),
                 }
             }
-            predecessors.truncate(PREDECESSOR_LIMIT);
+            truncate_predecessors(predecessors);
         }
         self
     }
@@ -97,10 +99,9 @@ impl Registration {
                 || old.disk_id == member.disk_id
                 || (details.socket_id.is_some() && details.socket_id == old_details.socket_id),
         };
-        details.predecessors = (std::iter::once(&latest).chain(&old_details.predecessors))
-            .copied()
-            .take(PREDECESSOR_LIMIT)
-            .collect();
+        details.predecessors =
+            (std::iter::once(&latest).chain(&old_details.predecessors)).copied().collect();
+        truncate_predecessors(&mut details.predecessors);
         if is_forgotten || (latest.has_exited && old_details.have_all_predecessors_exited) {
             details.mark_predecessors_exited();
         }
@@ -119,4 +120,13 @@ impl Registration {
         }
         Self::Intact(member, details)
     }
+}
+
+/// Applies [`PREDECESSOR_LIMIT`] without changing [`RegistrationDetails::may_predecessor_run`].
+fn truncate_predecessors(predecessors: &mut Vec<Predecessor>) {
+    if predecessors.iter().skip(PREDECESSOR_LIMIT).any(|process| !process.has_exited) {
+        predecessors[PREDECESSOR_LIMIT - 1] =
+            Predecessor { process_id: OMITTED_PROCESSES_ID, has_exited: false };
+    }
+    predecessors.truncate(PREDECESSOR_LIMIT);
 }

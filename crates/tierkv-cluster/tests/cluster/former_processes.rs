@@ -32,11 +32,25 @@ fn isolate_nodes(cluster: &TestCluster, node_count: usize) {
 async fn replace_machines(cluster: &TestCluster, node_count: usize) {
     let replace_machine = async |index| {
         cluster.remove_disk(index);
-        let mut config = cluster.create_config(index);
-        config.peer_address = get_peer_address(10 + index);
-        cluster.try_start_node(index, config, 0).await.unwrap();
+        start_replacement(cluster, index).await;
     };
     join_all((0..node_count).map(replace_machine)).await;
+}
+
+async fn start_replacement(cluster: &TestCluster, index: usize) {
+    let mut config = cluster.create_config(index);
+    config.peer_address = get_peer_address(10 + index);
+    cluster.try_start_node(index, config, 0).await.unwrap();
+}
+
+/// Rewrites the manifests of `namespace` as release 0.1.0 writes them.
+fn remove_witness_process_ids(cluster: &TestCluster, namespace: u16) {
+    for key in [0, 1].map(|sequence| get_manifest_key(namespace, sequence)) {
+        let mut manifest =
+            Manifest::from_bytes(&cluster.backend.read_object(&key).unwrap().bytes).unwrap();
+        manifest.witness_processes.clear();
+        cluster.backend.write_object(&key, manifest.to_bytes());
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -171,13 +185,7 @@ async fn replacement_does_not_revoke_a_witness_that_is_named_only_by_its_node_id
     let (cluster, namespace) = start_with_values(3).await;
     let _former_nodes = cluster.list_running_nodes();
     isolate_nodes(&cluster, 3);
-    // Release 0.1.0 writes such manifests.
-    for key in [0, 1].map(|sequence| get_manifest_key(namespace, sequence)) {
-        let mut manifest =
-            Manifest::from_bytes(&cluster.backend.read_object(&key).unwrap().bytes).unwrap();
-        manifest.witness_processes.clear();
-        cluster.backend.write_object(&key, manifest.to_bytes());
-    }
+    remove_witness_process_ids(&cluster, namespace);
     replace_machines(&cluster, 3).await;
     sleep(20 * SECOND).await;
     assert_eq!(cluster.count_takeovers(), 0);
@@ -223,4 +231,47 @@ async fn proof_of_an_exit_outlasts_a_crash_loop() {
     assert_eq!(cluster.get_node(0).cluster.get_statistics().takeovers_total, 0);
     cluster.execute_everywhere(0, Request::Get, Some(1)).await;
     assert_eq!(cluster.get_namespace_status(0, 0).epoch, Some(2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn predecessor_that_may_run_stays_on_record_after_a_crash_loop() {
+    let (cluster, _) = start_with_values(1).await;
+    isolate_nodes(&cluster, 1);
+    replace_machines(&cluster, 1).await;
+    // A registration lists at most 256 predecessors.
+    for _ in 0..260 {
+        cluster.kill_node(0);
+        start_replacement(&cluster, 0).await;
+    }
+    cluster.shut_down_node(0).await;
+    let error = cluster.ensure_no_node_runs().await.expect_err("the predecessor is dropped");
+    assert!(error.to_string().contains("a former process"), "{error}");
+    cluster.forget_former_processes(1).await;
+    cluster.ensure_no_node_runs().await.unwrap();
+}
+
+/// Known issue: journal/bugs/replaced-witness-blocks-failover-in-upgrade.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a namespace does not fail over")]
+async fn owner_of_an_earlier_release_fails_over_after_the_replacement_of_one_witness() {
+    let (cluster, _) = start_with_values(3).await;
+    let namespaces = cluster.list_owned_namespaces(1);
+    // An owner of release 0.1.0 does not record the new process of a witness.
+    cluster.cut_off_store(1);
+    for &namespace in &namespaces {
+        remove_witness_process_ids(&cluster, namespace);
+    }
+    cluster.kill_node(0);
+    replace_machines(&cluster, 1).await;
+    cluster.kill_node(1);
+    sleep(20 * SECOND).await;
+    let have_all_failed_over = || {
+        let owned = [0, 2].map(|index| cluster.list_owned_namespaces(index)).concat();
+        namespaces.iter().all(|namespace| owned.contains(namespace))
+    };
+    let is_automatic = have_all_failed_over();
+    cluster.forget_former_processes(1).await;
+    sleep(20 * SECOND).await;
+    assert!(have_all_failed_over());
+    assert!(is_automatic, "a namespace does not fail over");
 }
