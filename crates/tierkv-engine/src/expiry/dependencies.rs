@@ -22,7 +22,7 @@ use crate::write::QueuedVersion;
 pub(crate) struct ExpiryDependency {
     pub batch: u64,
     pub expiry_ms: u64,
-    /// One of the requests also uses another key.
+    /// One of the requests, or a later one that uses the key in `batch`, also uses another key.
     pub has_other_keys: bool,
 }
 
@@ -50,6 +50,17 @@ impl ExpiryDependencies {
         dependency.has_other_keys |= added.has_other_keys;
         if let added_bytes @ 1.. = table.allocation_size() - reservation.get_byte_count() {
             reservation.force_grow(added_bytes);
+        }
+    }
+
+    /// Sets `has_other_keys` in the existing dependencies of `positions` in `batch`.
+    pub fn mark_other_keys(&mut self, positions: impl Iterator<Item = Position>, batch: u64) {
+        let Some((table, _)) = self.batches.get_mut(&batch) else { return };
+        for position in positions {
+            let entry = table.find_mut(get_table_hash(position), |(other, _)| *other == position);
+            if let Some((_, dependency)) = entry {
+                dependency.has_other_keys = true;
+            }
         }
     }
 

@@ -215,8 +215,14 @@ impl Writer {
         transaction: &Transaction,
         batch: u64,
     ) {
-        let Some(expiry_ms) = transaction.time.get_used_expiry_ms() else { return };
         let has_other_keys = transaction.list_data_positions().nth(1).is_some();
+        let Some(expiry_ms) = transaction.time.get_used_expiry_ms() else {
+            // An earlier request of `batch` may have removed the expiry time of one of the keys.
+            if has_other_keys {
+                dependencies.mark_other_keys(transaction.list_data_positions(), batch);
+            }
+            return;
+        };
         for position in transaction.list_data_positions() {
             dependencies
                 .add_dependency(position, ExpiryDependency { batch, expiry_ms, has_other_keys });

@@ -363,3 +363,21 @@ async fn read_timeout_of_the_client_bounds_the_wait_for_a_commit() {
         tokio::join!(fixture.run_pipeline(Duration::ZERO, &transaction), join_all(reads));
     assert!(replies.iter().all(|replies| replies[1].starts_with("-UNAVAILABLE")), "{replies:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn expiry_of_a_renewed_key_does_not_expose_part_of_a_multi_key_write() {
+    let fixture = Fixture::start(1 << 20).await;
+    for (writes, expected) in [
+        (&["PERSIST @a", "DEL @a @b"][..], "*[$null $null]"),
+        (&["PERSIST @a", "MSET @a new @b new", "DEL @a"], "*[$null $new]"),
+    ] {
+        fixture.run_pipeline(STEP, &["SET @a old PX 200", "SET @b old"]).await;
+        fixture.pause_commits(3 * STEP);
+        let (write_replies, read_replies) = tokio::join!(
+            fixture.run_pipeline(Duration::ZERO, writes),
+            fixture.run_pipeline(2 * STEP, &["MGET @a @b"]),
+        );
+        assert_eq!(write_replies[0], ":1");
+        assert_eq!(read_replies, [expected], "{writes:?}");
+    }
+}
