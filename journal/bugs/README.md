@@ -21,6 +21,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | open | test-damage-3 | [An export of a backup older than `ledger_retention`, at the cluster's own URL, restores deleted keys](export-of-backup-outlasts-ledger.md) |
 | open | test-endpoint-3 | [In a graceful restart, a redirected redis-py write gets `UNAVAILABLE` if another client has just written its key](order-check-refuses-independent-writes.md) |
 | open | test-endpoint-6 | [`migrate --resume` restores followed deletes if the source has returned to an older state](migration-copies-rolled-back-source.md) |
+| open | test-upgrade-3 | [During an upgrade from 0.1.0, one crash with a lost disk blocks the next failover, although `status` reports convergence](replaced-witness-blocks-failover-in-upgrade.md) |
 | open | tiers-5 | [On a cold node, one lost small segment makes most of its namespace `CORRUPT`](lost-segment-hides-older-keys.md) |
 | partly fixed | bulk-3 | [A bulk import replaced writes that were acknowledged after it started](bulk-import-replaces-early-writes.md) |
 | partly fixed | cluster-2 | [After a machine was suspended, acknowledged writes with a TTL expired at once](ttl-after-suspension.md) |
@@ -33,6 +34,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | partly fixed | K22 | [With a short erasure deadline, a late PUT outlives `complete`](late-upload-outlives-erasure.md) |
 | partly fixed | operator-6 | [After a restore, `ERASURE` said `complete` while the bytes existed](erasure-complete-after-restore.md) |
 | partly fixed | test-cluster-4 | [A restart with wiped disks on the same machines needed an operator](proof-of-exit-is-lost.md) |
+| partly fixed | test-endpoint-2 | [`migrate` recorded expired and unsupported keys as deleted](migration-records-false-deletes.md) |
 | partly fixed | test-scan-4 | [redis-py 7 lost its `WATCH` in a graceful stop if the application repeated a refused read](repeated-read-loses-watch.md) |
 | partly fixed | test-scan-5, test-scan-6, test-scan-7 | [AsyncClient resends a failed submit that its application never replays](abandoned-submit-is-resent.md) |
 | partly fixed | test-tools-3, test-core-4 | [`ERASURE` said `complete` while a later value of the key was stored](erasure-complete-with-later-value.md) |
@@ -166,10 +168,11 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | test-core-7 | [An ingest step applied after it got `UNAVAILABLE`](refused-ingest-step-applies.md) |
 | fixed | test-damage-4 | [`repair --drop-damaged` always failed if a restored segment's damage filter was lost](repair-fails-on-filter-of-restored-segment.md) |
 | fixed | test-endpoint-1 | [After a short outage, an endpoint connection's pipelined cold reads kept failing](shedding-outlasts-outage.md) |
-| fixed | test-endpoint-2 | [`migrate` recorded expired and unsupported keys as deleted](migration-records-false-deletes.md) |
 | fixed | test-endpoint-4 | [The endpoint refused the writes of a pipeline whose large replies were read late](slow-reader-loses-small-writes.md) |
 | fixed | test-endpoint-5 | [`migrate` skipped all keys of a node of an earlier release](migration-skips-keys-of-earlier-node.md) |
 | fixed | test-endpoint-7 | [An endpoint pipeline with large replies ran one write per commit](endpoint-serializes-writes.md) |
+| fixed | test-final-1 | [A read could see half of a multi-key `DEL` that followed a `PERSIST`](read-sees-part-of-multi-key-delete.md) |
+| fixed | test-final-2 | [A resumed import repeated a split transaction over an acknowledged write](resumed-import-repeats-split-transaction.md) |
 | fixed | test-order-1 | [Reads of a hash with field TTLs ran one for each commit, and stalled their connection](sliding-window-stalls-connection.md) |
 | fixed | test-order-2 | [In an outage, each pipelined endpoint read of a renewed key took its own `read_timeout`](endpoint-reads-time-out-serially.md) |
 | fixed | test-order-3 | [A read that waited for a commit could order a later write before an expiry](waiting-read-reverses-expiry.md) |
@@ -214,6 +217,8 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | test-tools-15 | [A paused bulk importer uploaded erased rows after their receipts were complete](paused-importer-uploads-erased-rows.md) |
 | fixed | test-tools-16 | [An export beside a bulk commit was no snapshot](export-mixes-states-across-ingest.md) |
 | fixed | test-tools-17 | [After `repair --reset-clock`, earlier receipts stayed `pending`](receipt-pending-after-clock-reset.md) |
+| fixed | test-upgrade-1 | [After a temporary downgrade, the rollback guard ignored the numbers that the earlier release had saved](rollback-guard-ignores-downgrade.md) |
+| fixed | test-upgrade-2 | [After many restarts, a replacement forgot that its 0.1.0 predecessor may run, which then served deleted keys](restarts-drop-running-predecessor.md) |
 | fixed | tiers-1 | [Failed downloads during a warm-up marked a partial cache file as complete](warm-up-marks-partial-cache-file-complete.md) |
 | fixed | tiers-3 | [A slow cache disk during a warm-up stopped compaction, and then all writes](slow-disk-stops-compaction.md) |
 | fixed | tiers-4 | [A damaged segment was not republished although the SSD held its lost rows](segment-not-republished-from-cached-rows.md) |
