@@ -21,6 +21,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | open | test-damage-3 | [An export of a backup older than `ledger_retention`, at the cluster's own URL, restores deleted keys](export-of-backup-outlasts-ledger.md) |
 | open | test-endpoint-3 | [In a graceful restart, a redirected redis-py write gets `UNAVAILABLE` if another client has just written its key](order-check-refuses-independent-writes.md) |
 | open | test-endpoint-6 | [`migrate --resume` restores followed deletes if the source has returned to an older state](migration-copies-rolled-back-source.md) |
+| open | test-last-1, test-last-2 | [`migrate` records no delete if the key's copy has expired or expires within a second](migration-misses-deletes-near-expiry.md) |
 | open | test-upgrade-3 | [During an upgrade from 0.1.0, one crash with a lost disk blocks the next failover, although `status` reports convergence](replaced-witness-blocks-failover-in-upgrade.md) |
 | open | tiers-5 | [On a cold node, one lost small segment makes most of its namespace `CORRUPT`](lost-segment-hides-older-keys.md) |
 | partly fixed | bulk-3 | [A bulk import replaced writes that were acknowledged after it started](bulk-import-replaces-early-writes.md) |
