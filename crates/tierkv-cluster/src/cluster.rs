@@ -131,7 +131,8 @@ impl Cluster {
         membership.add_listed_members().await?;
         running.spawn_task(wait_until_known_to_legacy_nodes(membership.clone()));
         membership.announce_start();
-        let ((), unpurged) = tokio::join!(biased; check_clock(health), purge_at_start(ownership));
+        let (is_clock_checked, unpurged) =
+            tokio::join!(biased; check_clock(health), purge_at_start(ownership));
 
         let mut controller = Controller::new(parts.clone());
         controller.apply_view();
@@ -147,7 +148,7 @@ impl Cluster {
             get_live_count.clone(),
         ));
         running.spawn_task(watch_members(membership.clone(), get_live_count));
-        running.spawn_task(watch_clock(health.clone()));
+        running.spawn_task(watch_clock(health.clone(), is_clock_checked));
         running.spawn_task(challenge_peers_while_isolated(health.clone()));
         for method in [Method::Get, Method::Put] {
             running.spawn_task(watch_store_access(health.clone(), method));

@@ -15,6 +15,8 @@ use crate::membership::{Member, NodeState};
 use crate::transport::{Attempts, Pong};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// Applies until the first check succeeds, because the time is unknown before that.
+const FIRST_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const CLOCK_PEER_COUNT: usize = 5;
 
 struct PeerReading {
@@ -23,10 +25,11 @@ struct PeerReading {
     can_take_over: bool,
 }
 
-pub(crate) async fn watch_clock(context: Arc<HealthContext>) {
+/// `is_checked` is the result of the first [`check_clock`].
+pub(crate) async fn watch_clock(context: Arc<HealthContext>, mut is_checked: bool) {
     loop {
-        sleep(POLL_INTERVAL).await;
-        check_clock(&context).await;
+        sleep(if is_checked { POLL_INTERVAL } else { FIRST_POLL_INTERVAL }).await;
+        is_checked |= check_clock(&context).await;
     }
 }
 
@@ -54,7 +57,8 @@ async fn read_peer_clock(context: &HealthContext, peer: &Member) -> Option<PeerR
     Some(PeerReading { clock, can_take_over })
 }
 
-pub(crate) async fn check_clock(context: &HealthContext) {
+/// Returns false if there are live peers, and none of them answered in time.
+pub(crate) async fn check_clock(context: &HealthContext) -> bool {
     let time_source = context.node.engine.get_time_source();
     // The source discards the samples that were requested before it noticed a pause.
     time_source.get_time();
@@ -63,11 +67,11 @@ pub(crate) async fn check_clock(context: &HealthContext) {
     let readings = join_all(peers.iter().map(|peer| read_peer_clock(context, peer))).await;
     let readings: Vec<_> = readings.into_iter().flatten().collect();
     if readings.is_empty() && !peers.is_empty() {
-        return;
+        return false;
     }
     let max_skew = context.node.engine.get_settings().max_clock_skew;
     time_source.set_peer_clocks(readings.iter().map(|reading| reading.clock).collect(), max_skew);
-    let Some(store) = time_source.get_store_sample() else { return };
+    let Some(store) = time_source.get_store_sample() else { return true };
 
     let max_skew_ms = max_skew.as_millis() as u64;
     let (wall_ms, now) = (context.node.env.get_unix_ms(), Instant::now());
@@ -91,6 +95,7 @@ pub(crate) async fn check_clock(context: &HealthContext) {
             record_probe("cluster.clock_skewed");
         }
     });
+    true
 }
 
 /// How this node's wall clock compares with the store's and with those of the peers that answered.

@@ -26,6 +26,7 @@ const REGISTRATION_DELAY: Duration = Duration::from_millis(150);
 /// The same after the claim. An operator may have forgotten a process that still runs, so the
 /// processes first get all [`ATTEMPTS`] to acknowledge the revocation.
 const REGISTRATION_DELAY_AFTER_CLAIM: Duration = ATTEMPTS.interval.saturating_mul(ATTEMPTS.count);
+const TIME_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The revocation cannot finish while the processes of `unreachable_node_ids` are silent, and those
 /// of `superseded_node_ids` are not known to have exited.
@@ -109,11 +110,20 @@ pub(super) async fn revoke_owner(
     manifest: &Manifest,
     epoch: u64,
 ) -> Result<(), RevocationBlocked> {
+    let is_time_disputed = || ownership.node.engine.get_time_source().get_time().is_disputed();
+    let mut is_waiting_for_time = is_time_disputed();
     loop {
+        let wait_for_time = async {
+            while is_time_disputed() {
+                sleep(TIME_POLL_INTERVAL).await;
+            }
+        };
         tokio::select! {
             biased;
             // The wait depends on `max_clock_skew`, which an operator may correct.
             () = ownership.node.engine.wait_for_settings_change() => {}
+            // Without a validated time, the wait assumes the largest possible lead.
+            () = wait_for_time, if is_waiting_for_time => is_waiting_for_time = false,
             result = wait_for_revocation(ownership, manifest, epoch) => return result,
         }
     }

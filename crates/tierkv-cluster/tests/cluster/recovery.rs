@@ -2,7 +2,8 @@
 
 use std::sync::atomic::Ordering;
 
-use tierkv_cluster::Route;
+use futures::future::join_all;
+use tierkv_cluster::{NetworkFaults, Route};
 use tierkv_store::{Fault, FaultRule, Latency, Method};
 use tokio::time::sleep;
 
@@ -201,4 +202,26 @@ async fn many_namespaces_fail_over_within_two_seconds_on_a_fast_link() {
 #[should_panic(expected = "the failover took")]
 async fn many_namespaces_fail_over_within_two_seconds_on_a_slow_link() {
     check_failover_with_unflushed_writes(37.0).await;
+}
+
+/// A round trip of 120 ms exceeds the timeout of the pings that read the peers' clocks.
+#[tokio::test(start_paused = true)]
+async fn full_restart_is_not_delayed_by_late_replies_to_the_first_clock_readings() {
+    for slow_duration in [SECOND / 2, 2 * SECOND] {
+        let cluster = TestCluster::start(1, 3).await;
+        cluster.backend.set_latency(Latency::Fixed(SECOND / 100));
+        for index in 0..3 {
+            cluster.kill_node(index);
+            cluster.remove_disk(index);
+        }
+        cluster
+            .network
+            .set_faults(NetworkFaults { latency: SECOND * 6 / 100, ..Default::default() });
+        join_all((0..3).map(|index| cluster.start_node(index))).await;
+        sleep(slow_duration).await;
+        cluster.network.set_faults(NetworkFaults::default());
+        let is_served = || cluster.sum_statistic(|statistics| statistics.owned_namespaces) == 9;
+        let duration = slow_duration + wait_until("the takeovers", is_served).await;
+        assert!(duration < 4 * SECOND, "{duration:?} with a slow network for {slow_duration:?}");
+    }
 }
