@@ -55,7 +55,7 @@ fn churn_with_crashes_loses_no_segment() {
 }
 
 #[test]
-#[ignore = "runs a cluster for 100 s"]
+#[ignore = "runs a cluster for 170 s"]
 fn failover_and_rolling_restart_meet_their_limits() {
     run_check("--scenario failover --nodes 4 --read-rate 2000 --write-rate 300");
 }

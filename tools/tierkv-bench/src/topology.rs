@@ -124,11 +124,7 @@ impl TopologyWatcher {
             topology =
                 topology.or_else(|_| Topology::fetch(seed, credentials, Duration::from_secs(5)));
         }
-        let watcher = Arc::new(Self {
-            current: Mutex::new(Arc::new(topology?)),
-            version: AtomicU64::new(1),
-            is_refresh_requested: AtomicBool::new(false),
-        });
+        let watcher = Arc::new(Self::new(topology?));
         let (weak, mut candidates, credentials) =
             (Arc::downgrade(&watcher), seeds.to_vec(), credentials.clone());
         std::thread::Builder::new().name("topology".into()).spawn(move || {
@@ -143,6 +139,21 @@ impl TopologyWatcher {
             }
         })?;
         Ok(watcher)
+    }
+
+    /// Assigns the slots round-robin to the non-cluster endpoints at `addresses`, so that most requests
+    /// are forwarded. The topology is never refreshed.
+    pub fn create_for_endpoints(addresses: &[SocketAddr]) -> Arc<Self> {
+        let owners = (0..addresses.len() as u16).cycle().take(SLOT_COUNT).collect();
+        Arc::new(Self::new(Topology { nodes: addresses.to_vec(), owners }))
+    }
+
+    fn new(topology: Topology) -> Self {
+        Self {
+            current: Mutex::new(Arc::new(topology)),
+            version: AtomicU64::new(1),
+            is_refresh_requested: AtomicBool::new(false),
+        }
     }
 
     /// Asks a different candidate each time, because one node's view may be stale.

@@ -125,6 +125,9 @@ pub struct Args {
     #[arg(long, help_heading = "Scenario faults")]
     pub history_file: Option<PathBuf>,
 
+    /// Send the load of S1-S3 to the nodes' non-cluster endpoints instead of their cluster ports
+    #[arg(long, help_heading = "Other scenarios")]
+    pub through_endpoint: bool,
     /// Row reads per second
     #[arg(long, help_heading = "Other scenarios")]
     pub read_rate: Option<u64>,

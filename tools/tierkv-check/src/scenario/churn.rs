@@ -8,7 +8,6 @@ use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use serde_json::Value;
-use tierkv_bench::Generator;
 use tierkv_bench::options::TrafficOptions;
 use tierkv_bench::report::format_counts;
 use tierkv_bench::statistics::add_count;
@@ -49,7 +48,7 @@ pub fn run(args: &Args, report: &mut Report) -> anyhow::Result<()> {
     let store = target.get_store()?;
     let data = create_data_options(args, args.keys.unwrap_or(60_000));
     let generator =
-        Generator::connect(&target.addresses, data, create_generator_options(args, &target))?;
+        connect_generator(args, &target, data, create_generator_options(args, &target))?;
     generator.load_rows(&mut create_progress_logger(report, "load"))?;
 
     let traffic = create_traffic_options(

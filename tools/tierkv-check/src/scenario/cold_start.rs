@@ -71,11 +71,8 @@ pub fn run(args: &Args, report: &mut Report) -> anyhow::Result<()> {
         "--store-endpoint must be one stand-in, which enforces --get-limit"
     );
     let data = create_data_options(args, key_count);
-    let generator = Generator::connect(
-        &target.addresses,
-        data.clone(),
-        create_generator_options(args, &target),
-    )?;
+    let generator =
+        connect_generator(args, &target, data.clone(), create_generator_options(args, &target))?;
     generator.load_rows(&mut create_progress_logger(report, "load"))?;
 
     let duration = args.duration.unwrap_or(Duration::from_secs(180));

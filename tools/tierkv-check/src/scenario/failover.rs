@@ -24,7 +24,12 @@ const ROUND_COUNT: usize = 3;
 const PROBE_KEY_COUNT: usize = 24;
 
 pub fn run(args: &Args, report: &mut Report) -> anyhow::Result<()> {
-    let settings = [("memory-cache", "64MiB"), ("disk-cache", "64MiB"), ("threads", "1")];
+    let settings = [
+        ("memory-cache", "64MiB"),
+        ("disk-cache", "64MiB"),
+        ("threads", "1"),
+        ("allow-flush", "true"),
+    ];
     let settings = settings.map(|(flag, value)| (flag, value.to_owned())).into();
     let node_count = args.nodes.unwrap_or(5);
     let target = Target::open(
@@ -97,6 +102,7 @@ pub fn run(args: &Args, report: &mut Report) -> anyhow::Result<()> {
     let verify = generator.verify_rows(&mut create_progress_logger(report, "verify"))?;
     check_answers(report, "every answer is right", &[&restart, &failures, &verify]);
     late_writes::check_late_writes(report, &target, deployment)?;
+    flushes::check_flushes(report, &target, deployment)?;
     target.check_processes(report);
     Ok(())
 }

@@ -4,6 +4,7 @@ pub mod churn;
 pub mod cold_start;
 pub mod failover;
 pub mod faults;
+mod flushes;
 mod late_writes;
 pub mod outage;
 
@@ -15,7 +16,9 @@ use tierkv_bench::options::{
     DataOptions, GeneratorOptions, RowType, TrafficOptions, get_default_options,
 };
 use tierkv_bench::statistics::{Counts, Summary};
+use tierkv_bench::topology::TopologyWatcher;
 use tierkv_bench::{Generator, PhaseReport};
+use tierkv_testkit::ports::get_proxy_address;
 
 use crate::Args;
 use crate::deployment::Deployment;
@@ -56,6 +59,20 @@ fn create_generator_options(args: &Args, target: &Target) -> GeneratorOptions {
         timeout: Duration::from_secs(10),
         ..get_default_options()
     }
+}
+
+fn connect_generator(
+    args: &Args,
+    target: &Target,
+    data: DataOptions,
+    options: GeneratorOptions,
+) -> anyhow::Result<Generator> {
+    let mut generator = Generator::connect(&target.addresses, data, options)?;
+    if args.through_endpoint {
+        let endpoints = Vec::from_iter(target.addresses.iter().copied().map(get_proxy_address));
+        generator.topology = TopologyWatcher::create_for_endpoints(&endpoints);
+    }
+    Ok(generator)
 }
 
 /// Traffic that runs until it is stopped.

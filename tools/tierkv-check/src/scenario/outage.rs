@@ -82,17 +82,14 @@ pub fn run(args: &Args, report: &mut Report) -> anyhow::Result<()> {
         backfill_keys,
         ..create_data_options(args, key_count)
     };
-    let generator = Generator::connect(
-        &target.addresses,
-        data.clone(),
-        create_generator_options(args, &target),
-    )?;
+    let generator =
+        connect_generator(args, &target, data.clone(), create_generator_options(args, &target))?;
     let cold_options = GeneratorOptions {
         threads: 1,
         connections: 256,
         ..create_generator_options(args, &target)
     };
-    let cold_reader = Generator::connect(&target.addresses, data.clone(), cold_options)?;
+    let cold_reader = connect_generator(args, &target, data.clone(), cold_options)?;
     generator.load_rows(&mut create_progress_logger(report, "load"))?;
     // Two passes, for a cache that admits a row on its second read.
     generator.warm_rows(&mut create_progress_logger(report, "warm"))?;
