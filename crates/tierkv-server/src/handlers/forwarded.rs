@@ -12,9 +12,11 @@ use tierkv_runtime::Reservation;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::time::Instant;
 
-use super::{Flow, Session};
+use super::transaction::{check_size, get_watch_size_bytes};
+use super::{Flow, HandlerResult, Session};
 use crate::connection::Request;
 use crate::link::ForwardedCommand;
+use crate::monitoring::CommandLabel;
 use crate::security::Users;
 use crate::worker::Worker;
 
@@ -64,6 +66,12 @@ impl Session {
                 self.start_namespace_command(request, command.slot as u16)
             }
             (CommandId::Watch, Some(watch_id)) => {
+                if let Err(refusal) =
+                    self.check_watch_size(request, watches.lock().0.get(&watch_id))
+                {
+                    self.refuse_command(CommandLabel::new(request, None), refusal);
+                    return Flow::Started;
+                }
                 let flow = self.start_command(request, cache_guard);
                 let (added, mut watches) = (std::mem::take(&mut self.watched_keys), watches.lock());
                 let stored = watches.0.entry(watch_id).or_insert_with(|| StoredWatch {
@@ -94,6 +102,20 @@ impl Session {
             }
             _ => self.start_command(request, cache_guard),
         }
+    }
+
+    /// The owner cannot evict an idle client of another node, so large watches get only half of its buffers.
+    fn check_watch_size(
+        &self,
+        request: &Request<'_>,
+        stored: Option<&StoredWatch>,
+    ) -> HandlerResult<()> {
+        let memory = &self.worker.server.client_memory;
+        let added_bytes = get_watch_size_bytes(request);
+        check_size(
+            stored.map_or(0, |stored| stored.reservation.get_byte_count()) + added_bytes,
+            memory.get_used_bytes() + added_bytes > memory.get_limit_bytes() / 2,
+        )
     }
 
     /// Removes the state that must not reach the next command, which may be another client's.

@@ -16,7 +16,7 @@ use crate::monitoring::CommandLabel;
 /// Limits the queued commands of a transaction, and separately its watched keys.
 const MAX_TRANSACTION_BYTES: usize = 64 << 20;
 const SMALL_TRANSACTION_BYTES: usize = 64 * 1024;
-pub(super) const WATCH_OVERHEAD_BYTES: usize = 128;
+const WATCH_OVERHEAD_BYTES: usize = 128;
 
 #[derive(Default)]
 pub(super) struct OpenTransaction {
@@ -256,6 +256,11 @@ async fn load_watched_keys(
     // A key that is not loaded counts as existing.
     let _ = tokio::time::timeout(read_timeout, load).await;
     Ok(b"+OK\r\n".to_vec())
+}
+
+/// Returns an upper bound of the memory that the watches of a `WATCH` request take.
+pub(super) fn get_watch_size_bytes(request: &Request<'_>) -> usize {
+    request.arguments.get_size_bytes() + request.key_count * WATCH_OVERHEAD_BYTES
 }
 
 pub(super) fn check_size(size_bytes: usize, is_client_memory_exhausted: bool) -> HandlerResult<()> {

@@ -310,3 +310,23 @@ async fn held_read_does_not_run_after_a_write_that_got_try_again() {
     let replies = client.receive_replies(2).await;
     assert!(replies.iter().all(|reply| reply.starts_with("-TRYAGAIN")), "{replies:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn idle_watches_of_another_node_leave_the_owner_half_of_its_client_buffers() {
+    const LIMIT_BYTES: usize = 4 << 20;
+    let config = ServerConfig { client_buffer_bytes: LIMIT_BYTES, ..ServerConfig::default() };
+    let (nodes, mut client) = start_cluster(config).await;
+    let tag = nodes[1].find_owned_key();
+    let mut reply = String::new();
+    for index in 0..500 {
+        reply = client.call(&format!("WATCH {tag}{index:010000}")).await;
+    }
+    assert!(reply.starts_with("-OOM"), "{reply}");
+    assert!(nodes[1].server.get_statistics().client_buffer_bytes <= LIMIT_BYTES / 2);
+    let write = format!("SET {tag} 1");
+    client.check_pipeline(&[("MULTI", "+OK"), (&write, "+QUEUED"), ("EXEC", "*null")]).await;
+
+    let watch = format!("WATCH {tag}");
+    let steps = [(&watch[..], "+OK"), ("MULTI", "+OK"), (&write, "+QUEUED"), ("EXEC", "*[+OK]")];
+    client.check_pipeline(&steps).await;
+}

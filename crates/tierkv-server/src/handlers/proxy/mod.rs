@@ -11,7 +11,7 @@ use self::split::{
     Parts, encode_command, encode_transaction, is_divisible, split_command, split_transaction,
 };
 use super::keyspace::parse_scan_start;
-use super::transaction::{OpenTransaction, WATCH_OVERHEAD_BYTES, check_size};
+use super::transaction::{OpenTransaction, check_size, get_watch_size_bytes};
 use super::{Flow, HandlerResult, Refusal, Session, get_common_slot, get_keyword};
 use crate::connection::{Dispatcher, Forward, Merge, Rejection, RemoteWatch, Request, WriteKind};
 use crate::handlers::write::reject_write;
@@ -161,9 +161,8 @@ impl Session {
     fn forward_watch(&mut self, request: &Request<'_>) -> HandlerResult {
         let (slot, server) = (get_common_slot(request)?, self.worker.server.clone());
         let watch = &mut self.get_proxy().watch;
-        let size_bytes = watch.as_ref().map_or(0, |watch| watch.size_bytes)
-            + request.arguments.get_size_bytes()
-            + request.key_count * WATCH_OVERHEAD_BYTES;
+        let size_bytes =
+            watch.as_ref().map_or(0, |watch| watch.size_bytes) + get_watch_size_bytes(request);
         check_size(size_bytes, server.is_client_memory_exhausted())?;
         let watch = watch.get_or_insert_with(|| {
             let remote = RemoteWatch::new(server.env.next_u64());
