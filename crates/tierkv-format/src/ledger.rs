@@ -174,6 +174,9 @@ pub struct LedgerInfo {
     /// The times of the entries in log segments, oldest first. A successor gives its own time to later batches.
     #[prost(message, repeated, tag = "6")]
     pub commit_times: Vec<CommitTime>,
+    /// Every deletion of a later batch has an entry. An owner of an earlier release omits it.
+    #[prost(uint64, optional, tag = "7")]
+    pub floor_batch: Option<u64>,
 }
 
 /// Every batch through `last_batch` was visible at `visible_ms`.

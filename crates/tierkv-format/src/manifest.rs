@@ -187,6 +187,15 @@ impl Manifest {
         self.logs.first().map_or(self.last_batch, |log| log.batch.saturating_sub(1))
     }
 
+    /// Returns a batch after which every deletion has a ledger entry.
+    pub fn get_floor_batch(&self) -> u64 {
+        match &self.ledger {
+            Some(LedgerInfo { floor_batch: Some(batch), .. }) => *batch,
+            Some(LedgerInfo { floor_ms: Some(0), .. }) => 0,
+            _ => self.last_batch,
+        }
+    }
+
     /// Raises `last_batch` to `batch`, which the stream of the open attachment has committed.
     pub fn advance_to_stream_batch(&mut self, batch: u64) {
         self.stream_batch_count += batch.saturating_sub(self.last_batch);

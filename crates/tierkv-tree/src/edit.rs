@@ -46,6 +46,8 @@ pub struct TreeEdit {
     /// Table objects that the tree no longer names after this edit. The objects of damaged ranges
     /// are never listed here; they become orphans.
     pub removed: Vec<SegmentId>,
+    /// The highest batch of a ledger entry that the edit discards, or 0.
+    pub discarded_entry_batch: u64,
     pub(crate) changes: Vec<Change>,
 }
 
@@ -71,7 +73,7 @@ impl TreeEdit {
         }
         let new = new.into_iter().map(Arc::new).collect();
         let removed = candidates.into_iter().collect();
-        Self { added, removed, changes: vec![Change::ReplaceRuns { old, new }] }
+        Self { added, removed, changes: vec![Change::ReplaceRuns { old, new }], ..Self::default() }
     }
 }
 

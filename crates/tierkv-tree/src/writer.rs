@@ -358,7 +358,7 @@ impl Tree {
         let task = async move { write_run(&tree, &uploader, input).await };
         let (run, added) = self.source.context.env.spawn(TaskClass::Background, task).await?;
         let changes = if run.is_empty() { vec![] } else { vec![Change::AddRun(Arc::new(run))] };
-        Ok(TreeEdit { added, removed: Vec::new(), changes })
+        Ok(TreeEdit { added, changes, ..TreeEdit::default() })
     }
 }
 

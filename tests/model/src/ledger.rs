@@ -20,6 +20,7 @@ pub enum Defect {
     DropEntryBeforeFloor,
     RepairKeepsFloor,
     IgnoreFloor,
+    IgnoreFloorBatch,
 }
 
 pub const DEFECTS: &[Defect] = {
@@ -37,6 +38,7 @@ pub const DEFECTS: &[Defect] = {
         DropEntryBeforeFloor,
         RepairKeepsFloor,
         IgnoreFloor,
+        IgnoreFloorBatch,
     ]
 };
 
@@ -72,9 +74,18 @@ pub struct State {
     has_source_row: bool,
     /// A delete became visible after the source read its row.
     is_source_row_deleted: bool,
+    /// The source is an export of a backup: it names its last batch, and its time follows its read.
+    has_source_batch: bool,
+    is_source_below_floor_batch: bool,
     has_published_delete: bool,
     has_import_after_delete: bool,
     has_restored_deleted_row: bool,
+}
+
+impl State {
+    fn raise_floor_batch(&mut self) {
+        self.is_source_below_floor_batch = self.has_source_batch && self.is_source_row_deleted;
+    }
 }
 
 impl Ledger {
@@ -89,7 +100,10 @@ impl Ledger {
         let has_queued_entry =
             state.queue.iter().any(is_entry) && !self.has_defect(Defect::IgnoreQueuedEntries);
         let first_time = cutoff + u8::from(self.has_defect(Defect::IgnoreEqualTime));
+        let lacks_batch = state.is_source_row_deleted && state.entry.is_some()
+            || state.is_source_below_floor_batch && !self.has_defect(Defect::IgnoreFloorBatch);
         (state.floor.is_some_and(|floor| floor <= cutoff) || self.has_defect(Defect::IgnoreFloor))
+            && !(state.has_source_batch && lacks_batch)
             && !has_queued_entry
             && state.entry.is_none_or(|entry| entry.visible_time < first_time)
     }
@@ -151,6 +165,11 @@ impl Ledger {
                 state.source_time = Some(state.time + skew)
             });
         }
+        if state.source_time.is_none() && !state.has_source_row {
+            steps.add(ENVIRONMENT, "a backup copies the row", |state| {
+                (state.has_source_row, state.has_source_batch) = (true, true)
+            });
+        }
         if state.source_time.is_some() || self.has_defect(Defect::SourceTimeAfterRead) {
             steps.add(ENVIRONMENT, "the source reads its row", |state| state.has_source_row = true);
         }
@@ -164,9 +183,10 @@ impl Ledger {
         let is_drained = !state.queue.iter().any(lacks_entry)
             || self.has_defect(Defect::FloorBeforeQueuedDeletes);
         match state.floor {
-            None if state.is_recording && is_drained => {
-                steps.add(0, "sets the floor", |state| state.floor = Some(state.time + 1))
-            }
+            None if state.is_recording && is_drained => steps.add(0, "sets the floor", |state| {
+                state.floor = Some(state.time + 1);
+                state.raise_floor_batch();
+            }),
             Some(floor) if floor < state.time => {
                 steps
                     .add(0, "raises the floor for retention", |state| state.floor = Some(floor + 1))
@@ -180,9 +200,11 @@ impl Ledger {
             state.published_floor
         };
         steps.add(0, "compacts", |state| {
-            state
-                .entry
-                .take_if(|entry| entry.log_time.is_none() && Some(entry.visible_time) < floor);
+            let is_due =
+                |entry: &mut Entry| entry.log_time.is_none() && Some(entry.visible_time) < floor;
+            if state.entry.take_if(is_due).is_some() {
+                state.raise_floor_batch();
+            }
         });
     }
 

@@ -9,7 +9,7 @@ use tierkv_format::hash::{HashEditor, HashView};
 use tierkv_format::ledger::LedgerKey;
 use tierkv_format::segment::BlockRecords;
 use tierkv_format::{
-    ClusterRecord, Expiry, FormatError, NamespaceId, Record, RecordKind, RecordRef, TreeManifest,
+    ClusterRecord, Expiry, FormatError, Manifest, NamespaceId, Record, RecordKind, RecordRef,
 };
 use tierkv_runtime::instrument::record_probe;
 use tierkv_tree::{DeletedData, RunBuilder, RunRange, Tree, TreeContext, VerifyError};
@@ -17,6 +17,7 @@ use tokio::time::Instant;
 
 use super::{CommitRequest, IngestError};
 use crate::backoff::Backoff;
+use crate::ledger::Source;
 use crate::manifest::read_head;
 use crate::recovery::EpochAllocator;
 
@@ -40,10 +41,10 @@ pub struct IngestTarget {
 }
 
 impl IngestTarget {
-    /// Returns the published tree, in which the ingest is open.
-    async fn read_tree(self, context: &TreeContext) -> Result<TreeManifest, IngestError> {
+    /// Returns the published manifest, in which the ingest is open.
+    async fn read_manifest(self, context: &TreeContext) -> Result<Arc<Manifest>, IngestError> {
         let (mut backoff, start_time) = (Backoff::new(MAX_RETRY_DELAY), Instant::now());
-        let tree = loop {
+        let manifest = loop {
             match read_head(&context.store, self.namespace).await {
                 Err(error)
                     if error.may_be_transient()
@@ -51,12 +52,12 @@ impl IngestTarget {
                 {
                     backoff.wait(&context.env).await
                 }
-                head => break head?.manifest.tree.clone(),
+                head => break head?.manifest,
             }
         };
-        match tree.ingest {
-            Some(ingest) if ingest.id == self.ingest_id => Ok(tree),
-            _ if tree.committed_job_ids.contains(&self.job_id) => {
+        match manifest.tree.ingest {
+            Some(ingest) if ingest.id == self.ingest_id => Ok(manifest),
+            _ if manifest.tree.committed_job_ids.contains(&self.job_id) => {
                 Err(IngestError::AlreadyCommitted)
             }
             _ => Err(IngestError::Closed),
@@ -71,6 +72,8 @@ pub struct IngestBuilder {
     ledger_key: LedgerKey,
     source_batch: Option<u64>,
     tree: Arc<Tree>,
+    /// That of the manifest of `tree`.
+    floor_batch: u64,
     run: RunBuilder,
     /// The records that are not checked against the ledger yet.
     buffer: Vec<u8>,
@@ -86,15 +89,15 @@ impl IngestBuilder {
         target: IngestTarget,
         run_bytes: u64,
     ) -> Result<Self, IngestError> {
-        let (namespace, manifest) = (target.namespace, target.read_tree(&context).await?);
-        let parts = manifest.runs.iter().flat_map(|run| &run.parts);
+        let (namespace, manifest) = (target.namespace, target.read_manifest(&context).await?);
+        let parts = manifest.tree.runs.iter().flat_map(|run| &run.parts);
         let older_bytes = parts.map(|part| part.summary.record_bytes).sum();
         let positions = cluster.get_slot_map().get_positions(namespace);
         let range = RunRange { namespace, positions, run_bytes, older_bytes };
         let allocator =
             Arc::new(EpochAllocator { env: context.env.clone(), epoch: target.ingest_id });
         context.enable_paged_filters();
-        let tree = Tree::open(context.clone(), namespace, manifest);
+        let tree = Tree::open(context.clone(), namespace, manifest.tree.clone());
         tree.mark_as_unpinned();
         let (run, summary) =
             (RunBuilder::new(context.clone(), allocator, range), BuildSummary::default());
@@ -104,6 +107,7 @@ impl IngestBuilder {
             ledger_key,
             source_batch: None,
             tree,
+            floor_batch: manifest.get_floor_batch(),
             run,
             buffer: Vec::new(),
             summary,
@@ -127,7 +131,9 @@ impl IngestBuilder {
     }
 
     async fn reload_tree(&mut self) -> Result<(), IngestError> {
-        self.tree = self.tree.open_version(self.target.read_tree(&self.context).await?);
+        let manifest = self.target.read_manifest(&self.context).await?;
+        self.tree = self.tree.open_version(manifest.tree.clone());
+        self.floor_batch = manifest.get_floor_batch();
         Ok(())
     }
 
@@ -135,18 +141,24 @@ impl IngestBuilder {
         &mut self,
         records: &[RecordRef<'a>],
     ) -> Result<Vec<(usize, DeletedData<'a>)>, IngestError> {
-        let cutoff_ms = self.tree.get_open_ingest().ok_or(IngestError::Closed)?.cutoff_ms;
+        let ingest = self.tree.get_open_ingest().ok_or(IngestError::Closed)?;
+        let source = Source {
+            last_batch: self.source_batch,
+            accepts_lost_deletes: ingest.accepts_lost_deletes,
+            ..Source::default()
+        };
         let positions = Vec::from_iter(
             records.iter().map(|record| self.ledger_key.compute_row_position(record.get_key())),
         );
         let (mut backoff, mut read_count) = (Backoff::new(MAX_RETRY_DELAY), 1);
         let deadline = Instant::now() + RunBuilder::RETRY_TIMEOUT;
         loop {
+            source.check_floor_batch(self.floor_batch)?;
             match self
                 .tree
                 .find_deleted_data(
                     &self.ledger_key,
-                    cutoff_ms,
+                    ingest.cutoff_ms,
                     self.source_batch,
                     records.iter().copied(),
                     &positions,

@@ -119,6 +119,11 @@ impl Ledger {
         self.timeline.lock().get_cutoff_ms(source, u64::MAX, 0).is_ok()
     }
 
+    /// Call it before publishing an edit that discards an entry of `batch`.
+    pub fn raise_floor_batch(&self, batch: u64) {
+        self.timeline.lock().raise_floor_batch(batch);
+    }
+
     /// Returns whether each deletion must write its key's record, so that it wins over an ingest.
     pub fn has_barrier(&self) -> bool {
         self.barrier_count.load(Ordering::SeqCst) > 0
@@ -234,14 +239,14 @@ impl Namespace {
         }
         record_probe("engine.ledger_floor_reset");
         // A queued deletion may lack its entry, so the floor must follow its commit.
-        self.wait_for_queued_writes().await?;
+        let floor_batch = self.wait_for_queued_writes().await?;
         let now_ms = loop {
             match self.clock.get_deletion_time_ms() {
                 Some(now_ms) => break now_ms,
                 None => tokio::time::sleep(std::time::Duration::from_secs(1)).await,
             }
         };
-        self.ledger.timeline.lock().set_floor(now_ms + 1);
+        self.ledger.timeline.lock().set_floor(now_ms + 1, floor_batch);
         self.publish_barrier().await
     }
 }

@@ -36,6 +36,16 @@ impl Source {
     pub(super) fn lacks_batch(self, batch: u64) -> bool {
         self.last_batch.is_some_and(|last_batch| batch > last_batch)
     }
+
+    /// Fails if this source lacks a deletion that may have no entry, unless it accepts that.
+    pub(crate) fn check_floor_batch(self, floor_batch: u64) -> Result<(), SourceError> {
+        match self.last_batch {
+            Some(last_batch) if last_batch < floor_batch && !self.accepts_lost_deletes => {
+                Err(SourceError::BelowFloorBatch { last_batch, floor_batch })
+            }
+            _ => Ok(()),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -52,6 +62,11 @@ pub enum SourceError {
          {earliest_ms} (Unix milliseconds); pass --source-time if it is newer, or --accept-lost-deletes"
     )]
     BelowFloor { earliest_ms: u64 },
+    #[error(
+        "the export may hold deleted data, because it ends with batch {last_batch} and deletes are \
+         recorded only after batch {floor_batch}; export the cluster again, or pass --accept-lost-deletes"
+    )]
+    BelowFloorBatch { last_batch: u64, floor_batch: u64 },
 }
 
 pub(super) struct Timeline {
@@ -76,6 +91,7 @@ impl Timeline {
         let info = manifest.ledger.clone().map(|info| LedgerInfo {
             // Entries under another key cannot be found.
             floor_ms: info.floor_ms.filter(|_| info.key_fingerprint == key_fingerprint),
+            floor_batch: Some(manifest.get_floor_batch()),
             key_fingerprint,
             ..info
         });
@@ -105,8 +121,9 @@ impl Timeline {
         self.info.as_ref().map_or(0, |info| info.start_ms)
     }
 
-    /// Declares that every deletion that becomes visible from `floor_ms` on has an entry.
-    pub fn set_floor(&mut self, floor_ms: u64) {
+    /// Declares that every deletion that becomes visible from `floor_ms` on, or follows `floor_batch`,
+    /// has an entry.
+    pub fn set_floor(&mut self, floor_ms: u64, floor_batch: u64) {
         // A FLUSHALL that precedes the ledger has no known time, and is below the floor.
         let cleared_batch =
             self.get_visible_ms(self.cleared_batch).map_or(0, |_| self.cleared_batch);
@@ -117,6 +134,13 @@ impl Timeline {
             ..LedgerInfo::default()
         });
         (info.floor_ms, info.start_ms) = (Some(floor_ms), floor_ms);
+        info.floor_batch = Some(floor_batch);
+    }
+
+    pub fn raise_floor_batch(&mut self, batch: u64) {
+        if let Some(info) = &mut self.info {
+            info.floor_batch = info.floor_batch.max(Some(batch));
+        }
     }
 
     pub fn record_queued_clear(&mut self, batch: u64) {
@@ -231,6 +255,7 @@ impl Timeline {
         max_skew_ms: u64,
     ) -> Result<u64, SourceError> {
         let cutoff_ms = source.time_ms.saturating_sub(max_skew_ms);
+        let floor_batch = self.info.as_ref().and_then(|info| info.floor_batch).unwrap_or(0);
         match self.info.as_ref().and_then(|info| info.floor_ms) {
             _ if cutoff_ms > now_ms => Err(SourceError::FutureTime),
             _ if source.accepts_lost_deletes || is_bug_planted("ledger_ignores_floor") => {
@@ -240,7 +265,7 @@ impl Timeline {
             Some(floor_ms) if cutoff_ms < floor_ms => {
                 Err(SourceError::BelowFloor { earliest_ms: floor_ms + max_skew_ms })
             }
-            Some(_) => Ok(cutoff_ms),
+            Some(_) => source.check_floor_batch(floor_batch).map(|()| cutoff_ms),
         }
     }
 

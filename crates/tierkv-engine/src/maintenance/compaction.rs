@@ -231,6 +231,7 @@ impl Namespace {
             compaction.run_step(&self.get_tree()?, uploads.clone(), self.get_retention()).await?;
         drop(permit);
         let Some(edit) = edit else { return Ok(false) };
+        self.ledger.raise_floor_batch(edit.discarded_entry_batch);
         self.publish_edit(edit, uploads).await?;
         // The object may have passed a check between the merge and its publication.
         let tree = self.get_tree()?;

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use tierkv_engine::{ErasureState, Source, SourceError, WriteError, initialize_cluster};
-use tierkv_format::ledger::LedgerKey;
+use tierkv_format::ledger::{LedgerInfo, LedgerKey};
 use tierkv_format::{ClusterRecord, FeatureSet};
 use tierkv_store::{Fault, FaultRule, MemoryBackend};
 
 use crate::harness::{Cluster, Node, get_reply, sleep_seconds};
+use crate::ledger_times::try_ingest_row;
 
 pub const KEEP: &str = "Keep { dropped_indexes: [] }";
 
@@ -45,6 +46,15 @@ async fn filter_row_below_floor(node: &Node, key: &str) -> String {
     try_filter_row(node, key, Source { accepts_lost_deletes: true, ..Source::default() })
         .await
         .unwrap()
+}
+
+fn edit_ledger_info(cluster: &Cluster, edit: fn(&mut LedgerInfo)) {
+    for key in cluster.list_objects("/manifest/") {
+        let bytes = cluster.backend.read_object(&key).unwrap().bytes;
+        let mut manifest = tierkv_format::Manifest::from_bytes(&bytes).unwrap();
+        edit(manifest.ledger.as_mut().unwrap());
+        cluster.backend.write_object(&key, manifest.to_bytes());
+    }
 }
 
 async fn erase_key(node: &Node, key: &str) -> String {
@@ -170,12 +180,7 @@ async fn new_floor_discards_no_entry_within_the_retention() {
     sleep_seconds(10).await;
     cluster.take_over().await.namespace.flush_memtable().await.unwrap();
     // A repair that may have lost entries removes the floor.
-    for key in cluster.list_objects("/manifest/") {
-        let bytes = cluster.backend.read_object(&key).unwrap().bytes;
-        let mut manifest = tierkv_format::Manifest::from_bytes(&bytes).unwrap();
-        manifest.ledger.as_mut().unwrap().floor_ms = None;
-        cluster.backend.write_object(&key, manifest.to_bytes());
-    }
+    edit_ledger_info(&cluster, |info| info.floor_ms = None);
     sleep_seconds(10).await;
     let node = cluster.take_over().await;
     sleep_seconds(200).await;
@@ -227,17 +232,63 @@ async fn receipt_is_pending_until_a_later_expired_value_is_gone() {
     .await;
 }
 
-/// Known issue: journal/bugs/export-of-backup-outlasts-ledger.md
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the deleted row is kept")]
-async fn recent_export_of_a_batch_older_than_the_retention_restores_nothing() {
+/// Returns a source that was read just now, from a bucket whose namespace ends with `last_batch`.
+fn create_export(node: &Node, last_batch: u64) -> Source {
+    let time_ms = node.namespace.get_time_ms();
+    Source { time_ms, last_batch: Some(last_batch), ..Source::default() }
+}
+
+/// Asserts that an export is refused, by both kinds of import, exactly if it ends before `floor_batch`.
+async fn assert_floor_batch(node: &Node, floor_batch: u64) {
+    let backup = create_export(node, floor_batch - 1);
+    assert!(try_filter_row(node, "key", backup).await.is_err(), "the deleted row is kept");
+    assert!(try_ingest_row(node, "key", backup).await.is_err(), "the deleted row is ingested");
+    let accepted = Source { accepts_lost_deletes: true, ..backup };
+    for source in [accepted, create_export(node, floor_batch)] {
+        assert_eq!(try_filter_row(node, "new", source).await.unwrap(), KEEP);
+        assert_eq!(try_ingest_row(node, "new", source).await.unwrap(), 0);
+    }
+}
+
+/// Returns a cluster whose retention has dropped the entry of batch 2, and its owner. Batch 3 is the last.
+async fn start_with_dropped_entry() -> (Cluster, Node) {
     let mut cluster = create_cluster(FeatureSet::STABLE).await;
     cluster.config.default_settings.ledger_retention = Duration::from_secs(300);
     let node = cluster.take_over().await;
+    node.set("key", "value").await;
     node.delete("key").await;
+    node.set("other", "value").await;
     sleep_seconds(450).await;
-    let time_ms = node.namespace.get_time_ms();
-    let source = Source { time_ms, last_batch: Some(0), ..Source::default() };
-    let result = try_filter_row(&node, "key", source).await;
-    assert_ne!(result.as_deref(), Ok(KEEP), "the deleted row is kept");
+    (cluster, node)
+}
+
+#[tokio::test(start_paused = true)]
+async fn recent_export_of_a_batch_older_than_the_retention_restores_nothing() {
+    let (cluster, node) = start_with_dropped_entry().await;
+    assert_floor_batch(&node, 2).await;
+    assert_floor_batch(&cluster.take_over().await, 2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn recent_export_of_a_batch_before_a_new_floor_restores_nothing() {
+    let cluster = create_cluster(FeatureSet::STABLE).await;
+    cluster.take_over().await.delete("key").await;
+    edit_ledger_info(&cluster, |info| info.floor_ms = None);
+    let node = cluster.take_over().await;
+    sleep_seconds(3).await;
+    assert_floor_batch(&node, 1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn any_batch_may_have_lost_its_entry_after_an_owner_of_an_earlier_release() {
+    let (cluster, _) = start_with_dropped_entry().await;
+    edit_ledger_info(&cluster, |info| {
+        *info = LedgerInfo {
+            floor_ms: info.floor_ms,
+            start_ms: info.start_ms,
+            key_fingerprint: info.key_fingerprint,
+            ..LedgerInfo::default()
+        }
+    });
+    assert_floor_batch(&cluster.take_over().await, 3).await;
 }

@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use tierkv_engine::{CommitProgress, IngestBuilder, IngestState, IngestTarget, Source};
+use tierkv_engine::{
+    BuildSummary, CommitProgress, CommitRequest, IngestBuilder, IngestError, IngestState,
+    IngestTarget, Source,
+};
 use tierkv_format::{Expiry, Record, RecordKind};
 use tierkv_store::{Fault, FaultRule};
 
@@ -25,21 +28,40 @@ async fn commit_many_batches(node: &Node) {
     }
 }
 
-/// Ingests a row for `key`, and returns the number of rows that the ledger dropped.
-pub async fn ingest_row(node: &Node, key: &str, time_ms: u64) -> u64 {
-    let (engine, job_id) = (&node.engine, time_ms);
-    let state = node.namespace.begin_ingest(job_id, Source { time_ms, ..Source::default() }).await;
+/// Begins an ingest, and uploads a run with a row for `key`.
+pub async fn build_run(
+    node: &Node,
+    key: &str,
+    source: Source,
+) -> Result<(CommitRequest, BuildSummary), IngestError> {
+    let (engine, context) = (&node.engine, node.engine.get_tree_context().clone());
+    let job_id = source.time_ms + u64::from(source.accepts_lost_deletes);
+    // As in a bulk import, the owner does not learn the batch.
+    let state = node.namespace.begin_ingest(job_id, Source { last_batch: None, ..source }).await;
     let Ok(IngestState::Open { ingest_id, .. }) = state else { panic!("{state:?}") };
-    let (context, cluster) = (engine.get_tree_context().clone(), engine.get_cluster_record());
     let target = IngestTarget { namespace: 0, job_id, ingest_id };
-    let mut builder =
-        IngestBuilder::open(context, cluster, engine.get_ledger_key(), target, 0).await.unwrap();
+    let (cluster, ledger_key) = (engine.get_cluster_record(), engine.get_ledger_key());
+    let builder = IngestBuilder::open(context, cluster, ledger_key, target, 0).await?;
+    let mut builder = builder.with_source_batch(source.last_batch);
     let record = Record::new(node.hash_key(key), RecordKind::String, Expiry::NEVER, b"imported");
-    builder.add_record(record.view()).await.unwrap();
-    let (request, summary) = builder.finish().await.unwrap();
+    builder.add_record(record.view()).await?;
+    let result = builder.finish().await;
+    if result.is_err() {
+        node.namespace.abort_ingest(ingest_id).await?;
+    }
+    result
+}
+
+/// Ingests a row for `key`, and returns the number of rows that the ledger dropped.
+pub async fn try_ingest_row(node: &Node, key: &str, source: Source) -> Result<u64, IngestError> {
+    let (request, summary) = build_run(node, key, source).await?;
     let progress = node.namespace.commit_ingest(request, Duration::from_secs(60)).await;
-    assert_eq!(progress.unwrap(), CommitProgress::Committed);
-    summary.deleted_row_count
+    assert_eq!(progress?, CommitProgress::Committed);
+    Ok(summary.deleted_row_count)
+}
+
+pub async fn ingest_row(node: &Node, key: &str, time_ms: u64) -> u64 {
+    try_ingest_row(node, key, Source { time_ms, ..Source::default() }).await.unwrap()
 }
 
 #[tokio::test(start_paused = true)]

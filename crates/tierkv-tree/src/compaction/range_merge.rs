@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use tierkv_format::ledger::LedgerEntry;
 use tierkv_format::{Position, Record, RecordKind, RecordRef, Retention, SegmentId, SegmentInfo};
 use tierkv_runtime::instrument::record_probe;
 
@@ -48,6 +49,7 @@ pub(super) struct MergeOutput {
     /// The ranges that the run of `segments` must carry.
     pub damage: Vec<DamagedRange>,
     pub discarded_keys: DiscardedKeys,
+    pub discarded_entry_batch: u64,
 }
 
 impl RangeMerge<'_> {
@@ -79,6 +81,7 @@ impl RangeMerge<'_> {
         let mut heats = MergedHeat::new(source, input_ids, self.positions.clone());
         let mut discarded_keys = DiscardedKeys::default();
         discarded_keys.has_unknown_keys = self.inputs.iter().any(|(_, is_cleared)| *is_cleared);
+        let mut discarded_entry_batch = 0;
         while merger.advance().await? {
             let replacement = match merger.get_status() {
                 Status::Current => apply_retention(merger.get_record(), self.retention),
@@ -90,6 +93,11 @@ impl RangeMerge<'_> {
             };
             let record = replacement.as_ref().map_or(merger.get_record(), Record::view);
             let position = record.get_position();
+            if record.get_kind() == RecordKind::Tombstone
+                && let Ok(Some(entry)) = LedgerEntry::from_record(merger.get_record())
+            {
+                discarded_entry_batch = entry.batch.max(discarded_entry_batch);
+            }
             if record.get_kind() == RecordKind::Tombstone
                 && self.can_drop_tombstone(&merger, position)
             {
@@ -123,7 +131,7 @@ impl RangeMerge<'_> {
         }
         let segments = writer.finish().await?;
         heats.replay_marks(&segments);
-        Ok(MergeOutput { segments, damage, discarded_keys })
+        Ok(MergeOutput { segments, damage, discarded_keys, discarded_entry_batch })
     }
 
     /// A tombstone stays while an older run can hold its key (G2).

@@ -74,7 +74,8 @@ pub(super) async fn run_step(
             older_bytes: older_runs.map(|run| run.get_record_bytes()).sum(),
         },
     };
-    let MergeOutput { segments, mut damage, discarded_keys } = merge.write_segments().await?;
+    let MergeOutput { segments, mut damage, discarded_keys, discarded_entry_batch } =
+        merge.write_segments().await?;
     let written_bytes = segments.iter().map(|segment| segment.length).sum();
 
     let mut removable: BTreeSet<SegmentId> =
@@ -106,6 +107,7 @@ pub(super) async fn run_step(
     };
     let old_runs = previous_output.into_iter().chain(inputs).collect();
     let mut edit = TreeEdit::replace_runs(&tree, old_runs, new_runs, added, removable);
+    edit.discarded_entry_batch = discarded_entry_batch;
     edit.changes.push(Change::StepToken(token));
     tree.purge_heat(&uploader, first..=last, discarded_keys, &mut edit).await?;
     Ok(Some(edit))

@@ -192,7 +192,7 @@ impl Tree {
             purge_count: self.heat.purge_count,
             removed_ids: removed.clone(),
         }];
-        Ok(Some(TreeEdit { added: vec![object.id], removed, changes }))
+        Ok(Some(TreeEdit { added: vec![object.id], removed, changes, ..TreeEdit::default() }))
     }
 
     /// Merges the heat of all runs, holding that of one segment of each.

@@ -233,6 +233,7 @@ impl IngestVerifier {
             added: run.parts.iter().flat_map(|part| part.list_index_ids()).collect(),
             removed: vec![self.index_id],
             changes: vec![Change::Ingest(IngestChange::Commit { ingest_id, run: run.clone() })],
+            ..TreeEdit::default()
         };
         let tree = Tree { runs: vec![run], cleared_through_batch: None, ..tree.clone() };
         Ok(VerifiedRun { edit, tree, replaced_rows: self.replaced_rows })
