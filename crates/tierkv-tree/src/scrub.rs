@@ -44,6 +44,8 @@ pub struct ScrubStep {
     /// The bytes read, for the caller's rate limit.
     pub byte_count: u64,
     pub damage: Option<DamagedObject>,
+    /// The step may have passed an object without verifying it.
+    pub is_incomplete: bool,
 }
 
 pub(crate) async fn has_checksum(object: &ObjectInfo, bytes: Bytes) -> bool {
@@ -59,8 +61,9 @@ impl Tree {
     /// Verifies the stored bytes of the first object after `cursor`. If they are damaged,
     /// [`Self::plan_compaction`] next tries to republish the object from cached copies.
     pub async fn scrub_step(&self, cursor: ScrubCursor) -> Result<ScrubStep, ReadError> {
-        let Some((next, object, positions)) = self.find_next_object(cursor).await else {
-            return Ok(ScrubStep::default());
+        let (found, is_incomplete) = self.find_next_object(cursor).await;
+        let Some((next, object, positions)) = found else {
+            return Ok(ScrubStep { is_incomplete, ..ScrubStep::default() });
         };
         let source = self.source.clone();
         let verification = self.source.context.env.spawn(TaskClass::Background, async move {
@@ -89,20 +92,21 @@ impl Tree {
             Instant::now(),
         );
         self.source.context.counters.scrubbed_bytes_total.inc_by(object.length);
-        Ok(ScrubStep { next: Some(next), byte_count: object.length, damage })
+        Ok(ScrubStep { next: Some(next), byte_count: object.length, damage, is_incomplete })
     }
 
     /// Returns the step that passes the first object after `cursor` without verifying it.
     pub async fn skip_scrub_step(&self, cursor: ScrubCursor) -> ScrubStep {
-        let next = self.find_next_object(cursor).await.map(|(next, ..)| next);
-        ScrubStep { next, ..ScrubStep::default() }
+        let next = self.find_next_object(cursor).await.0.map(|(next, ..)| next);
+        ScrubStep { next, is_incomplete: true, ..ScrubStep::default() }
     }
 
+    /// Also returns whether a run index was unreadable.
     async fn find_next_object(
         &self,
         cursor: ScrubCursor,
-    ) -> Option<(ScrubCursor, ObjectInfo, RangeInclusive<Position>)> {
-        let mut objects = Vec::new();
+    ) -> (Option<(ScrubCursor, ObjectInfo, RangeInclusive<Position>)>, bool) {
+        let (mut objects, mut is_incomplete) = (Vec::new(), false);
         for run in &self.runs {
             let mut add_object = |object: ObjectInfo, positions: RangeInclusive<Position>| {
                 let positions = intersect(&positions, &run.get_positions());
@@ -124,11 +128,12 @@ impl Tree {
                     .for_each(|copy| add_object(*copy, part.get_positions()));
                 // The steps for the index copies report why this fails.
                 let segments = part.load_segments(&self.source, Access::COMPACTION).await;
+                is_incomplete |= segments.is_err();
                 for segment in segments.unwrap_or_default() {
                     add_object(describe_object(segment), segment.get_positions());
                 }
             }
         }
-        objects.into_iter().min_by_key(|(next, ..)| *next)
+        (objects.into_iter().min_by_key(|(next, ..)| *next), is_incomplete)
     }
 }

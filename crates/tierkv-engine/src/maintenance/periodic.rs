@@ -100,11 +100,11 @@ impl Namespace {
                         continue;
                     }
                     let Ok(tree) = self.get_tree() else { return };
-                    has_skipped_object = true;
                     Box::pin(tree.skip_scrub_step(cursor)).await
                 }
             };
             failure_count = 0;
+            has_skipped_object |= step.is_incomplete;
             if let Some(damage) = step.damage {
                 tracing::error!(namespace = self.id, error = %damage.error, "the scrubber found damage");
                 // The swap makes the compaction scheduler plan again.

@@ -114,3 +114,32 @@ async fn scrubber_passes_an_object_that_always_fails() {
     sleep_seconds(600).await;
     assert_eq!(node.namespace.get_statistics().suspected_object_count, 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn scrubber_soon_returns_to_the_segments_of_a_run_index_that_was_unreadable() {
+    let mut cluster = Cluster::create(4).await;
+    cluster.tree_config.segment_bytes = 1000;
+    let node = cluster.take_over().await;
+    for index in 0..20 {
+        node.set(&format!("key{index}"), &create_value()).await;
+    }
+    node.namespace.flush_memtable().await.unwrap();
+    drop(node);
+    let is_segment =
+        |key: &String| cluster.backend.read_object(key).unwrap().bytes.ends_with(b"TKVS");
+    let (segment_keys, index_keys): (Vec<_>, Vec<_>) =
+        cluster.list_objects("/table/").into_iter().partition(is_segment);
+    assert_eq!(index_keys.len(), 2);
+    let create_rule = |key: &String| FaultRule::new(Fault::NotFound).with_key(key);
+    cluster.backend.set_faults(index_keys.iter().map(create_rule));
+    let node = cluster.take_over().await;
+    // The first pass starts at a random position, so it may miss the run.
+    while node.engine.get_tree_context().get_statistics().scrubbed_bytes_total == 0 {
+        sleep_seconds(600).await;
+    }
+    sleep_seconds(600).await;
+    cluster.backend.clear_faults();
+    assert!(cluster.backend.remove_object(&segment_keys[0]));
+    sleep_seconds(3600).await;
+    assert_eq!(node.namespace.get_statistics().suspected_object_count, 1);
+}
