@@ -113,6 +113,8 @@ pub enum EngineError {
     Conflict(#[from] tierkv_tree::EditConflict),
     #[error("orphans are kept while the namespace has damaged objects")]
     OrphansKept,
+    #[error("{object} has a later epoch than the owner; if a failed repair left it, delete it")]
+    LaterEpochObject { object: String },
     #[error("cannot purge the SSD cache: {0}")]
     Cache(String),
 }

@@ -179,6 +179,12 @@ impl Catalog {
             || state.iter_namespace(namespace).next().is_some()
     }
 
+    pub fn list_admitted_segments(&self, namespace: NamespaceId) -> Vec<SegmentId> {
+        let state = self.state.read();
+        let keys = state.iter_namespace(namespace).map(|segment| segment.key);
+        keys.filter(|key| state.is_admitted(*key)).map(|key| key.id).collect()
+    }
+
     pub fn is_standby(&self, namespace: NamespaceId) -> bool {
         self.state.read().is_standby(namespace)
     }

@@ -621,6 +621,12 @@ impl DiskCache {
         catalog.list_directory(device).await.is_err() || catalog.has_namespace(namespace)
     }
 
+    /// Returns the cached segments of `namespace` whose removal nobody has requested.
+    pub fn list_admitted_segments(&self, namespace: NamespaceId) -> Vec<SegmentId> {
+        let list = |storage: &Storage| storage.catalog.list_admitted_segments(namespace);
+        self.get_storage().map(list).unwrap_or_default()
+    }
+
     /// Declares that this node owns `namespace` in `epoch`, or with `None` that it is a standby.
     pub fn set_owned_epoch(&self, namespace: NamespaceId, epoch: Option<u64>) {
         if let Some(storage) = self.get_storage() {

@@ -53,6 +53,13 @@ impl Collector {
     }
 }
 
+pub(super) struct OrphanScan {
+    /// The prefixes that had an orphan.
+    pub orphan_prefixes: Vec<String>,
+    /// A listed object that this epoch must not delete (G1).
+    pub later_epoch_key: Option<String>,
+}
+
 /// Allocates segment IDs, and protects their objects until it is dropped.
 pub(crate) struct UploadScope {
     namespace: Arc<Namespace>,
@@ -260,14 +267,14 @@ impl Namespace {
         self.retire_orphans_under(&prefixes, LISTING_CONCURRENCY).await.map(drop)
     }
 
-    /// Is [`Self::retire_orphans`] for `prefixes`, and returns those that had an orphan.
+    /// Is [`Self::retire_orphans`] for `prefixes`.
     pub(super) async fn retire_orphans_under(
         &self,
         prefixes: &[String],
         concurrency: usize,
-    ) -> Result<Vec<String>, EngineError> {
+    ) -> Result<OrphanScan, EngineError> {
         self.ensure_no_damage(&*self.get_tree()?)?;
-        let mut candidates = Vec::new();
+        let (mut candidates, mut later_epoch_key) = (Vec::new(), None);
         let store = &self.engine.store.hide_fences();
         let list =
             |prefix: String| async move { store.list_all(&prefix, Priority::Compaction).await };
@@ -275,15 +282,20 @@ impl Namespace {
         let mut listings = stream::iter(listings).buffer_unordered(concurrency);
         while let Some(entries) = listings.next().await {
             for entry in entries? {
-                let id = SegmentId::parse_object_key(&entry.key);
-                let id = id.filter(|id| {
-                    id.epoch <= self.epoch
-                        || id.get_ingest_id().is_some()
-                        || is_bug_planted("gc_later_epoch")
-                });
-                candidates.extend(id.map(|id| (id, entry.key)));
+                let Some(id) = SegmentId::parse_object_key(&entry.key) else { continue };
+                if id.epoch <= self.epoch
+                    || id.get_ingest_id().is_some()
+                    || is_bug_planted("gc_later_epoch")
+                {
+                    candidates.push((id, entry.key));
+                } else {
+                    later_epoch_key = Some(entry.key);
+                }
             }
         }
+        // No listing shows an unpublished segment whose object has vanished, and no purge removes it.
+        let disk_cache = &self.engine.tree_context.disk_cache;
+        let mut admitted_ids = disk_cache.list_admitted_segments(self.id);
         // The snapshot follows the listing, so it covers every listed object that can be named.
         let (tree, mut known) = {
             let planner = self.collector.planner.lock();
@@ -297,8 +309,15 @@ impl Namespace {
         self.ensure_no_damage(&tree)?;
         if let Some(ingest) = tree.get_open_ingest().filter(|_| !is_bug_planted("gc_open_ingest")) {
             candidates.retain(|(id, _)| id.get_ingest_id() != Some(ingest.id));
+            admitted_ids.retain(|id| id.get_ingest_id() != Some(ingest.id));
         }
         drop(tree);
+        admitted_ids.retain(|id| {
+            (id.epoch == self.epoch || id.get_ingest_id().is_some()) && !known.contains(id)
+        });
+        if !admitted_ids.is_empty() {
+            self.retire_unnamed_objects(admitted_ids, Vec::new());
+        }
         let (cached_ids, object_keys): (Vec<_>, Vec<_>) =
             candidates.into_iter().filter(|(id, _)| !known.contains(id)).unzip();
         let orphan_count = object_keys.len();
@@ -312,17 +331,19 @@ impl Namespace {
             if !is_bug_planted("gc_later_epoch") {
                 self.publish_barrier().await?;
             }
-            let replaced_trees = Vec::new();
-            let retirement = Retirement {
-                sequence: 0,
-                replaced_trees,
-                cached_ids,
-                object_keys,
-                retired_at: Instant::now(),
-            };
-            self.collector.planner.lock().add_retirement(retirement);
-            self.collector.retirement_added.notify_one();
+            self.retire_unnamed_objects(cached_ids, object_keys);
         }
-        Ok(orphan_prefixes)
+        Ok(OrphanScan { orphan_prefixes, later_epoch_key })
+    }
+
+    fn retire_unnamed_objects(&self, cached_ids: Vec<SegmentId>, object_keys: Vec<String>) {
+        self.collector.planner.lock().add_retirement(Retirement {
+            sequence: 0,
+            replaced_trees: Vec::new(),
+            cached_ids,
+            object_keys,
+            retired_at: Instant::now(),
+        });
+        self.collector.retirement_added.notify_one();
     }
 }

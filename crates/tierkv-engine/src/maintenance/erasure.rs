@@ -216,7 +216,13 @@ impl Namespace {
 
     async fn delete_orphans(&self) {
         let scan = |prefixes: Vec<String>| async move {
-            let attempt = || self.retire_orphans_under(&prefixes, prefixes.len());
+            let attempt = || async {
+                let scan = self.retire_orphans_under(&prefixes, prefixes.len()).await?;
+                match scan.later_epoch_key {
+                    Some(object) => Err(EngineError::LaterEpochObject { object }),
+                    None => Ok(scan.orphan_prefixes),
+                }
+            };
             self.retry_until_done("erasure", attempt).await
         };
         let mut prefixes = Vec::from_iter(list_segment_prefixes(self.id));

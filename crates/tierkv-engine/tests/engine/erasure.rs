@@ -3,10 +3,13 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use tierkv_cache::{CacheDirectory, DiskCache, DiskCacheConfig, MemoryDisk};
+use tierkv_engine::Source;
 use tierkv_format::{SegmentId, SegmentKind};
 use tierkv_store::{Condition, Fault, FaultRule, Priority};
 
 use crate::harness::{Cluster, get_reply, sleep_seconds};
+use crate::ledger_times::build_run;
 
 #[tokio::test(start_paused = true)]
 async fn dead_bytes_are_gone_by_the_deadline_whenever_they_died() {
@@ -145,4 +148,50 @@ async fn erasure_does_not_trust_a_single_listing() {
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
     assert!(node.namespace.is_erased(receipt_ms));
+}
+
+#[tokio::test(start_paused = true)]
+async fn erasure_removes_the_cache_file_of_a_failed_ingest_whose_objects_have_vanished() {
+    let (mut cluster, disk) = (Cluster::create(1).await, MemoryDisk::new(1));
+    cluster.config.default_settings.erasure_deadline = Duration::from_secs(1000);
+    let directory = CacheDirectory::open(&cluster.env, disk.clone()).await.unwrap();
+    cluster.disk_cache =
+        DiskCache::open(&cluster.env, directory, DiskCacheConfig::new(64 << 20, 1));
+    let is_cached = || {
+        let has_marker = |file: &Vec<u8>| file.windows(6).any(|bytes| bytes == b"MARKER");
+        disk.take_snapshot().values().any(has_marker)
+    };
+    let node = cluster.take_over().await;
+    let (request, _) = build_run(&node, "MARKER", Source::default()).await.unwrap();
+    // The abort is published while the commit waits for the same swap.
+    node.namespace.pause_commits(Duration::from_secs(5));
+    let (abort, commit) = tokio::join!(
+        node.namespace.abort_ingest(request.index.id.epoch),
+        node.namespace.commit_ingest(request, Duration::from_secs(60))
+    );
+    cluster.list_objects("/table/").iter().for_each(|key| _ = cluster.backend.remove_object(key));
+    cluster.disk_cache.flush().await;
+    assert!(abort.is_ok() && commit.is_err() && is_cached(), "{abort:?}, {commit:?}");
+
+    node.delete("MARKER").await;
+    let receipt_ms = node.namespace.get_time_ms();
+    sleep_seconds(1000).await;
+    assert!(node.namespace.is_erased(receipt_ms));
+    assert!(!is_cached(), "an erased key is cached");
+}
+
+#[tokio::test(start_paused = true)]
+async fn erasure_is_pending_while_an_object_of_a_later_epoch_is_stored() {
+    let mut cluster = Cluster::create(1).await;
+    cluster.config.default_settings.erasure_deadline = Duration::from_secs(100);
+    let node = cluster.take_over().await;
+    // A failed repair of an earlier release leaves such an object.
+    let key = SegmentId { epoch: 2, random: 1 }.get_object_key(0, SegmentKind::Table);
+    cluster.backend.write_object(&key, "MARKER");
+    let receipt_ms = node.namespace.get_time_ms();
+    sleep_seconds(200).await;
+    assert!(!node.namespace.is_erased(receipt_ms), "an unnamed object is stored");
+    let node = cluster.take_over().await;
+    sleep_seconds(100).await;
+    assert!(node.namespace.is_erased(receipt_ms) && !cluster.contains_bytes("MARKER"));
 }

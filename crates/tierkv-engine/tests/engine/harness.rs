@@ -36,6 +36,8 @@ pub struct Cluster {
     pub store_config: StoreConfig,
     pub tree_config: TreeConfig,
     pub peers: Arc<Peers>,
+    /// Shared by all engines.
+    pub disk_cache: Arc<DiskCache>,
 }
 
 impl Cluster {
@@ -68,6 +70,7 @@ impl Cluster {
             store_config: StoreConfig::default(),
             tree_config: TreeConfig::default(),
             peers,
+            disk_cache: DiskCache::disabled(),
         }
     }
 
@@ -85,7 +88,7 @@ impl Cluster {
             env.clone(),
             store.clone(),
             MetadataCache::new(env, 1 << 20),
-            DiskCache::disabled(),
+            self.disk_cache.clone(),
             MemoryPool::new(1 << 30),
             self.tree_config.clone(),
         );
