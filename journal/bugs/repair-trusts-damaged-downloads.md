@@ -15,7 +15,7 @@ Only the read-back after the first manifest upload showed that the downloads wer
 
 ## Fix
 
-Before it changes anything, the repair uploads, downloads and deletes a small object beside each corrupt one that it gives up. A fault that affects only the one object still equals stored damage.
+Before it changes anything, the repair uploads, downloads and deletes an object beside each corrupt one that it gives up. A fault that affects only the one object still equals stored damage.
 
 ## Cost
 

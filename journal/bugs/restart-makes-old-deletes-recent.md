@@ -16,7 +16,7 @@ A provisional run and its rebuild stored entries without a time, and each owner 
 ## Fix
 
 Provisional runs store the times of their ledger entries, which stay in the manifest until the rebuild.
-By reading, a run that `tierkv repair` writes from logs still has entries without a time. That route was neither reproduced nor changed.
+[Repair had the same fault](repair-makes-old-deletes-recent.md).
 
 ## Cost
 

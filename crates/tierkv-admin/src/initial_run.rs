@@ -60,6 +60,6 @@ impl Admin {
         );
         (manifest.tree.runs, manifest.epoch, manifest.last_batch) = (runs, INITIAL_EPOCH, 1);
         manifest.feature_bits = self.cluster_record.features.to_bits();
-        self.write_pair(namespace, manifest, &pair).await
+        self.write_pair(namespace, manifest, 2, &pair).await
     }
 }

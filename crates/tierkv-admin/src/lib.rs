@@ -37,7 +37,10 @@ async fn download_object(store: &Store, key: &str) -> Result<Download, StoreErro
         Envelope::is_intact(bytes)
             || id.and_then(|id| SegmentInfo::from_intact_object(id, bytes)).is_some()
     };
-    store.get_uploaded_object(key, Priority::Compaction, is_intact).await
+    match id {
+        Some(_) => store.get_uploaded_log(key, Priority::Compaction, is_intact).await,
+        None => store.get_uploaded_object(key, Priority::Compaction, is_intact).await,
+    }
 }
 
 /// Returns an object that is intact, or that repeated downloads returned with the same damage.

@@ -121,15 +121,22 @@ impl Admin {
         Ok(pair)
     }
 
-    /// Replaces both objects of `replaced` with successors of `manifest`.
+    /// Replaces both objects of `replaced` with `manifest`, so that its sequence number grows by
+    /// `swap_count`, which is at most 2. The object that holds that number now is replaced last.
     pub(crate) async fn write_pair<M: PairedManifest>(
         &self,
         id: M::Id,
         mut manifest: M,
+        swap_count: u64,
         replaced: &ManifestPair<M>,
     ) -> Result<()> {
-        for _ in 0..2 {
-            let sequence = manifest.get_sequence() + 1;
+        let head = manifest.get_sequence();
+        let sequences = match swap_count {
+            0 if head > 0 => [head - 1, head],
+            0 | 1 => [head + 1, head],
+            _ => [head + 1, head + 2],
+        };
+        for sequence in sequences {
             self.write_manifest(id, sequence, &mut manifest, &replaced.0[sequence as usize % 2])
                 .await?;
         }

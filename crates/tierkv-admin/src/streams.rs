@@ -105,15 +105,16 @@ impl<'a> StreamChecker<'a> {
         let verify = |object: &Object| {
             log.location.is_some_and(|location| location.log.is_intact(id, &object.bytes))
         };
-        let problem =
-            match self.admin.store.get_verified_object(&key, Priority::Compaction, verify).await? {
-                Download::Intact(_) => {
-                    self.intact_logs.borrow_mut().insert(id);
-                    return Ok(None);
-                }
-                Download::Invalid(_) => Problem::Corrupt,
-                Download::NotFound => Problem::Missing,
-            };
+        let length = log.location.map_or(0, |location| location.log.length);
+        let store = self.admin.store.with_object_length(length);
+        let problem = match store.get_verified_object(&key, Priority::Compaction, verify).await? {
+            Download::Intact(_) => {
+                self.intact_logs.borrow_mut().insert(id);
+                return Ok(None);
+            }
+            Download::Invalid(_) => Problem::Corrupt,
+            Download::NotFound => Problem::Missing,
+        };
         let damaged =
             self.reader.read_logs(namespace, std::slice::from_ref(log)).await?.remove(0).damaged;
         let bounds = Vec::from_iter(damaged.into_iter().map(|range| DamageBound::new(id, range)));
@@ -142,6 +143,6 @@ impl Admin {
     ) -> Result<()> {
         let manifest =
             StreamManifest { is_sealed: true, ..self.get_surviving_manifest(stream, pair) };
-        self.write_pair(stream, manifest, pair).await
+        self.write_pair(stream, manifest, 2, pair).await
     }
 }

@@ -166,6 +166,7 @@ impl<'a> Verification<'a> {
                 Err(StoreError::NotFound { .. }) => Download::NotFound,
                 Err(StoreError::Corrupt { .. }) => {
                     let verify = |object: &Object| verify(&object.bytes);
+                    let store = store.with_object_length(info.length);
                     store.get_verified_object(&key, Priority::Compaction, verify).await?
                 }
                 Err(error) => return Err(error.into()),

@@ -145,17 +145,8 @@ async fn upload_copy(
 }
 
 /// Returns the version of `tree` in which each provisional run has all that its logs now yield.
+/// `manifest` has the commit times of those logs.
 pub async fn rebuild_provisional_runs(
-    store: &Store,
-    namespace: NamespaceId,
-    allocator: Arc<EpochAllocator>,
-    tree: Arc<Tree>,
-) -> Result<Arc<Tree>, EngineError> {
-    let manifest = Manifest { namespace: namespace.into(), ..Manifest::default() };
-    rebuild_runs_with_entry_times(store, &manifest, allocator, tree).await
-}
-
-async fn rebuild_runs_with_entry_times(
     store: &Store,
     manifest: &Manifest,
     allocator: Arc<EpochAllocator>,
@@ -182,8 +173,7 @@ pub(crate) async fn retry_inherited_logs(engine: &Engine, head: Head) -> Result<
     let namespace = proposal.namespace as NamespaceId;
     let tree = Tree::open(engine.tree_context.clone(), namespace, proposal.tree.clone());
     let allocator = Arc::new(EpochAllocator { env: engine.env.clone(), epoch: proposal.epoch });
-    let rebuild =
-        rebuild_runs_with_entry_times(&engine.store, &head.manifest, allocator, tree.clone());
+    let rebuild = rebuild_provisional_runs(&engine.store, &head.manifest, allocator, tree.clone());
     let rebuilt = match tree.list_provisional_runs().iter().any(|run| run.has_ambiguous_filter()) {
         true => Some(rebuild.await?),
         false => timeout(REBUILD_TIMEOUT, rebuild).await.ok().and_then(Result::ok),

@@ -172,16 +172,24 @@ impl Store {
         priority: Priority,
         is_intact: impl Fn(&[u8]) -> bool,
     ) -> Result<Download, StoreError> {
+        let length = self.get_object_length(key, priority).await?;
+        self.with_object_length(length).get_uploaded_object(key, priority, is_intact).await
+    }
+
+    /// Returns 0 after a 404, which only a download confirms.
+    pub async fn get_object_length(
+        &self,
+        key: &str,
+        priority: Priority,
+    ) -> Result<u64, StoreError> {
         let call = self.executor.describe_call(Method::Get, key, priority);
         let send = |backend: Arc<dyn Backend>, key: String| async move {
             backend.get_range(&key, 0..1).await
         };
-        let length = match self.executor.run_call(call, send).await {
-            // The download confirms a 404.
-            Err(StoreError::NotFound { .. }) => 0,
-            reply => reply?.object_length,
-        };
-        self.with_object_length(length).get_uploaded_object(key, priority, is_intact).await
+        match self.executor.run_call(call, send).await {
+            Err(StoreError::NotFound { .. }) => Ok(0),
+            reply => Ok(reply?.object_length),
+        }
     }
 
     /// Reads an object whose upload nobody may have proven. Here [`Download::Intact`] has the bytes

@@ -7,7 +7,11 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use tierkv_cache::{DiskCache, MetadataCache};
-use tierkv_engine::{EpochAllocator, read_logs, rebuild_provisional_runs};
+use tierkv_engine::{
+    EpochAllocator, MAX_CLOCK_LEAD_MS, read_logs, rebuild_provisional_runs,
+    set_published_entry_times,
+};
+use tierkv_format::ledger::{CommitTime, LedgerInfo};
 use tierkv_format::{Manifest, NamespaceId, SegmentId, StreamId};
 use tierkv_runtime::MemoryPool;
 use tierkv_store::Priority;
@@ -21,6 +25,17 @@ use crate::{Admin, store_record_copies};
 
 const METADATA_CACHE_BYTES: usize = 64 << 20;
 const COMPACTION_MEMORY_BYTES: usize = 1 << 30;
+
+/// Gives every batch a commit time of at most `max_ms`. A ledger entry that is flushed without one
+/// would count as recent for each later owner.
+fn limit_commit_times(manifest: &mut Manifest, max_ms: u64) {
+    let last_batch = manifest.last_batch;
+    let Some(LedgerInfo { commit_times, .. }) = &mut manifest.ledger else { return };
+    commit_times.retain(|time| time.last_batch <= last_batch && time.visible_ms <= max_ms);
+    if commit_times.last().is_none_or(|time| time.last_batch < last_batch) {
+        commit_times.push(CommitTime { last_batch, visible_ms: max_ms });
+    }
+}
 
 impl Admin {
     /// Applies `plan`. The caller ensures that no node runs: the lost manifest may have named an
@@ -90,9 +105,15 @@ impl Admin {
             manifest.epoch = manifest.epoch.max(now_ms);
             manifest.sequence = manifest.sequence.max(now_ms * 1000 + manifest.sequence % 2);
         }
-        self.repair_content(plan, options, &mut manifest).await?;
-        if options.resets_clock && plan.clock_lead_ms.is_some() {
-            self.reset_clock(&mut manifest, now_ms).await?;
+        let resets_clock = options.resets_clock && plan.clock_lead_ms.is_some();
+        let end_ms = if resets_clock { now_ms } else { manifest.clock_ms };
+        limit_commit_times(&mut manifest, end_ms + MAX_CLOCK_LEAD_MS);
+        // If the repair fails, the next owner collects only the uploads of epochs up to its own.
+        let epoch = plan.base.as_ref().map_or(0, |base| base.epoch);
+        let allocator = Arc::new(EpochAllocator { env: self.env.clone(), epoch });
+        self.repair_content(plan, options, allocator.clone(), &mut manifest).await?;
+        if resets_clock {
+            self.reset_clock(&mut manifest, allocator, now_ms).await?;
         }
         // The repaired runs need another erasure merge, and may lack entries of the deletion ledger.
         manifest.erasure_progress = None;
@@ -101,7 +122,7 @@ impl Admin {
         }
         let mut ranges = manifest.tree.runs.iter().flat_map(|run| &run.damage);
         let has_damage = ranges.any(|range| !range.is_dropped);
-        self.write_pair(namespace, manifest, &plan.stored).await?;
+        self.write_pair(namespace, manifest, plan.count_lost_swaps(options), &plan.stored).await?;
         Ok(has_damage)
     }
 
@@ -121,6 +142,7 @@ impl Admin {
         &self,
         plan: &NamespacePlan,
         options: &RepairOptions,
+        allocator: Arc<EpochAllocator>,
         manifest: &mut Manifest,
     ) -> Result<()> {
         let findings: Vec<_> = plan.list_treated_findings(options).collect();
@@ -128,7 +150,6 @@ impl Admin {
         if has_finding(ObjectKind::HeatSummary) {
             manifest.tree.heat_summaries.clear();
         }
-        let allocator = Arc::new(EpochAllocator { env: self.env.clone(), epoch: manifest.epoch });
         let mut tree = self.open_tree(plan.namespace, manifest);
         // A range cannot be withdrawn once newly recorded damage overlaps it.
         if !plan.restorable.is_empty() {
@@ -152,12 +173,13 @@ impl Admin {
                 "the run index of {object} is unreadable; {RETRY_ADVICE}"
             );
         }
-        tree =
-            rebuild_provisional_runs(&self.store, plan.namespace, allocator.clone(), tree).await?;
+        tree = rebuild_provisional_runs(&self.store, manifest, allocator.clone(), tree).await?;
         // Only runs can record damage, and a run is older than every log.
         if has_finding(ObjectKind::LogSegment) || plan.is_salvaged || !plan.uncertain.is_empty() {
             let logs = std::mem::take(&mut manifest.logs);
-            let logs = read_logs(&self.store, plan.namespace, &logs, Priority::Compaction).await?;
+            let mut logs =
+                read_logs(&self.store, plan.namespace, &logs, Priority::Compaction).await?;
+            set_published_entry_times(manifest, &mut logs);
             tree = tree.apply(&tree.flush_logs(allocator.clone(), logs).await?)?;
         }
         if !plan.uncertain.is_empty() {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use tierkv_engine::{EpochAllocator, MAX_CLOCK_LEAD_MS, read_logs};
+use tierkv_engine::{EpochAllocator, MAX_CLOCK_LEAD_MS, read_logs, set_published_entry_times};
 use tierkv_format::{Manifest, NamespaceId, Retention};
 use tierkv_store::Priority;
 use tierkv_tree::TreeEdit;
@@ -28,17 +28,21 @@ impl Admin {
         Ok((lead_ms > MAX_CLOCK_LEAD_MS).then_some(lead_ms))
     }
 
-    pub(super) async fn reset_clock(&self, manifest: &mut Manifest, now_ms: u64) -> Result<()> {
+    pub(super) async fn reset_clock(
+        &self,
+        manifest: &mut Manifest,
+        allocator: Arc<EpochAllocator>,
+        now_ms: u64,
+    ) -> Result<()> {
         // The record of any earlier request ID may be dropped, so the floor cannot fall below now.
         manifest.request_floor_ms = manifest.request_floor_ms.min(now_ms);
-        self.discard_expired_data(manifest).await?;
+        self.discard_expired_data(manifest, allocator).await?;
         // Deletes that wait for erasure keep their age.
         let lead_ms = manifest.clock_ms.saturating_sub(now_ms);
         manifest.erased_before_ms = manifest.erased_before_ms.saturating_sub(lead_ms);
         manifest.erasure_progress = None;
         if let Some(ledger) = &mut manifest.ledger {
             ledger.floor_ms = ledger.floor_ms.filter(|floor_ms| *floor_ms <= now_ms);
-            ledger.commit_times.clear();
             ledger.start_ms = ledger.start_ms.min(now_ms);
             ledger.cleared_ms =
                 ledger.cleared_ms.map(|time_ms| time_ms.min(now_ms + MAX_CLOCK_LEAD_MS));
@@ -48,7 +52,11 @@ impl Admin {
     }
 
     /// Clients may have seen this data as absent, so it must not return with the earlier clock.
-    async fn discard_expired_data(&self, manifest: &mut Manifest) -> Result<()> {
+    async fn discard_expired_data(
+        &self,
+        manifest: &mut Manifest,
+        allocator: Arc<EpochAllocator>,
+    ) -> Result<()> {
         let namespace = manifest.namespace as NamespaceId;
         let retention = Retention {
             now_ms: manifest.clock_ms,
@@ -56,7 +64,6 @@ impl Admin {
             reply_cutoff_ms: u64::MAX,
             ..Retention::default()
         };
-        let allocator = Arc::new(EpochAllocator { env: self.env.clone(), epoch: manifest.epoch });
         let mut tree = self.open_tree(namespace, manifest);
         // Its barrier would keep the merge from including all runs.
         if let Some(ingest) = tree.get_open_ingest() {
@@ -64,7 +71,8 @@ impl Admin {
         }
         if !manifest.logs.is_empty() {
             let logs = std::mem::take(&mut manifest.logs);
-            let logs = read_logs(&self.store, namespace, &logs, Priority::Compaction).await?;
+            let mut logs = read_logs(&self.store, namespace, &logs, Priority::Compaction).await?;
+            set_published_entry_times(manifest, &mut logs);
             tree = tree.apply(&tree.flush_logs(allocator.clone(), logs).await?)?;
         }
         ensure!(

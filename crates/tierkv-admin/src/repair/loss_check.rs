@@ -15,7 +15,7 @@ use crate::damage_bound::DamageBound;
 use crate::finding::{ObjectKind, Problem};
 
 const MAX_PROBE_UPLOAD_COUNT: usize = 10;
-const PROBE_BYTES: usize = 1024;
+const MIN_PROBE_BYTES: usize = 1024;
 pub(super) const RETRY_ADVICE: &str = "repeat the repair when the store's replies are reliable";
 
 impl NamespacePlan {
@@ -137,15 +137,19 @@ impl Admin {
         Ok(())
     }
 
-    /// Uploads, downloads and deletes an object whose key starts with `key_prefix`.
+    /// Uploads, downloads and deletes an object whose key starts with `key_prefix`. It is as long as the
+    /// object with that key, because a fault may affect only long downloads.
     async fn download_probe(&self, key_prefix: &str) -> Result<Download> {
+        let length = self.store.get_object_length(key_prefix, Priority::Compaction).await?;
+        let store = self.store.with_object_length(length);
         for _ in 0..MAX_PROBE_UPLOAD_COUNT {
             let key = format!("{key_prefix}.probe-{:016x}", self.env.next_u64());
-            let bytes = Bytes::copy_from_slice(&self.env.next_bytes::<PROBE_BYTES>());
+            let pattern = self.env.next_bytes::<MIN_PROBE_BYTES>().into_iter().cycle();
+            let bytes = Bytes::from_iter(pattern.take(MIN_PROBE_BYTES.max(length as usize)));
             let download = async {
-                self.store.create(&key, bytes.clone(), Priority::Compaction).await?;
+                store.create(&key, bytes.clone(), Priority::Compaction).await?;
                 let verify = |object: &Object| object.bytes == bytes;
-                self.store.get_verified_object(&key, Priority::Compaction, verify).await
+                store.get_verified_object(&key, Priority::Compaction, verify).await
             };
             let download = download.await;
             self.store.delete(&[key]).await?;

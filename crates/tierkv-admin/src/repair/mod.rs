@@ -120,6 +120,16 @@ impl NamespacePlan {
             || self.has_lost_stream()
     }
 
+    /// Returns by how much the repair raises the sequence number. A rollback guard may remember a lost
+    /// manifest, but with every further swap it would accept an older copy of the bucket.
+    fn count_lost_swaps(&self, options: &RepairOptions) -> u64 {
+        if self.is_rollback(options) || self.has_lost_commit() || self.is_salvaged {
+            return 2;
+        }
+        let has_following_logs = !self.continuation.following.logs.is_empty();
+        (has_following_logs || self.stored.find_overwritten().is_some()).into()
+    }
+
     /// Returns whether the stream of the open attachment has lost a manifest object.
     fn has_lost_stream(&self) -> bool {
         let attachment = self.stored.get_newest().and_then(|newest| newest.get_open_attachment());

@@ -66,7 +66,7 @@ impl<'a> StreamSalvager<'a> {
             StreamLogFooter::from_intact_log(id, &Bytes::copy_from_slice(bytes)).is_some()
         };
         let (bytes, is_intact) =
-            match store.get_uploaded_object(&key, Priority::Commit, verify).await? {
+            match store.get_uploaded_log(&key, Priority::Commit, verify).await? {
                 Download::Intact(object) if !verify(&object.bytes) => return Ok(None),
                 Download::Intact(object) => (object.bytes, true),
                 Download::Invalid(object) => (object.bytes, false),

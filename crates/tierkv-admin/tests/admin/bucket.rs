@@ -8,8 +8,8 @@ use tierkv_admin::{Admin, RepairOptions};
 use tierkv_cache::{DiskCache, MetadataCache, RowCache};
 use tierkv_engine::{
     Activation, ClusterSettings, Engine, EngineConfig, ErasureState, Namespace, PeerPurger,
-    ReadError, Ticket, Transaction, WriteRequest, initialize_cluster, read_cluster_record,
-    read_head,
+    ReadError, RowFilter, Source, Ticket, Transaction, WriteRequest, initialize_cluster,
+    read_cluster_record, read_head,
 };
 use tierkv_format::{Expiry, Key, KeyHasher, NamespaceId, RecordKind};
 use tierkv_runtime::{Env, MemoryPool};
@@ -219,7 +219,7 @@ impl NamedProcess {
         }
     }
 
-    fn submit_write(&self, key: &str, value: Option<String>) -> Ticket {
+    pub fn submit_write(&self, key: &str, value: Option<String>) -> Ticket {
         self.submit_expiring_write(key, value, None)
     }
 
@@ -252,13 +252,33 @@ impl NamedProcess {
         self.namespace.check_erasure(self.hasher.hash_key(key.as_bytes()), receipt).await.unwrap()
     }
 
+    /// Returns whether an import drops `key` from a source of `time_ms`.
+    pub async fn is_deleted_since(&self, key: &str, time_ms: u64) -> bool {
+        let source = Source { time_ms, accepts_lost_deletes: true, ..Source::default() };
+        let mut request = self.create_request(key, move |transaction, key| {
+            let filter = transaction.filter_row(key, source, std::iter::empty());
+            vec![u8::from(filter == RowFilter::Deleted)]
+        });
+        let key = self.hasher.hash_key(key.as_bytes());
+        self.namespace.declare_imported_row(&mut request, key, source, std::iter::empty());
+        self.namespace.submit(request).wait().await.unwrap().reply == [1]
+    }
+
     fn submit_request(
         &self,
         key: &str,
         evaluate: impl FnOnce(&mut Transaction, Key<'_>) -> Vec<u8> + Send + 'static,
     ) -> Ticket {
+        self.namespace.submit(self.create_request(key, evaluate))
+    }
+
+    fn create_request(
+        &self,
+        key: &str,
+        evaluate: impl FnOnce(&mut Transaction, Key<'_>) -> Vec<u8> + Send + 'static,
+    ) -> WriteRequest {
         let key = self.hasher.hash_key(key.as_bytes()).to_owned_key();
-        self.namespace.submit(WriteRequest {
+        WriteRequest {
             slot: key.view().get_slot(),
             read_keys: Vec::new(),
             size_bytes: 100,
@@ -267,7 +287,7 @@ impl NamedProcess {
             replaces_records: false,
             imported_fields: Vec::new(),
             evaluate: Box::new(move |transaction| evaluate(transaction, key.view())),
-        })
+        }
     }
 
     /// Changes a third of the keys, deleting every fourth of those, and waits for the replies.

@@ -9,7 +9,7 @@ use crate::bucket::{Bucket, format_key};
 const DAY_MS: u64 = 86_400_000;
 const YEAR_MS: u64 = 365 * DAY_MS;
 
-fn advance_namespace_clock(bucket: &Bucket) {
+pub fn advance_namespace_clock(bucket: &Bucket) {
     for key in bucket.backend.list_keys("/manifest/") {
         let mut manifest =
             Manifest::from_bytes(&bucket.backend.read_object(&key).unwrap().bytes).unwrap();

@@ -1,7 +1,7 @@
 //! Repairs and takeovers in which reads of intact objects fail.
 
 use tierkv_format::{Manifest, SegmentKind, get_slot};
-use tierkv_store::{Fault, FaultRule, Latency};
+use tierkv_store::{Fault, FaultRule, Latency, Method};
 
 use crate::bucket::{Bucket, Snapshot, create_options, format_key};
 use crate::logs::count_corrupt_keys;
@@ -165,4 +165,30 @@ async fn restored_segment_is_served_although_its_damage_filter_is_lost() {
     bucket.backend.remove_object(&filter.id.get_object_key(0, SegmentKind::Table));
     bucket.repair(true).await;
     assert_eq!(count_corrupt_keys(&bucket, &values).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn erasure_removes_the_uploads_of_a_failed_repair() {
+    let (mut bucket, _) = Bucket::create_with_data().await;
+    let (admin, snapshot) = (bucket.open_admin().await, bucket.take_snapshot());
+    let log_key = get_log_key(&bucket).await;
+    bucket.backend.remove_object(&log_key);
+    let plan = admin.plan_repair(create_options(true)).await.unwrap();
+    let rule = FaultRule::new(Fault::Denied).with_method(Method::Put).with_key("/manifest/");
+    bucket.backend.set_faults([rule]);
+    admin.apply_repair(&plan).await.unwrap_err();
+    bucket.backend.clear_faults();
+    let list_new_keys = |bucket: &Bucket| {
+        Vec::from_iter(bucket.take_snapshot().into_keys().filter(|key| !snapshot.contains_key(key)))
+    };
+    let uploaded_keys = list_new_keys(&bucket);
+    assert!(!uploaded_keys.is_empty());
+    bucket.backend.write_object(&log_key, snapshot[&log_key].clone());
+
+    bucket.erasure_deadline = std::time::Duration::from_secs(64);
+    let owner = bucket.start_owner(1 << 20).await;
+    let receipt_ms = owner.namespace.get_time_ms();
+    tokio::time::sleep(bucket.erasure_deadline).await;
+    assert!(owner.namespace.is_erased(receipt_ms));
+    assert!(list_new_keys(&bucket).iter().all(|key| !uploaded_keys.contains(key)));
 }

@@ -1,8 +1,9 @@
 //! Streams that have lost a log together with their manifests.
 
 use tierkv_admin::RepairOptions;
+use tierkv_store::{Fault, FaultRule};
 
-use crate::bucket::{Bucket, KEY_COUNT};
+use crate::bucket::{Bucket, KEY_COUNT, create_options};
 use crate::failed_reads::read_manifest;
 use crate::logs::{ROUND_KEY_COUNT, count_corrupt_keys};
 use crate::streams::create_crashed_bucket;
@@ -76,4 +77,26 @@ async fn uncertain_namespace_passes_the_rollback_guard() {
     }
     bucket.repair(false).await;
     assert!(read_manifest(&bucket).await.get_commit_sequence() >= sequence);
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_log_of_a_lost_stream_is_salvaged_on_a_slow_link() {
+    let (mut bucket, mut values) = (Bucket::create().await, vec![None; KEY_COUNT]);
+    bucket.batch_bytes = 64 << 20;
+    let owner = bucket.write_to_stream(5, &mut values).await;
+    bucket.backend.set_faults([FaultRule::new(Fault::Unavailable).with_key("/table/")]);
+    owner.submit_write("large", Some("v".repeat(15_000_000))).wait().await.unwrap();
+    let bucket = Bucket::restore(&bucket.take_snapshot(), 1);
+    let stream_logs = bucket.list_stream_keys("/log/");
+    let get_length = |key: &String| bucket.backend.read_object(key).unwrap().bytes.len();
+    assert!(stream_logs.iter().map(get_length).max() > Some(15_000_000));
+    for key in bucket.list_stream_keys("/manifest/") {
+        assert!(bucket.backend.remove_object(&key));
+    }
+    bucket.backend.set_transfer_rate(1e6);
+    let admin = bucket.open_admin().await;
+    let plan = admin.plan_repair(create_options(false)).await.unwrap();
+    bucket.backend.set_transfer_rate(1e9);
+    admin.apply_repair(&plan).await.unwrap();
+    assert_eq!(count_corrupt_keys(&bucket, &values).await, 0);
 }

@@ -4,6 +4,8 @@ mod bucket;
 mod clock;
 mod failed_reads;
 mod inspect;
+mod large_downloads;
+mod ledger_times;
 mod logs;
 mod lost_manifest;
 mod lost_segment;

@@ -1,11 +1,12 @@
-//! `--accept-rollback` on copies whose streams are newer than their namespace manifests.
+//! Repairs of restored copies, some of whose streams are newer than their namespace manifests.
 
 use std::time::{Duration, UNIX_EPOCH};
 
 use tierkv_admin::RepairOptions;
 
 use crate::bucket::{Bucket, KEY_COUNT};
-use crate::logs::count_corrupt_keys;
+use crate::failed_reads::read_manifest;
+use crate::logs::{count_corrupt_keys, create_crashed_bucket};
 
 async fn accept_rollback(bucket: &Bucket) -> String {
     bucket.repair_with_options(RepairOptions { accepts_rollback: true, ..Default::default() }).await
@@ -68,4 +69,24 @@ async fn plan_names_a_time_before_every_lost_batch() {
     let plan = accept_rollback(&bucket).await;
     let time = plan.split([' ', ',']).find_map(|word| humantime::parse_rfc3339(word).ok());
     assert!(time.is_some_and(|time| time < write_time), "{plan}");
+}
+
+/// A rollback guard refuses a copy only while its commit sequence is below the remembered one.
+#[tokio::test(start_paused = true)]
+async fn plain_repair_counts_only_the_swap_of_a_lost_manifest() {
+    for lost_swap_count in [0, 1] {
+        let (bucket, values, head, _) = create_crashed_bucket(1).await;
+        let log = bucket.backend.list_keys("/log/").remove(0);
+        match lost_swap_count {
+            0 => bucket.backend.corrupt_object(&log, bucket.take_snapshot()[&log].len() - 1),
+            _ => bucket.backend.write_object(&head, "torn"),
+        }
+        let damaged = read_manifest(&bucket).await;
+        bucket.repair_with_options(RepairOptions::default()).await;
+        let repaired = read_manifest(&bucket).await;
+        assert!(repaired.epoch > damaged.epoch);
+        assert_eq!(repaired.get_commit_sequence(), damaged.get_commit_sequence() + lost_swap_count);
+        assert_eq!(bucket.open_admin().await.verify(&[]).await.unwrap().findings, []);
+        assert_eq!(count_corrupt_keys(&bucket, &values).await, 0);
+    }
 }

@@ -21,7 +21,8 @@ async fn void_object_of_an_idle_namespace_is_reported_and_replaced() {
 
     bucket.repair_with_options(RepairOptions::default()).await;
     assert_eq!(admin.verify(&[]).await.unwrap().findings, []);
-    assert!(read_manifest(&bucket).await.sequence > sequence, "rollback guards refuse the head");
+    // Rollback guards refuse a lower number, and a higher one would let an older copy pass.
+    assert_eq!(read_manifest(&bucket).await.sequence, sequence);
     assert_eq!(count_corrupt_keys(&bucket, &values).await, 0);
 }
 

@@ -1,0 +1,65 @@
+//! The times of the ledger entries that a repair flushes. A later time makes an import drop a rewritten key.
+
+use std::time::Duration;
+
+use tierkv_admin::RepairOptions;
+use tierkv_store::{Fault, FaultRule};
+use tokio::time::sleep;
+
+use crate::bucket::Bucket;
+use crate::clock::advance_namespace_clock;
+
+/// Deletes a key, and lets `damage_log` affect an earlier log. Checks the time of the delete after a repair.
+async fn check_deletion_time(damage_log: impl AsyncFn(&Bucket, &str)) {
+    let bucket = Bucket::create().await;
+    let owner = bucket.start_owner(1 << 20).await;
+    owner.submit_write("other", Some("value".into())).wait().await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    let log_key = bucket.backend.list_keys("/log/").pop().unwrap();
+    let delete_ms = owner.namespace.get_time_ms();
+    owner.submit_write("key", None).wait().await.unwrap();
+    sleep(Duration::from_secs(10)).await;
+    drop(owner);
+    damage_log(&bucket, &log_key).await;
+    bucket.repair(false).await;
+
+    bucket.start_owner(1 << 20).await.merge_all_runs().await;
+    let owner = bucket.start_owner(1 << 20).await;
+    assert!(owner.is_deleted_since("key", delete_ms).await);
+    assert!(!owner.is_deleted_since("key", delete_ms + 4000).await, "the delete has a later time");
+}
+
+#[tokio::test(start_paused = true)]
+async fn entry_that_a_repair_flushes_keeps_its_time() {
+    check_deletion_time(async |bucket, key| {
+        // Damage to the footer of a log loses no record.
+        bucket.backend.corrupt_object(key, bucket.take_snapshot()[key].len() - 1);
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn entry_of_a_provisional_run_that_a_repair_rebuilds_keeps_its_time() {
+    check_deletion_time(async |bucket, key| {
+        bucket.backend.set_faults([FaultRule::new(Fault::NotFound).with_key(key)]);
+        drop(bucket.start_owner(1 << 20).await);
+        bucket.backend.clear_faults();
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn entry_without_a_published_time_is_no_later_than_the_repair_that_flushes_it() {
+    let bucket = Bucket::create().await;
+    let owner = bucket.start_owner(1 << 20).await;
+    let delete_ms = owner.namespace.get_time_ms();
+    owner.submit_write("key", None).wait().await.unwrap();
+    drop(owner);
+    advance_namespace_clock(&bucket);
+    bucket.repair_with_options(RepairOptions { resets_clock: true, ..Default::default() }).await;
+    let source_ms = bucket.open_admin().await.env.get_unix_ms() + 10_000;
+    sleep(Duration::from_secs(60)).await;
+    let owner = bucket.start_owner(1 << 20).await;
+    assert!(owner.is_deleted_since("key", delete_ms).await);
+    assert!(!owner.is_deleted_since("key", source_ms).await, "the delete has a later time");
+}
