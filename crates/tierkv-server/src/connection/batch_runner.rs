@@ -17,6 +17,7 @@ use super::load_window::LoadWindow;
 use super::reader::Reader;
 use super::request_batch::RequestBatch;
 use super::transport::{PeerState, Transport};
+use super::write_gate::MAX_CONTINUATION_COUNT;
 use super::write_scheduler::ReplyTurn;
 use crate::handlers::{Flow, Session};
 use crate::monitoring::CommandLabel;
@@ -54,6 +55,8 @@ pub(super) struct BatchRunner {
     /// have taken effect on another node, so its confirmation must start afterwards.
     ticket: Option<RoundTicket>,
     stall: Stall,
+    /// The consecutive commands that bypassed the limits. The write gate counts only those that reach it.
+    continuation_count: u32,
     /// The size of the replies to a recent large batch.
     expected_reply_bytes: usize,
     batch_start_time: Instant,
@@ -71,6 +74,7 @@ impl BatchRunner {
             reply_turn: ReplyTurn::new(&worker.write_scheduler),
             ticket: None,
             stall: Stall::Input,
+            continuation_count: 0,
             expected_reply_bytes: 0,
             batch_start_time: now,
             last_command_time: now,
@@ -214,8 +218,8 @@ impl BatchRunner {
                 }
             }
             let write = input.peek_write();
-            let is_continuation =
-                write.is_some_and(|write| match (write.first_position, &session.proxy) {
+            let is_continuation = self.continuation_count < MAX_CONTINUATION_COUNT
+                && write.is_some_and(|write| match (write.first_position, &session.proxy) {
                     (Some(position), Some(proxy)) => {
                         proxy.dispatcher.is_continuation(position, write.kind, start_time)
                     }
@@ -277,6 +281,7 @@ impl BatchRunner {
                 Next::Blank => {}
             }
             input.consume_request();
+            self.continuation_count = if is_continuation { self.continuation_count + 1 } else { 0 };
             if session.is_closing || input.get_length() == 0 {
                 return Stall::Input;
             }

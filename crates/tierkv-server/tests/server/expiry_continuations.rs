@@ -78,3 +78,15 @@ async fn increment_of_a_closed_connection_keeps_its_expiry() {
         assert!(ttls[0].starts_with(":8"), "{ttls:?} on {port:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn refused_writes_of_the_last_written_key_obey_the_limit_on_unread_replies() {
+    let [node] = Deployment::default().start_nodes().await;
+    let mut client = node.connect();
+    client.call("SET k 1").await;
+    // The errors exceed 8 MiB, so the write behind them must wait for the client.
+    client.send(&vec!["ONCE k id"; 500_000]).await;
+    client.send(&["SET k 2"]).await;
+    sleep(Duration::from_millis(500)).await;
+    assert_eq!(node.connect().call("GET k").await, "$1");
+}
