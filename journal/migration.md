@@ -12,12 +12,12 @@ The first three options were argued, not built.
 |---|---|
 | Act as a replica: parse an RDB file, then replay the command stream | Managed services refuse `PSYNC`. The RDB format differs between Redis and Valkey, and by version. A replayed `INCR` must apply exactly once, and a replayed `HSET` would rebuild part of an erased row |
 | An existing tool such as RedisShake | It writes plain commands, which the deletion ledger does not filter |
-| Keyspace notifications | They need `CONFIG SET` on the source |
+| Keyspace notifications | They need `CONFIG SET` on the source. They now supply only [the cause of a removal](bugs/migration-records-false-deletes.md) |
 | **`CLIENT TRACKING ... BCAST`, and a new read of each changed key** | Chosen |
 
 Each change costs a read and an import of the whole row, so a wide hash that changes often is expensive. In return the tool keeps no state:
 `--resume` copies everything again, and removes the keys that the source lacks. Repeated changes of a key within one round cost one copy.
-A removal is an `IMPORT` without fields, so it adds no ledger entry, and a key that the source deletes and writes again is copied.
+A removal is an `IMPORT` without fields, whose ledger entry does not apply to its own source, so a key that the source deletes and writes again is copied.
 
 ## What was wrong in the first design
 

@@ -1,23 +1,23 @@
-# `migrate --resume` restores followed deletes if the source has returned to an older state
+# `migrate --resume` restored followed deletes if the source had returned to an older state
 
 - ID: test-endpoint-6
-- State: open
+- State: fixed
 - Found by: an independent model tester of the first fixes
-- Test: `resume_from_an_older_copy_of_the_source_restores_no_followed_delete` in `crates/tierkv/tests/process/bulk/migration_guards.rs`
+- Test: `resume_from_an_older_copy_of_the_source_restores_no_followed_delete` in `crates/tierkv/tests/process/bulk/migration_guards.rs`; `mirrored_deletion_applies_to_every_other_source` in `crates/tierkv-server/tests/server/import.rs`
 
 ## Symptom
 
-After the source restarts from an older RDB file, a resumed migration copies its deleted keys again, with status 0.
+After the source restarted from an older RDB file, a resumed migration copied its deleted keys again, with status 0.
 
 ## Cause
 
-A mirror ignores all mirrored entries, also those from an earlier process of the source.
+A mirror ignored all mirrored entries, also those from an earlier process of the source.
 
 ## Fix
 
-None yet; the test is an expected failure.
-An entry could hold a digest of the source's `run_id`, and apply to any other. That was not attempted.
+An entry holds a digest of the source node's `run_id`, its `master_replid2`, which a promotion changes, and the database. It applies to every other source.
+The dropped rows are counted before the cutover, and fail the comparison.
 
 ## Cost
 
-None
+A mirrored entry has 6 more bytes. After a restart, failover or resharding that lost nothing, a key that was deleted and written again needs `--source-time`. So it does if an earlier release followed the delete.

@@ -1,22 +1,33 @@
 # `migrate` recorded expired and unsupported keys as deleted
 
 - ID: test-endpoint-2
-- State: partly fixed
+- State: fixed
 - Found by: an independent model tester of the first fixes
-- Test: `mirror_records_no_deletion_of_an_absent_or_expiring_key` and the expected failure `mirrored_deletion_of_an_uncopied_key_drops_the_row_of_an_earlier_source` in `crates/tierkv-server/tests/server/import.rs`
+- Test: `delete_counts_whatever_the_state_of_its_copy`, `expiry_eviction_and_changes_of_another_database_are_no_deletes` and `removal_without_an_event_counts_as_a_delete` in `crates/tierkv/tests/process/bulk/migration_deletes.rs`; `mirror_records_no_deletion_of_an_absent_or_expiring_key` in `crates/tierkv-server/tests/server/import.rs`
 
 ## Symptom
 
-A later import dropped their rows. No release had this bug.
+A later import dropped their rows. After the first fix, it restored a key that the source had deleted before it was copied, and dropped an evicted one.
 
 ## Cause
 
-Every mirrored row that left its key absent added a ledger entry.
+The node decided from the state of the copy whether a removal was a delete. At first every absent key counted, and then only a copy that would not expire within a second.
 
 ## Fix
 
-`migrate` records a delete only if it removes data that would not expire within a second.
+`migrate` subscribes to the source's `del`, `rename_from`, `move_from`, `hdel`, `expired`, `hexpired` and `evicted` events, and sends the cause with the row.
+It receives them again after each read, so it has the event of every removal that the read shows.
+
+Where the cause is unknown, the removal counts as a delete, because an import reports the rows that it drops and cannot report those that it restores:
+
+- `--resume` removes a copy.
+- The source refuses `CONFIG GET`, and has sent no `del` event.
+- `hdel` names no field, so the fields that the copy loses count. If they are fewer than the events, the whole key does.
+- Valkey reports `EXPIRE key 0` as `expired`. So an expiry counts if the copy had over a second left.
 
 ## Cost
 
-Still open: a key that the source deletes before it was ever copied gets no ledger entry, so an import of an older source restores it.
+`migrate` sets an empty `notify-keyspace-events` on the source, refuses one that lacks its events, and needs the right to subscribe to them. All nodes must be upgraded first.
+Each pipeline of 500 keys takes one more round trip.
+
+The events cannot show two deletes: on Valkey, an expiry time in the past for a key without a lasting copy, and a field that one `HDEL` removes beside another and that is written again before the next read.

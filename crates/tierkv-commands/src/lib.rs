@@ -24,7 +24,7 @@ mod used_expiry;
 
 pub use arguments::{Arguments, OwnedArguments};
 pub use command::{Command, CommandKind, KeyRange, Role};
-pub use data::import::{ImportOutcome, ImportRow};
+pub use data::import::{ImportOutcome, ImportRow, MirroredDeletes};
 pub use error::CommandError;
 pub use execute::{execute, execute_read};
 pub use glob::{GlobPattern, MAX_PATTERN_BYTES};

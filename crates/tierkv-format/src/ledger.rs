@@ -2,6 +2,8 @@
 //!
 //! An entry is a record at a request position, so FLUSHALL keeps it, and scans and key counts omit it.
 
+use std::ops::Range;
+
 use bytes::Buf;
 use serde::Serialize;
 
@@ -92,6 +94,9 @@ impl LedgerKey {
     }
 }
 
+/// A mirror ID is shorter than a receipt's time, whose position it takes.
+pub const MIRROR_IDS: Range<u64> = 1..1 << 56;
+
 /// The value of a [`RecordKind::Ledger`] record: the latest deletion of its kind.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LedgerEntry {
@@ -100,8 +105,9 @@ pub struct LedgerEntry {
     pub visible_ms: Option<u64>,
     /// The time in the receipt, if the deletion is an ERASE.
     pub receipt_ms: Option<u64>,
-    /// The deletion was copied from a live source, which may write the data again.
-    pub is_mirrored: bool,
+    /// The live source from which the deletion was copied, and which may write the data again.
+    /// It is in [`MIRROR_IDS`].
+    pub mirror_id: Option<u64>,
 }
 
 impl LedgerEntry {
@@ -116,18 +122,20 @@ impl LedgerEntry {
         let batch = value.try_get_u64_le().map_err(|_| TRUNCATED)?;
         let visible_ms = value.try_get_u64_le().map_err(|_| TRUNCATED)?;
         let receipt_ms = value.try_get_u64_le().ok();
+        let mirror_id = receipt_ms.is_none().then(|| value.get_uint_le(value.len()));
         Ok(Some(Self {
             batch,
             visible_ms: (visible_ms != 0).then_some(visible_ms),
             receipt_ms,
-            is_mirrored: value == [1],
+            mirror_id: mirror_id.filter(|id| MIRROR_IDS.contains(id)),
         }))
     }
 
     pub fn to_record(self, key: Key<'_>) -> Record {
-        let (suffix, suffix_length) = match self.receipt_ms {
-            Some(receipt_ms) => (receipt_ms, 8),
-            None => (1, usize::from(self.is_mirrored)),
+        let (suffix, suffix_length) = match (self.receipt_ms, self.mirror_id) {
+            (Some(receipt_ms), _) => (receipt_ms, 8),
+            (None, Some(id)) => (id, id.ilog2() as usize / 8 + 1),
+            (None, None) => (0, 0),
         };
         let words = [self.batch, self.visible_ms.unwrap_or(0), suffix].map(u64::to_le_bytes);
         Record::new(
@@ -236,8 +244,7 @@ mod tests {
     fn compaction_gives_a_time_only_to_a_visible_entry_without_one() {
         let key = Key { position: 1, bytes: b"digest" };
         let create_record = |visible_ms| {
-            LedgerEntry { batch: 7, visible_ms, receipt_ms: None, is_mirrored: false }
-                .to_record(key)
+            LedgerEntry { batch: 7, visible_ms, receipt_ms: None, mirror_id: None }.to_record(key)
         };
         let retention = Retention { ledger_commit: Some((7, 50)), ..Retention::default() };
         let results = [None, Some(10)]
@@ -256,7 +263,7 @@ mod tests {
             (None, None, false),
             (Some(99), Some(98), false),
         ] {
-            let entry = LedgerEntry { batch: 7, visible_ms, receipt_ms, is_mirrored: false };
+            let entry = LedgerEntry { batch: 7, visible_ms, receipt_ms, mirror_id: None };
             let record = entry.to_record(key);
             assert_eq!(LedgerEntry::from_record(record.view()), Ok(Some(entry)));
             let retention = Retention { ledger_floor_ms: 100, ..Retention::default() };

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::mpsc::SyncSender;
 
 use anyhow::{Context, Result};
-use tierkv_commands::{CommandError, Protocol, ReplyWriter};
+use tierkv_commands::{CommandError, MirroredDeletes, Protocol, ReplyWriter};
 use tierkv_format::get_slot;
 use tierkv_format::hash::{HashEditor, HashEntry, HashView};
 use tierkv_format::record::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
@@ -135,6 +135,7 @@ impl Transaction {
         let mut arguments: Vec<&[u8]> = Vec::with_capacity(12 + 2 * entries.len());
         arguments.extend([b"IMPORT", row.key, filter.source_time_ms.as_bytes()]);
         arguments.extend(&filter.keywords);
+        arguments.extend(filter.mirror_arguments.iter().map(String::as_bytes));
         arguments.extend(filter.source_batch.iter().flat_map(|batch| [b"BATCH", batch.as_bytes()]));
         arguments.extend(wide_row.map(|_| &b"ENCODED"[..]));
         if let Some(expiry_ms) = &expiry_ms {
@@ -172,6 +173,7 @@ impl Transaction {
 struct Filter {
     source_time_ms: String,
     source_batch: Option<String>,
+    mirror_arguments: Vec<String>,
     keywords: Vec<&'static [u8]>,
 }
 
@@ -211,7 +213,12 @@ impl ChunkBuilder {
         let request_id = id.format_request_id(0);
         Self {
             id,
-            filter: Filter { source_time_ms: String::new(), source_batch: None, keywords },
+            filter: Filter {
+                source_time_ms: String::new(),
+                source_batch: None,
+                mirror_arguments: Vec::new(),
+                keywords,
+            },
             encoder,
             sender,
             chunk: Chunk::default(),
@@ -230,6 +237,19 @@ impl ChunkBuilder {
 
     pub fn set_source_batch(&mut self, batch: Option<u64>) {
         self.filter.source_batch = batch.map(|batch| batch.to_string());
+    }
+
+    /// Makes the following rows those of the live source `mirror_id`.
+    pub fn set_mirror(&mut self, mirror_id: u64, deletes: MirroredDeletes) {
+        let arguments = &mut self.filter.mirror_arguments;
+        *arguments = vec!["MIRROR".into(), "SOURCEID".into(), mirror_id.to_string()];
+        match deletes {
+            MirroredDeletes::LastingData => {}
+            MirroredDeletes::AllData { min_field_count } => {
+                arguments.extend(["FIELDDELETES".into(), min_field_count.to_string()])
+            }
+            MirroredDeletes::Key => arguments.push("KEYDELETED".into()),
+        }
     }
 
     pub fn set_file_offset(&mut self, offset: u64) {

@@ -4,6 +4,7 @@
 //! one row would drop the later rows of its own source.
 
 use tierkv_format::hash::{HashEditor, HashEntry, HashView};
+use tierkv_format::ledger::MIRROR_IDS;
 use tierkv_format::record::MAX_VALUE_BYTES;
 use tierkv_format::{Expiry, RecordKind};
 
@@ -43,6 +44,18 @@ enum Mode {
     Replace,
 }
 
+/// What a mirrored row records as deleted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MirroredDeletes {
+    /// The data that the row removes, unless it is about to expire.
+    LastingData,
+    /// The data that the row removes. If that is fewer than `min_field_count` fields, the source has
+    /// deleted an unknown one, so the key counts.
+    AllData { min_field_count: usize },
+    /// The key, even if it is absent or the row writes it again.
+    Key,
+}
+
 /// The arguments of `IMPORT`.
 pub struct ImportRow<'a> {
     pub key: &'a [u8],
@@ -50,7 +63,8 @@ pub struct ImportRow<'a> {
     pub source_batch: Option<u64>,
     pub accepts_lost_deletes: bool,
     pub ignores_flushall: bool,
-    pub is_mirror: bool,
+    pub mirror_id: Option<u64>,
+    pub mirrored_deletes: MirroredDeletes,
     mode: Mode,
     expiry_ms: Option<u64>,
     removed_fields: Fields<'a>,
@@ -122,6 +136,8 @@ impl<'a> ImportRow<'a> {
         let (mut accepts_lost_deletes, mut ignores_flushall, mut expiry_ms) = (false, false, None);
         let (mut removed_fields, mut arguments_per_field) = (rest.take(0), 2);
         let (mut is_encoded, mut is_mirror, mut source_batch) = (false, false, None);
+        let (mut source_id, mut mirrored_deletes) =
+            (MIRROR_IDS.start, MirroredDeletes::LastingData);
         let mode = loop {
             let keyword = take_arguments(&mut rest, 1)?.get(0);
             let is_keyword = |name: &str| keyword.eq_ignore_ascii_case(name.as_bytes());
@@ -137,6 +153,13 @@ impl<'a> ImportRow<'a> {
                 ignores_flushall = true;
             } else if is_keyword("mirror") {
                 is_mirror = true;
+            } else if is_keyword("sourceid") && is_mirror {
+                source_id = take_unsigned(&mut rest)?;
+            } else if is_keyword("keydeleted") && is_mirror {
+                mirrored_deletes = MirroredDeletes::Key;
+            } else if is_keyword("fielddeletes") && is_mirror {
+                let min_field_count = take_unsigned(&mut rest)? as usize;
+                mirrored_deletes = MirroredDeletes::AllData { min_field_count };
             } else if is_keyword("batch") {
                 source_batch = Some(take_unsigned(&mut rest)?);
             } else if is_keyword("encoded") {
@@ -154,6 +177,7 @@ impl<'a> ImportRow<'a> {
         };
         if (mode == Mode::String && rest.len() != 1)
             || (mode != Mode::Merge && !removed_fields.is_empty())
+            || !MIRROR_IDS.contains(&source_id)
         {
             return Err(CommandError::Syntax);
         }
@@ -163,7 +187,8 @@ impl<'a> ImportRow<'a> {
             source_batch,
             accepts_lost_deletes,
             ignores_flushall,
-            is_mirror,
+            mirror_id: is_mirror.then_some(source_id),
+            mirrored_deletes,
             mode,
             expiry_ms,
             removed_fields: Fields::parse(removed_fields, 1, is_encoded)?,
@@ -177,7 +202,17 @@ impl<'a> ImportRow<'a> {
     }
 
     pub(crate) fn needs_old_value(&self) -> bool {
-        self.mode == Mode::Merge || self.is_mirror
+        self.mode == Mode::Merge || self.mirror_id.is_some()
+    }
+
+    /// Returns whether the row replaces its key by nothing.
+    pub fn is_removal(&self) -> bool {
+        self.mode == Mode::Replace && self.fields.get_count() == 0
+    }
+
+    /// Returns whether the row removes the fields that it lacks, other than by a change of type.
+    pub fn replaces_fields(&self) -> bool {
+        self.mode == Mode::Replace
     }
 
     /// Iterates over the names of the fields that the row sets.

@@ -25,8 +25,8 @@ pub struct Source {
     pub accepts_lost_deletes: bool,
     /// Undoes a mistaken FLUSHALL. All other deletions still apply.
     pub ignores_flushall: bool,
-    /// The source is live, so its rows are newer than the deletions that were copied from it.
-    pub is_mirror: bool,
+    /// Identifies a live source, whose rows are newer than the deletions that were copied from it.
+    pub mirror_id: Option<u64>,
     /// The last batch in an export of this namespace. Later deletions apply whatever their time,
     /// because the export may have read an old copy of the bucket.
     pub last_batch: Option<u64>,
@@ -335,7 +335,7 @@ mod tests {
             batch,
             visible_ms,
             receipt_ms: None,
-            is_mirrored: false,
+            mirror_id: None,
         };
         for (entry, time_ms) in [
             (create_entry(1, Some(400)), 400),

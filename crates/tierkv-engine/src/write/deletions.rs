@@ -19,13 +19,13 @@ const MAX_FIELD_ENTRY_COUNT: usize = 65_536;
 pub(super) struct Deletions<'a> {
     ledger: &'a Ledger,
     field_entry_count: usize,
-    is_mirroring: bool,
+    mirror_id: Option<u64>,
     source_error: Option<SourceError>,
 }
 
 impl<'a> Deletions<'a> {
     pub fn new(ledger: &'a Ledger) -> Self {
-        Self { ledger, field_entry_count: 0, is_mirroring: false, source_error: None }
+        Self { ledger, field_entry_count: 0, mirror_id: None, source_error: None }
     }
 
     pub fn get_source_error(&self) -> Option<SourceError> {
@@ -134,9 +134,9 @@ impl Transaction<'_> {
         let Some(ledger_key) = self.deletions.ledger.get_recording_key() else { return false };
         let receipt_ms = (deletion == Deletion::Erase).then_some(self.get_time_ms());
         // The summary also stands for the fields that clients have deleted.
-        let is_mirrored = self.deletions.is_mirroring && deletion != Deletion::AnyField;
+        let mirror_id = self.deletions.mirror_id.filter(|_| deletion != Deletion::AnyField);
         // The batch sets its number when it takes the record.
-        let entry = LedgerEntry { batch: u64::MAX, visible_ms: None, receipt_ms, is_mirrored };
+        let entry = LedgerEntry { batch: u64::MAX, visible_ms: None, receipt_ms, mirror_id };
         self.add_write(entry.to_record(ledger_key.compute_entry_key(key, deletion).view()));
         true
     }
@@ -171,14 +171,14 @@ impl Transaction<'_> {
         }
     }
 
-    /// Records that a live source has deleted `field`, or else `key`. The entry applies to other sources.
-    pub fn record_mirrored_deletion(&mut self, key: Key<'_>, field: Option<&[u8]>) {
-        self.deletions.is_mirroring = true;
+    /// Records that source `mirror_id` has deleted `field`, or else `key`. The entry applies to other sources.
+    pub fn record_mirrored_deletion(&mut self, mirror_id: u64, key: Key<'_>, field: Option<&[u8]>) {
+        self.deletions.mirror_id = Some(mirror_id);
         match field {
             Some(field) => self.record_field_deletion(key, field),
             None => self.record_key_deletion(key),
         }
-        self.deletions.is_mirroring = false;
+        self.deletions.mirror_id = None;
     }
 
     /// Deletes `keys` with entries that are kept forever, and returns the receipt.
@@ -213,8 +213,10 @@ impl Transaction<'_> {
         };
         let is_deleted = |entry_key: Key<'_>| {
             self.get(entry_key).is_some_and(|record| {
-                let is_mirrored = matches!(LedgerEntry::from_record(record), Ok(Some(entry)) if entry.is_mirrored);
-                !(source.is_mirror && is_mirrored) && ledger.is_deleted_since(record, source, cutoff_ms)
+                let entry = LedgerEntry::from_record(record).ok().flatten();
+                let mirror_id = entry.and_then(|entry| entry.mirror_id);
+                (mirror_id.is_none() || mirror_id != source.mirror_id)
+                    && ledger.is_deleted_since(record, source, cutoff_ms)
             })
         };
         let [deleted, erased, summary] = ledger.get_key().compute_row_keys(key);

@@ -1,9 +1,13 @@
 //! `IMPORT`, which the deletion ledger filters in the write queue.
 
-use tierkv_commands::{Arguments, CommandError, ImportOutcome, ImportRow, Keyspace, ReplyWriter};
+use std::collections::BTreeSet;
+
+use tierkv_commands::{
+    Arguments, CommandError, ImportOutcome, ImportRow, Keyspace, MirroredDeletes, ReplyWriter,
+};
 use tierkv_engine::{Namespace, RowFilter, Source, WriteRequest};
 use tierkv_format::hash::HashView;
-use tierkv_format::{Expiry, KeyHasher, RecordKind};
+use tierkv_format::{Expiry, KeyHasher, RecordKind, RecordRef};
 
 use super::write::TransactionKeyspace;
 
@@ -15,7 +19,7 @@ fn get_source(row: &ImportRow<'_>) -> Source {
         time_ms: row.source_ms,
         accepts_lost_deletes: row.accepts_lost_deletes,
         ignores_flushall: row.ignores_flushall,
-        is_mirror: row.is_mirror,
+        mirror_id: row.mirror_id,
         last_batch: row.source_batch,
     }
 }
@@ -54,20 +58,36 @@ fn import_row(
 ) -> Result<ImportOutcome, CommandError> {
     let row = ImportRow::parse(arguments)?;
     let key = keyspace.hasher.hash_key(row.key);
-    match keyspace.transaction.filter_row(key, get_source(&row), row.list_fields()) {
-        RowFilter::Keep { dropped_indexes } if row.is_mirror => {
-            mirror_row(&row, keyspace, &dropped_indexes)
+    let filter = keyspace.transaction.filter_row(key, get_source(&row), row.list_fields());
+    match (filter, row.mirror_id) {
+        (RowFilter::Keep { dropped_indexes }, Some(mirror_id)) => {
+            mirror_row(&row, mirror_id, keyspace, &dropped_indexes)
         }
-        RowFilter::Keep { dropped_indexes } => row.write_row(keyspace, &dropped_indexes),
-        RowFilter::Cleared => Ok(ImportOutcome::Cleared),
+        (RowFilter::Keep { dropped_indexes }, None) => row.write_row(keyspace, &dropped_indexes),
+        (RowFilter::Cleared, _) => Ok(ImportOutcome::Cleared),
+        (RowFilter::Deleted, Some(_)) => {
+            let has_delete = match row.mirrored_deletes {
+                MirroredDeletes::LastingData => false,
+                MirroredDeletes::AllData { min_field_count } => {
+                    min_field_count > 0 || (row.is_removal() && keyspace.get(row.key).is_some())
+                }
+                MirroredDeletes::Key => true,
+            };
+            // A mirrored entry would replace the one that keeps this source from restoring the key.
+            if has_delete {
+                keyspace.transaction.delete(key);
+            }
+            Ok(ImportOutcome::Deleted)
+        }
         // The engine discards the reply of a refused request.
-        RowFilter::Deleted | RowFilter::Refused => Ok(ImportOutcome::Deleted),
+        (RowFilter::Deleted | RowFilter::Refused, _) => Ok(ImportOutcome::Deleted),
     }
 }
 
-/// Writes the current state of a key in a live source, and records what that removes as deleted.
+/// Writes the current state of a key in a live source, and records what the source has deleted.
 fn mirror_row(
     row: &ImportRow<'_>,
+    mirror_id: u64,
     keyspace: &mut TransactionKeyspace<'_, '_>,
     dropped_indexes: &[usize],
 ) -> Result<ImportOutcome, CommandError> {
@@ -75,23 +95,42 @@ fn mirror_row(
     let outcome = row.write_row(keyspace, dropped_indexes)?;
     if outcome == ImportOutcome::Expired {
         keyspace.put(row.key, RecordKind::Tombstone, Expiry::NEVER, &[]);
-        return Ok(outcome);
     }
-    let expiry_limit_ms = keyspace.get_time_ms() + MIRRORED_EXPIRY_TOLERANCE_MS;
+    let old = old.as_ref().map(|old| old.view());
+    for field in list_deletions(row, old, keyspace.get_time_ms())? {
+        keyspace.transaction.record_mirrored_deletion(mirror_id, key, field);
+    }
+    Ok(outcome)
+}
+
+/// Returns the fields of `old` that count as deleted by `row`. `None` stands for the key.
+fn list_deletions<'a>(
+    row: &ImportRow<'_>,
+    old: Option<RecordRef<'a>>,
+    now_ms: u64,
+) -> Result<Vec<Option<&'a [u8]>>, CommandError> {
+    let (expiry_limit_ms, min_field_count) = match row.mirrored_deletes {
+        MirroredDeletes::LastingData => (now_ms + MIRRORED_EXPIRY_TOLERANCE_MS, 0),
+        MirroredDeletes::AllData { min_field_count } => (0, min_field_count),
+        MirroredDeletes::Key => return Ok(vec![None]),
+    };
     let is_lasting =
         |expiry_ms: Option<u64>| expiry_ms.is_none_or(|time_ms| time_ms > expiry_limit_ms);
-    match (old.filter(|old| is_lasting(old.view().get_expiry_ms())), keyspace.get(row.key)) {
-        (Some(_), None) => keyspace.transaction.record_mirrored_deletion(key, None),
-        (Some(old), Some(new)) if [old.get_kind(), new.get_kind()] == [RecordKind::Hash; 2] => {
-            let new_hash = HashView::parse(new.get_value())?;
+    let (mut fields, mut has_removed_data) = (Vec::new(), false);
+    match old.filter(|old| is_lasting(old.get_expiry_ms()) && row.replaces_fields()) {
+        Some(old) if old.get_kind() == RecordKind::Hash => {
+            // A field that the ledger drops, or whose TTL has just elapsed, is still in the source.
+            let source_fields = BTreeSet::from_iter(row.list_fields());
             for entry in HashView::parse(old.get_value())?.iter() {
                 let entry = entry?;
-                if is_lasting(entry.expiry_ms) && new_hash.get_value(entry.field)?.is_none() {
-                    keyspace.transaction.record_mirrored_deletion(key, Some(entry.field));
+                if is_lasting(entry.expiry_ms) && !source_fields.contains(entry.field) {
+                    has_removed_data = true;
+                    fields.push(Some(entry.field));
                 }
             }
         }
-        _ => {}
+        old => has_removed_data = old.is_some(),
     }
-    Ok(outcome)
+    let is_key_deleted = fields.len() < min_field_count || (has_removed_data && row.is_removal());
+    Ok(if is_key_deleted { vec![None] } else { fields })
 }

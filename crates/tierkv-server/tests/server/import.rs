@@ -252,15 +252,58 @@ async fn mirror_records_no_deletion_of_an_absent_or_expiring_key() {
     }
 }
 
-/// Known issue: journal/bugs/migration-records-false-deletes.md
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "an older import restored the deleted key")]
 async fn mirrored_deletion_of_an_uncopied_key_drops_the_row_of_an_earlier_source() {
     let node = start_single_node(ServerConfig::default()).await;
     let mut client = node.connect();
     let export_ms = wait_for_source_time(&mut client).await;
     let migration_ms = wait_for_source_time(&mut client).await;
-    assert_eq!(client.call(&format!("IMPORT key {migration_ms} MIRROR REPLACE")).await, ":0");
+    let deletion = format!("IMPORT key {migration_ms} MIRROR KEYDELETED REPLACE");
+    assert_eq!(client.call(&deletion).await, ":0");
     client.call(&format!("IMPORT key {export_ms} STRING v")).await;
-    assert_ne!(client.call("EXISTS key").await, ":1", "an older import restored the deleted key");
+    assert_eq!(client.call("EXISTS key").await, ":0", "an older import restored the deleted key");
+}
+
+#[tokio::test(start_paused = true)]
+async fn mirrored_deletion_applies_to_every_other_source() {
+    let node = start_single_node(ServerConfig::default()).await;
+    let deletions = [
+        ("HSET hash a 1 b 2", ":2"),
+        ("IMPORT hash 0 MIRROR SOURCEID 256 FIELDDELETES 1 REPLACE b 2", ":0"),
+        ("IMPORT key 0 MIRROR SOURCEID 72057594037927935 KEYDELETED STRING v", ":0"),
+        ("IMPORT key 0 MIRROR SOURCEID 72057594037927936 STRING v", "-ERR syntax error"),
+        ("IMPORT key 0 MIRROR SOURCEID 0 STRING v", "-ERR syntax error"),
+        ("IMPORT key 0 KEYDELETED STRING v", "-ERR syntax error"),
+    ];
+    node.connect().check_pipeline(&deletions).await;
+    flush_memtables(&node).await;
+    let imports = [
+        ("IMPORT hash 0 MIRROR SOURCEID 256 REPLACE a 1 b 2", ":0"),
+        ("IMPORT hash 0 MIRROR SOURCEID 7 FIELDDELETES 0 REPLACE a 1 b 2", ":1"),
+        // The dropped field has not become a deletion by source 7.
+        ("IMPORT hash 0 MIRROR SOURCEID 7 FIELDDELETES 0 REPLACE a 1 b 2", ":1"),
+        ("IMPORT key 0 MIRROR SOURCEID 72057594037927935 STRING v", ":0"),
+        ("IMPORT key 0 MIRROR STRING v", ":-1"),
+        ("IMPORT key 0 MIRROR SOURCEID 7 STRING v", ":-1"),
+        ("EXISTS key", ":1"),
+        ("IMPORT key 0 MIRROR SOURCEID 7 KEYDELETED REPLACE", ":-1"),
+        ("EXISTS key", ":0"),
+        ("IMPORT key 0 MIRROR SOURCEID 7 STRING v", ":-1"),
+    ];
+    node.connect().check_pipeline(&imports).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn mirror_records_the_deletion_of_expiring_data_unless_it_may_be_an_expiry() {
+    let node = start_single_node(ServerConfig::default()).await;
+    let steps = [
+        ("SET string v PX 900", "+OK"),
+        ("IMPORT string 0 MIRROR FIELDDELETES 0 REPLACE", ":0"),
+        ("IMPORT string 0 STRING v", ":-1"),
+        ("HSET hash a 1 b 2", ":2"),
+        ("PEXPIRE hash 900", ":1"),
+        ("IMPORT hash 0 MIRROR FIELDDELETES 1 REPLACE b 2", ":0"),
+        ("IMPORT hash 0 MERGE a 1 b 2", ":1"),
+    ];
+    node.connect().check_pipeline(&steps).await;
 }

@@ -1,14 +1,68 @@
-//! The names of the keys that change on one source node.
+//! The keys that change on one source node, and why their data was removed.
 //!
-//! They come from the broadcast mode of client-side caching, which needs no change to the source's
-//! configuration and no right to replicate.
+//! The names come from the broadcast mode of client-side caching, which reports every change and
+//! needs no right to replicate. The causes come from keyspace notifications.
 
-use anyhow::{Context, Result, bail};
-use redis::{Connection, Value};
+use std::collections::BTreeMap;
+use std::time::Instant;
+
+use anyhow::{Context, Result, bail, ensure};
+use redis::{Connection, ConnectionLike, Value, from_redis_value};
+use tierkv_commands::MirroredDeletes;
 
 use super::server::Keys;
 
-pub struct ChangeFeed(Connection);
+const INVALIDATION_CHANNEL: &str = "__redis__:invalidate";
+const EVENT_NAMES: [&str; 7] =
+    ["del", "rename_from", "move_from", "hdel", "expired", "hexpired", "evicted"];
+const EVENT_SETTING: &str = "notify-keyspace-events";
+/// The flags of [`EVENT_SETTING`] that enable [`EVENT_NAMES`].
+const EVENT_FLAGS: &str = "Eghxe";
+const LOST: &str = "the connection that reports changes was lost; if the source is healthy, \
+    raise its client-output-buffer-limit for pubsub";
+
+/// The events that have removed a key or some of its fields.
+#[derive(Clone, Copy, Default)]
+struct Events {
+    is_deleted: bool,
+    field_delete_count: usize,
+    has_expiry: bool,
+    is_evicted: bool,
+}
+
+/// How the import of a row treats the data that its copy loses.
+pub struct Removals {
+    pub deletes: MirroredDeletes,
+    /// The source has evicted the key, so the removal of its earlier copy is no delete.
+    pub is_evicted: bool,
+}
+
+pub struct ChangeFeed {
+    connection: Connection,
+    prefix: Vec<u8>,
+    /// The changes that the last [`Self::take_changed_keys`] returned.
+    taken_changes: BTreeMap<Vec<u8>, Events>,
+    later_changes: BTreeMap<Vec<u8>, Events>,
+    /// Every event before this time has been received.
+    ping_time: Instant,
+    /// The key of the last message, if that was `hexpired`.
+    field_expiry_key: Option<Vec<u8>>,
+    has_verified_setting: bool,
+    has_received_delete: bool,
+}
+
+/// Returns `None` if the source refuses CONFIG, as managed services do.
+fn fetch_event_flags(connection: &mut Connection) -> Result<Option<String>> {
+    match redis::cmd("CONFIG").arg(("GET", EVENT_SETTING)).query::<Vec<String>>(connection) {
+        Ok(mut reply) => Ok(reply.pop()),
+        Err(error) if error.code().is_some() => Ok(None),
+        Err(error) => Err(error.into()),
+    }
+}
+
+fn has_required_flags(flags: &str) -> bool {
+    EVENT_FLAGS.chars().all(|flag| flags.contains(flag) || (flag != 'E' && flags.contains('A')))
+}
 
 impl ChangeFeed {
     pub fn subscribe(mut connection: Connection, prefix: &str) -> Result<Self> {
@@ -17,27 +71,149 @@ impl ChangeFeed {
             .arg(&["TRACKING", "ON", "REDIRECT", &id.to_string(), "BCAST", "PREFIX", prefix])
             .exec(&mut connection)
             .context("the source refused CLIENT TRACKING, which needs Redis 6 or Valkey")?;
-        redis::cmd("SUBSCRIBE").arg("__redis__:invalidate").exec(&mut connection)?;
-        Ok(Self(connection))
+        redis::cmd("SUBSCRIBE").arg(INVALIDATION_CHANNEL).exec(&mut connection)?;
+        let channels =
+            EVENT_NAMES.map(|name| format!("__keyevent@{}__:{name}", connection.get_db()));
+        connection
+            .send_packed_command(&redis::cmd("SUBSCRIBE").arg(&channels).get_packed_command())?;
+        let mut feed = Self {
+            connection,
+            prefix: prefix.into(),
+            taken_changes: BTreeMap::new(),
+            later_changes: BTreeMap::new(),
+            ping_time: Instant::now(),
+            field_expiry_key: None,
+            has_verified_setting: false,
+            has_received_delete: false,
+        };
+        feed.receive_changes()?;
+        Ok(feed)
+    }
+
+    /// Enables the events of `node`, unless that would send more of them to other subscribers.
+    pub fn enable_events(&mut self, node: &str, connection: &mut Connection) -> Result<()> {
+        let Some(flags) = fetch_event_flags(connection)? else {
+            eprintln!(
+                "{node} refused CONFIG GET. Unless its {EVENT_SETTING} includes {EVENT_FLAGS}, \
+                 expired and evicted keys count as deleted."
+            );
+            return Ok(());
+        };
+        if !has_required_flags(&flags) {
+            let advice = format!(
+                "{node} does not report its deletes; run CONFIG SET {EVENT_SETTING} {flags}{EVENT_FLAGS} there"
+            );
+            ensure!(flags.is_empty(), advice);
+            let mut command = redis::cmd("CONFIG");
+            command.arg(("SET", EVENT_SETTING, EVENT_FLAGS)).exec(connection).context(advice)?;
+            eprintln!("Set {EVENT_SETTING} to {EVENT_FLAGS} on {node}.");
+        }
+        self.has_verified_setting = true;
+        Ok(())
+    }
+
+    /// Fails if the events were disabled after [`Self::enable_events`].
+    pub fn check_events(&self, connection: &mut Connection) -> Result<()> {
+        ensure!(
+            !self.has_verified_setting
+                || fetch_event_flags(connection)?.is_some_and(|flags| has_required_flags(&flags)),
+            "its {EVENT_SETTING} no longer includes {EVENT_FLAGS}"
+        );
+        Ok(())
     }
 
     /// Returns the key of every change that the source acknowledged before this call, unless an
     /// earlier call has returned it since. The source bounds their number: it closes a connection
     /// that falls behind.
     pub fn take_changed_keys(&mut self) -> Result<Keys> {
-        const LOST: &str = "the connection that reports changes was lost; if the source is healthy, \
-            raise its client-output-buffer-limit for pubsub";
-        self.0.send_packed_command(&redis::cmd("PING").get_packed_command()).context(LOST)?;
-        let mut keys = Keys::new();
+        self.receive_changes()?;
+        self.taken_changes = std::mem::take(&mut self.later_changes);
+        Ok(self.taken_changes.keys().cloned().collect())
+    }
+
+    /// Classifies the removals that the state of `key` shows. It was read after the last
+    /// [`Self::take_changed_keys`] and before `reply_time`.
+    pub fn take_removals(
+        &mut self,
+        key: &[u8],
+        is_absent: bool,
+        reply_time: Instant,
+    ) -> Result<Removals> {
+        if self.ping_time <= reply_time {
+            self.receive_changes()?;
+        }
+        let (taken, later) = (self.taken_changes.get(key), self.later_changes.get_mut(key));
+        let is_changed = taken.is_some() || later.is_some();
+        let mut events = taken.copied().unwrap_or_default();
+        if let Some(later) = later {
+            events.is_deleted |= later.is_deleted;
+            events.field_delete_count += std::mem::take(&mut later.field_delete_count);
+            events.has_expiry |= later.has_expiry;
+            events.is_evicted |= later.is_evicted;
+        }
+        // Tracking also reports the keys of other databases, and can follow the event of its change.
+        let may_lack_events = !self.has_verified_setting && !self.has_received_delete;
+        let deletes = match events {
+            Events { is_deleted: true, .. } => MirroredDeletes::Key,
+            // Valkey also reports an expiry time in the past as an expiry, and that is a delete.
+            Events { has_expiry: true, field_delete_count: 0, .. } => MirroredDeletes::LastingData,
+            Events { is_evicted: false, .. } if may_lack_events && is_changed && is_absent => {
+                MirroredDeletes::Key
+            }
+            _ => MirroredDeletes::AllData { min_field_count: events.field_delete_count },
+        };
+        Ok(Removals { deletes, is_evicted: events.is_evicted })
+    }
+
+    fn receive_changes(&mut self) -> Result<()> {
+        self.ping_time = Instant::now();
+        let ping = redis::cmd("PING").get_packed_command();
+        self.connection.send_packed_command(&ping).context(LOST)?;
         loop {
-            let mut parts: Vec<Value> =
-                redis::from_redis_value(self.0.recv_response().context(LOST)?)?;
-            match (parts.len(), parts.pop()) {
-                (2, _) => return Ok(keys),
-                (3, Some(Value::Nil)) => bail!("the source was flushed or reloaded"),
-                (3, Some(names)) => keys.extend(redis::from_redis_value::<Vec<Vec<u8>>>(names)?),
-                (count, _) => bail!("the source sent a message of {count} parts; expected 2 or 3"),
+            let parts: Vec<Value> = match self.connection.recv_response().context(LOST)? {
+                Value::ServerError(error) if error.code() == "NOPERM" => bail!(
+                    "the source refused SUBSCRIBE or PING; allow this user both, and the channels __keyevent@*"
+                ),
+                message => from_redis_value(message.extract_error()?)?,
+            };
+            match <[Value; 3]>::try_from(parts) {
+                Err(parts) if parts.len() == 2 => return Ok(()),
+                Err(parts) => {
+                    bail!("the source sent a message of {} parts; expected 2 or 3", parts.len())
+                }
+                Ok([_, _, Value::Nil]) => bail!("the source was flushed or reloaded"),
+                // It confirms a subscription.
+                Ok([_, _, Value::Int(_)]) => {}
+                Ok([_, channel, payload]) => {
+                    self.add_message(&from_redis_value::<String>(channel)?, payload)?
+                }
             }
         }
+    }
+
+    fn add_message(&mut self, channel: &str, payload: Value) -> Result<()> {
+        let field_expiry_key = self.field_expiry_key.take();
+        if channel == INVALIDATION_CHANNEL {
+            for key in from_redis_value::<Vec<Vec<u8>>>(payload)? {
+                self.later_changes.entry(key).or_default();
+            }
+            return Ok(());
+        }
+        let (name, key) = (channel.rsplit(':').next(), from_redis_value::<Vec<u8>>(payload)?);
+        self.has_received_delete |= name == Some("del");
+        if !key.starts_with(&self.prefix) {
+            return Ok(());
+        }
+        let events = self.later_changes.entry(key.clone()).or_default();
+        match name {
+            Some("hdel") => events.field_delete_count += 1,
+            Some("expired") => events.has_expiry = true,
+            Some("hexpired") => (events.has_expiry, self.field_expiry_key) = (true, Some(key)),
+            Some("evicted") => events.is_evicted = true,
+            // The expiry of the last field removes the key.
+            Some("del") if field_expiry_key == Some(key) => {}
+            _ => events.is_deleted = true,
+        }
+        Ok(())
     }
 }

@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
-use tierkv_commands::CommandError;
+use tierkv_commands::{CommandError, MirroredDeletes};
 use tierkv_format::hash::HashEntry;
 
 use self::changes::ChangeFeed;
@@ -101,6 +101,9 @@ impl<'a> Migration<'a> {
             self.check_target_keys(inputs.iter_mut().map(|(_, feed, _)| feed).collect())?;
         }
         self.topology.check_all_nodes(&self.source)?;
+        for (node, feed, _) in &mut inputs {
+            feed.enable_events(node, &mut self.source.connect(node)?)?;
+        }
         let progress = ProgressBar::no_length()
             .with_style(ProgressStyle::with_template("{human_pos} keys and changes copied")?);
         let incomplete_count = AtomicUsize::new(inputs.len());
@@ -114,14 +117,15 @@ impl<'a> Migration<'a> {
                 loop {
                     let is_last_round = is_stopping.load(Ordering::SeqCst);
                     ensure!(!is_last_round || is_complete, StoppedEarly);
-                    if check_time.elapsed() >= TOPOLOGY_CHECK_INTERVAL {
+                    if is_last_round || check_time.elapsed() >= TOPOLOGY_CHECK_INTERVAL {
                         self.topology.check_node(node, &mut connection)?;
+                        feed.check_events(&mut connection)?;
                         check_time = Instant::now();
                     }
                     let mut keys = feed.take_changed_keys()?;
                     keys.extend(scan.take_keys(ROUND_KEY_COUNT)?);
                     let reception = stale_keys.try_recv().map(|stale_keys| keys.extend(stale_keys));
-                    self.import_keys(&keys, &mut reader, &mut sender)?;
+                    self.import_keys(node, &keys, &mut feed, &mut reader, &mut sender)?;
                     progress.inc(keys.len() as u64);
                     // A failed search sets `is_stopping` before it disconnects.
                     if !is_complete
@@ -203,6 +207,12 @@ impl<'a> Migration<'a> {
         eprintln!(
             "All keys are copied{exceptions}; following changes. To cut over, stop the writers and press Ctrl-C."
         );
+        if self.options.resume && deleted_row_count + deleted_field_count > 0 {
+            eprintln!(
+                "After a restart or failover of the source, the deletes that an earlier run followed \
+                 apply too. If the source has lost no write, pass the current time as --source-time."
+            );
+        }
     }
 
     /// Protects the cluster's keys from a wrong source, and from a source node that has restarted empty.
@@ -218,8 +228,8 @@ impl<'a> Migration<'a> {
                  migration wrote all of them"
             );
             for feed in feeds.lock().expect("no thread panics").iter_mut() {
- feed.take_changed_keys()?;
- }
+                feed.take_changed_keys()?;
+            }
             let mut counts = counts.lock().expect("no thread panics");
             for (index, keys) in [keys, absent_keys].into_iter().enumerate() {
                 for (node, keys) in self.source.group_by_node(keys) {
@@ -273,10 +283,12 @@ impl<'a> Migration<'a> {
         })
     }
 
-    /// Gives `keys` their state in the source.
+    /// Gives `keys` their state in the source's `node`.
     fn import_keys(
         &self,
+        node: &str,
         keys: &Keys,
+        feed: &mut ChangeFeed,
         reader: &mut RowReader<'_>,
         sender: &mut Sender<'_>,
     ) -> Result<()> {
@@ -285,19 +297,23 @@ impl<'a> Migration<'a> {
         }
         let clock = sender.fetch_clock()?;
         let (chunk_sender, chunks) = sync_channel(0);
-        let mut builder = ChunkBuilder::new(
-            ImportId::new(clock.get_unix_ms()),
-            vec![b"MIRROR"],
-            None,
-            chunk_sender,
-        );
+        let mut builder =
+            ChunkBuilder::new(ImportId::new(clock.get_unix_ms()), Vec::new(), None, chunk_sender);
         builder.start_file(0, 0, self.options.source_time_ms.unwrap_or(0));
+        let mirror_id = self.topology.get_mirror_id(node);
         std::thread::scope(|scope| {
             let reading = scope.spawn(move || {
                 reader.read_rows(keys, |key, row| {
                     if let Content::Unsupported(_) = row.content {
                         builder.add_bad_row(0, "its type is not supported")?;
                     }
+                    let is_absent = row.content == Content::Absent;
+                    let removals = feed.take_removals(key, is_absent, row.reply_time)?;
+                    if removals.is_evicted {
+                        builder.set_mirror(mirror_id, MirroredDeletes::LastingData);
+                        builder.add_row(0, &create_expired_row(key), WriteMode::Replace)?;
+                    }
+                    builder.set_mirror(mirror_id, removals.deletes);
                     builder.add_row(0, &convert_row(key, &row, clock), WriteMode::Replace)
                 })?;
                 builder.finish_chunk()
@@ -311,7 +327,7 @@ impl<'a> Migration<'a> {
                 );
                 ensure!(
                     refused_rows.iter().all(|row| row.cause != CommandError::Syntax.to_string()),
-                    "a node does not support IMPORT MIRROR; upgrade all nodes first"
+                    "a node does not support IMPORT MIRROR SOURCEID; upgrade all nodes first"
                 );
                 summary.bad_row_count = (refused_rows.len() + chunk.bad_rows.len()) as u64;
                 self.summary.lock().expect("no thread panics").add_counts(summary);
@@ -324,6 +340,11 @@ impl<'a> Migration<'a> {
 #[derive(Debug, thiserror::Error)]
 #[error("it was stopped before all keys were copied")]
 struct StoppedEarly;
+
+/// Returns a row that removes `key` without a ledger entry.
+fn create_expired_row(key: &[u8]) -> SnapshotRow<'_> {
+    SnapshotRow { key, value: Some(b""), fields: Vec::new(), expiry_ms: Some(1) }
+}
 
 /// A key of an unsupported type becomes a removal, so that no older value remains.
 fn convert_row<'a>(key: &'a [u8], row: &'a Row, clock: ClusterClock) -> SnapshotRow<'a> {

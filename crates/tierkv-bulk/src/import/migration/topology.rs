@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 
 use anyhow::{Context, Result, ensure};
-use redis::{Connection, InfoDict};
+use redis::{Connection, ConnectionLike, InfoDict};
+use tierkv_format::ledger::MIRROR_IDS;
 
 use super::server::Server;
 
@@ -12,12 +13,21 @@ use super::server::Server;
 struct NodeView {
     /// Changes at a restart.
     run_id: Option<String>,
+    /// Changes whenever the node can have lost writes: at a restart or a promotion.
+    mirror_id: u64,
     /// The slot ranges by node ID. It is empty outside a cluster.
     slot_ranges: BTreeMap<String, String>,
     /// The addresses of the cluster's primaries that have no slot and have not failed.
     empty_primaries: Vec<String>,
     /// Outside a cluster, the promotion of a replica shows only as its absence here.
     replicas: BTreeSet<String>,
+}
+
+fn compute_mirror_id(history: [Option<String>; 2], database: i64) -> u64 {
+    let [run_id, former_replication_id] = history.map(Option::unwrap_or_default);
+    let digest = blake3::hash(format!("{run_id} {former_replication_id} {database}").as_bytes());
+    let number = u64::from_le_bytes(*digest.as_bytes().first_chunk().expect("it has 32 bytes"));
+    (number % MIRROR_IDS.end).max(MIRROR_IDS.start)
 }
 
 impl NodeView {
@@ -27,8 +37,10 @@ impl NodeView {
             info.get::<String>("role").is_none_or(|role| role == "master"),
             "it is a replica, which can lack acknowledged writes; pass the primary as --from"
         );
+        let history = ["run_id", "master_replid2"].map(|name| info.get::<String>(name));
         let mut view = Self {
             run_id: info.get("run_id"),
+            mirror_id: compute_mirror_id(history, connection.get_db()),
             slot_ranges: BTreeMap::new(),
             empty_primaries: Vec::new(),
             replicas: BTreeSet::new(),
@@ -83,6 +95,11 @@ impl Topology {
         empty_primaries.iter().try_for_each(|node| fetch_view(node).map(drop))?;
         ensure!(source.rediscover()?.has_owners_of(source), "it has moved a slot or failed over");
         Ok(Self(views))
+    }
+
+    /// Returns the ID of the history that `node` had at the start.
+    pub fn get_mirror_id(&self, node: &str) -> u64 {
+        self.0[node].lock().expect("no thread panics").mirror_id
     }
 
     /// Fails if `node`, to which `connection` leads, may have lost keys or passed them to another node.

@@ -12,7 +12,7 @@ use super::{Fixture, connect, read_hash};
 use crate::harness::{Client, Process, WAIT_TIMEOUT, create_command, run_to_success, wait_until};
 
 impl Fixture {
-    fn start_migration(&self, source: &Valkey, flags: &[&str]) -> Process {
+    pub(super) fn start_migration(&self, source: &Valkey, flags: &[&str]) -> Process {
         start_migration(
             create_migrate_command(source, &self.cluster, flags),
             &self.directory.path().join("log"),
@@ -20,7 +20,7 @@ impl Fixture {
     }
 
     /// Returns the output of the last migration, and removes it.
-    fn take_migration_log(&self) -> String {
+    pub(super) fn take_migration_log(&self) -> String {
         let path = self.directory.path().join("log");
         let log = std::fs::read_to_string(&path).unwrap();
         std::fs::remove_file(path).unwrap();
@@ -28,13 +28,18 @@ impl Fixture {
     }
 
     #[track_caller]
-    fn assert_cutover_fails(&self, migration: Process, expected_message: &str) {
+    pub(super) fn assert_cutover_fails(&self, migration: Process, expected_message: &str) {
         let (is_successful, log) = (migration.terminate(WAIT_TIMEOUT), self.take_migration_log());
         assert!(!is_successful && log.contains(expected_message), "{log}");
     }
 
     #[track_caller]
-    fn assert_migration_is_refused(&self, source: &Valkey, flags: &[&str], expected_message: &str) {
+    pub(super) fn assert_migration_is_refused(
+        &self,
+        source: &Valkey,
+        flags: &[&str],
+        expected_message: &str,
+    ) {
         let path = self.directory.path().join("log");
         let _migration =
             Process::spawn_logged(create_migrate_command(source, &self.cluster, flags), &path)
@@ -214,10 +219,8 @@ fn download_of_an_rdb_file_is_no_failover() {
     assert!(migration.terminate(WAIT_TIMEOUT), "{}", fixture.take_migration_log());
 }
 
-/// Known issue: journal/bugs/migration-copies-rolled-back-source.md
 #[test]
 #[ignore = "needs valkey-server on PATH"]
-#[should_panic(expected = "key deleted")]
 fn resume_from_an_older_copy_of_the_source_restores_no_followed_delete() {
     let (source, older_copy, fixture) = (Valkey::start(&[]), Valkey::start(&[]), Fixture::start());
     for server in [&source, &older_copy] {
@@ -227,6 +230,7 @@ fn resume_from_an_older_copy_of_the_source_restores_no_followed_delete() {
     source.execute("DEL deleted");
     assert!(migration.terminate(WAIT_TIMEOUT));
     fixture.take_migration_log();
-    drop(fixture.start_migration(&older_copy, &["--resume"]));
+    let migration = fixture.start_migration(&older_copy, &["--resume"]);
     fixture.assert_hash("deleted", "");
+    fixture.assert_cutover_fails(migration, "If the source has lost no write");
 }

@@ -7,6 +7,7 @@ mod exports;
 mod ingest;
 mod large_transactions;
 mod migration;
+mod migration_deletes;
 mod migration_guards;
 mod parquet_files;
 mod resuming;

@@ -1,0 +1,149 @@
+//! Which removals in the source of `tierkv migrate` count as deletes for a later import.
+
+use rustix::process::Signal;
+use tierkv_testkit::client::Reply;
+use tierkv_testkit::valkey::Valkey;
+
+use super::{Fixture, connect, read_hash};
+use crate::harness::{Process, WAIT_TIMEOUT, wait_until};
+
+fn run_commands(source: &Valkey, commands: &[&str]) {
+    for command in commands {
+        assert!(!matches!(source.execute(command), Reply::Error(_)), "{command}");
+    }
+}
+
+/// Ends `migration`, which reads no key between the changes of `change_source`.
+fn finish_migration(fixture: &Fixture, mut migration: Process, change_source: impl FnOnce()) {
+    migration.send_signal(Signal::STOP);
+    change_source();
+    migration.send_signal(Signal::CONT);
+    let (is_successful, log) = (migration.terminate(WAIT_TIMEOUT), fixture.take_migration_log());
+    assert!(is_successful, "{log}");
+}
+
+/// Merges `a=old b=old` into each key, and asserts the resulting fields.
+#[track_caller]
+fn assert_older_import(fixture: &Fixture, expected_rows: &[(&str, &str)]) {
+    let rows = String::from_iter(expected_rows.iter().map(|(key, _)| format!("{key},old,old\n")));
+    fixture.write_file("rows.csv", format!("key,a,b\n{rows}"));
+    fixture.run_import("rows.csv");
+    let read_row = |key| (key, read_hash(&mut connect(&fixture.cluster), key));
+    let actual = Vec::from_iter(expected_rows.iter().map(|(key, _)| read_row(*key)));
+    let expected = expected_rows.iter().map(|(key, fields)| (*key, fields.to_string()));
+    assert_eq!(actual, Vec::from_iter(expected));
+}
+
+fn wait_for_absence(source: &Valkey, key: &str) {
+    wait_until(key, || source.execute(&format!("EXISTS {key}")) == Reply::Integer(0));
+}
+
+#[test]
+#[ignore = "needs valkey-server on PATH"]
+fn delete_counts_whatever_the_state_of_its_copy() {
+    let (source, fixture) = (Valkey::start(&[]), Fixture::start());
+    for key in ["expiring", "reduced", "recreated", "refilled", "renamed", "past", "lasting"] {
+        source.execute(&format!("HSET {key} a 1 b 2"));
+    }
+    let migration = fixture.start_migration(&source, &[]);
+    finish_migration(&fixture, migration, || {
+        // The copies have missed a renewal of their TTLs.
+        fixture.run_command("PEXPIRE expiring 900");
+        fixture.run_command("PEXPIRE reduced 900");
+        run_commands(&source, &["DEL expiring", "HDEL reduced a", "HDEL lasting a"]);
+        run_commands(&source, &["HSET uncopied a 1", "UNLINK uncopied"]);
+        run_commands(&source, &["HSET uncopied-field a 1 b 2", "HDEL uncopied-field a"]);
+        run_commands(&source, &["DEL recreated", "HSET recreated a 3 b 3"]);
+        run_commands(&source, &["HDEL refilled a", "HSET refilled a 3"]);
+        run_commands(&source, &["RENAME renamed other", "EXPIRE past 0"]);
+    });
+    assert!(!read_hash(&mut connect(&fixture.cluster), "reduced").contains("a="));
+    fixture.run_command("IMPORT reduced 0 MERGE a old");
+    fixture.assert_hash("reduced", "b=2");
+    let expected_rows = [
+        ("expiring", ""),
+        ("lasting", "b=old"),
+        ("uncopied", ""),
+        ("uncopied-field", "b=2"),
+        ("recreated", "a=3 b=3"),
+        ("refilled", "a=3 b=2"),
+        ("renamed", ""),
+        ("past", ""),
+    ];
+    assert_older_import(&fixture, &expected_rows);
+}
+
+#[test]
+#[ignore = "needs valkey-server on PATH"]
+fn expiry_eviction_and_changes_of_another_database_are_no_deletes() {
+    let (source, fixture) = (Valkey::start(&[]), Fixture::start());
+    run_commands(&source, &["HSET evicted a 1", "EXPIRE evicted 1000"]);
+    let migration = fixture.start_migration(&source, &[]);
+    finish_migration(&fixture, migration, || {
+        run_commands(&source, &["CONFIG SET maxmemory-policy volatile-lru maxmemory 1"]);
+        wait_for_absence(&source, "evicted");
+        run_commands(&source, &["CONFIG SET maxmemory 0", "SET expired 1 PX 1"]);
+        run_commands(&source, &["HSETEX expired-field PX 50 FIELDS 1 a 1"]);
+        wait_for_absence(&source, "expired");
+        wait_for_absence(&source, "expired-field");
+        let mut other_database =
+            redis::Client::open(format!("redis://{}/1", source.address)).unwrap();
+        let mut writes = redis::pipe();
+        writes.set("other-database", 1).del("other-database").exec(&mut other_database).unwrap();
+    });
+    let keys = ["evicted", "expired", "expired-field", "other-database"];
+    assert_older_import(&fixture, &keys.map(|key| (key, "a=old b=old")));
+}
+
+#[test]
+#[ignore = "needs valkey-server on PATH"]
+fn removal_without_an_event_counts_as_a_delete() {
+    let (source, fixture) = (Valkey::start(&["--rename-command", "CONFIG", ""]), Fixture::start());
+    let migration = fixture.start_migration(&source, &[]);
+    finish_migration(&fixture, migration, || {
+        run_commands(&source, &["HSET uncopied a 1", "DEL uncopied"]);
+    });
+    assert_older_import(&fixture, &[("uncopied", "")]);
+}
+
+#[test]
+#[ignore = "needs valkey-server on PATH"]
+fn events_of_other_subscribers_are_not_changed() {
+    let (source, fixture) = (Valkey::start(&["--notify-keyspace-events", "Ex"]), Fixture::start());
+    fixture.assert_migration_is_refused(
+        &source,
+        &[],
+        "run CONFIG SET notify-keyspace-events xEEghxe",
+    );
+    run_commands(&source, &["CONFIG SET notify-keyspace-events xEEghxe"]);
+    let migration = fixture.start_migration(&source, &[]);
+    run_commands(&source, &["CONFIG SET notify-keyspace-events Ex"]);
+    fixture.assert_cutover_fails(migration, "no longer includes");
+}
+
+#[test]
+#[ignore = "needs valkey-server on PATH"]
+fn resume_from_the_same_process_copies_a_recreated_key() {
+    let (source, fixture) = (Valkey::start(&[]), Fixture::start());
+    run_commands(&source, &["HSET recreated a 1"]);
+    let migration = fixture.start_migration(&source, &[]);
+    finish_migration(&fixture, migration, || run_commands(&source, &["DEL recreated"]));
+    run_commands(&source, &["HSET recreated a 2"]);
+    finish_migration(&fixture, fixture.start_migration(&source, &["--resume"]), || {});
+    fixture.assert_hash("recreated", "a=2");
+}
+
+/// Known issue: journal/bugs/migration-misses-deletes-near-expiry.md
+#[test]
+#[ignore = "needs valkey-server on PATH"]
+#[should_panic(expected = "a=old")]
+fn delete_before_a_resume_counts_if_its_copy_has_expired() {
+    let (source, fixture) = (Valkey::start(&[]), Fixture::start());
+    run_commands(&source, &["HSET key a 1"]);
+    finish_migration(&fixture, fixture.start_migration(&source, &[]), || {});
+    fixture.run_command("PEXPIRE key 100");
+    run_commands(&source, &["DEL key"]);
+    wait_until("the copy expires", || read_hash(&mut connect(&fixture.cluster), "key").is_empty());
+    finish_migration(&fixture, fixture.start_migration(&source, &["--resume"]), || {});
+    assert_older_import(&fixture, &[("key", "")]);
+}
