@@ -47,10 +47,6 @@ fn live_cluster_is_copied_through_kills_of_the_tool_and_of_a_node() {
     let mut target = Cluster::start(3, 6, "");
     let keys: Vec<_> = (0..KEY_COUNT).map(|index| format!("key:{index}")).collect();
     write_round(&mut writer, &keys, 0);
-    // A round can delete over half of the keys that a killed run has left, which needs --accept-removals.
-    let create_stable_key =
-        |key: &String| vec!["SET".into(), format!("stable:{key}"), "value".into()];
-    writer.run_commands(&Vec::from_iter(keys[..1000].iter().map(create_stable_key)));
     let first_run = std::thread::scope(|scope| {
         scope.spawn(|| (1..10).for_each(|round| write_round(&mut writer, &keys, round)));
         start_migration(
@@ -67,14 +63,26 @@ fn live_cluster_is_copied_through_kills_of_the_tool_and_of_a_node() {
     assert!(error.contains("pass --accept-removals"), "{error}");
 
     let log_file = directory.path().join("second");
-    let second_run =
-        start_migration(create_migrate_command(&sources[1], &target, &["--resume"]), &log_file);
+    let mut resumption = create_migrate_command(&sources[1], &target, &["--resume"]);
+    // The time of the kill decides whether round 10 has deleted over half of the copied keys.
+    let copies = target.create_client().read_keys(&keys);
+    let key_count = copies.iter().filter(|copy| **copy != Reply::Nil).count();
+    let removal_count = (copies.iter().zip(writer.read_keys(&keys)))
+        .filter(|(copy, value)| **copy != Reply::Nil && *value == Reply::Nil)
+        .count();
+    if 2 * removal_count > key_count {
+        let error = run_to_error(&mut resumption);
+        assert!(error.contains("pass --accept-removals"), "{error}");
+        assert_eq!(target.create_client().read_keys(&keys), copies);
+        resumption.arg("--accept-removals");
+    }
+    let second_run = start_migration(resumption, &log_file);
     assert_eq!(target.create_client().read_keys(&keys), writer.read_keys(&keys));
     target.kill_node(0);
     write_round(&mut writer, &keys, 11);
     let is_successful = second_run.terminate(WAIT_TIMEOUT);
     let log = std::fs::read_to_string(log_file).unwrap();
-    assert!(is_successful && log.ends_with("Equal keys: 3000\n"), "{log}");
+    assert!(is_successful && log.ends_with("Equal keys: 2000\n"), "{log}");
     assert_eq!(target.create_client().read_keys(&keys), writer.read_keys(&keys));
 }
 
