@@ -90,9 +90,14 @@ impl<'a> OwnerMap<'a> {
         addresses.iter().find_map(|address| self.load_owners(address).ok());
     }
 
+    pub fn connect_to_owner(&self, slot: u16) -> Result<Connection> {
+        (self.connect)(&self.get_owner(slot), REPLY_TIMEOUT)
+    }
+
     /// Sends `command` once to the owner of `slot`. After a transient error it reloads the owners.
     pub fn query_owner<T: FromRedisValue>(&self, slot: u16, command: &redis::Cmd) -> Result<T> {
-        let result = (self.connect)(&self.get_owner(slot), REPLY_TIMEOUT)
+        let result = self
+            .connect_to_owner(slot)
             .and_then(|mut connection| Ok(command.query(&mut connection)?));
         if result.as_ref().is_err_and(is_transient) {
             self.reload_after_failure(slot);

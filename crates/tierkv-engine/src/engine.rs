@@ -19,6 +19,7 @@ use crate::cold_rows::BackgroundLoads;
 use crate::config::EngineConfig;
 use crate::error::EngineError;
 use crate::foreign_cache::ForeignTrees;
+use crate::ingest::RecentBatches;
 use crate::maintenance::flush_limit::FlushLimit;
 use crate::maintenance::scrub_limit::ScrubLimit;
 use crate::manifest::Head;
@@ -51,6 +52,7 @@ pub struct Engine {
     /// Replays run in order, so that each reuses the memory of the logs before it.
     pub(crate) replay_permits: Semaphore,
     pub(crate) flush_limit: FlushLimit,
+    pub(crate) recent_batches: RecentBatches,
     pub(crate) pending_uploads: PendingUploads,
     pub(crate) scrub_limit: ScrubLimit,
     pub(crate) counters: Counters,
@@ -90,6 +92,7 @@ impl Engine {
             replay_permits: Semaphore::new(config.compaction_concurrency.max(1)),
             revision: CurrentRevision::new(&cluster_record, config.default_settings),
             flush_limit: FlushLimit::new(config.memtable_memory_bytes),
+            recent_batches: RecentBatches::new(config.memtable_memory_bytes),
             config,
             pending_uploads: PendingUploads::default(),
             scrub_limit: ScrubLimit::default(),

@@ -93,7 +93,7 @@ impl Namespace {
             ledger,
             progress,
             collector: Collector::new(tree),
-            ingests: Ingests::default(),
+            ingests: Ingests::new(&manifest),
             published,
             swap_requests: SwapRequests::new(),
             commit_state: CommitState::default(),

@@ -1,5 +1,5 @@
 //! A bulk ingest of one key, beside writes, deletes, compactions, a row cache, an erasure and
-//! takeovers (I1-I6, L1). The manifest is an atomic register here.
+//! takeovers (I1-I7, L1). The manifest is an atomic register here.
 
 use crate::checker::{ENVIRONMENT, Protocol, Steps, find_first_violation};
 
@@ -26,6 +26,8 @@ pub enum Defect {
     AcceptEarlierLoad,
     EvaluateDuringCommit,
     OvertakeQueuedWrite,
+    IgnoreEarlyWrites,
+    TrustSuccessorsHistory,
 }
 
 pub const DEFECTS: &[Defect] = {
@@ -45,6 +47,8 @@ pub const DEFECTS: &[Defect] = {
         AcceptEarlierLoad,
         EvaluateDuringCommit,
         OvertakeQueuedWrite,
+        IgnoreEarlyWrites,
+        TrustSuccessorsHistory,
     ]
 };
 
@@ -103,8 +107,13 @@ pub struct State {
     is_upload_deleted: bool,
     /// The value that the published operations give if each runs at one instant.
     expected_value: Value,
-    /// The key was deleted since the source read it, or written since the barrier.
+    /// The key was deleted since the source read it, or written since the importer started.
     must_ignore_ingest: bool,
+    is_importer_started: bool,
+    /// The owner has published a record since the importer started.
+    has_early_write: bool,
+    has_takeover_since_start: bool,
+    is_row_omitted: bool,
     is_deleted_since_source: bool,
     has_stale_increment: bool,
     has_incomplete_erasure: bool,
@@ -131,7 +140,9 @@ impl State {
             self.expected_value = Some(self.expected_value.unwrap_or(0) + 1);
             self.has_stale_increment |= batch.record != Some(self.expected_value);
         }
-        self.must_ignore_ingest = true;
+        self.must_ignore_ingest |= self.is_importer_started || batch.has_ledger_entry;
+        self.has_early_write |=
+            self.is_importer_started && self.stage < Stage::Open && batch.record.is_some();
         self.unflushed = batch.merge_with(self.unflushed);
     }
 
@@ -219,6 +230,10 @@ impl Ingest {
 
     fn advance_stage(&self, state: &mut State) {
         state.stage = match state.stage {
+            Stage::Idle if !state.is_importer_started => {
+                state.is_importer_started = true;
+                Stage::Idle
+            }
             Stage::Idle => {
                 state.writes_all_deletes = true;
                 Stage::Flushing
@@ -229,10 +244,16 @@ impl Ingest {
             {
                 Stage::Flushed
             }
+            Stage::Flushed
+                if state.has_takeover_since_start
+                    && !self.has_defect(Defect::TrustSuccessorsHistory) =>
+            {
+                Stage::Aborted
+            }
             Stage::Flushed => {
                 state.barrier_index = state.runs.len();
-                state.must_ignore_ingest =
-                    state.is_deleted_since_source || state.unflushed.record.is_some();
+                state.is_row_omitted = std::mem::take(&mut state.has_early_write)
+                    && !self.has_defect(Defect::IgnoreEarlyWrites);
                 Stage::Open
             }
             Stage::Open if state.uploaded_run.is_some() && !state.is_upload_deleted => {
@@ -271,7 +292,7 @@ impl Ingest {
                     state.runs[..state.barrier_index].iter().any(|run| run.has_ledger_entry)
                         && !self.has_defect(Defect::IgnoreLedger);
                 state.uploaded_run = Some(Layer {
-                    record: (!is_dropped).then_some(Some(INGESTED_VALUE)),
+                    record: (!is_dropped && !state.is_row_omitted).then_some(Some(INGESTED_VALUE)),
                     has_ledger_entry: false,
                 });
             });
@@ -298,7 +319,8 @@ impl Ingest {
         if state.is_open() {
             state.stage = Stage::Open;
         } else if state.stage < Stage::Open {
-            state.stage = Stage::Idle;
+            (state.stage, state.has_early_write) = (Stage::Idle, false);
+            state.has_takeover_since_start = state.is_importer_started;
         }
     }
 }

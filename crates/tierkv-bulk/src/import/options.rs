@@ -2,7 +2,7 @@
 
 use std::num::NonZeroU32;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use super::name_order::NameOrder;
 
@@ -63,6 +63,9 @@ pub struct Mapping {
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct ImportOptions {
+    /// A bulk import keeps the writes from this time on.
+    #[arg(skip = Instant::now())]
+    pub process_start_time: Instant,
     /// Files or directories, local or as s3://BUCKET/KEY, or - for standard input
     #[arg(required = true, value_name = "PATH")]
     pub(super) paths: Vec<PathBuf>,

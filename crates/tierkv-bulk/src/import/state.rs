@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use tierkv_format::Position;
 use tierkv_runtime::Env;
 
 use super::generations::{Generations, fetch_generations};
@@ -71,6 +72,9 @@ pub struct ImportState {
     /// The ingests that a bulk import opened at its start.
     #[serde(default)]
     pub ingest_ids: BTreeMap<u16, u64>,
+    /// The positions of the keys that were written between the start of the process and those ingests.
+    #[serde(default)]
+    pub early_writes: BTreeSet<Position>,
     #[serde(default)]
     generations: Generations,
     #[serde(default)]
@@ -105,6 +109,7 @@ impl ImportState {
             split_transactions: BTreeSet::new(),
             namespace_summaries: BTreeMap::new(),
             ingest_ids: BTreeMap::new(),
+            early_writes: BTreeSet::new(),
             generations: Generations::new(),
             release: RELEASE.into(),
             fingerprint: compute_fingerprint((

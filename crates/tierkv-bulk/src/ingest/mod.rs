@@ -1,6 +1,7 @@
 //! Ingests records from any source, in any order: it opens an ingest in each namespace, sorts the
 //! records, uploads a run for each namespace, and has the owners commit them.
 
+mod early_writes;
 mod owners;
 mod sink;
 
@@ -29,7 +30,7 @@ use self::sink::{SortedGroup, sort_records};
 use crate::progress::Progress;
 use crate::sorter::SortedRecords;
 
-/// Writes win only after the BEGIN of their namespace, so no BEGIN of a default cluster waits for another.
+/// Owners remember the writes before a BEGIN only briefly, so no BEGIN of a default cluster waits for another.
 const CONCURRENT_REQUEST_COUNT: usize = 512;
 const PROGRESS_STEP_BYTES: u64 = 4 << 20;
 

@@ -11,18 +11,18 @@ use tierkv_format::{NamespaceId, SlotMap};
 use crate::slot_owners::{Connect, OwnerMap, is_transient};
 
 /// A step fails after it has failed, or its verification has not advanced, for this long.
-const STALL_TIMEOUT: Duration = Duration::from_secs(300);
+pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// The name of a state, and its two numbers.
 type Reply = (String, u64, u64);
 
 pub struct OwnerClient<'a> {
-    owners: OwnerMap<'a>,
+    pub(super) owners: OwnerMap<'a>,
     slot_map: SlotMap,
     has_stalled: AtomicBool,
 }
 
-fn create_command(step: &str, namespace: NamespaceId, numbers: &[u64]) -> redis::Cmd {
+pub(super) fn create_command(step: &str, namespace: NamespaceId, numbers: &[u64]) -> redis::Cmd {
     redis::cmd("TIERKV").arg("INGEST").arg(step).arg(namespace).arg(numbers).clone()
 }
 
@@ -34,6 +34,10 @@ impl<'a> OwnerClient<'a> {
     /// Returns whether a step has ended without a reply, so that it may have applied.
     pub fn has_stalled(&self) -> bool {
         self.has_stalled.load(Relaxed)
+    }
+
+    pub(super) fn get_first_slot(&self, namespace: NamespaceId) -> u16 {
+        *self.slot_map.get_slots(namespace).start()
     }
 
     pub(super) fn begin_ingest(
@@ -75,7 +79,7 @@ impl<'a> OwnerClient<'a> {
     /// Repeats `command` until its state is final.
     fn send_step(&self, namespace: NamespaceId, command: &redis::Cmd) -> Result<Reply> {
         let (mut progress_time, mut verified_count) = (Instant::now(), 0);
-        let slot = *self.slot_map.get_slots(namespace).start();
+        let slot = self.get_first_slot(namespace);
         loop {
             let error = match self.owners.query_owner(slot, command) {
                 Ok((state, count, _)) if state == "verifying" => {

@@ -4,12 +4,16 @@
 mod builder;
 mod commit;
 mod lifecycle;
+mod recent_batches;
 
 pub use builder::{BuildSummary, IngestBuilder, IngestTarget};
 pub use commit::{CommitProgress, CommitRequest};
 pub use lifecycle::IngestState;
 use parking_lot::Mutex;
+pub(crate) use recent_batches::RecentBatches;
+use tierkv_format::Manifest;
 use tierkv_tree::{BuildError, VerifyError};
+use tokio::time::Instant;
 
 use crate::error::{EngineError, ReadError, TreeError};
 use crate::ledger::SourceError;
@@ -29,6 +33,8 @@ pub enum IngestError {
     Closed,
     #[error("an earlier attempt of this job has committed")]
     AlreadyCommitted,
+    #[error("the writes since the start of the import are unknown, because {0} since then")]
+    UnknownWrites(&'static str),
     /// The records or objects of the ingest break a rule.
     #[error("{0}")]
     Invalid(String),
@@ -68,10 +74,19 @@ impl From<BuildError> for IngestError {
 }
 
 /// What an owner holds of its ingests, beside the manifest.
-#[derive(Default)]
 pub(crate) struct Ingests {
     /// Held from before the flush of a BEGIN until its swap is visible.
     begin_lock: std::sync::Arc<tokio::sync::Mutex<()>>,
     /// The latest commit. At most one runs.
     commit: Mutex<Option<commit::CommitTask>>,
+    /// Former owners committed their batches before this time. `None` if there is no such batch.
+    takeover_time: Option<Instant>,
+}
+
+impl Ingests {
+    /// `manifest` is that of the activation.
+    pub fn new(manifest: &Manifest) -> Self {
+        let takeover_time = (manifest.last_batch > 0).then(Instant::now);
+        Self { begin_lock: Default::default(), commit: Mutex::default(), takeover_time }
+    }
 }

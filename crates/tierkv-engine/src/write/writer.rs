@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
-use tierkv_format::Key;
+use tierkv_format::{Key, NamespaceId};
 use tierkv_runtime::instrument::is_bug_planted;
 use tierkv_runtime::{Reservation, TaskClass};
 use tokio::sync::{Notify, oneshot};
@@ -314,11 +314,12 @@ impl Writer {
     }
 
     /// Makes the oldest sent batch visible, and releases its replies (W4).
-    pub fn publish_batch(&self, number: u64) {
+    pub fn publish_batch(&self, namespace: NamespaceId, number: u64) {
         let mut state = self.state.lock();
         // Fencing empties the queue.
         let Some(batch) = state.queue.remove_visible_batch() else { return };
         assert_eq!(batch.number, number, "batches must be published in order");
+        self.context.engine.recent_batches.add_batch(namespace, number, batch.list_positions());
         self.context.rows.publish_batch(number, batch.list_positions(), batch.get_replay_bytes());
         state.expiry_dependencies.remove_batches(number);
         state.queued_clear_batch.take_if(|batch| *batch <= number);

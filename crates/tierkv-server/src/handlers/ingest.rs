@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tierkv_commands::{Arguments, ReplyWriter};
+use tierkv_commands::{Arguments, Protocol, ReplyWriter};
 use tierkv_engine::{
     CommitProgress, CommitRequest, EngineError, IngestError, IngestState, Namespace, Source,
     SourceError,
@@ -23,13 +23,16 @@ const COMMAND_TIMEOUT: Duration = Duration::from_secs(20);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 const SYNTAX_ERROR: Refusal = Refusal::Fixed(
     "ERR expected TIERKV INGEST BEGIN namespace job-id source-time-ms [ACCEPTLOST] [IGNOREFLUSH], \
-     COMMIT namespace job-id ingest-id object-id length checksum, or ABORT namespace ingest-id",
+     COMMIT namespace job-id ingest-id object-id length checksum, ABORT namespace ingest-id, \
+     CLOCK namespace, or WRITES namespace ingest-id since-us",
 );
 
 enum Step {
     Begin { job_id: u64, source: Source },
     Commit(CommitRequest),
     Abort { ingest_id: u64 },
+    Clock,
+    Writes { ingest_id: u64, since_uptime: Duration },
 }
 
 fn parse_step(arguments: Arguments<'_>) -> Option<(NamespaceId, Step)> {
@@ -52,17 +55,24 @@ fn parse_step(arguments: Arguments<'_>) -> Option<(NamespaceId, Step)> {
             Step::Commit(CommitRequest { job_id: parse_number(4)?, index })
         }
         ("abort", 5) => Step::Abort { ingest_id: parse_number(4)? },
+        ("clock", 4) => Step::Clock,
+        ("writes", 6) => {
+            let since_uptime = Duration::from_micros(parse_number(5)?);
+            Step::Writes { ingest_id: parse_number(4)?, since_uptime }
+        }
         _ => return None,
     };
     Some((parse_number(3)?.try_into().ok()?, step))
 }
 
-/// Returns the name of the resulting state, and its two numbers.
+/// Returns the reply. Except for WRITES, that is the name of the resulting state and two numbers.
 async fn run_step(
     namespace: &Arc<Namespace>,
     step: Step,
-) -> Result<(&'static str, [u64; 2]), IngestError> {
-    Ok(match step {
+    protocol: Protocol,
+) -> Result<Vec<u8>, IngestError> {
+    let mut reply = Vec::new();
+    let (state, numbers) = match step {
         Step::Begin { job_id, source } => match namespace.begin_ingest(job_id, source).await? {
             IngestState::Open { ingest_id, remaining_time } => {
                 ("open", [ingest_id, remaining_time.as_millis() as u64])
@@ -80,7 +90,19 @@ async fn run_step(
             namespace.abort_ingest(ingest_id).await?;
             ("closed", [0, 0])
         }
-    })
+        Step::Clock => ("clock", [namespace.get_uptime().as_micros() as u64, 0]),
+        Step::Writes { ingest_id, since_uptime } => {
+            let positions = namespace.list_writes_before_barrier(ingest_id, since_uptime)?;
+            let bytes = Vec::from_iter(positions.into_iter().flat_map(u64::to_le_bytes));
+            ReplyWriter::new(&mut reply, protocol).write_bulk(&bytes);
+            return Ok(reply);
+        }
+    };
+    let mut writer = ReplyWriter::new(&mut reply, protocol);
+    writer.write_array_header(3);
+    writer.write_bulk(state.as_bytes());
+    numbers.iter().for_each(|number| writer.write_integer(*number as i64));
+    Ok(reply)
 }
 
 impl Session {
@@ -105,32 +127,24 @@ impl Session {
         };
         let (worker, protocol) = (self.worker.clone(), self.protocol);
         let operation = async move {
-            let result = timeout(COMMAND_TIMEOUT, run_step(&namespace, step)).await;
-            let (state, numbers) = match result
-                .unwrap_or(Err(EngineError::Timeout("TIERKV INGEST").into()))
-            {
-                Ok(reply) => reply,
+            let result = timeout(COMMAND_TIMEOUT, run_step(&namespace, step, protocol)).await;
+            match result.unwrap_or(Err(EngineError::Timeout("TIERKV INGEST").into())) {
+                Ok(reply) => Ok(reply),
                 // The step continues after a timeout, and a fenced owner's swap may be published.
                 Err(IngestError::Engine(error)) => {
                     tracing::warn!(namespace = id, %error, "a step of a bulk ingest has no result");
-                    return Err(Failure::Indeterminate(
+                    Err(Failure::Indeterminate(
                         "the ingest step did not finish; the node's log has the cause",
-                    ));
+                    ))
                 }
                 Err(_) if !namespace.is_serving() => {
-                    return Err(Failure::Redirect(worker.find_redirect(id).await));
+                    Err(Failure::Redirect(worker.find_redirect(id).await))
                 }
                 Err(IngestError::Source(error)) if error != SourceError::FutureTime => {
-                    return Err(Failure::LostDeletes(error.to_string()));
+                    Err(Failure::LostDeletes(error.to_string()))
                 }
-                Err(error) => return Err(Failure::Invalid(error.to_string())),
-            };
-            let mut reply = Vec::new();
-            let mut writer = ReplyWriter::new(&mut reply, protocol);
-            writer.write_array_header(3);
-            writer.write_bulk(state.as_bytes());
-            numbers.iter().for_each(|number| writer.write_integer(*number as i64));
-            Ok(reply)
+                Err(error) => Err(Failure::Invalid(error.to_string())),
+            }
         };
         let cost = Cost { request_bytes: 0, read_count: 0 };
         self.replies.push_operation_with_condition(

@@ -1,6 +1,7 @@
 //! `tierkv import`, `warm` and `export`.
 
 use std::path::PathBuf;
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
@@ -14,6 +15,7 @@ use super::client::ClientOptions;
 use super::ledger_key::read_ledger_key;
 use super::options::StoreOptions;
 use super::print_line;
+use super::system::read_process_start_time;
 
 #[derive(clap::Args)]
 pub struct ImportArgs {
@@ -79,7 +81,8 @@ pub struct ExportArgs {
     output: PathBuf,
 }
 
-pub fn run_import(mut args: ImportArgs) -> Result<()> {
+pub fn run_import(mut args: ImportArgs, main_time: Instant) -> Result<()> {
+    args.options.process_start_time = read_process_start_time(main_time);
     let open_bucket = async |url: &str| {
         let endpoint = args.source_endpoint.clone();
         let location = StoreOptions { store: url.into(), endpoint, ..StoreOptions::default() };

@@ -94,6 +94,7 @@ fn list_serve_settings(matches: &ArgMatches) -> Vec<(String, String)> {
 }
 
 pub fn run_command(arguments: Vec<OsString>) -> Result<()> {
+    let main_time = std::time::Instant::now();
     let matches = parse_arguments(&arguments)?;
     system::raise_open_file_limit()?;
     system::reserve_file_descriptors();
@@ -113,7 +114,7 @@ pub fn run_command(arguments: Vec<OsString>) -> Result<()> {
         Command::Verify(args) => block_on(admin::run_verify(args)),
         Command::Inspect(args) => block_on(admin::run_inspect(args)),
         Command::Repair(args) => block_on(admin::run_repair(args)),
-        Command::Import(args) => bulk::run_import(*args),
+        Command::Import(args) => bulk::run_import(*args, main_time),
         Command::Migrate(args) => block_on(migrate::run_migrate(args)),
         Command::Warm(args) => bulk::run_warm(&args),
         Command::Export(args) => block_on(bulk::run_export(args)),

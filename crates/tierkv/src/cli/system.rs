@@ -1,12 +1,32 @@
 //! The machine's resources and the process's signals.
 
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use procfs::process::MountInfos;
+use procfs::process::{MountInfos, Process};
 use procfs::{Current, FromBufRead, Meminfo, ProcessCGroups};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::time::{ClockId, clock_gettime};
 use tokio::signal::unix::{Signal, SignalKind, signal};
+
+/// A process that is older than this at the start of `main` has run another program before.
+const MAX_LOAD_DURATION: Duration = Duration::from_secs(10);
+
+/// Returns the earliest time at which this program is known to have been started. The kernel has
+/// only the time of the fork, in clock ticks, and a shell can run other commands before its `exec`.
+pub fn read_process_start_time(main_time: Instant) -> Instant {
+    let read_fork_time = || {
+        let status = Process::myself().and_then(|process| process.stat()).ok()?;
+        let tick = Duration::from_secs(1) / procfs::ticks_per_second() as u32;
+        let fork_uptime = Duration::from_nanos((status.starttime + 1) * tick.as_nanos() as u64);
+        let uptime = Duration::try_from(clock_gettime(ClockId::Boottime)).ok()?;
+        let has_run_commands = status.cminflt > 0;
+        Instant::now().checked_sub(uptime.checked_sub(fork_uptime)?).filter(|_| !has_run_commands)
+    };
+    let fork_time = read_fork_time().filter(|time| main_time - *time < MAX_LOAD_DURATION);
+    fork_time.map_or(main_time, |time| time.min(main_time))
+}
 
 /// Returns the machine's memory, or this process's cgroup limit if that is lower.
 pub fn read_machine_memory_bytes() -> Result<usize> {

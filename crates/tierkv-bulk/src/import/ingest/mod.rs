@@ -2,12 +2,13 @@
 //! verifies and publishes. See `docs/design/ingest.md`.
 //!
 //! All ingests begin before the input is copied or read, and none commits before the last row is read.
-//! So every write during the import wins, and damaged input changes nothing.
+//! The rows of keys that were written since the start of the process are omitted. So every write
+//! during the import wins, and damaged input changes nothing.
 
 mod encoder;
 mod options;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 use std::time::Instant;
 
@@ -95,6 +96,12 @@ pub fn ingest_files(
             job.begin_ingests(&namespaces, source, policy, &mut ingests)?;
             state.ingest_ids =
                 ingests.iter().map(|(namespace, ingest)| (*namespace, ingest.id)).collect();
+            state.early_writes = (job
+                .owners
+                .fetch_early_writes(&ingests, options.process_start_time))
+            .context(
+                "nothing was imported; a new import would replace the writes before its own start",
+            )?;
             state.save_progress()?;
             state.check_generations(&sender.owners)?;
         }
@@ -121,6 +128,7 @@ pub fn ingest_files(
         }
         state.save_progress()?;
         let encoder = RowEncoder::new(&job.cluster, &namespaces, now_ms);
+        let (early_writes, mut omitted_positions) = (state.early_writes.clone(), BTreeSet::new());
         let (import_id, state) = (state.id, Mutex::new(&mut state));
         let save_summary = |namespace: NamespaceId, summary: BuildSummary| {
             let mut state = state.lock().expect("no thread panics");
@@ -140,8 +148,19 @@ pub fn ingest_files(
                     &mut summary,
                 )?;
                 progress.set_position(chunk.input_offset);
-                chunk.encoded_rows.list_records().try_for_each(|record| sink.add_record(record))
-            })
+                for record in chunk.encoded_rows.list_records() {
+                    match early_writes.contains(&record.get_position()) {
+                        true => _ = omitted_positions.insert(record.get_position()),
+                        false => sink.add_record(record)?,
+                    }
+                }
+                Ok(())
+            })?;
+            // Like a row that a later write hides, an omitted one counts as imported.
+            summary.row_count += omitted_positions.len() as u64;
+            // The state is saved for each namespace, and a resumed import has the same rows.
+            state.lock().expect("no thread panics").early_writes = omitted_positions;
+            Ok(())
         };
         job.ingest_records(&ingests, &source_batches, read_records, &save_summary)
     };

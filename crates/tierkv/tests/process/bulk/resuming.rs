@@ -1,7 +1,7 @@
 //! Imports beside other imports, writes and FLUSHALL, and the state files that they refuse.
 
 use std::io::Write;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use rustix::process::Signal;
@@ -11,8 +11,26 @@ use super::{Fixture, create_import, format_summary};
 use crate::harness::{Cluster, Process, WAIT_TIMEOUT, wait_until};
 
 const STATE_FILE: &str = "tierkv-import-state.json";
+/// The resolution of a process's start time.
+const CLOCK_TICK: Duration = Duration::from_millis(10);
 
 impl Fixture {
+    /// Returns an import of `rows.csv` that is stopped before it has opened an ingest.
+    fn start_paused_bulk_import(&self) -> Process {
+        let store = &self.cluster.store;
+        store.set_faults(
+            json!([{"fault": "unavailable", "methods": ["GET"], "key_contains": "/cluster"}]),
+        );
+        let arguments = self.format_bulk_arguments("rows.csv --replace");
+        let import =
+            Process::spawn(create_import(&self.cluster, self.directory.path(), &arguments));
+        let mut import = import.unwrap();
+        import.send_signal(Signal::STOP);
+        store.set_faults(json!([]));
+        std::thread::sleep(CLOCK_TICK);
+        import
+    }
+
     /// Returns an import that waits for its standard input.
     fn start_piped_import(&self, arguments: &str) -> Process {
         let mut command = create_import(&self.cluster, self.directory.path(), arguments);
@@ -130,26 +148,49 @@ fn bulk_import_that_was_paused_past_its_expiry_uploads_nothing() {
     assert_eq!(fixture.cluster.store.list_keys("00001/table/"), [""; 0]);
 }
 
-/// Known issue: journal/bugs/bulk-import-replaces-early-writes.md
 #[test]
-#[should_panic(expected = "key early")]
 fn write_before_the_ingests_are_open_wins() {
     let fixture = Fixture::start();
-    fixture.write_file("rows.csv", "key,v\nearly,imported\n");
-    let store = &fixture.cluster.store;
-    store.set_faults(
-        json!([{"fault": "unavailable", "methods": ["GET"], "key_contains": "/cluster"}]),
-    );
-    let arguments = fixture.format_bulk_arguments("rows.csv --replace");
-    let mut import =
-        Process::spawn(create_import(&fixture.cluster, fixture.directory.path(), &arguments))
-            .unwrap();
-    import.send_signal(Signal::STOP);
-    store.set_faults(json!([]));
+    fixture.write_file("rows.csv", "key,v\nearly,imported\nearlier,imported\n");
+    fixture.run_command("HSET earlier v written");
+    let mut import = fixture.start_paused_bulk_import();
     fixture.run_command("HSET early v written");
     import.send_signal(Signal::CONT);
     assert!(import.wait_for_exit(WAIT_TIMEOUT).unwrap().success());
     fixture.assert_hash("early", "v=written");
+    fixture.assert_hash("earlier", "v=imported");
+}
+
+#[test]
+fn bulk_import_fails_if_a_former_owner_took_writes_since_its_start() {
+    let mut fixture = Fixture::start();
+    fixture.write_file("rows.csv", "key,v\nearly,imported\n");
+    let mut import = fixture.start_paused_bulk_import();
+    fixture.run_command("HSET early v written");
+    fixture.cluster.kill_all_nodes();
+    fixture.cluster.start_all_nodes();
+    import.send_signal(Signal::CONT);
+    assert!(!import.wait_for_exit(WAIT_TIMEOUT).unwrap().success());
+    fixture.assert_hash("early", "v=written");
+    assert_eq!(fixture.run_bulk_import("rows.csv --replace"), format_summary(1, 0, 0));
+}
+
+#[test]
+fn write_of_a_shell_before_it_executes_the_bulk_import_is_replaced() {
+    let fixture = Fixture::start();
+    fixture.write_file("rows.csv", "key,v\nearlier,imported\n");
+    let arguments = fixture.format_bulk_arguments("rows.csv --replace");
+    let import = create_import(&fixture.cluster, fixture.directory.path(), &arguments);
+    let mut shell = Command::new("sh");
+    shell.args(["-c", "cat; exec \"$0\" \"$@\""]).arg(import.get_program()).args(import.get_args());
+    shell.envs(import.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    shell.current_dir(&fixture.directory).stdin(Stdio::piped());
+    let mut import = Process::spawn(shell).unwrap();
+    std::thread::sleep(CLOCK_TICK);
+    fixture.run_command("HSET earlier v written");
+    drop(import.child.stdin.take());
+    assert!(import.wait_for_exit(WAIT_TIMEOUT).unwrap().success());
+    fixture.assert_hash("earlier", "v=imported");
 }
 
 #[test]

@@ -1,0 +1,132 @@
+//! The positions that a node has recently written. With them, an importer omits the keys that were
+//! written between the start of its process and a barrier (I7).
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tierkv_format::key::is_request;
+use tierkv_format::{NamespaceId, Position};
+use tokio::time::Instant;
+
+use super::IngestError;
+use crate::namespace::Namespace;
+
+const MAX_BYTES: usize = 16 << 20;
+/// The limit is at most the memory of the unflushed rows, divided by this.
+const MEMTABLE_DIVISOR: usize = 16;
+
+struct VisibleBatch {
+    namespace: NamespaceId,
+    number: u64,
+    visible_time: Instant,
+    positions: Arc<[Position]>,
+}
+
+impl VisibleBatch {
+    /// The queue can have twice the capacity that it uses.
+    fn get_memory_bytes(&self) -> usize {
+        2 * size_of::<Self>() + size_of_val(&*self.positions)
+    }
+}
+
+#[derive(Default)]
+struct State {
+    /// Oldest first.
+    batches: VecDeque<VisibleBatch>,
+    memory_bytes: usize,
+    /// The latest time at which a discarded batch became visible.
+    discarded_time: Option<Instant>,
+}
+
+pub(crate) struct RecentBatches {
+    start_time: Instant,
+    limit_bytes: usize,
+    state: Mutex<State>,
+}
+
+impl RecentBatches {
+    pub fn new(memtable_memory_bytes: usize) -> Self {
+        let limit_bytes = MAX_BYTES.min(memtable_memory_bytes / MEMTABLE_DIVISOR);
+        Self { start_time: Instant::now(), limit_bytes, state: Mutex::default() }
+    }
+
+    /// Call it before the replies of batch `number` are released.
+    pub fn add_batch(&self, namespace: NamespaceId, number: u64, positions: Arc<[Position]>) {
+        let state = &mut *self.state.lock();
+        let batch = VisibleBatch { namespace, number, visible_time: Instant::now(), positions };
+        state.memory_bytes += batch.get_memory_bytes();
+        state.batches.push_back(batch);
+        while state.memory_bytes > self.limit_bytes
+            && let Some(batch) = state.batches.pop_front()
+        {
+            state.memory_bytes -= batch.get_memory_bytes();
+            state.discarded_time = Some(batch.visible_time);
+        }
+    }
+
+    /// Returns the data positions of the batches through `last_batch` that became visible at or
+    /// after `since_time`, or `None` if one may have been discarded.
+    fn list_positions(
+        &self,
+        namespace: NamespaceId,
+        since_time: Instant,
+        last_batch: u64,
+    ) -> Option<Vec<Position>> {
+        let state = self.state.lock();
+        let batches = state.batches.iter().rev();
+        let positions = (batches.take_while(|batch| batch.visible_time >= since_time))
+            .filter(|batch| batch.namespace == namespace && batch.number <= last_batch)
+            .flat_map(|batch| batch.positions.iter().copied());
+        (state.discarded_time < Some(since_time))
+            .then(|| positions.filter(|position| !is_request(*position)).collect())
+    }
+}
+
+impl Namespace {
+    /// Returns the node's monotonic clock.
+    pub fn get_uptime(&self) -> Duration {
+        self.engine.recent_batches.start_time.elapsed()
+    }
+
+    /// Returns the positions of the keys that were written from `since_uptime` on, and below the
+    /// barrier of `ingest_id`. They can repeat.
+    pub fn list_writes_before_barrier(
+        &self,
+        ingest_id: u64,
+        since_uptime: Duration,
+    ) -> Result<Vec<Position>, IngestError> {
+        let ingest = self.find_open_ingest(ingest_id).ok_or(IngestError::Closed)?;
+        let recent_batches = &self.engine.recent_batches;
+        let since_time = recent_batches.start_time + since_uptime.min(self.get_uptime());
+        if self.ingests.takeover_time >= Some(since_time) {
+            return Err(IngestError::UnknownWrites("the namespace has moved to another node"));
+        }
+        (recent_batches.list_positions(self.id, since_time, ingest.barrier_batch))
+            .ok_or(IngestError::UnknownWrites("the node has taken too many writes"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn positions_are_complete_or_unknown() {
+        let recent_batches = RecentBatches::new(MEMTABLE_DIVISOR * 1000);
+        let mut times = Vec::new();
+        for (namespace, number, positions) in
+            [(0, 1, [2, 4]), (1, 1, [6, 8]), (0, 2, [10, 11]), (0, 3, [12, 14])]
+        {
+            times.push(Instant::now());
+            recent_batches.add_batch(namespace, number, positions.into());
+            tokio::time::advance(Duration::from_millis(1)).await;
+        }
+        assert_eq!(recent_batches.list_positions(0, times[0], 2), Some(vec![10, 2, 4]));
+        assert_eq!(recent_batches.list_positions(0, times[1], 3), Some(vec![12, 14, 10]));
+        recent_batches.add_batch(1, 2, [2; 90].into());
+        assert_eq!(recent_batches.list_positions(0, times[0], 3), None);
+        assert_eq!(recent_batches.list_positions(0, times[3], 3), Some(vec![12, 14]));
+    }
+}
