@@ -89,15 +89,17 @@ fn strip_zero_fraction(text: &[u8]) -> Option<&[u8]> {
     (text[point_index..].starts_with(b".0") && is_digits(digits)).then_some(integer)
 }
 
-/// Matches `4.11111E+15` and `1e+16`, but not the hexadecimal `1e16`.
+/// Matches `4.11111E+15`, `1e+16` and Java's `-1.2345678E7`, but not the hexadecimal `1e16`.
 fn is_scientific_notation(text: &[u8]) -> bool {
-    memchr::memchr(b'+', text).is_some_and(|index| {
-        is_digits(&text[index + 1..])
-            && match &text[..index] {
-                [b'0'..=b'9', b'e' | b'E'] => true,
-                [b'0'..=b'9', b'.' | b',', fraction @ .., b'e' | b'E'] => is_digits(fraction),
-                _ => false,
+    let number = text.strip_prefix(b"-").unwrap_or(text);
+    memchr::memchr2(b'e', b'E', number).is_some_and(|index| {
+        match (&number[..index], &number[index + 1..]) {
+            ([b'0'..=b'9'], [b'+', exponent @ ..]) => is_digits(exponent),
+            ([b'0'..=b'9', b'.' | b',', fraction @ ..], [b'+', exponent @ ..] | exponent) => {
+                is_digits(fraction) && is_digits(exponent)
             }
+            _ => false,
+        }
     })
 }
 

@@ -37,6 +37,8 @@ fn malformed_or_ambiguous_rows_are_reported_and_not_stored() {
         ("csv", "key,v\n\u{feff}key,v\n", "rows:2: the row repeats the header"),
         ("csv", "key,v\n42.0,1\n", "rows:2: the key column \"key\" is an integer in floating"),
         ("csv", "key,v\n4.11111E+15,1\n", "rows:2: the key column \"key\" is an integer in"),
+        ("csv", "key,v\n1.2345678E7,1\n", "rows:2: the key column \"key\" is an integer in"),
+        ("csv", "key,v\n-1e+16,1\n", "rows:2: the key column \"key\" is an integer in"),
         ("csv", "key,v\nSECRET ,1\n", "rows:2: the key column \"key\" starts or ends with"),
         ("csv", "Key,KEY\na,b\n", "several columns are named"),
         ("tsv", "key\tv\na\t\\N\n", "rows:2: a cell may be a database's null marker"),
