@@ -1,28 +1,29 @@
-# AsyncClient resends a failed submit that its application never replays
+# AsyncClient resent a failed submit that its application never replayed
 
 - ID: test-scan-5, test-scan-6, test-scan-7
-- State: partly fixed
+- State: fixed
 - Found by: an independent model tester of the Python package
-- Test: `test_an_abandoned_submit_does_not_undo_an_erasure` in `tests/clients/test_async_failures.py`
+- Test: `test_an_abandoned_submit_does_not_undo_an_erasure` and `test_no_failed_submit_is_forgotten_at_the_limit` in `tests/clients/test_async_failures.py`
 
 ## Symptom
 
-A `submit` with a stored request ID fails, and the application neither replays it nor closes the client. Another client erases the key.
-A later write then resends the failed one, which restores its fields. On a `CORRUPT` key, the resend also failed every `flush`.
+A `submit` with a stored request ID failed, and the application neither replayed it nor closed the client. Another client erased the key.
+A later write then resent the failed one, which restored its fields. On a `CORRUPT` key, the resend also failed every `flush`.
+Past 20,000 failed writes the client forgot the oldest, so an `ERASE` overtook one, and its replay restored the key.
 
 ## Cause
 
-The [fix for the order of a replay](write-overtakes-failed-submit.md) resends such writes. The client cannot know whether a replay will follow.
+The [fix for the order of a replay](write-overtakes-failed-submit.md) resent such writes. The client cannot know whether a replay will follow.
 
 ## Fix
 
-At first any write or `flush` caused the resend. Now only a write of the same key does, so other keys and `flush` are unaffected.
-The manual also said that a refused `submit` is resent; it was never queued, and is not.
+The client resends nothing, and refuses the writes that would overtake a failed one. It first asks the cluster whether either request ID has run,
+which admits the start of a replay, and unblocks a key whose stream another process has replayed. The question is an `IMPORT` with a future source time under that ID:
+every node with an endpoint answers it, and records nothing. At the limit the client refuses new writes of all keys, and forgets none.
 
-The case of the same key is open. Without the resend, the documented replay restores an erased key, which is worse. Refusing the key's writes
-until the replay was not built: it blocks the key for good if another process has replayed the stream, and it must remember the ID of every
-applied write to admit the start of a replay. A command that asks whether an ID has run would make that refusal practical.
+A resend after a check of the ledger was rejected. A delete can arrive between the two, and the resend would still replace other clients' writes.
 
 ## Cost
 
-None.
+Until a failed submit is replayed, that client's later writes of its key fail, after one more round trip. An application that never replays must create a new client.
+So must one whose replay repeats a delete or a `write` of that key without a stored ID.

@@ -15,16 +15,14 @@ Only `submit` was refused while a failure was unreported.
 
 ## Fix
 
-The client retains a failed submit that has the caller's request ID, with any failed write that must precede it, and sends them again
-before a later write of their keys. The replay then finds them applied.
+The client remembers a failed submit that has the caller's request ID, and refuses later writes of its keys until it has run.
 
 The first fix refused a `write` of the key until `flush` had raised. A second model tester showed that this ends before the replay, and
-that it admitted a repeat of the later of two failed writes. Refusing until the replay would block a key for good if its partition moves
-to another process. A write with a generated ID is not retained: its replay has a new ID, so a resend could undo that replay.
+that it admitted a repeat of the later of two failed writes. The second fix resent the failed write before a later one, which [could undo a delete](abandoned-submit-is-resent.md).
 
-A third model tester found that writes were resent in the order of their failures, which differs from that of their submission if a write
-has several keys. They are now sorted (`test_writes_that_fail_at_different_times_are_resent_in_their_first_order`).
+A third model tester found that writes were kept in the order of their failures, which differs from that of their submission if a write
+has several keys. They are now sorted (`test_writes_that_fail_at_different_times_are_replayed_in_their_first_order`).
 
 ## Cost
 
-[An abandoned write can apply late](abandoned-submit-is-resent.md). While the resend fails, as on a `CORRUPT` key, so do that client's other writes of the key.
+See [the later fix](abandoned-submit-is-resent.md).

@@ -1,7 +1,7 @@
 """How `tierkv.AsyncClient` reports failed writes, and keeps their order through a replay."""
 
 import asyncio
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import suppress
 from typing import Any
 
@@ -72,7 +72,13 @@ async def test_a_flush_does_not_take_the_failure_of_another_consumer(
 
 
 @pytest.mark.parametrize(
-    "error", [redis.AuthenticationError(), redis.exceptions.NoPermissionError(), OSError()]
+    "error",
+    [
+        redis.AuthenticationError(),
+        redis.exceptions.NoPermissionError(),
+        redis.exceptions.ExecAbortError(),
+        OSError(),
+    ],
 )
 async def test_a_replay_after_a_refusal_does_not_restore_an_erased_key(
     client: tierkv.AsyncClient, batch_errors: list[Exception], error: Exception
@@ -117,7 +123,17 @@ async def test_no_write_overtakes_a_failed_submit(
     if is_reported:
         with pytest.raises(tierkv.IndeterminateError):
             await client.flush()
-    await getattr(client, method_name)(("ERASE", "overtaken"))
+
+    async def erase_key() -> None:
+        result = await getattr(client, method_name)(("ERASE", "overtaken"))
+        if method_name == "submit":
+            await client.flush()
+            await result
+
+    with pytest.raises(tierkv.IndeterminateError, match="was not sent"):
+        await erase_key()
+    assert await client.write(command, request_id=request_id) == 1
+    await erase_key()
     await client.write(command, request_id=request_id)
     assert await client.fetch([("EXISTS", "overtaken")], timeout=30) == [0]
 
@@ -136,20 +152,7 @@ async def test_a_resent_submit_does_not_overtake_a_failed_write(
     assert await client.fetch([("EXISTS", "preceding")], timeout=30) == [0]
 
 
-@pytest.mark.parametrize(
-    "later_key",
-    [
-        "unrelated",
-        pytest.param(
-            "abandoned",
-            marks=pytest.mark.xfail(
-                reason="journal/bugs/abandoned-submit-is-resent.md",
-                strict=True,
-                raises=AssertionError,
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("later_key", ["unrelated", "abandoned"])
 async def test_an_abandoned_submit_does_not_undo_an_erasure(
     url: str, client: tierkv.AsyncClient, batch_errors: list[Exception], later_key: str
 ) -> None:
@@ -164,6 +167,76 @@ async def test_an_abandoned_submit_does_not_undo_an_erasure(
     await client.submit(("HINCRBY", later_key, "count", 1))
     await client.flush()
     assert await client.fetch([("HGET", "abandoned", "name")], timeout=30) == [None]
+
+
+async def fail_submits(
+    client: tierkv.AsyncClient, batch_errors: list[Exception], commands: Sequence[tierkv.Command]
+) -> list[str]:
+    """Return the request IDs of `commands`, none of which has been sent."""
+    request_ids = [tierkv.create_request_id() for _ in commands]
+    batch_errors.append(redis.ConnectionError())
+    for command, request_id in zip(commands, request_ids, strict=True):
+        await client.submit(command, request_id=request_id)
+    with pytest.raises(tierkv.IndeterminateError):
+        await client.flush()
+    return request_ids
+
+
+async def test_a_replay_by_another_client_admits_later_writes(
+    url: str, client: tierkv.AsyncClient, batch_errors: list[Exception]
+) -> None:
+    command = ("HSET", "moved", "name", "value")
+    [request_id] = await fail_submits(client, batch_errors, [command])
+    with pytest.raises(tierkv.IndeterminateError, match="was not sent"):
+        await client.write(("DEL", "moved"))
+    async with tierkv.AsyncClient(url) as other_client:
+        assert await other_client.write(command, request_id=request_id) == 1
+    assert await client.write(("DEL", "moved")) == 1
+
+
+async def test_a_replay_can_start_with_writes_that_have_run(
+    client: tierkv.AsyncClient, batch_errors: list[Exception]
+) -> None:
+    delete_id, increment = tierkv.create_request_id(), ("HINCRBY", "partial", "count", 1)
+
+    async def submit_first_events() -> None:
+        await client.submit(("DEL", "partial"), request_id=delete_id)
+        await client.submit(("HSET", "partial", "count", 5))
+        await client.flush()
+
+    await submit_first_events()
+    [request_id] = await fail_submits(client, batch_errors, [increment])
+    await submit_first_events()
+    assert await client.write(increment, request_id=request_id) == 6
+
+
+async def test_a_replay_cancels_the_failed_write_before_it(
+    client: tierkv.AsyncClient, batch_errors: list[Exception]
+) -> None:
+    batch_errors.append(redis.ConnectionError())
+    command, erase = ("HSET", "unrepeated", "name", "value"), ("ERASE", "unrepeated")
+    with pytest.raises(tierkv.IndeterminateError) as error:
+        await asyncio.gather(client.write(command), client.submit(erase, request_id="unrepeated"))
+    await client.write(erase, request_id="unrepeated")
+    with suppress(redis.ResponseError):
+        await client.write(command, request_id=error.value.request_id)
+    assert await client.fetch([("EXISTS", "unrepeated")], timeout=30) == [0]
+
+
+async def test_no_failed_submit_is_forgotten_at_the_limit(
+    client: tierkv.AsyncClient, batch_errors: list[Exception]
+) -> None:
+    command = ("HSET", "oldest", "name", "value")
+    [request_id] = await fail_submits(client, batch_errors, [command])
+    # The sender does not start during 50 submits, so they fail in one batch.
+    for first_index in range(0, 20_050, 50):
+        increments = [("INCR", f"limit:{first_index + index}") for index in range(50)]
+        await fail_submits(client, batch_errors, increments)
+    is_erased = False
+    with suppress(tierkv.IndeterminateError):
+        is_erased = bool(await client.write(("ERASE", "oldest")))
+    await client.write(command, request_id=request_id)
+    assert await client.fetch([("EXISTS", "oldest")], timeout=30) == [0 if is_erased else 1]
 
 
 async def test_a_task_that_never_flushes_can_replay(
@@ -265,19 +338,23 @@ def test_a_shutdown_can_cancel_all_tasks(url: str) -> None:
     assert asyncio.run(count_remaining_tasks()) == 0
 
 
-async def test_writes_that_fail_at_different_times_are_resent_in_their_first_order(
+async def test_writes_that_fail_at_different_times_are_replayed_in_their_first_order(
     url: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     async def deny_first_write(_: object, __: bytes, count: int, replies: list[Any]) -> None:
         replies += [redis.exceptions.NoPermissionError(), redis.TimeoutError()][:count]
 
     commands = [("SET", "{order}a", "1"), ("SET", "{order}b", "1"), ("DEL", "{order}a", "{order}b")]
+    request_ids = [tierkv.create_request_id() for _ in commands]
     async with tierkv.AsyncClient(url) as client:
         with monkeypatch.context() as patch:
             patch.setattr(PipelinePool, "run_pipeline", deny_first_write)
-            for command in commands:
-                await client.submit(command, request_id=tierkv.create_request_id())
+            for command, request_id in zip(commands, request_ids, strict=True):
+                await client.submit(command, request_id=request_id)
             with pytest.raises(redis.RedisError):
                 await client.flush()
-        await client.write(("DEL", "{order}a"))
+        with pytest.raises(tierkv.IndeterminateError, match="was not sent"):
+            await client.write(commands[2], request_id=request_ids[2])
+        for command, request_id in zip(commands, request_ids, strict=True):
+            await client.write(command, request_id=request_id)
         assert await client.fetch([("EXISTS", "{order}a", "{order}b")], timeout=30) == [0]

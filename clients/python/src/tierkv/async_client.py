@@ -95,7 +95,7 @@ class AsyncClient:
 
         The call waits only while `max_pending_writes` writes have no outcome. Once a submitted write
         must be repeated, this method queues nothing and raises `IndeterminateError` until `flush`.
-        If that write has a `request_id`, a later write of its key first sends it again.
+        If that write has a `request_id`, later writes of its key fail until it has been repeated.
         """
         submission = Submission(get_calling_task(), has_stored_id=request_id is not None)
         return self._add_write(commands, request_id, submission)

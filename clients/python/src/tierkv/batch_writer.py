@@ -2,16 +2,12 @@
 
 One batch is in flight at a time. A node can refuse a write and apply the next one, so two writes
 of one key share a batch only if their order does not matter.
-
-A submitted write with the caller's request ID belongs to a stream that is replayed after a failure.
-The replay skips the writes that ran, so none may run ahead of a failed one. Such a write is
-therefore retained until it has a result, and is sent again before a later write of its keys.
 """
 
 import asyncio
 import time
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from itertools import count, islice
 from typing import Any
 
@@ -24,15 +20,17 @@ from tierkv.errors import (
     is_transient,
     is_write_result,
 )
+from tierkv.failed_writes import FailedWrites, Identity, Position, create_probe, parse_probe_reply
 from tierkv.failure_reports import FailureReports, Task, get_calling_task
 from tierkv.pipeline_pool import PipelinePool, yield_if_due
 from tierkv.requests import BACKOFF, Command, get_name
 
 _MAX_BATCH_WRITES = 4096
 _MAX_BATCH_BYTES = 4 << 20
-_MIN_RETAINED_WRITES = 20_000
+_MIN_FAILED_WRITE_LIMIT = 20_000
 _INCREMENTS = {"INCR", "INCRBY", "DECR", "DECRBY", "HINCRBY"}
 _EXPIRATIONS = {"EXPIRE", "PEXPIRE", "HEXPIRE", "HPEXPIRE"}
+_DELETES = {"DEL", "UNLINK", "ERASE", "HDEL", "DELIFEQ"}
 _KEY_RANGES = {
     **dict.fromkeys(["DEL", "UNLINK", "ERASE"], slice(1, None)),
     **dict.fromkeys(["MSET", "MSETNX"], slice(1, None, 2)),
@@ -54,20 +52,17 @@ class _CapacityWaiter:
     follows_failure: bool = False
 
 
-@dataclass(slots=True)
-class _Write:
-    sequence: int
+@dataclass(eq=False, slots=True)
+class _Write(Position):
     request_id: str
     request: bytes
     reply_count: int
-    keys: set[bytes]
-    # Writes with equal values commute.
-    commutation_class: object
     future: "asyncio.Future[Any]"
     # None unless `flush` reports the write's failure.
     submission: Submission | None
-    # The write is a copy of a retained one, so its failure is reported and it holds no capacity.
-    is_resend: bool = False
+    # A replay gives a submit without a stored ID a new one, so such a submit can precede the failed
+    # writes in its stream. A delete waits for them all the same, because they could undo it.
+    follows_failed_writes: bool
     attempt_count: int = 0
     first_failure_time: float | None = None
     is_finished: bool = False
@@ -109,11 +104,7 @@ class BatchWriter:
         self._batch_finished = asyncio.Event()
         self._reports = FailureReports()
         self._sequences = count()
-        # By request.
-        self._retained_writes: dict[bytes, _Write] = {}
-        self._max_retained_writes = max(2 * max_pending_writes, _MIN_RETAINED_WRITES)
-        # Those that are not queued again, by key.
-        self._idle_retained_writes: dict[bytes, list[_Write]] = {}
+        self._failed_writes = FailedWrites(max(2 * max_pending_writes, _MIN_FAILED_WRITE_LIMIT))
         # An ordered set.
         self._capacity_waiters: dict[_CapacityWaiter, None] = {}
         self._is_restart_requested = False
@@ -138,18 +129,21 @@ class BatchWriter:
         request = self._pool.pack_commands(frames)
         commutation_class = _get_commutation_class(commands, names)
         await self._acquire_capacity(request_id, _CapacityWaiter(keys, submission is not None))
-        self._resend_retained_writes(keys)
+        is_replayed = submission is not None and submission.has_stored_id
         future = asyncio.get_running_loop().create_future()
         self._queue.append(
             _Write(
                 next(self._sequences),
+                (bytes(self._pool.encoder.encode(commands[0][1])), request_id),
+                keys,
+                commutation_class,
+                is_replayed,
                 request_id,
                 request,
                 len(frames),
-                keys,
-                commutation_class,
                 future,
                 submission,
+                submission is None or is_replayed or not _DELETES.isdisjoint(names),
             )
         )
         self._start_sender()
@@ -206,20 +200,6 @@ class BatchWriter:
                 self._start_sender()
                 await self._batch_finished.wait()
 
-    def _resend_retained_writes(self, keys: set[bytes]) -> None:
-        """Queue the retained writes of `keys`, and of the other keys of those writes."""
-        writes: dict[int, _Write] = {}
-        remaining_keys = list(keys)
-        while remaining_keys:
-            for write in self._idle_retained_writes.pop(remaining_keys.pop(), ()):
-                if write.sequence not in writes:
-                    writes[write.sequence] = write
-                    remaining_keys += write.keys
-        self._queue += (
-            replace(writes[sequence], is_resend=True, first_failure_time=None, is_finished=False)
-            for sequence in sorted(writes)
-        )
-
     def _start_sender(self) -> None:
         # A running sender can be cancelled already.
         self._is_restart_requested = self._sender is not None and not self._sender.done()
@@ -239,7 +219,8 @@ class BatchWriter:
         self._remove_finished_writes()
         while self._queue:
             batch = _select_batch(self._queue)
-            await self._send_batch(batch)
+            if admitted := await self._admit_writes(batch):
+                await self._send_batch(admitted)
             self._remove_finished_writes()
             if any(write.is_finished for write in batch):
                 failure_count = 0
@@ -247,17 +228,63 @@ class BatchWriter:
                 await asyncio.sleep(BACKOFF.compute(failure_count))
                 failure_count = min(failure_count + 1, 16)
 
-    async def _send_batch(self, batch: Sequence[_Write]) -> None:
+    async def _run_pipeline(self, request: bytes, reply_count: int) -> list[Any]:
+        """Return the replies. The pipeline's error stands for each one that has not arrived."""
         replies: list[Any] = []
-        reply_count = sum(write.reply_count for write in batch)
-        request = b"".join(write.request for write in batch)
-        for write in batch:
-            write.attempt_count += 1
         try:
             await self._pool.run_pipeline(request, reply_count, replies)
         except Exception as error:
             replies += [error] * (reply_count - len(replies))
+        return replies
 
+    async def _probe_writes(
+        self, blockers: dict[Position, list[Position]]
+    ) -> dict[Identity, bool | Exception]:
+        """Return whether each write and each of its blockers has run, and forget such blockers."""
+        is_cancelling = {write.identity: False for write in blockers}
+        for blocker in set().union(*blockers.values()):
+            is_cancelling.setdefault(blocker.identity, not blocker.is_replayed)
+        probes = [create_probe(key, is_cancelling=value) for key, value in is_cancelling.items()]
+        replies = await self._run_pipeline(self._pool.pack_commands(probes), len(probes))
+        results = dict(zip(is_cancelling, map(parse_probe_reply, replies), strict=True))
+        for identity, result in results.items():
+            if result is True:
+                self._failed_writes.remove_write(identity)
+        return results
+
+    async def _admit_writes(self, batch: Sequence[_Write]) -> list[_Write]:
+        """Return the writes that overtake no failed one. The others fail, or stay queued."""
+        undecided = [write for write in batch if write.follows_failed_writes]
+        withheld: dict[_Write, Exception | None] = {}
+        while blockers := self._failed_writes.find_blockers(undecided):
+            results = await self._probe_writes(blockers)
+            # A repeat of a write that has run changes nothing.
+            undecided = [
+                write
+                for write in undecided
+                if write in blockers and results[write.identity] is not True
+            ]
+            for write in undecided:
+                own_results = [results[other.identity] for other in (write, *blockers[write])]
+                cause = next((item for item in own_results if isinstance(item, Exception)), None)
+                if cause is not None or False in own_results[1:]:
+                    withheld[write] = cause
+            undecided = [write for write in undecided if write not in withheld]
+        failures: list[tuple[_Write, Exception]] = []
+        for write, cause in withheld.items():
+            is_retried = cause is not None and is_transient(cause)
+            if not is_retried or self._record_failure(write) >= self._retry_timeout:
+                failures.append((write, NotSentError(write.request_id)))
+                failures[-1][1].__cause__ = cause
+        if failures:
+            self._fail_writes(failures)
+        return [write for write in batch if write not in withheld and not write.is_finished]
+
+    async def _send_batch(self, batch: Sequence[_Write]) -> None:
+        for write in batch:
+            write.attempt_count += 1
+        request = b"".join(write.request for write in batch)
+        replies = await self._run_pipeline(request, sum(write.reply_count for write in batch))
         remaining_replies = iter(replies)
         failures: list[tuple[_Write, Exception]] = []
         for write_count, write in enumerate(batch, 1):
@@ -273,7 +300,7 @@ class BatchWriter:
                 if not is_write_result(result):
                     failures.append((write, result))
                     continue
-            self._retained_writes.pop(write.request, None)
+            self._failed_writes.remove_write(write.identity)
             self._finish_write(write, result)
         if failures:
             self._fail_writes(failures)
@@ -285,8 +312,10 @@ class BatchWriter:
             uncertain_keys |= write.keys
             self._finish_write(write, error)
         # The caller repeats such a write, so later writes of its keys must not run first.
+        first_sequence = min(self._failed_writes.get_sequence(write) for write, _ in failures)
         for write in self._queue:
-            if not write.is_finished and write.keys & uncertain_keys:
+            is_later = self._failed_writes.get_sequence(write) >= first_sequence
+            if not write.is_finished and is_later and write.keys & uncertain_keys:
                 uncertain_keys |= write.keys
                 failures.append((write, IndeterminateError(write.request_id)))
                 self._finish_write(*failures[-1])
@@ -295,36 +324,18 @@ class BatchWriter:
             if waiter.keys & uncertain_keys or (waiter.is_submit and is_replay_pending):
                 uncertain_keys |= waiter.keys
                 waiter.follows_failure = True
-        self._retain_writes(failures)
+        self._remember_failures(failures)
 
-    def _retain_writes(self, failures: Sequence[tuple[_Write, Exception]]) -> None:
-        """Retain the submitted writes with stored IDs, and the failed writes that must precede them."""
-        candidates = dict(self._retained_writes)
+    def _remember_failures(self, failures: Sequence[tuple[_Write, Exception]]) -> None:
+        positions: list[Position] = []
+        is_full = self._failed_writes.is_full()
         for write, error in failures:
-            # A replay keeps the position of the write that it repeats.
-            write.sequence = min(write.sequence, candidates.pop(write.request, write).sequence)
             # No repeat can apply a write whose ID has expired.
-            if not has_error_code(error.__cause__ or error, ["EXPIREDID"]):
-                candidates[write.request] = write
-        retained: list[_Write] = []
-        retained_keys: set[bytes] = set()
-        for write in sorted(candidates.values(), key=lambda write: -write.sequence):
-            has_stored_id = write.submission is not None and write.submission.has_stored_id
-            if (
-                has_stored_id
-                or write.request in self._retained_writes
-                or write.keys & retained_keys
-            ):
-                retained_keys |= write.keys
-                retained.append(write)
-        self._retained_writes = {
-            write.request: write for write in retained[: self._max_retained_writes]
-        }
-        queued_requests = {write.request for write in self._queue if not write.is_finished}
-        self._idle_retained_writes = {}
-        for request, write in self._retained_writes.items():
-            for key in () if request in queued_requests else write.keys:
-                self._idle_retained_writes.setdefault(key, []).append(write)
+            if has_error_code(error.__cause__ or error, ["EXPIREDID"]):
+                self._failed_writes.remove_write(write.identity)
+            elif write.attempt_count > 0 or not is_full:
+                positions.append(write.copy_position())
+        self._failed_writes.add_writes(positions)
 
     def _record_failure(self, write: _Write) -> float:
         """Return the seconds since the first failure of `write`."""
@@ -337,13 +348,10 @@ class BatchWriter:
         if write.is_finished:
             return
         write.is_finished = True
-        has_result = not isinstance(result, Exception) or is_write_result(result)
-        if write.submission is not None and (has_result or not write.is_resend):
+        if write.submission is not None:
             self._record_errors(
                 write.submission.task, result if isinstance(result, list) else [result]
             )
-        if write.is_resend:
-            return
         self._capacity.release()
         if write.future.cancelled():
             return

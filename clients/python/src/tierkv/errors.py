@@ -27,7 +27,10 @@ class NotSentError(IndeterminateError):
     """
 
     def __str__(self) -> str:
-        return "the write was not sent, because an earlier one failed; call flush, and repeat both"
+        return (
+            "the write was not sent, because an earlier one failed; call flush and repeat both, "
+            "or create a new client to give up on the earlier one"
+        )
 
 
 class AlreadyAppliedError(exceptions.RedisError):
@@ -68,7 +71,9 @@ def is_transient(error: BaseException) -> bool:
         | exceptions.SlotNotCoveredError
         | exceptions.MovedError
         | exceptions.TryAgainError
-        | exceptions.OutOfMemoryError,
+        | exceptions.OutOfMemoryError
+        # As a transaction's first error, it hides the OOM of an owner of an earlier release.
+        | exceptions.ExecAbortError,
     ):
         return True
     # redis-py raises this class both for misuse and, with a cause, when no node is reachable.

@@ -1,0 +1,129 @@
+"""Remembers the failed writes that the application will repeat, so that no write overtakes them.
+
+A submitted write with the caller's request ID belongs to a stream that is replayed after a failure.
+The replay skips the writes that ran, so none may run ahead of a failed one. The client never resends
+such a write by itself: the application may have given up on it, and its key may have been deleted.
+"""
+
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from itertools import islice
+from typing import Any
+
+from tierkv.errors import has_error_code
+from tierkv.requests import Command
+
+Identity = tuple[bytes, str]
+"""A write's first key and its request ID."""
+
+_MAX_BLOCKERS_PER_KEY = 256
+_FUTURE_TIME_MS = 2**62
+
+
+@dataclass(eq=False, slots=True)
+class Position:
+    """What determines the order of a write."""
+
+    sequence: int
+    identity: Identity
+    keys: set[bytes]
+    # Writes with equal values commute.
+    commutation_class: object
+    # The write was submitted with the caller's request ID.
+    is_replayed: bool
+
+    def copy_position(self) -> "Position":
+        """Return a copy without the fields of a subclass, such as the write's values."""
+        return Position(
+            self.sequence, self.identity, self.keys, self.commutation_class, self.is_replayed
+        )
+
+
+def create_probe(identity: Identity, *, is_cancelling: bool) -> Command:
+    """Return a command that changes no key, and whose reply shows whether `identity` has run.
+
+    A source time in the future is refused without a record of the request ID. An expired row
+    records it, after which its write can never run.
+    """
+    key, request_id = identity
+    source_time_ms = 0 if is_cancelling else _FUTURE_TIME_MS
+    row = (key, source_time_ms, "ACCEPTLOST", "PXAT", 1, "STRING", "")
+    return ("ONCE", key, request_id, "IMPORT", *row)
+
+
+def parse_probe_reply(reply: Any) -> bool | Exception:
+    """Return whether the request ID can no longer apply a write, or else the probe's error."""
+    if not isinstance(reply, Exception) or has_error_code(reply, ["APPLIED", "EXPIREDID"]):
+        return True
+    results = {
+        "this request ID was used with other arguments": True,
+        "the source time is in the future": False,
+    }
+    return results.get(str(reply), reply)
+
+
+class FailedWrites:
+    def __init__(self, max_count: int) -> None:
+        self._max_count = max_count
+        # Both are in the order of `sequence`.
+        self._positions: dict[Identity, Position] = {}
+        self._positions_by_key: dict[bytes, dict[Identity, Position]] = {}
+
+    def is_full(self) -> bool:
+        return len(self._positions) >= self._max_count
+
+    def get_sequence(self, position: Position) -> int:
+        """Return the `sequence` of the write's first attempt, which a replay keeps."""
+        return self._positions.get(position.identity, position).sequence
+
+    def add_writes(self, positions: Iterable[Position]) -> None:
+        """Add the replayed writes among `positions`, and the others that precede such a write."""
+        candidates = {position.identity: position for position in positions} | self._positions
+        kept: list[Position] = []
+        kept_keys: set[bytes] = set()
+        for position in sorted(candidates.values(), key=lambda position: -position.sequence):
+            if position.is_replayed or position.keys & kept_keys:
+                kept_keys |= position.keys
+                kept.append(position)
+        self._positions = {position.identity: position for position in reversed(kept)}
+        self._positions_by_key = {}
+        for identity, position in self._positions.items():
+            for key in position.keys:
+                self._positions_by_key.setdefault(key, {})[identity] = position
+
+    def remove_write(self, identity: Identity) -> None:
+        position = self._positions.pop(identity, None)
+        for key in position.keys if position else ():
+            del self._positions_by_key[key][identity]
+            if not self._positions_by_key[key]:
+                del self._positions_by_key[key]
+
+    def find_blockers(self, batch: Sequence[Position]) -> dict[Position, list[Position]]:
+        """Return the first failed writes that must have run before each write of `batch`.
+
+        Writes of one key in `batch` must commute. At `max_count`, a new write cannot be remembered,
+        so it follows every failed one.
+        """
+        if not self._positions:
+            return {}
+        oldest = list(
+            islice(self._positions.values(), _MAX_BLOCKERS_PER_KEY if self.is_full() else 0)
+        )
+        conflicts: dict[bytes, list[Position]] = {}
+        blockers: dict[Position, list[Position]] = {}
+        for write in batch:
+            for key in write.keys - conflicts.keys():
+                failed = self._positions_by_key.get(key, {}).values()
+                others = (
+                    other for other in failed if other.commutation_class != write.commutation_class
+                )
+                conflicts[key] = list(islice(others, _MAX_BLOCKERS_PER_KEY))
+            sequence, is_repeat = self.get_sequence(write), write.identity in self._positions
+            earlier = [
+                other for key in write.keys for other in conflicts[key] if other.sequence < sequence
+            ]
+            # A write that has no replay may never be repeated, so it is cancelled instead.
+            replayed = [other for other in earlier if other.is_replayed]
+            if selected := replayed or (earlier if is_repeat else oldest):
+                blockers[write] = selected
+        return blockers
