@@ -42,6 +42,9 @@ struct LoadedKey {
     state: LoadState,
     /// The number of uses by waiting requests.
     use_count: usize,
+    /// The error of a load that a later request has started again, and how many of the oldest uses
+    /// precede that request. Those do not wait a second time.
+    earlier_failure: Option<(ReadError, usize)>,
     reservation: Reservation,
 }
 
@@ -69,9 +72,14 @@ impl SlotQueue {
         }
     }
 
+    /// Returns an input of the first request.
     fn get_input(&self, key: Key<'_>) -> Result<Option<Input>, ReadError> {
-        match &self.keys[&key.to_owned_key()].state {
-            LoadState::Loading { .. } => Ok(None),
+        let loaded = &self.keys[&key.to_owned_key()];
+        match &loaded.state {
+            LoadState::Loading { .. } => match &loaded.earlier_failure {
+                Some((error, 1..)) => Err(error.clone()),
+                _ => Ok(None),
+            },
             LoadState::Finished(result) => Ok(Some(Input::from_visible_record(result.clone()?))),
         }
     }
@@ -105,6 +113,9 @@ impl SlotQueue {
                 self.keys.entry(key.to_owned_key())
             {
                 loaded.get_mut().use_count -= 1;
+                if let Some((_, use_count)) = &mut loaded.get_mut().earlier_failure {
+                    *use_count = use_count.saturating_sub(1);
+                }
                 if loaded.get().use_count == 0 {
                     loaded.remove();
                 }
@@ -200,13 +211,16 @@ impl Writer {
             let create_loaded_key = || LoadedKey {
                 state: self.start_load(state, key, request, permits.clone()),
                 use_count: 0,
+                earlier_failure: None,
                 reservation: self.context.engine.queue_memory.force_reserve(0),
             };
-            slot_queue
-                .keys
-                .entry(key.to_owned_key())
-                .or_insert_with(create_loaded_key)
-                .use_count += 1;
+            let loaded =
+                slot_queue.keys.entry(key.to_owned_key()).or_insert_with(create_loaded_key);
+            if let (LoadState::Finished(Err(error)), 1..) = (&loaded.state, loaded.use_count) {
+                loaded.earlier_failure = Some((error.clone(), loaded.use_count));
+                loaded.state = self.start_load(state, key, request, permits.clone());
+            }
+            loaded.use_count += 1;
         }
         state.slot_queues.entry(slot).or_insert(slot_queue)
     }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tierkv_server::Port;
+use tierkv_store::{Fault, FaultRule, Method};
 use tokio::time::{Instant, sleep};
 
 use crate::harness::{Deployment, Node, STORE_LATENCY};
@@ -14,11 +15,20 @@ const BACKFILL_ROW_COUNT: usize = CONNECTION_COUNT * PIPELINE_LENGTH;
 
 /// Returns a node whose hashes `0` to `row_count - 1` are only in the store, one in each block.
 async fn start_cold_node(row_count: usize, disk_cache_bytes: u64) -> Node {
+    start_cold_node_with_prefix("", row_count, disk_cache_bytes).await
+}
+
+async fn start_cold_node_with_prefix(
+    prefix: &str,
+    row_count: usize,
+    disk_cache_bytes: u64,
+) -> Node {
     let mut deployment = Deployment::default();
     deployment.tree_config.block_bytes = 1;
     let [node] = deployment.start_nodes().await;
     let value = "v".repeat(1000);
-    let writes: Vec<_> = (0..row_count).map(|index| format!("HSET {index} f {value}")).collect();
+    let writes: Vec<_> =
+        (0..row_count).map(|index| format!("HSET {prefix}{index} f {value}")).collect();
     node.connect().run_pipeline(&writes).await;
     for namespace in node.cluster.list_owned_namespaces() {
         namespace.flush_memtable().await.unwrap();
@@ -79,4 +89,27 @@ async fn cold_write_takes_one_block_and_caches_only_a_row_that_may_stay_current(
         assert_eq!(fetch_count - initial_fetch_count, expected_fetch_count, "{steps:?}");
         assert_eq!(cached_bytes > initial_bytes, is_cached, "{steps:?}");
     }
+}
+
+/// Each transaction arrives while the one before it waits for its own row.
+#[tokio::test(start_paused = true)]
+async fn failed_load_does_not_fail_the_writes_that_arrive_after_it() {
+    const INTERVAL: Duration = Duration::from_millis(5);
+    let node = start_cold_node_with_prefix("{m}", 1000, 0).await;
+    node.connect().call("HLEN {m}absent").await;
+    node.backend.set_client_faults([FaultRule::new(Fault::Timeout).with_method(Method::Get)]);
+    let mut clients = Vec::new();
+    for index in 1..1000 {
+        if index == 400 {
+            node.backend.set_client_faults([]);
+        }
+        let (mut client, write) = (node.connect(), format!("HSET {{m}}{index} f new"));
+        client.send(&["MULTI", &write, "HINCRBY {m}0 total 1", "EXEC"]).await;
+        clients.push(client);
+        sleep(INTERVAL).await;
+    }
+    let first_reply = clients[0].receive_replies(4).await.remove(3);
+    assert!(first_reply.starts_with("-UNAVAILABLE"), "{first_reply}");
+    let last_reply = clients[998].receive_replies(4).await.remove(3);
+    assert!(last_reply.starts_with("*[:0 :"), "{last_reply}");
 }
