@@ -3,6 +3,7 @@
 
 mod flush;
 mod history;
+mod key_filter;
 mod redirect;
 mod scan;
 mod sent_maps;

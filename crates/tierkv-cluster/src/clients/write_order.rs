@@ -15,12 +15,16 @@ use tierkv_runtime::instrument::record_probe;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
+use super::key_filter::KeyFilter;
 use super::{ClientSupport, has_client_requests};
 use crate::hash::NodeKey;
 use crate::transport::{Attempts, Origin, RequestKind, WriteSummary};
 
-/// The longest time between the arrivals of two commands of one pipeline, the resent ones included.
+/// The longest time between the arrivals of two commands of one pipeline, before any is resent.
 const PIPELINE_DURATION: Duration = Duration::from_secs(5);
+/// redis-py resends a pipeline's writes one at a time, which can take any time. So a redirected write
+/// is forgotten only when no write at all has been resent for this long.
+const RESEND_TIMEOUT: Duration = Duration::from_secs(120);
 const REPORT_ATTEMPTS: Attempts = Attempts::new(10, 50);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 const REPORT_CONCURRENCY: usize = 64;
@@ -57,13 +61,25 @@ fn is_recent(time: Instant, now: Instant) -> bool {
     now < time + PIPELINE_DURATION
 }
 
-#[derive(Default)]
 struct RecentWrites {
     keys: BTreeMap<Position, KeyWrites>,
     redirect_count: usize,
-    /// When a direct write was last left out because `keys` was full.
-    overflow_time: Option<Instant>,
+    /// The keys of the direct writes that were left out because `keys` was full.
+    overflow_keys: KeyFilter,
+    resend_time: Option<Instant>,
     sweep_time: Option<Instant>,
+}
+
+impl Default for RecentWrites {
+    fn default() -> Self {
+        Self {
+            keys: BTreeMap::new(),
+            redirect_count: 0,
+            overflow_keys: KeyFilter::new(PIPELINE_DURATION),
+            resend_time: None,
+            sweep_time: None,
+        }
+    }
 }
 
 impl RecentWrites {
@@ -72,10 +88,12 @@ impl RecentWrites {
             return;
         }
         (self.sweep_time, self.redirect_count) = (Some(now), 0);
+        self.overflow_keys.remove_old_keys(now);
+        let is_resending = self.resend_time.is_some_and(|time| now < time + RESEND_TIMEOUT);
         self.keys.retain(|_, key| {
-            key.redirected.retain(|write| is_recent(write.time, now));
+            key.redirected.retain(|write| is_resending || now < write.time + RESEND_TIMEOUT);
             self.redirect_count += key.redirected.len();
-            is_recent(key.time, now)
+            is_recent(key.time, now) || !key.redirected.is_empty()
         });
     }
 
@@ -104,7 +122,6 @@ impl RecentWrites {
         now: Instant,
     ) -> bool {
         self.remove_old_writes(now);
-        let overflow_time = self.overflow_time;
         write.positions.iter().all(|position| {
             let redirected = self.keys.get(position).map_or(&[][..], |key| &key.redirected);
             if redirected.iter().any(|other| other.report_id == report_id) {
@@ -116,9 +133,12 @@ impl RecentWrites {
                 return false;
             }
             self.redirect_count += 1;
+            let has_overflow_write = self.overflow_keys.may_contain_key(*position, now);
             let key = self.record_write(*position, Some(report_id.0), now);
-            let is_unordered =
-                key.other_source_time.max(overflow_time).is_some_and(|time| is_recent(time, now));
+            if has_overflow_write {
+                (key.other_source_time, key.replacement_time) = (Some(now), Some(now));
+            }
+            let is_unordered = key.other_source_time.is_some_and(|time| is_recent(time, now));
             let digest = write.digest;
             key.redirected.push(RedirectedWrite { digest, report_id, is_unordered, time: now });
             true
@@ -135,13 +155,15 @@ impl RecentWrites {
                 Some(key.redirected.remove(index))
             });
             if let Some(resent) = resent {
-                let replacement_time = self.keys[position].replacement_time.max(self.overflow_time);
-                is_unordered |= resent.is_unordered
-                    && (!is_increment || replacement_time.is_some_and(|time| is_recent(time, now)));
+                self.resend_time = Some(now);
+                let replacement_time = self.keys[position].replacement_time;
+                let has_replacement =
+                    replacement_time.is_some_and(|time| is_recent(time, resent.time));
+                is_unordered |= resent.is_unordered && (!is_increment || has_replacement);
             } else if self.keys.len() < MAX_TRACKED_KEY_COUNT || self.keys.contains_key(position) {
                 self.record_write(*position, None, now);
             } else {
-                self.overflow_time = Some(now);
+                self.overflow_keys.insert_key(*position, now);
             }
             if !is_increment && let Some(key) = self.keys.get_mut(position) {
                 key.replacement_time = Some(now);
@@ -192,8 +214,8 @@ impl ClientSupport<'_> {
         has_client_requests(self.0) && (splits_in_any_move || has_dead_node())
     }
 
-    /// Returns whether writes in `namespace` must pass [`Self::is_write_in_order`]. A process that
-    /// started after a crash has not seen it, so any change of the owner counts.
+    /// Returns whether GLIDE's writes in `namespace` must pass [`Self::is_write_in_order`]. A process
+    /// that started after a crash has not seen it, so any change of the owner counts.
     pub fn has_owner_changed_recently(self, namespace: NamespaceId) -> bool {
         let history = self.0.history.lock();
         let history = history.get_namespace(namespace);
@@ -247,6 +269,17 @@ mod tests {
         let now = start_time + PIPELINE_DURATION;
         assert!((0..2).all(|_| writes.record_redirect((7, 1), &set, now)));
         assert!([&set, &delete, &set].iter().all(|write| writes.record_arrival(write, false, now)));
+    }
+
+    #[test]
+    fn late_resend_is_checked_until_its_timeout() {
+        for (delay, expected) in [(RESEND_TIMEOUT / 2, false), (RESEND_TIMEOUT, true)] {
+            let (mut writes, start_time) = (RecentWrites::default(), Instant::now());
+            let (increment, delete) = (create_write(0, 1), create_write(0, 2));
+            assert!(writes.record_redirect((7, 1), &increment, start_time));
+            assert!(writes.record_arrival(&delete, false, start_time));
+            assert_eq!(writes.record_arrival(&increment, true, start_time + delay), expected);
+        }
     }
 
     #[test]

@@ -21,7 +21,10 @@ impl Session {
         let (worker, slot) = (self.worker.clone(), get_common_slot(request)?);
         let namespace = worker.server.slot_map.get_namespace(slot);
         let support = worker.server.cluster.get_client_support();
-        if !support.has_owner_changed_recently(namespace) {
+        // redis-py reloads its slot map only after an error, so the map can have any age.
+        if !self.library.splits_pipelines_in_any_move()
+            && !support.has_owner_changed_recently(namespace)
+        {
             return self.start_other_command(request);
         }
         let failure = match self.router.route_command(request.batch, slot) {

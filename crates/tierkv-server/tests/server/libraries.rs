@@ -400,3 +400,51 @@ async fn replacement_of_a_crashed_node_refuses_a_transaction_despite_a_later_wat
     let steps = [(&*watch, "+OK"), ("MULTI", "+OK"), (&write, "+QUEUED"), ("EXEC", "-UNAVAILABLE")];
     connect_as(&replacement, "GlideJS").await.check_pipeline(&steps).await;
 }
+
+/// redis-py resends the redirected commands of a pipeline one at a time, with a commit for each.
+#[tokio::test(start_paused = true)]
+async fn write_that_is_resent_minutes_after_its_redirect_does_not_undo_its_delete() {
+    let [former, owner] = Deployment::default().start_nodes().await;
+    let key = former.find_owned_key();
+    former.cluster.shut_down().await;
+    let writes = Vec::from_iter((0..10).map(|index| format!("SET {key}{index} 1")));
+    let replies = connect_as(&former, "redis-py").await.run_pipeline(&writes).await;
+    assert!(replies.iter().all(|reply| reply.starts_with("-MOVED")), "{replies:?}");
+    let mut client = connect_as(&owner, "redis-py").await;
+    client.call(&format!("DEL {key}9")).await;
+    for (index, write) in writes.iter().enumerate() {
+        sleep(Duration::from_secs(30)).await;
+        client.check_pipeline(&[(write, if index < 9 { "+OK" } else { "-UNAVAILABLE" })]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn backfill_fails_only_the_redirected_writes_to_its_own_keys() {
+    let [former, owner] = Deployment::default().start_nodes().await;
+    let key = former.find_owned_key();
+    former.cluster.shut_down().await;
+    let mut client = connect_as(&owner, "redis-py").await;
+    for part in 0..7 {
+        let pairs = String::from_iter((0..10_000).map(|index| format!(" {key}{part}:{index} 1")));
+        assert_eq!(client.call(&format!("MSET{pairs}")).await, "+OK");
+    }
+    for (suffix, expected) in [("other", "+OK"), ("6:9999", "-UNAVAILABLE")] {
+        let write = format!("SET {key}{suffix} 2");
+        connect_as(&former, "redis-py").await.check_pipeline(&[(&write, "-MOVED")]).await;
+        client.check_pipeline(&[(&write, expected)]).await;
+    }
+}
+
+/// redis-py reloads its slot map only after an error.
+#[tokio::test(start_paused = true)]
+async fn redis_py_pipeline_that_is_split_long_after_a_move_fails() {
+    let [former, owner] = Deployment::default().start_nodes().await;
+    let key = former.find_owned_key();
+    former.cluster.drain().await.unwrap();
+    sleep(Duration::from_secs(600)).await;
+    let (write, delete) = (format!("SET {key} 1"), format!("DEL {key}"));
+    let mut client = connect_as(&owner, "redis-py").await;
+    client.call(&delete).await;
+    connect_as(&former, "redis-py").await.check_pipeline(&[(&write, "-MOVED")]).await;
+    client.check_pipeline(&[(&write, "-UNAVAILABLE")]).await;
+}

@@ -1,0 +1,22 @@
+# A redis-py write undid its `DEL` if it was resent after 5 s, or two minutes after a move
+
+- ID: t-clients-1, t-clients-3
+- State: fixed
+- Found by: an independent model tester of the clients
+- Test: `write_that_is_resent_minutes_after_its_redirect_does_not_undo_its_delete` and `redis_py_pipeline_that_is_split_long_after_a_move_fails` in `crates/tierkv-server/tests/server/libraries.rs`
+
+## Symptom
+
+Threads shared a client, and no call failed. With pipelines of 1,500 writes in a graceful stop, 7 of 3,744 deleted keys existed. With clients that had been idle for 130 s since a node joined, 1,645 of 64,000 did.
+
+## Cause
+
+The [order check](shared-redis-py-splits-pipeline.md) forgot a redirect after 5 s, but redis-py resends one write for each commit. It also ended 125 s after a move, but redis-py reloads its slot map only after an error.
+
+## Fix
+
+An owner keeps a redirected write until it is resent, or until no write at all has been resent for two minutes. It checks the writes of redis-py at all times.
+
+## Cost
+
+Every cluster-port write of redis-py takes a digest and a shared lock, which was not measured. The table takes up to about 15 MB. A redirected write gets `UNAVAILABLE` if redis-py writes its key at any time before the resend.
