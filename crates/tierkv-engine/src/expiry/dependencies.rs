@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use hashbrown::HashTable;
-use tierkv_format::key::get_table_hash;
+use tierkv_format::key::{get_position_slot, get_table_hash};
 use tierkv_format::{Position, Record};
 use tierkv_runtime::{MemoryPool, Reservation};
 
@@ -17,19 +17,39 @@ use crate::rows::View;
 use crate::snapshot::get_live_record;
 use crate::write::QueuedVersion;
 
+const SLOT_ENTRY_BYTES: usize = 40;
+
 /// The results of the requests that use one key and wait for `batch` hold only until `expiry_ms`.
 #[derive(Clone, Copy)]
 pub(crate) struct ExpiryDependency {
     pub batch: u64,
     pub expiry_ms: u64,
-    /// One of the requests, or a later one that uses the key in `batch`, also uses another key.
+    /// A request with several keys may order other keys' writes before these requests.
     pub has_other_keys: bool,
+}
+
+struct BatchDependencies {
+    expiry_times_ms: HashTable<(Position, u64)>,
+    /// The slots in which a request has several keys, each with the time of the first such read that may
+    /// wait for the batch. A read can name any number of keys, so it counts as using the whole slot.
+    multi_key_slots: BTreeMap<u16, Option<u64>>,
+    reservation: Reservation,
+}
+
+impl BatchDependencies {
+    fn update_reservation(&mut self) {
+        let byte_count =
+            self.expiry_times_ms.allocation_size() + self.multi_key_slots.len() * SLOT_ENTRY_BYTES;
+        if let added_bytes @ 1.. = byte_count - self.reservation.get_byte_count() {
+            self.reservation.force_grow(added_bytes);
+        }
+    }
 }
 
 /// The dependencies of the unpublished batches, by position. It holds no key bytes.
 pub(crate) struct ExpiryDependencies {
     pool: MemoryPool,
-    batches: BTreeMap<u64, (HashTable<(Position, ExpiryDependency)>, Reservation)>,
+    batches: BTreeMap<u64, BatchDependencies>,
 }
 
 impl ExpiryDependencies {
@@ -37,44 +57,51 @@ impl ExpiryDependencies {
         Self { pool, batches: BTreeMap::new() }
     }
 
-    pub fn add_dependency(&mut self, position: Position, added: ExpiryDependency) {
-        let (table, reservation) = (self.batches.entry(added.batch))
-            .or_insert_with(|| (HashTable::new(), self.pool.force_reserve(0)));
-        let entry = table.entry(
+    fn get_batch(&mut self, batch: u64) -> &mut BatchDependencies {
+        self.batches.entry(batch).or_insert_with(|| BatchDependencies {
+            expiry_times_ms: HashTable::new(),
+            multi_key_slots: BTreeMap::new(),
+            reservation: self.pool.force_reserve(0),
+        })
+    }
+
+    pub fn add_dependency(&mut self, position: Position, batch: u64, expiry_ms: u64) {
+        let dependencies = self.get_batch(batch);
+        let entry = dependencies.expiry_times_ms.entry(
             get_table_hash(position),
             |(other, _)| *other == position,
             |(other, _)| get_table_hash(*other),
         );
-        let (_, dependency) = entry.or_insert((position, added)).into_mut();
-        dependency.expiry_ms = dependency.expiry_ms.min(added.expiry_ms);
-        dependency.has_other_keys |= added.has_other_keys;
-        if let added_bytes @ 1.. = table.allocation_size() - reservation.get_byte_count() {
-            reservation.force_grow(added_bytes);
-        }
+        let (_, earliest_ms) = entry.or_insert((position, expiry_ms)).into_mut();
+        *earliest_ms = expiry_ms.min(*earliest_ms);
+        dependencies.update_reservation();
     }
 
-    /// Sets `has_other_keys` in the existing dependencies of `positions` in `batch`.
-    pub fn mark_other_keys(&mut self, positions: impl Iterator<Item = Position>, batch: u64) {
-        let Some((table, _)) = self.batches.get_mut(&batch) else { return };
-        for position in positions {
-            let entry = table.find_mut(get_table_hash(position), |(other, _)| *other == position);
-            if let Some((_, dependency)) = entry {
-                dependency.has_other_keys = true;
-            }
-        }
+    /// Records a request of `batch` with several keys of `slot`. A read states its time.
+    pub fn add_multi_key_request(&mut self, slot: u16, batch: u64, read_time_ms: Option<u64>) {
+        let dependencies = self.get_batch(batch);
+        let first_read_time_ms = dependencies.multi_key_slots.entry(slot).or_default();
+        *first_read_time_ms = first_read_time_ms.or(read_time_ms);
+        dependencies.update_reservation();
     }
 
     /// Merges the dependencies of `position` on data that is expired at `now_ms`.
     pub fn find_elapsed(&self, position: Position, now_ms: u64) -> Option<ExpiryDependency> {
-        let hash = get_table_hash(position);
-        (self.batches.values())
-            .filter_map(|(table, _)| Some(table.find(hash, |(other, _)| *other == position)?.1))
-            .filter(|dependency| dependency.expiry_ms < now_ms)
-            .reduce(|earlier, later| ExpiryDependency {
-                batch: later.batch,
-                expiry_ms: earlier.expiry_ms.min(later.expiry_ms),
-                has_other_keys: earlier.has_other_keys || later.has_other_keys,
-            })
+        let (hash, slot) = (get_table_hash(position), get_position_slot(position));
+        let (mut merged, mut has_other_keys) = (None::<ExpiryDependency>, false);
+        for (&batch, dependencies) in &self.batches {
+            let read_time_ms = dependencies.multi_key_slots.get(&slot);
+            has_other_keys |= read_time_ms.is_some();
+            let entry = dependencies.expiry_times_ms.find(hash, |(other, _)| *other == position);
+            let times_ms = [entry.map(|entry| entry.1), read_time_ms.copied().flatten()];
+            if let Some(expiry_ms) = times_ms.into_iter().flatten().min().filter(|ms| *ms < now_ms)
+            {
+                let expiry_ms =
+                    merged.map_or(expiry_ms, |earlier| earlier.expiry_ms.min(expiry_ms));
+                merged = Some(ExpiryDependency { batch, expiry_ms, has_other_keys });
+            }
+        }
+        merged
     }
 
     pub fn remove_batches(&mut self, last_batch: u64) {

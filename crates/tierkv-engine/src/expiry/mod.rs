@@ -5,7 +5,7 @@ mod index;
 mod read_sequence;
 mod transaction_time;
 
-pub(crate) use dependencies::{ExpiryDependencies, ExpiryDependency, QueuedKey, QueuedView};
+pub(crate) use dependencies::{ExpiryDependencies, QueuedKey, QueuedView};
 pub(crate) use index::{ExpiryIndex, WatchPin};
 pub use read_sequence::ReadSequence;
 pub(crate) use read_sequence::ReadTurn;

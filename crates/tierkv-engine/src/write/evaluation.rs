@@ -1,7 +1,7 @@
 //! Runs the commands of one request against its inputs, and adds their writes to the open batch.
 
 use tierkv_format::request::RequestRecord;
-use tierkv_format::{Feature, Record, RecordKind, RequestId};
+use tierkv_format::{Feature, Record, RecordKind, RequestId, get_position_slot};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 
 use super::admission::Admission;
@@ -13,7 +13,7 @@ use super::watch::Watch;
 use super::writer::{WriteContext, WriteState, Writer};
 use crate::clock::TimeBounds;
 use crate::error::{ReadError, WriteError};
-use crate::expiry::{ExpiryDependencies, ExpiryDependency};
+use crate::expiry::ExpiryDependencies;
 use crate::snapshot::get_live_record;
 
 /// The fields of a [`WriteRequest`] that decide whether its commands run.
@@ -215,17 +215,14 @@ impl Writer {
         transaction: &Transaction,
         batch: u64,
     ) {
-        let has_other_keys = transaction.list_data_positions().nth(1).is_some();
-        let Some(expiry_ms) = transaction.time.get_used_expiry_ms() else {
-            // An earlier request of `batch` may have removed the expiry time of one of the keys.
-            if has_other_keys {
-                dependencies.mark_other_keys(transaction.list_data_positions(), batch);
-            }
-            return;
-        };
+        let second_position = transaction.list_data_positions().nth(1);
+        let has_other_keys = second_position.is_some();
+        if let Some(position) = second_position {
+            dependencies.add_multi_key_request(get_position_slot(position), batch, None);
+        }
+        let Some(expiry_ms) = transaction.time.get_used_expiry_ms() else { return };
         for position in transaction.list_data_positions() {
-            dependencies
-                .add_dependency(position, ExpiryDependency { batch, expiry_ms, has_other_keys });
+            dependencies.add_dependency(position, batch, expiry_ms);
             // So far the index has only the expiry time of each input, under its own key.
             if has_other_keys {
                 let visible_batch = self.context.progress.get_visible_batch();

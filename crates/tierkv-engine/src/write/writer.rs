@@ -29,7 +29,7 @@ use super::watch::{Watch, WatchRegistry};
 use crate::clock::NamespaceClock;
 use crate::engine::Engine;
 use crate::error::{ReadError, TreeError, WriteError};
-use crate::expiry::{ExpiryDependencies, ExpiryDependency, ExpiryIndex, QueuedKey, QueuedView};
+use crate::expiry::{ExpiryDependencies, ExpiryIndex, QueuedKey, QueuedView};
 use crate::ledger::Ledger;
 use crate::published::PublishedState;
 use crate::rows::RowState;
@@ -256,12 +256,18 @@ impl Writer {
         let (mut state, WriteContext { rows, clock, expiry_index, .. }) =
             (self.state.lock(), &self.context);
         let published_batch = rows.get_index().update(|index| index.get_published_batch());
+        let has_dependency = |key: &Key<'_>| {
+            state.expiry_dependencies.find_elapsed(key.position, u64::MAX).is_some()
+        };
+        // Such a read orders the queued writes of one key before the next expiry of each other key.
+        let may_join_keys =
+            keys.len() > 1 && (included_batch > published_batch || keys.iter().any(has_dependency));
         let list_versions = |key: &Key<'_>| {
             let versions = state.queue.list_versions(rows.get_index(), *key);
             let (queued, batch) =
                 (QueuedKey { versions, dependency: None }, state.queue.get_last_batch());
             // Other reads must look for the dependency that may be added below.
-            if queued.has_expiring_version(batch) {
+            if may_join_keys || queued.has_expiring_version(batch) {
                 let time_ms = clock.get_observed_time_ms();
                 expiry_index.record_input(key.position, time_ms, batch, published_batch);
             }
@@ -272,6 +278,9 @@ impl Writer {
             (clock.get_time(), included_batch.min(state.queue.get_last_batch()));
         for (queued, key) in queued_keys.iter_mut().zip(keys) {
             queued.dependency = state.expiry_dependencies.find_elapsed(key.position, time.now_ms);
+            if let Some(dependency) = &mut queued.dependency {
+                dependency.has_other_keys |= state.queued_clear_batch.is_some();
+            }
             last_batch = last_batch.max(queued.dependency.map_or(0, |dependency| dependency.batch));
         }
         // The read may use those versions at this time, so it is a queued request itself.
@@ -279,13 +288,12 @@ impl Writer {
             if queued.has_expiring_version(last_batch)
                 && queued.dependency.is_none_or(|dependency| dependency.batch < last_batch)
             {
-                let dependency = ExpiryDependency {
-                    batch: last_batch,
-                    expiry_ms: time.now_ms,
-                    has_other_keys: false,
-                };
-                state.expiry_dependencies.add_dependency(key.position, dependency);
+                state.expiry_dependencies.add_dependency(key.position, last_batch, time.now_ms);
             }
+        }
+        if may_join_keys && last_batch > published_batch {
+            let slot = keys[0].get_slot();
+            state.expiry_dependencies.add_multi_key_request(slot, last_batch, Some(time.now_ms));
         }
         let last_batch = (last_batch > published_batch).then_some(last_batch);
         let view = rows.create_view(keys, |_| Ok(None))?;

@@ -381,3 +381,49 @@ async fn expiry_of_a_renewed_key_does_not_expose_part_of_a_multi_key_write() {
         assert_eq!(read_replies, [expected], "{writes:?}");
     }
 }
+
+/// In each case the last command of `witness` sees the new `state` or follows its write, and sees the
+/// lease alive. So no other client may see the lease expired, and then the old `state`.
+#[tokio::test(start_paused = true)]
+async fn expiry_follows_every_write_that_a_multi_key_request_orders_before_it() {
+    let hash_writes = [
+        "MULTI",
+        "HSET @row a 1",
+        "SET @state new",
+        "EXEC",
+        "MULTI",
+        "HDEL @row a",
+        "HGET @row lease",
+        "EXEC",
+    ];
+    let cases: [(&[&str], &[&str], _, _); 3] = [
+        (&["PEXPIRE @a 500", "SET @state new"], &["MGET @a @state"], "*[$1 $new]", "GET @a"),
+        (&["PERSIST @a", "SET @state new"], &["MGET @a @b @state"], "*[$1 $1 $new]", "GET @b"),
+        (&hash_writes, &[], "*[:1 $1]", "HGET @row lease"),
+    ];
+    let mut stale_reads = Vec::new();
+    for (writes, witness, expected, lease_read) in cases {
+        let fixture = Fixture::start(1 << 20).await;
+        let setup = [
+            "SET @a 1 PX 200",
+            "SET @b 1 PX 500",
+            "SET @state old",
+            "HSET @row name 1",
+            "HSETEX @row PX 500 FIELDS 1 lease 1",
+        ];
+        fixture.run_pipeline(STEP, &setup).await;
+        fixture.pause_commits(5 * STEP);
+        let read_separately = async {
+            assert_eq!(fixture.run_pipeline(3 * STEP, &[lease_read]).await, ["$null"]);
+            fixture.run_pipeline(Duration::ZERO, &["GET @state"]).await
+        };
+        let (write_replies, witness_replies, state_replies) = tokio::join!(
+            fixture.run_pipeline(Duration::ZERO, writes),
+            fixture.run_pipeline(3 * STEP / 2, witness),
+            read_separately,
+        );
+        assert_eq!(witness_replies.last().or(write_replies.last()).unwrap(), expected);
+        stale_reads.extend((state_replies != ["$new"]).then_some(lease_read));
+    }
+    assert!(stale_reads.is_empty(), "the old state followed {stale_reads:?}");
+}

@@ -1,0 +1,22 @@
+# Two clients saw a write and an expiry in opposite orders
+
+- ID: t-history-2
+- State: fixed
+- Found by: an independent model tester of request histories
+- Test: `expiry_follows_every_write_that_a_multi_key_request_orders_before_it` in `crates/tierkv-server/tests/server/expiry_order.rs`
+
+## Symptom
+
+During a slow commit, `MGET lease state` returned the live lease and the new state. Another client saw the lease expired, and afterwards the old state. Two transactions on a hash showed the same.
+
+## Cause
+
+A read does not wait for a queued request whose changes are all expired, unless a request with several keys is involved. That test missed an earlier request in the queue, and a waiting read. Such a read was also not ordered before the expiry of its keys that had no queued write.
+
+## Fix
+
+Each batch records the slots in which a request has several keys. In those slots no read is exempt, nor after a queued `FLUSHALL`. A read of several keys that may wait for a batch precedes every later expiry in its slot.
+
+## Cost
+
+In such a slot, more reads of data that has just expired wait for a commit, and get `UNAVAILABLE` in an outage.
