@@ -386,15 +386,17 @@ impl MessageRun<'_> {
         self.executor.worker.buffer_pool.release_buffer(&mut self.output.buffer);
         let mut replies = &output[start_offset..];
         let collect_result = |Start { reply_count, mut refusal }| {
-            let mut reply = &[][..];
+            let (mut reply, mut first_error) = (&[][..], None);
             for _ in 0..reply_count {
                 reply = take_reply(&mut replies);
+                first_error = first_error.or(reply.starts_with(b"-").then_some(reply));
                 if reply.starts_with(b"-MOVED ") || reply.starts_with(b"-TRYAGAIN ") {
                     refusal = Some(Outcome::Refused.into());
                 }
             }
             refusal.unwrap_or_else(|| CommandResult {
-                reply: output.slice_ref(reply),
+                // The client got `QUEUED` for the command that aborted its transaction here.
+                reply: output.slice_ref(first_error.unwrap_or(reply)),
                 ..Outcome::Answered.into()
             })
         };
