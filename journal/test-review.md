@@ -15,7 +15,7 @@ The verdicts on Rust tests come from reading. The first reviewer restored a6c708
 | 93a6c52, 6ca5450 | No ingests in the default seeds; two writes in the log model | Restored by 681047b |
 | a6c708e | The endpoint test allowed any read pause, and ran no fault of the entry node | Restored: no read error, 2 s for a fetch, and four faults of the entry node. Its graceful restart may repeat no write |
 | 63fe134 | Half of the reads of a former owner are single; some clients prefer long transactions | As strict. No oracle or required probe changed, both earlier workloads remain, and the forced SSD reads apply only to two new planted bugs |
-| bf8a537, 117e55d, ea05b57 | The promise on abandoned writes got exceptions | **Still weaker** for a hidden FIN. The exceptions for deletes and for 12 ms are gone |
+| bf8a537, 117e55d, ea05b57 | The promise on abandoned writes got exceptions | **Still weaker** behind a proxy, and for a lost FIN of some writes without TLS. The exceptions for deletes and for 12 ms are gone |
 | 781e079 | Failover lost its limit of 2 s | Restored in the guarantees |
 | e5d4d7a | A cluster-port scan could miss keys | Restored: it is complete or fails |
 | 77de0be | "Service resumes once faults stop" was removed | Restored, except where the guarantees name a step for the operator |
@@ -70,7 +70,7 @@ All verdicts come from reading. The restorations above are not repeated.
 | Server, `import.rs` (2c5b361) | The key exists before its mirrored delete | **Weaker**, with the rule: a key that the source deletes before it was copied gets no ledger entry, so an older export can restore it. That is [a fix's cost](bugs/migration-records-false-deletes.md), and has no expected failure |
 | Process, `bulk/migration.rs` | The kill test has 1,000 more keys, which are never deleted | As strict on data, but an **easier workload**: it avoids the guard that sometimes refused this correct resume without `--accept-removals` |
 | Server, `transaction_work.rs` | 600 `HINCRBY`s are accepted | As strict: other commands test the refusal, and that it applies nothing |
-| Server, `proxy_limits.rs` | 200 pairs of a large `GET` and a small `GETDEL` in 1 s replace 100 large `GETDEL`s in 3 s | Stricter on time. The test no longer has writes with large replies |
+| Server, `proxy_limits.rs` | 200 pairs of a large `GET` and a small `GETDEL` in 1 s replace 100 large `GETDEL`s in 3 s | Stricter on time. The former test, whose writes have large replies, is restored beside it |
 | Process, `bulk/directories.rs` | Dates without padding need no `--name-order` | As strict: the last file must still win, and another pair needs the flag |
 | Engine, `ledger_times.rs`, `clears.rs`, `streams.rs`; cluster, `former_processes.rs`; admin, `restored_copies.rs`; required probes | More crashes and assertions | Stricter |
 | Receipts model | A `DEL` can run at any time; one more defect | Stricter. Expiry still cannot follow a rewrite, which is [an open bug](bugs/erasure-complete-with-later-value.md) |

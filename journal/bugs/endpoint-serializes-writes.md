@@ -15,7 +15,7 @@ Once 8 MiB of replies waited behind a write, the [limit on replies](forwarded-wr
 
 ## Fix
 
-That now applies only while the client buffers are exhausted, and only to writes that can return a value.
+That now applies only while the client buffers are [scarce](endpoint-pipeline-exhausts-client-buffers.md), and only to writes that can return a value.
 
 ## Cost
 

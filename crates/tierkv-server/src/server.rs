@@ -24,7 +24,7 @@ use crate::link::{LinkState, accept_links};
 use crate::monitoring::{
     KeySampler, ReadHistory, RecentInterval, SlowLog, WorkerMetrics, sample_statistics,
 };
-use crate::security::Users;
+use crate::security::{GuessLimiter, Users};
 use crate::settings::SettingsState;
 use crate::worker::Worker;
 
@@ -48,6 +48,7 @@ pub struct Server {
     /// Without `users` and `settings`, which the next fields hold.
     pub(crate) config: ServerConfig,
     pub(crate) users: Mutex<Users>,
+    pub(crate) guess_limiter: Mutex<GuessLimiter>,
     pub(crate) settings: SettingsState,
     pub(crate) key_hasher: KeyHasher,
     pub(crate) slot_map: SlotMap,
@@ -90,6 +91,7 @@ impl Server {
         let server = Arc::new(Self {
             env,
             key_hasher: engine.get_cluster_record().get_hasher(),
+            guess_limiter: Mutex::new(GuessLimiter::new(engine.get_cluster_record().get_hasher())),
             slot_map: engine.get_cluster_record().get_slot_map(),
             recent_writes: RecentWrites::new(engine.get_config().write_queue_bytes),
             links: LinkState::new(engine.get_cluster_record().get_slot_map().get_namespace_count()),
@@ -209,6 +211,11 @@ impl Server {
     #[inline]
     pub(crate) fn is_client_memory_exhausted(&self) -> bool {
         self.client_memory.get_used_bytes() >= self.client_memory.get_limit_bytes()
+    }
+
+    #[inline]
+    pub(crate) fn is_client_memory_scarce(&self) -> bool {
+        self.client_memory.get_used_bytes() > self.client_memory.get_limit_bytes() / 2
     }
 
     pub(crate) fn check_readiness(&self) -> Result<(), &'static str> {

@@ -1,7 +1,7 @@
-//! A client sends SET to node 0, gives up, and deletes the key through its current owner (A1-A5).
+//! A client sends SET to node 0, gives up, and deletes the key through its current owner (A1-A5, A7).
 //!
-//! The rules cannot exclude a SET whose close is hidden without a trace before `write_timeout` has
-//! passed, unless a failover is recent. [`State::is_covered`] states what they do exclude.
+//! If node 0 can send no probe, the rules cannot exclude a SET whose close is hidden without a trace before
+//! `write_timeout` has passed, unless a failover is recent. [`State::is_covered`] states what they do exclude.
 
 use crate::checker::{ENVIRONMENT, Protocol, Steps, find_first_violation};
 
@@ -22,6 +22,7 @@ pub enum Defect {
     SendTimeFromArrival,
     KeepaliveProvesClient,
     CheckIgnoresMissingInput,
+    NoProbe,
 }
 
 #[derive(Clone, Copy)]
@@ -53,6 +54,8 @@ pub struct State {
     sees_close: bool,
     /// The input ends within a request, or has a missing segment.
     has_missing_input: bool,
+    /// The SET follows idle time, and node 0 can send a byte that reaches the client's own socket.
+    allows_probe: bool,
     is_expired: bool,
     predates_failover: bool,
     predates_incarnation: bool,
@@ -75,6 +78,7 @@ impl State {
     fn is_covered(&self) -> bool {
         self.sees_close
             || self.has_missing_input
+            || self.allows_probe
             || self.has_outlasted_timeouts
             || self.is_after_failover
             || self.is_after_failure
@@ -104,6 +108,13 @@ impl AbandonedWrites {
                 state.stage = Stage::InSocket
             });
             if state.is_closed {
+                steps.add(
+                    ENVIRONMENT,
+                    "a retransmission delivers a SET that allows a probe",
+                    |state| {
+                        (state.stage, state.allows_probe) = (Stage::InSocket, true);
+                    },
+                );
                 steps.add(ENVIRONMENT, "a retransmission delivers the SET and the FIN", |state| {
                     (state.stage, state.sees_close) = (Stage::InSocket, true);
                 });
@@ -208,6 +219,10 @@ impl AbandonedWrites {
             && !self.has_defect(Defect::CheckIgnoresMissingInput)
         {
             // The check waits for the FIN or for `write_timeout`, and either drops the SET.
+            state.sees_close = true;
+        }
+        if is_overtaken && state.allows_probe && !self.has_defect(Defect::NoProbe) {
+            // The closed socket answers with a reset or not at all, and either drops the SET.
             state.sees_close = true;
         }
         let is_refused = state.owner != 0

@@ -25,6 +25,7 @@ pub fn list_cases() -> Vec<Case> {
             SendTimeFromArrival,
             KeepaliveProvesClient,
             CheckIgnoresMissingInput,
+            NoProbe,
         ]
     }));
     cases.extend(list_small_cases(

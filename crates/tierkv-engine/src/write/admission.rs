@@ -9,6 +9,8 @@ use crate::Engine;
 
 /// The space below the queue limit that is left for batches that are already admitted.
 const MAX_HEADROOM_BYTES: usize = 8 << 20;
+/// With an eighth of the queue limit, the space above that limit for continuations.
+const CONTINUATION_BYTES: usize = 16 << 20;
 const LARGE_WRITE_BYTES: usize = 16 << 10;
 /// The loaded row, the command's buffer, the new version and the log.
 const LARGE_ROW_COPY_COUNT: usize = 4;
@@ -63,6 +65,18 @@ impl Engine {
         let limit_bytes = self.queue_memory.get_limit_bytes();
         let headroom_bytes = (byte_count * LARGE_ROW_COPY_COUNT).min(limit_bytes / 4 * 3);
         self.get_queued_bytes() + headroom_bytes.saturating_sub(own_bytes) <= limit_bytes
+    }
+
+    /// Returns the admission of a write that completes an admitted one.
+    #[inline]
+    pub fn decide_continued_admission(&self) -> Admission {
+        let limit_bytes = self.queue_memory.get_limit_bytes();
+        match self.queue_memory.get_used_bytes().saturating_sub(limit_bytes)
+            < limit_bytes / 8 + CONTINUATION_BYTES
+        {
+            true => Admission::Continued,
+            false => Admission::Refused,
+        }
     }
 
     /// Returns the admission of a batch of requests that starts now.

@@ -76,7 +76,12 @@ fn time_of_the_last_data_bounds_a_close_only_if_the_window_was_not_full() {
         tracker.record_probe(Some(socket_state), get_time(1000));
         assert_eq!(tracker.get_arrival().earliest_close_time, get_time(68), "input may be unread");
         let deadlines = CheckDeadlines { partial_request: get_time(1100), write: get_time(3100) };
-        assert!(tracker.try_finish_close_check(InputEnd::Complete, deadlines, get_time(1000)));
+        assert!(tracker.try_finish_close_check(
+            InputEnd::Complete,
+            deadlines,
+            get_time(1000),
+            None
+        ));
         assert_eq!(tracker.get_arrival().earliest_close_time, get_time(expected_ms));
         assert_eq!(tracker.get_arrival().latest_time, get_time(904));
     }

@@ -21,7 +21,7 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 const KERNEL_RESPONSE_TIME: Duration = Duration::from_millis(1);
 /// Slow start delivers a full send buffer in fewer round trips.
 const SLOW_START_ROUND_COUNT: u32 = 16;
-/// No event announces an acknowledgement, so a waiting close check probes at this interval.
+/// No event announces an acknowledgement, so a waiting close check probes at up to this interval.
 const CHECK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The first timeout of a SYN-ACK. It doubles with each retransmission.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -212,12 +212,14 @@ impl NetworkDelay {
     }
 
     /// Continues a check for a close, after a probe at `now` found none and all input was acknowledged.
-    /// Returns when to call it again, or `None` once the check has ended.
+    /// Returns when to call it again, or `None` once the check has ended. If the check needs a proof,
+    /// `request_proof` returns whether the connection has output for the client to acknowledge.
     pub fn advance_close_check(
         &mut self,
         input_end: InputEnd,
         deadlines: CheckDeadlines,
         now: Instant,
+        request_proof: Option<&mut dyn FnMut() -> bool>,
     ) -> Option<Instant> {
         let check = self.check.get_or_insert(CloseCheck { start_time: now, idle_since: None });
         let (start_time, idle_since) = (check.start_time, *check.idle_since.get_or_insert(now));
@@ -233,12 +235,24 @@ impl NetworkDelay {
             }
             InputEnd::Complete | InputEnd::Unread => Some((now, now)),
         };
+        // The FIN may be lost too. A client with unread replies would close with a reset instead.
+        let may_hide_fin = matches!(input_end, InputEnd::Complete | InputEnd::Partial)
+            && self.open_time < start_time
+            && self.get_gap().is_some()
+            && !self.path.is_window_closed;
+        let conclusion = conclusion.filter(|(fin_time, _)| {
+            let is_proof_pending = |request: &mut dyn FnMut() -> bool| {
+                now >= deadlines.write || self.path.has_unacknowledged_output || request()
+            };
+            !(may_hide_fin && now >= *fin_time && request_proof.is_some_and(is_proof_pending))
+        });
         match conclusion {
             Some((fin_time, open_time)) if now >= fin_time => self.open_time = open_time,
             _ if now >= deadlines.write => {}
             _ => {
                 let end_time = conclusion.map_or(deadlines.write, |(fin_time, _)| fin_time);
-                return Some(end_time.min(now + CHECK_POLL_INTERVAL));
+                let interval = (now - start_time).clamp(KERNEL_RESPONSE_TIME, CHECK_POLL_INTERVAL);
+                return Some(end_time.min(now + interval));
             }
         }
         self.check = None;

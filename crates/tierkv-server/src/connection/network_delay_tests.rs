@@ -10,6 +10,7 @@ const HEALTHY_PATH: PathState = PathState {
     sent_bytes: 0,
     acknowledged_bytes: 0,
     has_unacknowledged_output: false,
+    is_window_closed: false,
 };
 const LOSSY_PATH: PathState = PathState { out_of_order_count: 1, ..HEALTHY_PATH };
 
@@ -59,7 +60,7 @@ impl Fixture {
                 self.delay.record_read(now);
             }
             self.record_probe(path, start_ms + elapsed_ms);
-            self.delay.advance_close_check(input_end, deadlines, now).is_none()
+            self.delay.advance_close_check(input_end, deadlines, now, None).is_none()
         });
         (duration_ms.unwrap(), self.delay.get_open_time() >= self.get_time(start_ms))
     }

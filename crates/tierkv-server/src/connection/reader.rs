@@ -9,9 +9,11 @@ use tierkv_runtime::instrument::record_probe;
 use tokio::time::Instant;
 
 use super::arrivals::ArrivalTracker;
+use super::client_proof::{ProofSource, request_proof};
 use super::input::{Input, STREAMING_CAPACITY};
 use super::limits::Limits;
 use super::network_delay::{CheckDeadlines, InputEnd};
+use super::output::Output;
 use super::poll_monitor::estimate_socket_wait;
 use super::transport::{PeerState, Transport};
 use crate::handlers::Session;
@@ -198,6 +200,7 @@ impl Reader {
         &mut self,
         transport: &impl Transport,
         session: &mut Session,
+        output: &mut Output,
     ) -> bool {
         let Some(arrival) = session.write_gate.get_checked_arrival() else { return true };
         let write_timeout = session.worker.server.config.write_timeout.get();
@@ -209,7 +212,16 @@ impl Reader {
         transport.acknowledge_input();
         let now = Instant::now();
         self.arrivals.record_probe(transport.probe_socket(), now);
-        let is_finished = self.arrivals.try_finish_close_check(input_end, deadlines, now);
+        let (needs_proof, mut source) = (session.write_gate.needs_proof(), ProofSource::None);
+        let request: &mut dyn FnMut() -> bool = &mut || {
+            source = request_proof(transport, session, &self.input, output);
+            source != ProofSource::None
+        };
+        let request = needs_proof.then_some(request);
+        let is_finished = self.arrivals.try_finish_close_check(input_end, deadlines, now, request);
+        if source == ProofSource::TransportProbe {
+            self.arrivals.record_reply(now);
+        }
         if is_finished {
             record_probe("server.close_checked");
             session.write_gate.finish_close_check();

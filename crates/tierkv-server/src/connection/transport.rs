@@ -42,6 +42,8 @@ pub(crate) struct PathState {
     pub acknowledged_bytes: u64,
     /// It includes output that the stream has taken and not transmitted.
     pub has_unacknowledged_output: bool,
+    /// The output waits for the client to read.
+    pub is_window_closed: bool,
 }
 
 pub(crate) trait Transport {
@@ -56,6 +58,12 @@ pub(crate) trait Transport {
 
     /// Acknowledges the input now, so that a client that waits for this sends its next segment.
     fn acknowledge_input(&self) {}
+
+    /// Sends a byte that the client's kernel must acknowledge and that its application never sees.
+    /// Returns false if the stream has none.
+    fn try_send_probe(&self) -> bool {
+        false
+    }
 
     /// Returns whether the stream holds input that it cannot return until more arrives.
     fn has_partial_record(&self) -> bool {

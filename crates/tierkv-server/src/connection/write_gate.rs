@@ -4,7 +4,7 @@
 //! - A write from a closed connection is not queued behind a write to its key that may have arrived
 //!   after the close, unless both are increments or both are deletes.
 //! - Once a write is refused for its age or for that of its connection, no later write is queued.
-//! - A full queue never refuses the expiry time of a row that it took from the same connection.
+//! - A full queue takes the expiry time of a row that it took from the same connection, within a margin.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -123,6 +123,8 @@ pub(crate) struct WriteGate {
     previous: Option<PreviousWrite>,
     /// That of the write which waits for a check for a close.
     checked_arrival: Option<Arrival>,
+    /// That check must wait for an acknowledgement from the client, if it can get one.
+    needs_proof: bool,
     resume_time: Option<Instant>,
     last_write_sequence: Option<u64>,
     /// The entry node states that the next write is a continuation, perhaps of an earlier message.
@@ -139,6 +141,7 @@ impl WriteGate {
             checked_failover_time: None,
             previous: None,
             checked_arrival: None,
+            needs_proof: false,
             resume_time: None,
             last_write_sequence: None,
             is_forwarded_continuation: false,
@@ -180,6 +183,20 @@ impl WriteGate {
         self.checked_arrival.get_or_insert(arrival);
     }
 
+    /// A continuation needs no proof, because the wait for one could separate it from its write.
+    pub(super) fn request_overtaken_write_check(
+        &mut self,
+        arrival: Arrival,
+        is_continuation: bool,
+    ) {
+        self.request_close_check(arrival);
+        self.needs_proof |= !is_continuation && !is_bug_planted("no_client_proof");
+    }
+
+    pub(super) fn needs_proof(&self) -> bool {
+        self.needs_proof
+    }
+
     #[inline]
     pub(super) fn begin_batch(&mut self) {
         self.resume_time = None;
@@ -213,7 +230,7 @@ impl WriteGate {
     }
 
     pub(super) fn finish_close_check(&mut self) {
-        self.checked_arrival = None;
+        (self.checked_arrival, self.needs_proof) = (None, false);
     }
 
     /// Returns whether `replies` holds the reply to a write, whether that was admitted or refused.
@@ -358,7 +375,7 @@ impl WriteGate {
         let is_overtaken = get_conflict_time(&history, kind) > timing.earliest_close_time
             && !is_bug_planted("no_overtaking_check");
         if is_overtaken && !batch.arrival.is_connection_closed {
-            self.request_close_check(batch.arrival);
+            self.request_overtaken_write_check(batch.arrival, inherited == Some(Outcome::Queued));
             return Err(Rejection::NeedsCloseCheck);
         }
 
@@ -384,7 +401,7 @@ impl WriteGate {
                 && (history.is_awaiting_expiry
                     || replies.writes.get_key_use(position) == KeyUse::Written));
         let admission = if is_continued && !is_bug_planted("separate_expiry_admission") {
-            Admission::Continued
+            server.engine.decide_continued_admission()
         } else if inherited == Some(Outcome::QueueFull) && kind != WriteKind::Delete {
             Admission::Refused
         } else {

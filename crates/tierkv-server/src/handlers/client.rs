@@ -11,11 +11,15 @@ use tokio::time::Instant;
 use super::library::Library;
 use super::{HandlerResult, Refusal, Session, get_keyword, refuse_subcommand};
 use crate::monitoring::{COMPATIBLE_REDIS_VERSION, get_mode_name};
-use crate::security::{DEFAULT_USER_NAME, MAX_READ_TIMEOUT, User, UserRole};
+use crate::security::{DEFAULT_USER_NAME, GuessResult, MAX_READ_TIMEOUT, User, UserRole};
 use crate::worker::Worker;
 
 /// The connection closes after this many wrong passwords, so that guesses cannot be pipelined.
 const MAX_AUTHENTICATION_FAILURES: u32 = 5;
+/// How long a password waits for its address's limit on guesses.
+const GUESS_WAIT_TIMEOUT: Duration = Duration::from_secs(3);
+/// Gives each waiting connection the same chance of the next guess.
+const MAX_GUESS_JITTER_MS: u64 = 10;
 const MAX_ATTRIBUTE_BYTES: usize = 1024;
 const NO_TRACKING_ERROR: &str = "ERR client-side caching is not supported, because it can serve a \
     deleted value; turn it off (rueidis and valkey-go: set ClientOption.DisableCache to true)";
@@ -31,6 +35,14 @@ pub(super) const STATELESS_COMMANDS: [CommandId; 8] = [
     CommandId::ReadWrite,
     CommandId::Asking,
 ];
+
+/// The wait of an `AUTH` or `HELLO` whose address has sent too many wrong passwords.
+#[derive(Clone, Copy)]
+pub(crate) struct GuessWait {
+    /// `None` once it has passed.
+    pub resume_time: Option<Instant>,
+    deadline: Instant,
+}
 
 /// What `CLIENT LIST` shows of a connection.
 pub(crate) struct ClientInfo {
@@ -169,17 +181,36 @@ impl Session {
     }
 
     fn authenticate(&mut self, name: &[u8], password: &[u8]) -> HandlerResult<()> {
-        let user = self.worker.server.users.lock().authenticate(name, password);
-        if user.is_some() {
-            self.set_user(user);
-            return Ok(());
-        }
+        let (server, now) = (&self.worker.server, Instant::now());
+        let deadline =
+            self.guess_wait.take().map_or(now + GUESS_WAIT_TIMEOUT, |wait| wait.deadline);
+        let result = (server.guess_limiter.lock()).check_password(
+            &server.users.lock(),
+            &self.peer_address,
+            name,
+            password,
+        );
+        let error = match result {
+            GuessResult::Accepted(user) => {
+                self.set_user(Some(user));
+                return Ok(());
+            }
+            GuessResult::Delayed(time) if time < deadline => {
+                let jitter = Duration::from_millis(server.env.next_u64() % MAX_GUESS_JITTER_MS);
+                self.guess_wait = Some(GuessWait { resume_time: Some(time + jitter), deadline });
+                return Err(Refusal::Delayed);
+            }
+            GuessResult::Delayed(_) => {
+                "UNAVAILABLE too many wrong passwords came from this address; try again"
+            }
+            GuessResult::Wrong => "WRONGPASS invalid username-password pair or user is disabled.",
+        };
         self.worker.metrics.lock().counters.authentication_failures_total += 1;
         self.authentication_failure_count += 1;
         self.is_closing = self.authentication_failure_count >= MAX_AUTHENTICATION_FAILURES;
         // The name is not logged: clients sometimes send the password in its position.
         tracing::debug!(peer_address = %self.peer_address, "authentication failed");
-        Err(Refusal::Fixed("WRONGPASS invalid username-password pair or user is disabled."))
+        Err(Refusal::Fixed(error))
     }
 
     pub(super) fn run_auth(&mut self, arguments: Arguments<'_>) -> HandlerResult<()> {

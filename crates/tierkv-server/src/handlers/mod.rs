@@ -36,14 +36,15 @@ use tierkv_format::get_slot;
 use tokio::time::Instant;
 
 pub(crate) use self::client::ClientInfo;
+use self::client::GuessWait;
 pub(crate) use self::forwarded::LinkWatches;
 use self::library::Library;
 use self::lost_watches::LostWatches;
 use self::proxy::Proxy;
 use self::transaction::{OpenTransaction, WatchedKeys};
 use crate::connection::{
-    ClientChecks, HeldNamespace, LoadGate, ReleaseCondition, ReplyGate, ReplyQueue, Request,
-    Router, Routing, WriteGate,
+    ClientChecks, HeldNamespace, LoadGate, ReleaseCondition, ReplyGate, ReplyProbe, ReplyQueue,
+    Request, Router, Routing, WriteGate,
 };
 use crate::failure::Failure;
 use crate::monitoring::CommandLabel;
@@ -68,6 +69,9 @@ enum Refusal {
     Fixed(&'static str),
     #[error("{0}")]
     Formatted(String),
+    /// The command is blocked until [`GuessWait::resume_time`].
+    #[error("UNAVAILABLE the password has not been checked")]
+    Delayed,
 }
 
 type HandlerResult<T = Flow> = Result<T, Refusal>;
@@ -86,6 +90,7 @@ pub(crate) struct Session {
     pub is_read_only: bool,
     pub load_gate: LoadGate,
     pub reply_gate: ReplyGate,
+    pub reply_probe: ReplyProbe,
     /// No further command starts; the connection closes once the earlier ones are answered.
     pub is_closing: bool,
     /// Present until the client authenticates.
@@ -93,6 +98,7 @@ pub(crate) struct Session {
     client_id: u64,
     pub user: Option<User>,
     authentication_failure_count: u32,
+    pub guess_wait: Option<GuessWait>,
     protocol: Protocol,
     library: Library,
     /// The version when the connection opened, or last loaded the slot map.
@@ -139,10 +145,12 @@ impl Session {
             is_read_only: false,
             load_gate: LoadGate::default(),
             reply_gate: ReplyGate::default(),
+            reply_probe: ReplyProbe::default(),
             is_closing: false,
             authentication_deadline: None,
             user: None,
             authentication_failure_count: 0,
+            guess_wait: None,
             protocol: Protocol::Resp2,
             library: Library::Unnamed,
             accepts_notifications: false,
@@ -165,6 +173,11 @@ impl Session {
         self.transaction.is_some()
     }
 
+    pub fn has_watch(&self) -> bool {
+        !self.watched_keys.watches.is_empty()
+            || self.proxy.as_ref().is_some_and(|proxy| proxy.watch.is_some())
+    }
+
     #[inline]
     pub fn get_size_bytes(&self) -> usize {
         self.replies.get_size_bytes()
@@ -179,6 +192,9 @@ impl Session {
             return Flow::Blocked;
         }
         self.is_behind_barrier = false;
+        if !self.reply_probe.try_admit_request(request, &self.replies) {
+            return Flow::Blocked;
+        }
         if self.write_gate.is_fenced() {
             let label = CommandLabel::new(request, request.first_key.map(|key| key.get_slot()));
             self.replies.push_failure(label, Failure::StaleConnection);
@@ -210,6 +226,9 @@ impl Session {
             self.worker.server.key_sampler.record_key(key.bytes);
         }
         result.unwrap_or_else(|refusal| {
+            if matches!(refusal, Refusal::Delayed) {
+                return Flow::Blocked;
+            }
             self.refuse_command(CommandLabel::new(request, None), refusal);
             Flow::Started
         })

@@ -1,6 +1,6 @@
 //! A TCP stream whose I/O goes through the thread's [`SocketDriver`].
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::io;
 use std::net::{Shutdown, TcpStream};
 use std::pin::Pin;
@@ -20,18 +20,22 @@ use super::tls_records::RecordTracker;
 use crate::connection::{SocketState, Transport};
 
 const MAX_SEND_BYTES: usize = 256 * 1024;
+/// The first byte of every TLS record that holds replies.
+const APPLICATION_DATA_TYPE: u8 = 23;
 
 pub(super) struct SocketStream {
     driver: Rc<RefCell<SocketDriver>>,
     index: usize,
     /// Present if the stream carries TLS.
     pub records: Option<RecordTracker>,
+    /// The first byte of the next TLS record has been sent as a probe.
+    has_sent_record_type: Cell<bool>,
 }
 
 impl SocketStream {
     pub fn new(driver: Rc<RefCell<SocketDriver>>, stream: TcpStream) -> io::Result<Self> {
         let index = driver.borrow_mut().add_socket(stream)?;
-        Ok(Self { driver, index, records: None })
+        Ok(Self { driver, index, records: None, has_sent_record_type: Cell::new(false) })
     }
 }
 
@@ -47,6 +51,11 @@ pub(super) trait SocketLayer: AsyncRead + AsyncWrite + Unpin {
     const IS_PLAIN: bool;
 
     fn get_socket(&self) -> &SocketStream;
+
+    /// Returns whether the socket's next byte starts a TLS record.
+    fn is_between_records(&self) -> bool {
+        false
+    }
 }
 
 impl SocketLayer for SocketStream {
@@ -62,6 +71,10 @@ impl SocketLayer for tokio_rustls::server::TlsStream<SocketStream> {
 
     fn get_socket(&self) -> &SocketStream {
         self.get_ref().0
+    }
+
+    fn is_between_records(&self) -> bool {
+        !self.get_ref().1.wants_write()
     }
 }
 
@@ -86,6 +99,18 @@ impl<S: SocketLayer> Transport for SocketTransport<S> {
         let SocketStream { driver, index, .. } = self.0.get_socket();
         // After a failure, the kernel's own timer sends the acknowledgement.
         let _ = SockRef::from(&driver.borrow().sockets[*index].stream).set_tcp_quickack(true);
+    }
+
+    fn try_send_probe(&self) -> bool {
+        let SocketStream { driver, index, has_sent_record_type, .. } = self.0.get_socket();
+        let mut driver = driver.borrow_mut();
+        let is_sent = self.0.is_between_records()
+            && !driver.sockets[*index].is_sending()
+            && !has_sent_record_type.replace(true);
+        if is_sent {
+            driver.start_send(*index, &[APPLICATION_DATA_TYPE]);
+        }
+        is_sent
     }
 
     fn has_partial_record(&self) -> bool {
@@ -166,7 +191,7 @@ impl AsyncRead for SocketStream {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let Self { driver, index, records } = self.get_mut();
+        let Self { driver, index, records, .. } = self.get_mut();
         let mut driver = driver.borrow_mut();
         loop {
             let socket = &mut driver.sockets[*index];
@@ -207,8 +232,11 @@ impl AsyncWrite for SocketStream {
         let mut driver = self.driver.borrow_mut();
         ready!(poll_send_completion(&mut driver.sockets[self.index], context))?;
         let byte_count = bytes.len().min(MAX_SEND_BYTES);
-        if byte_count > 0 {
-            driver.start_send(self.index, &bytes[..byte_count]);
+        let sent_count = usize::from(byte_count > 0 && self.has_sent_record_type.take());
+        if sent_count > 0 && bytes[0] != APPLICATION_DATA_TYPE {
+            return Poll::Ready(Err(io::Error::other("a TLS 1.2 alert cannot follow a probe")));
+        } else if byte_count > sent_count {
+            driver.start_send(self.index, &bytes[sent_count..byte_count]);
         }
         Poll::Ready(Ok(byte_count))
     }

@@ -24,7 +24,7 @@ async fn send_delayed_commands(node: &Node, commands: &[&str]) -> Client {
 }
 
 /// Returns the value of `key` once all other connections have ended and their writes are committed.
-async fn read_final_value(node: &Node, key: &str) -> String {
+pub async fn read_final_value(node: &Node, key: &str) -> String {
     wait_until(|| node.server.get_statistics().connections == 0).await;
     sleep(Duration::from_secs(5)).await;
     node.connect().call(&format!("GET {key}")).await
@@ -297,7 +297,7 @@ async fn transaction_of_a_reset_connection_keeps_its_reads() {
     }
 }
 
-/// The FIN follows the write after 1 s, because it is lost or a proxy delays it.
+/// A proxy delays the write and its FIN by 1 s each, and acknowledges the node's output meanwhile.
 /// Known issue: journal/bugs/abandoned-write-with-hidden-close.md
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the abandoned write restored the key")]

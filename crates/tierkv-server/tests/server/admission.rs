@@ -54,3 +54,24 @@ async fn refused_write_does_not_extend_the_life_of_the_old_row() {
     client.check_pipeline(&[(&oversized_write, "-OOM"), ("EXPIRE row 9000", "-OOM")]).await;
     client.check_steps(false, &[("TTL row", ":100"), ("HSET row field new", ":0")]).await;
 }
+
+/// Each `EXPIRE` completes a committed write of its connection, and queues a copy of that row.
+#[tokio::test(start_paused = true)]
+async fn expiry_commands_keep_a_full_queue_near_its_limit() {
+    const LIMIT_BYTES: usize = 64 << 20;
+    const LARGE_ROW_COUNT: usize = 160;
+    let engine_config = EngineConfig { write_queue_bytes: LIMIT_BYTES, ..EngineConfig::default() };
+    let [node] = Deployment { engine_config, row_cache_bytes: 512 << 20, ..Deployment::default() }
+        .start_nodes()
+        .await;
+    let mut client = node.connect();
+    for row in 0..LARGE_ROW_COUNT {
+        assert_eq!(client.call(&format!("SETRANGE {row} 999999 x")).await, ":1000000");
+    }
+    node.cut_off_store();
+    let commands = Vec::from_iter((0..LARGE_ROW_COUNT).map(|row| format!("EXPIRE {row} 900")));
+    let replies = client.run_pipeline(&commands).await;
+    let queued_bytes = node.engine.get_statistics().queue_bytes as usize;
+    assert!(queued_bytes <= LIMIT_BYTES / 4 * 5 + (16 << 20), "{queued_bytes} bytes are queued");
+    assert!(replies[LARGE_ROW_COUNT - 1].starts_with("-OOM"), "{replies:?}");
+}

@@ -1,6 +1,6 @@
 //! Writes that a client's kernel retransmits after the application has closed its socket (A5).
 
-use std::net::SocketAddr;
+use std::net::{Shutdown, SocketAddr};
 use std::os::fd::BorrowedFd;
 use std::time::Duration;
 
@@ -53,6 +53,8 @@ enum Close {
     Visible,
     /// The write is retransmitted, and the end of its pipeline is lost again with the FIN.
     Hidden,
+    /// The whole write arrives, and every FIN is lost.
+    Lost,
 }
 
 #[derive(Clone, Copy)]
@@ -89,12 +91,25 @@ async fn run_writes(
     SockRef::from(&socket).set_tcp_mss(SEGMENT_BYTES).unwrap();
     let stream = socket.connect(address).await.unwrap();
     let client_address = stream.local_addr().unwrap();
+    let client_socket =
+        (case.close == Close::Lost).then(|| SockRef::from(&stream).try_clone().unwrap());
     let mut client = match authority {
         Some(authority) => start_tls(stream, authority, Some(authority)).await,
         None => Client::new(stream),
     };
     assert_eq!(client.call(&format!("SET {key} initial")).await, "+OK");
     let accepted_socket = find_accepted_socket(client_address, address);
+    if let Some(client_socket) = client_socket {
+        sleep(Duration::from_millis(400)).await;
+        assert!(!node.connect().call(&case.later_write.replace("{}", key)).await.starts_with('-'));
+        accepted_socket.attach_filter(&DROP_FIN).unwrap();
+        // The node sees the same as if the client had closed before the later write.
+        client_socket.attach_filter(&[DROP]).unwrap();
+        client.send(&[case.delayed_write.replace("{}", key)]).await;
+        sleep(Duration::from_millis(100)).await;
+        client_socket.shutdown(Shutdown::Both).unwrap();
+        return client_socket.detach_filter().unwrap();
+    }
     accepted_socket.attach_filter(&DROP_DATA).unwrap();
     client.send(&[case.delayed_write.replace("{}", key)]).await;
     if case.close == Close::Hidden {
@@ -118,10 +133,14 @@ async fn run_writes(
 
 /// Runs `case` on both ports, with both I/O backends, with and without TLS.
 async fn check_case(case: Case) {
+    check_case_with_tls_modes(case, &[false, true]).await;
+}
+
+async fn check_case_with_tls_modes(case: Case, tls_modes: &[bool]) {
     let (directory, authority) = (tempfile::tempdir().unwrap(), create_authority());
     let tls_config = write_tls_files(directory.path(), &authority);
-    let variants =
-        IO_BACKENDS.into_iter().flat_map(|io_backend| [(io_backend, false), (io_backend, true)]);
+    let variants = (IO_BACKENDS.into_iter())
+        .flat_map(|io_backend| tls_modes.iter().map(move |has_tls| (io_backend, *has_tls)));
     let values = join_all(variants.map(async |(io_backend, has_tls)| {
         let tls = has_tls.then(|| tls_config.clone());
         let listening =
@@ -139,7 +158,7 @@ async fn check_case(case: Case) {
         node.connect().run_pipeline(&keys.map(|key| format!("GET {key}"))).await
     }))
     .await;
-    assert_eq!(values, [[case.expected; 2]; 4]);
+    assert_eq!(values, vec![[case.expected; 2]; IO_BACKENDS.len() * tls_modes.len()]);
 }
 
 #[tokio::test]
@@ -173,6 +192,28 @@ async fn retransmitted_write_waits_for_the_fin_behind_a_partial_request() {
         expected: "$new",
     })
     .await;
+}
+
+#[tokio::test]
+async fn write_whose_fin_is_lost_does_not_undo_a_delete() {
+    check_case(Case {
+        delayed_write: "SET {} old",
+        close: Close::Lost,
+        later_write: "DEL {}",
+        expected: "$null",
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn increment_whose_fin_is_lost_does_not_undo_a_delete_with_tls() {
+    let case = Case {
+        delayed_write: "INCR {}",
+        close: Close::Lost,
+        later_write: "DEL {}",
+        expected: "$null",
+    };
+    check_case_with_tls_modes(case, &[true]).await;
 }
 
 #[tokio::test]

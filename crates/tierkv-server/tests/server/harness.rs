@@ -156,6 +156,12 @@ impl Node {
         Client::new(client_stream)
     }
 
+    pub fn connect_from(&self, peer_address: &str) -> Client {
+        let (client_stream, server_stream) = tokio::io::duplex(4096);
+        tokio::spawn(self.worker.clone().serve_connection(server_stream, peer_address.into()));
+        Client::new(client_stream)
+    }
+
     pub fn serve_stream(&self, port: Port, stream: impl Stream + 'static) -> JoinHandle<()> {
         tokio::spawn(self.worker.clone().serve_on_port(port, stream, "client:1".into()))
     }

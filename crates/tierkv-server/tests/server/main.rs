@@ -18,6 +18,7 @@ mod failures;
 mod flow_control;
 mod flushes;
 mod harness;
+mod hidden_closes;
 mod import;
 mod ingest;
 mod interleavings;

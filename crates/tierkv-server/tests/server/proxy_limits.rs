@@ -7,7 +7,7 @@ use tierkv_store::Latency;
 use tokio::time::sleep;
 
 use crate::client::Client;
-use crate::harness::{Node, start_single_node};
+use crate::harness::{Deployment, Node, start_single_node};
 
 const ROW_BYTES: usize = 1 << 20;
 
@@ -84,4 +84,47 @@ async fn large_replies_behind_a_write_do_not_give_each_write_its_own_commit() {
     let replies =
         tokio::time::timeout(Duration::from_secs(1), client.run_pipeline(&commands)).await;
     assert!(replies.unwrap().iter().all(|reply| !reply.starts_with('-')));
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_with_large_replies_share_their_commits() {
+    const KEY_COUNT: usize = 100;
+    let (_node, mut client) = start_node_with_rows(ServerConfig::default(), 1).await;
+    let pairs = (1..=KEY_COUNT)
+        .flat_map(|key| [format!("SETRANGE {key} 200000 x"), format!("GETDEL {key}")]);
+    let commands = Vec::from_iter(pairs.chain(std::iter::repeat_n("GET 0".to_owned(), 10)));
+    let replies =
+        tokio::time::timeout(Duration::from_secs(3), client.run_pipeline(&commands)).await;
+    assert!(replies.unwrap().iter().all(|reply| !reply.starts_with('-')));
+}
+
+#[tokio::test(start_paused = true)]
+async fn replies_behind_a_slow_command_leave_client_buffers_for_other_clients() {
+    const COMMAND_COUNT: usize = 100;
+    let config = ServerConfig { client_buffer_bytes: 64 * ROW_BYTES, ..ServerConfig::default() };
+    for port in [Port::Cluster, Port::Proxy] {
+        let (node, mut client) = start_node_with_rows(config.clone(), 1).await;
+        node.backend.set_latency(Latency::Fixed(Duration::from_millis(400)));
+        let mut pipelining_client = node.connect_to_port(port);
+        pipelining_client.send(&["SET slow 1"]).await;
+        sleep(Duration::from_millis(10)).await;
+        pipelining_client.send(&["GETEX 0"; COMMAND_COUNT]).await;
+        sleep(Duration::from_millis(100)).await;
+        let reply = client.call("GETEX 0").await;
+        assert!(reply.len() > ROW_BYTES, "{port:?}: {reply}");
+        let replies = pipelining_client.receive_replies(1 + COMMAND_COUNT).await;
+        assert_eq!(replies.iter().find(|reply| reply.starts_with('-')), None, "{port:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn transaction_that_its_owner_refuses_gets_the_error_of_the_owner() {
+    let mut deployment = Deployment::default();
+    let entry = deployment.start_node(0).await;
+    deployment.server_config.client_buffer_bytes = 0;
+    let owner = deployment.start_node(1).await;
+    sleep(Duration::from_secs(30)).await;
+    let write = format!("SET {} {}", owner.find_owned_key(), "v".repeat(70_000));
+    let steps = [("MULTI", "+OK"), (&write, "+QUEUED"), ("EXEC", "-OOM")];
+    entry.connect_to_port(Port::Proxy).check_pipeline(&steps).await;
 }

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use tierkv_commands::{COMMANDS, CommandKind, Role};
 use tierkv_format::ClusterRecord;
 use tierkv_format::id::CLUSTER_RECORD_KEY;
 use tierkv_format::ledger::LedgerKey;
 use tierkv_server::{Port, ServerConfig, UserRole, Users};
+use tokio::time::{Instant, sleep};
 
 use crate::client::CLOSED;
 use crate::harness::{Node, start_single_node};
@@ -140,9 +142,7 @@ async fn idle_transaction_does_not_keep_scarce_client_buffers() {
     assert_eq!(node.server.get_statistics().connections, 0);
 }
 
-/// Known issue: journal/bugs/unlimited-guesses-of-passwords-and-deleted-keys.md
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "1000 wrong passwords caused no refusal and no delay")]
 async fn wrong_passwords_are_limited_across_connections() {
     let node = start_secured_node().await;
     let start_time = tokio::time::Instant::now();
@@ -154,6 +154,54 @@ async fn wrong_passwords_are_limited_across_connections() {
         reply != "+OK" || start_time.elapsed() > Duration::from_secs(10),
         "1000 wrong passwords caused no refusal and no delay"
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn parallel_guesses_delay_only_short_passwords_from_their_address() {
+    const LONG_PASSWORD: &str = "0123456789abcdef0123456789abcdef";
+    const ATTACK_SECONDS: u64 = 20;
+    let mut users = Users::load(None, None, Some("secret".into())).unwrap();
+    users.add_user("long", UserRole::Read, &[LONG_PASSWORD]).unwrap();
+    let node = &start_single_node(ServerConfig { users, ..ServerConfig::default() }).await;
+    let end_time = Instant::now() + Duration::from_secs(ATTACK_SECONDS);
+    let count_answered_guesses = async |guesser: usize| {
+        let mut answered_count = 0;
+        while Instant::now() < end_time {
+            let mut client =
+                node.connect_from(&format!("[2001:db8::{guesser}]:{}", 1000 + guesser));
+            let reply = client.call(&format!("AUTH {guesser}-{answered_count}")).await;
+            answered_count += u64::from(reply.starts_with("-WRONGPASS"));
+            sleep(Duration::from_millis(1)).await;
+        }
+        answered_count
+    };
+    let authenticate = async {
+        sleep(Duration::from_secs(1)).await;
+        let (start_time, hello) = (Instant::now(), format!("HELLO 2 AUTH long {LONG_PASSWORD}"));
+        assert_eq!(node.connect_from("10.0.0.2:1").call("AUTH secret").await, "+OK");
+        assert!(node.connect_from("[2001:db8::1]:1").call(&hello).await.starts_with('*'));
+        assert_eq!(start_time.elapsed(), Duration::ZERO);
+    };
+    let (counts, ()) = tokio::join!(join_all((0..100).map(count_answered_guesses)), authenticate);
+    let answered_count: u64 = counts.iter().sum();
+    assert!(answered_count <= 20 + 10 * (ATTACK_SECONDS + 4), "{answered_count} guesses");
+    let start_time = Instant::now();
+    let steps = [("AUTH secret", "+OK"), ("PING", "+PONG")];
+    node.connect_from("[2001:db8::1]:1").check_pipeline(&steps).await;
+    assert!(start_time.elapsed() < Duration::from_millis(200));
+}
+
+#[tokio::test(start_paused = true)]
+async fn retries_of_an_outdated_password_delay_nobody() {
+    let node = start_secured_node().await;
+    let start_time = Instant::now();
+    for _ in 0..1000 {
+        node.connect().check_pipeline(&[("AUTH outdated", "-WRONGPASS")]).await;
+    }
+    assert_eq!(node.connect().call("AUTH admin-secret").await, "+OK");
+    assert_eq!(start_time.elapsed(), Duration::ZERO);
+    node.server.replace_users(Users::load(None, None, Some("outdated".into())).unwrap());
+    assert_eq!(node.connect().call("AUTH outdated").await, "+OK");
 }
 
 /// Known issue: journal/bugs/unlimited-guesses-of-passwords-and-deleted-keys.md

@@ -25,7 +25,7 @@ use super::remote_watch::RemoteWatch;
 use super::slot_queues::{QueuedCommand, SlotQueues};
 use crate::connection::arrivals::{Arrival, ArrivalTracker};
 use crate::connection::backlog::Backlog;
-use crate::connection::limits::DEFAULT_LIMITS;
+use crate::connection::limits::{DEFAULT_LIMITS, exceeds_fair_share};
 use crate::connection::{Cost, OperationResult, ReplyQueue, Request, WriteGate, WriteKind};
 use crate::failure::Failure;
 use crate::handlers::read::get_max_reply_bytes;
@@ -118,8 +118,10 @@ impl Part {
         replies: &ReplyQueue,
         unsent_bytes: usize,
     ) -> bool {
-        let is_behind_slow_command = replies.get_reply_bytes() >= DEFAULT_LIMITS.reply_bytes
-            && server.is_client_memory_exhausted()
+        let reply_bytes = replies.get_reply_bytes();
+        let exceeds_share = exceeds_fair_share(server, reply_bytes)
+            || (reply_bytes >= DEFAULT_LIMITS.reply_bytes && server.is_client_memory_scarce());
+        let is_behind_slow_command = exceeds_share
             && replies.is_first_running()
             && replies.get_first_sequence() < self.sequence;
         self.write
@@ -209,6 +211,15 @@ impl Dispatcher {
 
     pub fn is_idle(&self) -> bool {
         self.queues.is_empty()
+    }
+
+    /// Returns whether a check for a close, which stops all sends, may wait for the reply to the oldest
+    /// command, `sequence`. It must delay neither that command nor a continuation.
+    pub fn may_await_reply(&self, sequence: u64) -> bool {
+        !self.queues.list_ready_commands().any(|part| {
+            part.sequence == sequence
+                || part.write.as_ref().is_some_and(|write| write.chain.is_continuation)
+        })
     }
 
     pub fn has_hold_timed_out(&self) -> bool {
@@ -461,7 +472,7 @@ impl Dispatcher {
             }
             (Outcome::Overtaken, Some(write)) => {
                 record_probe("server.forwarded_write_overtaken");
-                gate.request_close_check(write.arrival);
+                gate.request_overtaken_write_check(write.arrival, write.chain.is_continuation);
                 write.was_overtaken = true;
                 Decision::RetryNow
             }

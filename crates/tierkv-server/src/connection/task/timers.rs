@@ -124,6 +124,7 @@ impl<T: Transport> Connection<T> {
         let has_deadline = session.worker.server.is_draining()
             || session.write_gate.is_closed()
             || session.authentication_deadline.is_some()
+            || session.guess_wait.is_some()
             || self.has_refusals()
             || self.has_found_no_owner()
             || self.get_write_resume_time().is_some()
@@ -195,6 +196,11 @@ impl<T: Transport> Connection<T> {
         let mut schedule = Schedule { now: Instant::now(), next_deadline: None };
         self.check_client_timeouts(&mut schedule)?;
         let resume_time = self.get_write_resume_time();
+        if let Some(wait) = &mut self.session.guess_wait
+            && wait.resume_time.take_if(|time| schedule.check_deadline(*time)).is_some()
+        {
+            return Ok(true);
+        }
         if self.check_pipeline_end(&mut schedule)
             || self.check_drain(&mut schedule)
             || self.check_write_gate(&mut schedule)
