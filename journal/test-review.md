@@ -55,7 +55,7 @@ Moved helpers, new signatures and added cases are omitted.
 | Cluster, `planted_bugs.rs` | Outages cover only manifests; more attempts | As strict: otherwise the new registration check hides the planted bugs, which must still be detected |
 | Simulation, `abandoned_writes.rs` | No `FLUSHALL` beside the checked rows; one planted bug has a directed scenario | As strict: `FLUSHALL` has seeds of its own |
 | Server, `libraries.rs` | The survivor's challenges fail | As strict: the same assertions, in the state that still reaches them |
-| Simulation, `clocks.rs` | After all nodes pause in an outage, a cached read must fail instead of succeed | **Still weaker**, as the cost of a safe `node forget`. P6 now states the exception, and the old assertion is an expected failure |
+| Simulation, `clocks.rs` | After all nodes pause in an outage, a cached read must fail instead of succeed | **Still weaker**, as the cost of a safe `node forget`. P6 now states the exception, and the old assertion is an expected failure: the nodes receive the same as ones that were forgotten while paused. A second test makes that assertion after a gap that is too short for `node forget` |
 | Simulation's random seeds; cluster, `random_faults.rs` | An operator forgets former processes whenever a status asks | Restored for plain crashes: the operator acts only in a run that has replaced a machine or damaged a transfer |
 | `test_async_failures.py` | 5ee787a deleted the test that every `flush` raises until a failed write has run | **Still weaker**, with the rule and its promise: consumers that share a client must now call `submit` and `flush` in one task. Restore the rule, or keep the deleted assertion as an expected failure |
 

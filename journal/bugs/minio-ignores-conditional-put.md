@@ -1,9 +1,9 @@
 # MinIO 2025-01-20 can ignore the condition of a PUT
 
 - ID: commit-2
-- State: partly fixed
+- State: fixed
 - Found by: an independent model tester of the write path
-- Test: `erasure_sends_no_fence_for_a_stored_table` and the expected failure `former_owner_acknowledges_nothing_if_the_store_ignores_a_condition` in `crates/tierkv-engine/tests/engine/store_assumptions.rs`
+- Test: `erasure_sends_no_fence_for_a_stored_table`, `late_claimant_does_not_serve_if_the_store_ignores_the_condition_of_its_activation` and `successor_finds_a_commit_that_overwrote_its_claim_or_its_seal` in `crates/tierkv-engine/tests/engine/store_assumptions.rs`; `former_owner_acknowledges_nothing_if_the_store_ignores_a_condition` in `crates/tierkv-cluster/tests/cluster/overwritten_claims.rs`
 
 ## Symptom
 
@@ -11,14 +11,20 @@ When one of MinIO's disk reads failed, erasure's empty create-only PUT destroyed
 
 ## Cause
 
-That release skips `If-Match` and `If-None-Match` if it cannot read the object's metadata. Erasure sent its fence also for objects that a manifest named.
+That release skips `If-Match` and `If-None-Match` if it cannot read the object's metadata. Erasure sent its fence also for objects that a manifest named, and a successful swap was the only proof of ownership for a write.
 
 ## Fix
 
-A fence is sent only after a HEAD request finds the object absent. The manual lists the release as unsafe.
+A fence is sent only after a HEAD request finds the object absent.
 
-The lost `DEL` remains: the conditional PUT is the commit point. Detecting an ignored condition needs a read of the other manifest object after every swap, and by then the swap has overwritten the successor's manifest. That was not implemented. `init` cannot provoke the fault, and no later release was available to test.
+[Rule M4](../../docs/design/protocol.md#swapping-the-manifest): after its swap, an owner asks its witnesses as for a read. If no quorum answers within 100 ms, it swaps the namespace's manifest once more,
+which an activation excludes. A successor checks its claim and the seal after the revocation, so it finds every commit that the witnesses confirmed.
+
+Before that second swap, and after an activation, a node also looks for a later manifest in the other object. That covers a store which ignores every condition of one node.
+
+The protocol still assumes atomic conditions. Two ignored ones beside failing reads, or those of two competing nodes, can lose a write, so the manual still lists the release as unsafe.
 
 ## Cost
 
-One HEAD request for each unresolved upload in an erasure cycle.
+One HEAD request for each unresolved upload in an erasure cycle, and up to four for each takeover. Each commit waits for a round trip to the witnesses.
+Without a quorum of them, it waits for up to 200 ms, a HEAD request and two more swaps. A commit that just precedes a failover can now get `INDETERMINATE`.

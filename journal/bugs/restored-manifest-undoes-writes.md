@@ -1,13 +1,13 @@
 # A manifest that is lost with its log, or an old one put back over a claim, undoes writes
 
 - ID: K9
-- State: open
+- State: partly fixed
 - Found by: the project's own models
-- Test: the expected failures `loss_of_the_newest_log_shows_no_older_value` in `crates/tierkv-admin/tests/admin/lost_stream_logs.rs` and `former_owner_acknowledges_nothing_if_an_old_manifest_replaces_the_claim` in `crates/tierkv-engine/tests/engine/store_assumptions.rs`
+- Test: `former_owner_acknowledges_nothing_if_an_old_manifest_replaces_the_claim` in `crates/tierkv-cluster/tests/cluster/overwritten_claims.rs`, and the expected failure `loss_of_the_newest_log_shows_no_older_value` in `crates/tierkv-admin/tests/admin/lost_stream_logs.rs`
 
 ## Symptom
 
-`repair --trust-logs` undoes a commit whose manifest and log are both lost. If something outside the cluster puts the previous version of a manifest object back over a claim, a replaced owner that still runs acknowledges a write that is lost.
+`repair --trust-logs` undoes a commit whose manifest and log are both lost. If something outside the cluster put the previous version of a manifest object back over a claim, a replaced owner that still ran acknowledged a write that was lost.
 
 ## Cause
 
@@ -15,8 +15,8 @@ In the first case the bucket equals, byte for byte, one in which the commit neve
 
 ## Fix
 
-No rule can separate two equal buckets, so the first case has no fix; a repair without `--trust-logs` refuses it. The second needs a read of the other manifest object after every swap, which fails in turn if both objects are put back. It was not implemented.
+No rule can separate two equal buckets, so the first case has no fix; a repair without `--trust-logs` refuses it. The second is fixed by [rule M4](minio-ignores-conditional-put.md).
 
 ## Cost
 
-None
+That of M4.

@@ -94,9 +94,7 @@ impl Cluster {
             key: CLUSTER_RECORD_KEY.into(),
             cause: error.to_string(),
         })?;
-        let sequences = load_sequences(&engine, &directory).await;
-        let sequences =
-            sequences.map_err(|error| ClusterError::RollbackGuard(error.to_string()))?;
+        let sequences = load_sequences(&engine, &directory, &config.node_id).await?;
         let registration = register_process(&engine, &*network, &directory, &config).await?;
         let member = &registration.member;
         let node = LocalNode::new(engine, config, member.process_id, member.disk_id);
@@ -110,6 +108,7 @@ impl Cluster {
             );
         }
         node.engine.set_rollback_guard(Arc::downgrade(ownership) as _);
+        node.engine.set_commit_witnesses(Arc::downgrade(ownership) as _);
         for (namespace, sequence) in node.list_namespaces().zip(sequences) {
             membership.observe_sequence(namespace, sequence);
         }

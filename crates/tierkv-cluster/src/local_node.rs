@@ -25,6 +25,8 @@ pub(crate) struct LocalNode {
     pub disk_id: u64,
     /// When the registration was complete, and so when any earlier process was superseded.
     pub start_time: Instant,
+    /// The wall clock at `start_time`.
+    pub start_ms: u64,
     pub counters: Arc<Counters>,
     pub client_activity: ClientActivity,
 }
@@ -36,6 +38,7 @@ impl LocalNode {
             store: engine.get_store().clone(),
             slot_map: engine.get_cluster_record().get_slot_map(),
             client_activity: ClientActivity::new(engine.get_cluster_record().namespace_count),
+            start_ms: engine.get_env().get_unix_ms(),
             engine,
             key: hash_node_id(&config.node_id),
             config,

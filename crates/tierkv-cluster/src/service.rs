@@ -79,8 +79,7 @@ impl PeerService {
             Body::Update(_) | Body::Sync(_) | Body::SyncReply(_) => {
                 let _ = self.gossip.try_send((origin, body));
             }
-            // Only a worker's socket expects these.
-            Body::Verdicts(_) | Body::Votes(_) => {}
+            Body::Verdicts(_) | Body::Votes(_) => parts.transport.deliver_reply(origin, body),
             _ if parts.membership.is_stopped() => {}
             _ => {
                 if parts.membership.is_reported_failed() && !origin.is_anonymous() {

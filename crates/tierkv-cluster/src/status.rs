@@ -77,6 +77,9 @@ pub struct ClusterStatus {
     /// Every namespace is at its target, and this node's namespaces have their final witnesses.
     /// From [`Cluster::fetch_status`](crate::Cluster::fetch_status), each owner has also said that it serves.
     pub is_converged: bool,
+    /// The failover of a 0.1.0 node would wait for `node forget --former-processes` for this node.
+    /// That prevents convergence.
+    pub has_blocking_predecessor: bool,
     pub nodes: Vec<NodeInfo>,
     pub namespaces: Vec<NamespaceStatus>,
     /// The namespaces that this node receives if their owner fails.
@@ -174,7 +177,8 @@ pub(crate) fn get_status(parts: &Parts) -> ClusterStatus {
     let layout = parts.placement.get_layout();
     let get_node_id = |key: Option<u64>| Some(parts.membership.get_member(key?)?.node_id.clone());
     let is_every_slot_served = parts.ownership.is_every_slot_served();
-    let mut is_converged = is_every_slot_served;
+    let has_blocking_predecessor = parts.membership.has_blocking_predecessor();
+    let mut is_converged = is_every_slot_served && !has_blocking_predecessor;
     let namespaces = parts
         .node
         .list_namespaces()
@@ -215,6 +219,7 @@ pub(crate) fn get_status(parts: &Parts) -> ClusterStatus {
         is_ready: parts.is_ready(),
         is_every_slot_served,
         is_converged,
+        has_blocking_predecessor,
         nodes: get_topology(parts).nodes,
         namespaces,
         standby_namespaces: parts.ownership.list_standby_namespaces(),

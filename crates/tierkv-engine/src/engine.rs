@@ -16,6 +16,7 @@ use tokio::sync::Semaphore;
 use crate::backpressure::Backpressure;
 use crate::clock::TimeSource;
 use crate::cold_rows::BackgroundLoads;
+use crate::commit::CommitWitnesses;
 use crate::config::EngineConfig;
 use crate::error::EngineError;
 use crate::foreign_cache::ForeignTrees;
@@ -63,6 +64,7 @@ pub struct Engine {
     /// The namespaces that are not fenced.
     pub(crate) namespaces: Mutex<BTreeMap<NamespaceId, Weak<Namespace>>>,
     pub(crate) rollback_guard: Mutex<Option<Weak<dyn RollbackGuard>>>,
+    pub(crate) commit_witnesses: Mutex<Option<Weak<dyn CommitWitnesses>>>,
     cluster_record: ClusterRecord,
     revision: CurrentRevision,
 }
@@ -102,6 +104,7 @@ impl Engine {
             orphan_scan_permit: Semaphore::new(1),
             namespaces: Mutex::default(),
             rollback_guard: Mutex::default(),
+            commit_witnesses: Mutex::default(),
             cluster_record,
         })
     }

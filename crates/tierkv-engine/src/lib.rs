@@ -10,6 +10,7 @@
 
 mod backoff;
 mod backpressure;
+mod claim_check;
 mod clock;
 mod cold_rows;
 mod commit;
@@ -51,6 +52,7 @@ mod write;
 pub use backpressure::{Backlog, BackpressureToken};
 pub use clock::{MAX_CLOCK_LEAD_MS, PeerClock, TimeBounds, TimeSource};
 pub use cold_rows::CLIENT_TIMEOUT_REASON;
+pub use commit::CommitWitnesses;
 pub use config::{CommitMode, EngineConfig};
 pub use direct_read::{DirectRead, RowLoad};
 pub use engine::{Engine, RollbackGuard};

@@ -83,7 +83,7 @@ pub struct LogReader {
     /// By stream, sequence number and first log.
     directories: SharedReads<(StreamId, u64, u32), Arc<Directories>>,
     heads: SharedReads<StreamId, Head<StreamManifest>>,
-    seals: SharedReads<StreamId, Arc<StreamManifest>>,
+    seals: SharedReads<StreamId, Head<StreamManifest>>,
     following_logs: SharedReads<StreamId, Arc<FollowingStreamLogs>>,
 }
 
@@ -130,15 +130,13 @@ impl LogReader {
         self.heads.get_or_read(stream, |_| true, || read_pair_head(&self.store, stream)).await
     }
 
-    /// Seals `stream` unless it is sealed, and returns a manifest that is.
+    /// Seals `stream` unless it is sealed, and returns a head that is.
     pub(crate) async fn seal_stream(
         &self,
         engine: &Engine,
         stream: StreamId,
-    ) -> Result<Arc<StreamManifest>, EngineError> {
-        let seal = || async {
-            Ok(engine.seal_stream(self.read_recent_head(stream).await?).await.manifest)
-        };
+    ) -> Result<Head<StreamManifest>, EngineError> {
+        let seal = || async { Ok(engine.seal_stream(self.read_recent_head(stream).await?).await) };
         self.seals.get_or_read(stream, |_| true, seal).await
     }
 

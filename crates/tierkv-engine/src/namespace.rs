@@ -248,6 +248,20 @@ impl Namespace {
         self.fence_once.call_once(|| self.discard_epoch());
     }
 
+    /// Call it between a swap and its acknowledgement (X4). The next epoch evaluates the unsent
+    /// requests again, and the sent ones are indeterminate.
+    pub(crate) fn fence_if_time_was_outdated(&self) {
+        if self.writer.has_outdated_expiry() && !is_bug_planted("acknowledge_outdated_expiry") {
+            record_probe("engine.outdated_expiry");
+            tracing::warn!(
+                namespace = self.id,
+                "the store's date has moved ahead of this node's clocks since a queued write set a \
+                 relative TTL, so the queued writes are not acknowledged"
+            );
+            self.fence();
+        }
+    }
+
     fn discard_epoch(&self) {
         let batches = self.writer.discard_requests();
         self.fenced.cancel();

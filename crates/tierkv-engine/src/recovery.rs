@@ -79,9 +79,12 @@ pub(crate) async fn end_claimed_attachment(
     let read_tail = async {
         let stream = match is_bug_planted("takeover_without_seal") {
             true => read_pair_head(&engine.store, attachment.stream).await?.manifest,
-            false => timeout(SEAL_TIMEOUT, reader.seal_stream(engine, attachment.stream))
-                .await
-                .map_err(|_| EngineError::Timeout("sealing the commit stream"))??,
+            false => {
+                timeout(SEAL_TIMEOUT, reader.seal_stream(engine, attachment.stream))
+                    .await
+                    .map_err(|_| EngineError::Timeout("sealing the commit stream"))??
+                    .manifest
+            }
         };
         reader.read_stream_tail(claim, &stream).await?.check_completeness()
     };

@@ -10,9 +10,11 @@ use tierkv_runtime::{Task, TaskClass};
 use tierkv_tree::{LogContent, Tree};
 use tokio::time::timeout;
 
+use crate::claim_check::{check_claim, check_for_later_head};
 use crate::engine::Engine;
 use crate::error::EngineError;
 use crate::following_logs::FollowingLogs;
+use crate::log_reader::LogReader;
 use crate::maintenance::PeerPurger;
 use crate::manifest::{Head, swap_manifest};
 use crate::namespace::Namespace;
@@ -32,6 +34,7 @@ type Replay = Task<Result<Vec<LogContent>, EngineError>>;
 pub struct Claim {
     engine: Arc<Engine>,
     head: Head,
+    reader: Arc<LogReader>,
     /// Yields the claim with its open attachment ended, and the read of the logs that this names.
     recovery: Task<Result<(Manifest, Replay), EngineError>>,
     adoption: Task<Result<FollowingLogs, EngineError>>,
@@ -70,14 +73,16 @@ impl Engine {
         let (engine, claim) = (self.clone(), head.manifest.clone());
         let find_logs = find_adopted_logs(self.store.clone(), claim.clone());
         let adoption = self.env.spawn(TaskClass::Control, find_logs);
+        let recovery_reader = reader.clone();
         let recovery = self.env.spawn(TaskClass::Control, async move {
+            let reader = recovery_reader;
             let manifest = end_claimed_attachment(&engine, &reader, &claim).await?;
             drop(prefetch);
             let (namespace, logs) = (manifest.namespace as NamespaceId, manifest.logs.clone());
             let replay = async move { reader.read_logs(namespace, &logs).await };
             Ok((manifest, engine.env.spawn(TaskClass::Control, replay)))
         });
-        Ok(Claim { engine: self.clone(), head, recovery, adoption, _announcement })
+        Ok(Claim { engine: self.clone(), head, reader, recovery, adoption, _announcement })
     }
 
     pub(crate) async fn publish_claim(&self, head: &Head) -> Result<Head, EngineError> {
@@ -118,9 +123,21 @@ impl Claim {
         activation: Activation,
         predecessor: Option<NamedOwner>,
     ) -> Result<PublishedActivation, EngineError> {
-        let Self { engine, head: claim, recovery, adoption, _announcement } = self;
+        let Self { engine, head: claim, reader, recovery, adoption, _announcement } = self;
+        // An owner that has released the namespace, or is read-only, commits nothing more.
+        let may_owner_commit =
+            claim.manifest.owner.is_some() && !claim.manifest.is_released && predecessor.is_none();
+        let check = run_step("the check of the claim", async {
+            if may_owner_commit { check_claim(&engine, &reader, &claim).await } else { Ok(0) }
+        });
         // Downloads have no time limit while they make progress, so a slow link only delays a takeover.
-        let (recovered, replay) = recovery.await?;
+        let ((recovered, replay), last_stream_batch) = try_join(recovery, check).await?;
+        drop(reader);
+        if last_stream_batch > recovered.last_batch {
+            record_probe("engine.seal_overwritten");
+            engine.streams.discard_log_reader();
+            return Err(EngineError::Fenced);
+        }
         let id = claim.manifest.namespace as NamespaceId;
         let clock_ms = activation
             .clock_ms
@@ -152,7 +169,8 @@ impl Claim {
             if is_bug_planted("serve_before_activation") {
                 return Ok(claim.clone());
             }
-            swap_manifest(&engine, &claim, proposal).await
+            let head = swap_manifest(&engine, &claim, proposal).await?;
+            check_for_later_head(&engine.store, &head).await.map(|()| head)
         };
         let (head, mut logs) = try_join(run_step("the activation", publish), replay).await?;
         if !adopted.logs.is_empty() {

@@ -155,6 +155,11 @@ pub fn list_cases() -> Vec<Case> {
             OverwriteUndoesFencing,
         ]
     }));
+    cases.extend(list_small_cases(
+        "overwritten claims",
+        crate::overwritten_claims::OverwrittenClaims,
+        crate::overwritten_claims::DEFECTS,
+    ));
     cases.extend(list_small_cases("streams", crate::streams::Streams, crate::streams::DEFECTS));
     cases.extend(list_small_cases("ledger", crate::ledger::Ledger, crate::ledger::DEFECTS));
     cases.extend(list_small_cases("ingest", crate::ingest::Ingest, crate::ingest::DEFECTS));

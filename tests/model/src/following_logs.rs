@@ -18,7 +18,7 @@ pub enum Defect {
     AdoptPastGap,
     AdoptClearingBatch,
     ClearInOneObject,
-    /// Not a rule but an assumption: no outside write removes a claim while an earlier process runs.
+    /// An outside write removes a claim while an earlier process runs, without M4, which has its own model.
     OverwriteUndoesFencing,
 }
 

@@ -20,6 +20,7 @@ mod identity;
 mod ingest;
 mod init;
 mod ledger;
+mod overwritten_claims;
 mod ownership;
 mod planned_moves;
 mod receipts;

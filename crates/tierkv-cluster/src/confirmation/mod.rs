@@ -1,5 +1,6 @@
 //! Routing and read confirmation on the worker threads. Each worker has its own state and socket.
 
+mod commit_rounds;
 mod confirmer;
 mod coverage;
 mod entry_rounds;

@@ -16,7 +16,8 @@ use super::*;
 use crate::membership::Member;
 use crate::membership::Registration;
 use crate::transport::{
-    Codec, Confirm, ConfirmEntry, MAX_DATAGRAM_BYTES, Message, RegistrationDetails, Update, Verdict,
+    Codec, Confirm, ConfirmEntry, MAX_DATAGRAM_BYTES, Message, Predecessor, RegistrationDetails,
+    Update, Verdict,
 };
 use crate::{Cluster, ClusterConfig, ClusterContext, ClusterError, MemoryNetwork, Socket};
 
@@ -142,6 +143,28 @@ async fn flush_is_refused_beside_a_legacy_peer() {
     let support = peer.cluster.get_client_support();
     let result = support.clear_namespaces(Duration::ZERO, Instant::now(), async || true).await;
     assert!(matches!(result, Err(crate::FlushError::MixedReleases)), "{result:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn status_names_a_predecessor_that_blocks_the_failover_of_a_legacy_peer() {
+    let peer = LegacyPeer::start(FeatureSet::EMPTY).await;
+    let is_reported = async || {
+        peer.send_view().await;
+        peer.send_view().await;
+        peer.cluster.get_status().has_blocking_predecessor
+    };
+    assert!(!is_reported().await);
+    let bytes = peer.backend.read_object("nodes/node1").unwrap().bytes;
+    let Ok(Registration::Intact(member, mut details)) = Registration::from_bytes("node1", &bytes)
+    else {
+        panic!("the registration of node1 is not intact");
+    };
+    details.predecessors.push(Predecessor { process_id: 1, has_exited: false });
+    peer.backend.write_object("nodes/node1", Registration::Intact(member, details).to_bytes());
+    assert!(is_reported().await);
+    let env = Env::for_test(2);
+    crate::forget_former_processes(&env, &peer.backend.create_store(&env), "node1").await.unwrap();
+    assert!(!is_reported().await);
 }
 
 /// Such an owner counts the vote of any process with its witness's node ID.

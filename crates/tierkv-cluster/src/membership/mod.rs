@@ -12,6 +12,7 @@ mod link_support;
 mod local_health;
 mod member;
 mod operator_commands;
+mod other_bucket;
 mod peer_challenge;
 mod registration;
 mod registration_lease;
@@ -35,6 +36,7 @@ pub use self::operator_commands::{
     ensure_no_node_runs, forget_all_processes, forget_former_caches, forget_former_processes,
     forget_node,
 };
+pub(crate) use self::other_bucket::{LastProcess, has_served_other_bucket};
 pub(crate) use self::registration::Registration;
 pub(crate) use self::registration_lease::READ_VALIDITY;
 pub(crate) use self::registration_watch::{

@@ -4,6 +4,8 @@
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use tierkv_runtime::Env;
+use tierkv_store::Store;
 use tokio::time::{Instant, sleep};
 
 use super::member::Member;
@@ -11,10 +13,25 @@ use super::operator_commands::{add_challenge, get_answer_timeout};
 use super::registration::Registration;
 use super::registry::{create_unreadable_error, read_registration, update_registration};
 use super::state::Membership;
+use crate::error::ClusterError;
 use crate::transport::MessageVersion;
 
 /// The most peers that a node pings to estimate its share of the cluster.
 const PING_LIMIT: usize = 64;
+
+/// Adds a challenge to the registration of `node_id`, unless one is open, and returns the result.
+pub(super) async fn write_challenge(
+    env: &Env,
+    store: &Store,
+    node_id: &str,
+) -> Result<Registration, ClusterError> {
+    let challenge = env.next_u64().max(1);
+    let decide = |registration: &Registration| match registration {
+        Registration::Unreadable => Err(create_unreadable_error(node_id)),
+        _ => Ok(add_challenge(registration, challenge)),
+    };
+    Ok(update_registration(env, store, node_id, None, decide).await?.content)
+}
 
 impl Membership {
     /// Returns whether `peer` answers through the store, or `None` if this node cannot ask it.
@@ -23,14 +40,10 @@ impl Membership {
             return None;
         }
         let (env, store, node_id) = (&self.node.env, &self.node.store, &peer.node_id);
-        let (start_time, challenge) = (Instant::now(), env.next_u64().max(1));
-        let decide = |registration: &Registration| match registration {
-            Registration::Unreadable => Err(create_unreadable_error(node_id)),
-            _ => Ok(add_challenge(registration, challenge)),
-        };
-        let challenged = update_registration(env, store, node_id, None, decide).await.ok()?;
+        let start_time = Instant::now();
+        let challenged = write_challenge(env, store, node_id).await.ok()?;
         sleep(get_answer_timeout(start_time.elapsed())).await;
-        Some(read_registration(store, node_id).await.ok()? != challenged.content)
+        Some(read_registration(store, node_id).await.ok()? != challenged)
     }
 
     /// Returns whether this node and the peers that it reaches are a minority, and `peer` still runs.

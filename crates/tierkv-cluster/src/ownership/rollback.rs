@@ -1,7 +1,7 @@
 //! The rollback guard's state on the cache disk: the highest commit sequence seen for each namespace,
 //! as an owner, as a witness or through gossip. `Ownership::read_checked_head` refuses an older head.
 
-use std::io::{self, ErrorKind};
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +13,8 @@ use tierkv_format::NamespaceId;
 use tokio::time::sleep;
 
 use super::state::Ownership;
-use crate::membership::Member;
+use crate::error::ClusterError;
+use crate::membership::{LastProcess, Member, has_served_other_bucket};
 use crate::transport::{Attempts, Body, Revoke};
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
@@ -28,23 +29,35 @@ fn get_state_name(engine: &Engine) -> String {
     format!("manifests-{:016x}", engine.get_cluster_record().cluster_id)
 }
 
-/// Returns the saved sequence of each namespace.
+/// Returns the saved sequence of each namespace, unless they belong to a copy of this bucket.
 pub(crate) async fn load_sequences(
     engine: &Engine,
     directory: &CacheDirectory,
-) -> io::Result<Vec<u64>> {
-    let mut sequences = vec![0; engine.get_cluster_record().namespace_count.into()];
+    node_id: &str,
+) -> Result<Vec<u64>, ClusterError> {
     let bytes = match directory.read_state(&get_state_name(engine)).await {
         // No retry restores a damaged file. As after the loss of the disk, the peers remember.
         Err(error) if error.kind() == ErrorKind::InvalidData => {
             tracing::warn!(%error, "the known manifest numbers are lost");
-            return Ok(sequences);
+            None
         }
-        result => result?.unwrap_or_default(),
+        result => result.map_err(|error| ClusterError::RollbackGuard(error.to_string()))?,
     };
-    for (sequence, saved_bytes) in sequences.iter_mut().zip(bytes.as_chunks().0) {
-        *sequence = u64::from_le_bytes(*saved_bytes);
+    let bytes = bytes.unwrap_or_default();
+    let mut sequences = Vec::from_iter(bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes));
+    let namespace_count = engine.get_cluster_record().namespace_count.into();
+    // Earlier releases neither write nor read these two numbers.
+    if let Some(&[process_id, start_ms]) = sequences.get(namespace_count..) {
+        let last = LastProcess { process_id, start_ms };
+        if has_served_other_bucket(engine.get_env(), engine.get_store(), node_id, last).await? {
+            tracing::warn!(
+                "the cache directory last served a copy of this bucket while other nodes served \
+                 this one, so its manifest numbers are discarded"
+            );
+            sequences.clear();
+        }
     }
+    sequences.resize(namespace_count, 0);
     Ok(sequences)
 }
 
@@ -81,11 +94,13 @@ pub(crate) async fn save_sequences(
     directory: &CacheDirectory,
     saved_bytes: &mut Vec<u8>,
 ) {
-    let encode_sequence = |namespace| {
+    let get_sequence = |namespace| {
         ownership.record_owned_progress(namespace);
-        ownership.membership.get_known_sequence(namespace).to_le_bytes()
+        ownership.membership.get_known_sequence(namespace)
     };
-    let bytes: Vec<u8> = ownership.node.list_namespaces().flat_map(encode_sequence).collect();
+    let node = &ownership.node;
+    let numbers = node.list_namespaces().map(get_sequence).chain([node.process_id, node.start_ms]);
+    let bytes = Vec::from_iter(numbers.flat_map(u64::to_le_bytes));
     if bytes != *saved_bytes {
         match directory.write_state(&get_state_name(&ownership.node.engine), &bytes).await {
             Ok(()) => *saved_bytes = bytes,

@@ -83,6 +83,52 @@ async fn time_to_live_is_not_counted_from_a_monotonic_clock_that_was_suspended()
     }
 }
 
+#[cfg(debug_assertions)]
+#[tokio::test(start_paused = true)]
+async fn time_to_live_from_clocks_that_were_both_frozen_is_not_acknowledged() {
+    for (bug, expected) in
+        [(None, Reply::Indeterminate), (Some("acknowledge_outdated_expiry"), Reply::Value(Some(4)))]
+    {
+        tierkv_runtime::instrument::plant_bug(bug);
+        for (node_count, namespace_count) in [(1, 1), (1, 3), (3, 9)] {
+            let cluster = TestCluster::create(1, namespace_count).await;
+            cluster.start_nodes(0..node_count).await;
+            for counter in 1..=3 {
+                cluster.execute_everywhere(0, Request::Increment, Some(counter)).await;
+                sleep(SECOND * 5 / 4).await;
+            }
+            let namespace = cluster.list_owned_namespaces(0)[0];
+            cluster.backend.set_clock_offset_ms(20_000);
+            let request = Request::SetExpiring { time_to_live_ms: 15_000 };
+            assert_eq!(cluster.send_request(0, namespace, request).await, expected);
+
+            for node in cluster.list_running_nodes() {
+                node.process.clock_offset_ms.store(20_000, Ordering::Relaxed);
+            }
+            let value = cluster.execute(0, namespace, request).await;
+            sleep(13 * SECOND).await;
+            assert_eq!(cluster.execute(0, namespace, Request::Get).await, value);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn store_whose_date_alternates_interrupts_the_writes_only_once() {
+    let cluster = TestCluster::start(1, 1).await;
+    let request = Request::SetExpiring { time_to_live_ms: 86_400_000 };
+    let mut error_count = 0;
+    for index in 0..200 {
+        cluster.backend.set_clock_offset_ms(if index % 20 < 10 { 0 } else { 20_000 });
+        let reply = cluster.send_request(0, 0, request).await;
+        error_count += usize::from(!matches!(reply, Reply::Value(_)));
+        sleep(SECOND / 5).await;
+    }
+    assert!(error_count <= 2, "{error_count} writes failed");
+    assert!(cluster.get_namespace_status(0, 0).epoch <= Some(2));
+}
+
+/// The write is not acknowledged, but it applies with its early expiry.
+///
 /// Known issue: journal/bugs/ttl-after-suspension.md
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the key expired after")]

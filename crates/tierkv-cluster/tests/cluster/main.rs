@@ -12,6 +12,7 @@ mod identity;
 mod imports;
 mod membership;
 mod moves;
+mod overwritten_claims;
 mod planted_bugs;
 mod process;
 mod random_faults;

@@ -45,6 +45,72 @@ async fn node_with_a_new_disk_refuses_a_restored_bucket_that_its_peers_recognize
     expect_rollback_errors(&cluster).await;
 }
 
+/// Returns a cluster without nodes on another store, which has the objects of `original`. The two
+/// share the network, and the disk of node 2.
+async fn create_copy(original: &TestCluster, objects: Vec<(String, Bytes)>) -> TestCluster {
+    let mut copy = TestCluster::create(2, original.record.namespace_count).await;
+    copy.restore_bucket(objects);
+    (copy.env, copy.network) = (original.env.clone(), original.network.clone());
+    copy.record = original.record.clone();
+    copy.get_disk(2).restore_snapshot(original.get_disk(2).take_snapshot());
+    copy
+}
+
+/// Node 2 serves a copy of a stopped cluster, deletes its keys, and returns its disk.
+async fn delete_keys_in_copy(original: &TestCluster, objects: Vec<(String, Bytes)>) {
+    let copy = create_copy(original, objects).await;
+    copy.start_nodes([2]).await;
+    for _ in 0..100 {
+        copy.execute_everywhere(2, Request::Delete, None).await;
+    }
+    copy.shut_down_node(2).await;
+    original.get_disk(2).restore_snapshot(copy.get_disk(2).take_snapshot());
+}
+
+async fn create_stopped_cluster() -> TestCluster {
+    let cluster = TestCluster::start(1, 3).await;
+    cluster.execute_everywhere(0, Request::Increment, Some(1)).await;
+    shut_down_nodes(&cluster, 3).await;
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_that_has_served_a_copy_does_not_block_the_running_original() {
+    let cluster = create_stopped_cluster().await;
+    let backup = cluster.copy_bucket();
+    cluster.start_nodes(0..2).await;
+    delete_keys_in_copy(&cluster, backup).await;
+    cluster.start_nodes([2]).await;
+    cluster.kill_node(0);
+    cluster.execute_everywhere(2, Request::Get, Some(1)).await;
+    assert_eq!(cluster.sum_statistic(|statistics| statistics.rollbacks_refused_total), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_that_returns_from_a_copy_refuses_an_original_that_was_stopped() {
+    let cluster = create_stopped_cluster().await;
+    delete_keys_in_copy(&cluster, cluster.copy_bucket()).await;
+    join_all((0..3).map(|index| cluster.start_node(index))).await;
+    sleep(10 * SECOND).await;
+    assert_eq!(cluster.list_owned_namespaces(2), []);
+    assert!(cluster.get_node(2).cluster.get_statistics().rollbacks_refused_total > 0);
+}
+
+/// The registrations in the copy name processes that are older than the node's, and answer pings.
+#[tokio::test(start_paused = true)]
+async fn node_refuses_an_outdated_copy_of_a_running_cluster() {
+    let cluster = TestCluster::start(1, 3).await;
+    cluster.shut_down_node(2).await;
+    let backup = cluster.copy_bucket();
+    cluster.start_nodes([2]).await;
+    cluster.execute_everywhere(0, Request::Delete, None).await;
+    cluster.shut_down_node(2).await;
+    let copy = create_copy(&cluster, backup).await;
+    copy.start_node(2).await;
+    sleep(20 * SECOND).await;
+    assert!(copy.get_node(2).cluster.get_statistics().rollbacks_refused_total > 0);
+}
+
 /// Known issue: journal/bugs/rollback-guard-shared-with-copy.md
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the original is refused")]

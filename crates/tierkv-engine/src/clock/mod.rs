@@ -4,6 +4,7 @@
 //! what expired before it is absent, what expires after it is served, and the rest is an error.
 
 mod namespace_clock;
+mod queued_expiries;
 mod source;
 mod validator;
 #[cfg(test)]
@@ -11,6 +12,7 @@ mod validator_tests;
 
 pub use namespace_clock::MAX_CLOCK_LEAD_MS;
 pub(crate) use namespace_clock::NamespaceClock;
+pub(crate) use queued_expiries::QueuedExpiries;
 pub use source::TimeSource;
 pub use validator::PeerClock;
 

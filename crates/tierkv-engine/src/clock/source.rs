@@ -1,6 +1,6 @@
 //! A node's one source of validated time. It gives the clocks' readings to the [`Validator`].
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -10,6 +10,7 @@ use tierkv_runtime::{Env, TaskClass};
 use tierkv_store::{ClockSample, STORE_CLOCK_TOLERANCE_MS, Store};
 use tokio::time::{Instant, sleep};
 
+use super::queued_expiries::StoreOffsetPeak;
 use super::validator::{MAX_GAP_MS, PeerClock, Readings, UNKNOWN_TIME, Validator};
 use super::{MAX_CLOCK_LEAD_MS, TimeBounds};
 
@@ -37,6 +38,7 @@ struct State {
     time: TimeBounds,
     updated_at_ms: u64,
     next_warning_ms: u64,
+    store_offset_peak: StoreOffsetPeak,
 }
 
 /// Fields that end in `_at_ms` count from `origin`.
@@ -52,6 +54,7 @@ pub struct TimeSource {
     wall_offset_ms: AtomicU64,
     /// The same for the earliest time that the store's clock can show.
     store_offset_ms: AtomicU64,
+    expected_offset_ms: AtomicI64,
     unconfirmed_progress_ms: AtomicU64,
     state: Mutex<State>,
 }
@@ -68,6 +71,7 @@ impl TimeSource {
             offset_ms: 0.into(),
             wall_offset_ms: env.get_unix_ms().into(),
             store_offset_ms: 0.into(),
+            expected_offset_ms: (UNKNOWN_TIME.latest_ms as i64).into(),
             unconfirmed_progress_ms: 0.into(),
             state: Mutex::new(State {
                 validator: Validator::new(origin),
@@ -76,6 +80,7 @@ impl TimeSource {
                 time: UNKNOWN_TIME,
                 updated_at_ms: 0,
                 next_warning_ms: 0,
+                store_offset_peak: StoreOffsetPeak::default(),
             }),
         });
         env.spawn_detached(TaskClass::Control, Self::run_updates(Arc::downgrade(&source)));
@@ -135,6 +140,26 @@ impl TimeSource {
     #[inline]
     pub(crate) fn get_unconfirmed_progress_ms(&self) -> u64 {
         self.unconfirmed_progress_ms.load(Ordering::Relaxed)
+    }
+
+    /// Returns the highest offset that this node's time or the store's recent dates had at the last
+    /// update. Call it before reading the time.
+    #[inline]
+    pub(crate) fn get_expected_offset_ms(&self) -> i64 {
+        self.expected_offset_ms.load(Ordering::Acquire)
+    }
+
+    /// Returns whether the store's latest date is further ahead of `expected_offset_ms` than validation tolerates.
+    pub(crate) fn is_offset_outdated(&self, expected_offset_ms: i64) -> bool {
+        let (sample, now) = (self.store.get_clock_sample(), Instant::now());
+        let tolerance_ms = self.get_max_skew_ms() + STORE_CLOCK_TOLERANCE_MS;
+        sample.is_some_and(|sample| {
+            self.get_store_offset_ms(&sample, now) > expected_offset_ms + tolerance_ms as i64
+        })
+    }
+
+    fn get_store_offset_ms(&self, sample: &ClockSample, now: Instant) -> i64 {
+        *sample.get_range_ms(now).start() as i64 - (now - self.origin).as_millis() as i64
     }
 
     /// Returns the latest time that the store's clock can show, minus `max_clock_skew`.
@@ -215,9 +240,11 @@ impl TimeSource {
             state.validator.discard_samples_before(now);
         }
         self.wall_offset_ms.store(wall_offset_ms, Ordering::Release);
+        let mut peak_offset_ms = i64::MIN;
         if let Some(sample) = store {
-            let offset_ms = sample.get_range_ms(now).start().wrapping_sub(elapsed_ms);
-            self.store_offset_ms.store(offset_ms, Ordering::Relaxed);
+            let offset_ms = self.get_store_offset_ms(&sample, now);
+            self.store_offset_ms.store(offset_ms as u64, Ordering::Relaxed);
+            peak_offset_ms = state.store_offset_peak.record_offset(offset_ms, now);
         }
         let Some(peers) = state.peers.clone() else { return state.validator.advance_to(now) };
         let readings = Readings { now, wall_ms, store, peers, max_skew_ms: self.get_max_skew_ms() };
@@ -230,12 +257,18 @@ impl TimeSource {
         self.unconfirmed_progress_ms.store(unconfirmed_ms, Ordering::Relaxed);
         time.now_ms = time.now_ms.saturating_sub(unconfirmed_ms);
         (state.time, state.updated_at_ms) = (time, elapsed_ms);
-        if !time.is_disputed() {
+        if time.is_disputed() {
+            self.validated_at_ms.store(DISPUTED, Ordering::Release);
+        } else {
             self.offset_ms.store(time.now_ms.wrapping_sub(elapsed_ms), Ordering::Relaxed);
-            return self.validated_at_ms.store(elapsed_ms, Ordering::Release);
+            self.validated_at_ms.store(elapsed_ms, Ordering::Release);
+        }
+        let expected_offset_ms = peak_offset_ms.max(time.latest_ms as i64 - elapsed_ms as i64);
+        self.expected_offset_ms.store(expected_offset_ms, Ordering::Release);
+        if !time.is_disputed() {
+            return;
         }
         record_probe("engine.time_disputed");
-        self.validated_at_ms.store(DISPUTED, Ordering::Release);
         if elapsed_ms >= state.next_warning_ms {
             state.next_warning_ms = elapsed_ms + WARNING_INTERVAL_MS;
             tracing::warn!(

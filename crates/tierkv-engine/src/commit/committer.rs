@@ -17,6 +17,7 @@ use tokio::time::Instant;
 use super::driver::{Driver, Log, SwapInput};
 use super::own_log::OwnLog;
 use super::own_source::OwnSource;
+use crate::claim_check::check_for_later_head;
 use crate::error::EngineError;
 use crate::maintenance::UploadScope;
 use crate::manifest::{Head, swap_manifest};
@@ -186,12 +187,27 @@ impl Committer {
             namespace.delete_tables_early(&update.removed_tables).await;
         }
 
+        // Nobody waits for any other swap, and a successor may claim right after a release.
+        let needs_confirmation = !proposal.is_released
+            && (!logs.is_empty()
+                || !requests.is_empty()
+                || barrier_count > namespace.published.get_barrier_count());
         match logs.first_mut().filter(|_| is_embedded && !is_bug_planted("embed_early_ack")) {
             Some(log) => update.removed_logs.extend(self.swap_beside_upload(proposal, log).await?),
             None => self.swap(proposal).await?,
         }
         logs.iter().for_each(|log| log.uploads.set_named_count(1));
-        if needs_both_objects {
+        if needs_confirmation
+            && !namespace.engine.confirm_by_witnesses(std::slice::from_ref(&namespace)).await
+        {
+            needs_both_objects = true;
+            let check = check_for_later_head(&namespace.engine.store, &self.head).await;
+            check.inspect_err(|_| namespace.fence())?;
+        }
+        namespace.fence_if_time_was_outdated();
+        if namespace.is_fenced() {
+            return Err(EngineError::Fenced);
+        } else if needs_both_objects {
             self.swap(Manifest::clone(&Published::new(&self.head, 0).manifest)).await?;
         }
 

@@ -5,6 +5,7 @@
 //! its namespaces.
 
 mod committer;
+mod confirmation;
 mod driver;
 mod log_chain;
 mod own_log;
@@ -15,6 +16,7 @@ mod sequencer_tests;
 mod state;
 
 pub(crate) use committer::{Change, ChangeRequest};
+pub use confirmation::CommitWitnesses;
 pub(crate) use driver::{Driver, Log, LogSource, SwapInput};
 pub(crate) use sequencer::{Demand, Sequencer};
 pub(crate) use state::CommitState;

@@ -12,6 +12,9 @@ pub struct TransactionTime {
     bounds: TimeBounds,
     /// The part of the disputed interval that does not limit a relative TTL.
     pub(crate) unconfirmed_progress_ms: u64,
+    /// Read from the time source before `bounds`.
+    pub(crate) expected_offset_ms: i64,
+    pub(crate) has_relative_expiry: bool,
     depends_on_dispute: bool,
     has_write_command: bool,
     /// The earliest expiry time of the data that the commands have used.
@@ -37,6 +40,7 @@ impl TransactionTime {
             self.depends_on_dispute |=
                 expiry_ms > now_ms.saturating_sub(disputed_ms) && expiry_ms <= latest_ms;
         } else if expiry_ms > now_ms {
+            self.has_relative_expiry = true;
             self.depends_on_dispute |= (expiry_ms - now_ms) / MIN_TTL_TO_DISPUTE_RATIO
                 < disputed_ms.saturating_sub(self.unconfirmed_progress_ms);
             return expiry_ms.saturating_add(disputed_ms).min(i64::MAX as u64);

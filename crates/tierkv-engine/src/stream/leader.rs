@@ -100,8 +100,18 @@ async fn run_commits(
     let _deletions = engine.env.spawn(TaskClass::Control, delete_logs(engine.clone(), receiver));
     while let Some(SwapInput { mut logs, is_embedded }) = driver.wait_for_swap().await {
         let proposal = driver.source.create_proposal(&logs);
+        let batches = logs.iter().flat_map(|log| &log.batches);
+        let mut namespaces =
+            Vec::from_iter(batches.map(|batch| batch.membership.namespace.clone()));
+        namespaces.sort_by_key(|namespace| namespace.id);
+        namespaces.dedup_by_key(|namespace| namespace.id);
         let embedded_log = logs.first_mut().filter(|_| is_embedded);
-        let swap = swap_stream(engine, head, proposal, embedded_log);
+        let swap = async {
+            let new_head = swap_stream(engine, head, proposal, embedded_log).await?;
+            engine.confirm_stream_commit(&namespaces).await;
+            namespaces.iter().for_each(|namespace| namespace.fence_if_time_was_outdated());
+            Ok::<_, EngineError>(new_head)
+        };
         let new_head = driver.upload_during(swap).await?;
         let former = std::mem::replace(head, new_head);
         driver.source.publish_logs(&head.manifest, logs).await;

@@ -50,6 +50,11 @@ impl StreamRegistry {
         *self.pause_end.lock()
     }
 
+    /// Makes later takeovers read and seal their streams again.
+    pub fn discard_log_reader(&self) {
+        *self.reader.lock() = None;
+    }
+
     /// Returns the state that all running collections of `stream` share.
     pub(super) fn get_collection(
         &self,

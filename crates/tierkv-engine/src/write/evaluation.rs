@@ -59,6 +59,7 @@ impl Writer {
                 );
             }
         }
+        let expected_offset_ms = self.context.engine.time_source.get_expected_offset_ms();
         let time = self.context.clock.get_observed_time();
         let now_ms = time.now_ms;
         if let Some(request_id) = request.request_id {
@@ -79,6 +80,7 @@ impl Writer {
         let WriteContext { ledger, engine, .. } = &self.context;
         let transaction = &mut Transaction::new(request.slot, time, ledger, &engine.queue_memory);
         transaction.time.unconfirmed_progress_ms = engine.time_source.get_unconfirmed_progress_ms();
+        transaction.time.expected_offset_ms = expected_offset_ms;
         self.run_transaction(state, transaction, request, inputs, evaluate)
             .unwrap_or_else(Evaluation::from)
     }
@@ -188,6 +190,9 @@ impl Writer {
             state.queue.try_reserve(transaction.get_memory_bytes(), now_ms, request.admission);
         let batch = batch.ok_or(WriteError::QueueFull)?;
         self.add_expiry_dependencies(&mut state.expiry_dependencies, transaction, batch.number);
+        if transaction.time.has_relative_expiry {
+            state.queued_expiries.record_batch(batch.number, transaction.time.expected_offset_ms);
+        }
         let mut slot_queue = state.slot_queues.get_mut(&request.slot);
         let (versions, changes) = transaction.take_writes();
         for version in versions {

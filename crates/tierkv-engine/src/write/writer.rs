@@ -26,7 +26,7 @@ use super::submit::WriteRequest;
 use super::ticket::{Evaluation, Outcome, Progress, Stage};
 use super::transaction::Transaction;
 use super::watch::{Watch, WatchRegistry};
-use crate::clock::NamespaceClock;
+use crate::clock::{NamespaceClock, QueuedExpiries};
 use crate::engine::Engine;
 use crate::error::{ReadError, TreeError, WriteError};
 use crate::expiry::{ExpiryDependencies, ExpiryIndex, QueuedKey, QueuedView};
@@ -64,6 +64,7 @@ pub(super) struct WriteState {
     pub overload: OverloadDetector,
     pub watches: WatchRegistry,
     pub expiry_dependencies: ExpiryDependencies,
+    pub queued_expiries: QueuedExpiries,
     /// The batch of the last FLUSHALL while that is unpublished.
     pub queued_clear_batch: Option<u64>,
 }
@@ -91,6 +92,7 @@ impl Writer {
             overload: OverloadDetector::new(config.write_timeout.clone()),
             watches: WatchRegistry::default(),
             expiry_dependencies: ExpiryDependencies::new(pool.clone()),
+            queued_expiries: QueuedExpiries::default(),
             queued_clear_batch: None,
         };
         let (batch_end, deferred, has_deferred) = Default::default();
@@ -302,6 +304,14 @@ impl Writer {
 
     pub fn get_oldest_evaluation_ms(&self) -> Option<u64> {
         self.state.lock().queue.get_oldest_evaluation_ms()
+    }
+
+    /// Returns whether an unpublished batch has a relative TTL that was counted from an outdated time.
+    pub fn has_outdated_expiry(&self) -> bool {
+        let WriteContext { engine, progress, .. } = &self.context;
+        let visible_batch = progress.get_visible_batch();
+        let offset_ms = self.state.lock().queued_expiries.get_lowest_offset_ms(visible_batch);
+        offset_ms.is_some_and(|offset_ms| engine.time_source.is_offset_outdated(offset_ms))
     }
 
     pub fn get_unsent_bytes(&self) -> usize {

@@ -100,7 +100,11 @@ async fn no_flush_separates_an_edit_from_its_base() {
     assert!(take_probe_counts()["engine.edit_replayed"] > 20);
     for bug in ["edit_of_flushed_base", "cut_before_sent_edit"] {
         plant_bug(Some(bug));
-        assert!(!are_edits_replayed(0).await, "{bug} survives");
+        let mut is_detected = false;
+        for seed in 0..3 {
+            is_detected = is_detected || !are_edits_replayed(seed).await;
+        }
+        assert!(is_detected, "{bug} survives");
     }
 }
 

@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
+use tierkv_engine::{Activation, read_head};
+use tierkv_format::NamedProcess;
 use tierkv_format::id::get_manifest_key;
 use tierkv_store::{Fault, FaultRule, MAX_REQUEST_LIFETIME, Method};
 
 use crate::harness::{Cluster, Node, get_reply, sleep_seconds};
+use crate::streams::{NAMESPACE_COUNT, get_key, start_attached_process};
 
 #[tokio::test(start_paused = true)]
 async fn erasure_sends_no_fence_for_a_stored_table() {
@@ -30,33 +33,66 @@ async fn start_idle_owner(cluster: &Cluster) -> Node {
     node
 }
 
-async fn check_delete_through_former_owner(former_owner: &Node, successor: &Node) {
-    let reply = get_reply(former_owner.submit_write("key", None, None)).await;
-    let is_deleted = successor.get("key").await.is_none();
-    assert!(reply.is_err() || is_deleted, "an acknowledged delete is lost");
+fn create_activation(cluster: &Cluster) -> Activation {
+    Activation {
+        owner: NamedProcess::default(),
+        witnesses: Vec::new(),
+        read_lease_ms: 0,
+        clock_ms: 0,
+        purger: cluster.peers.clone(),
+    }
 }
 
-/// Known issue: journal/bugs/minio-ignores-conditional-put.md
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "an acknowledged delete is lost")]
-async fn former_owner_acknowledges_nothing_if_the_store_ignores_a_condition() {
-    let cluster = Cluster::create(2).await;
-    let (former_owner, successor) = (start_idle_owner(&cluster).await, cluster.take_over().await);
-    former_owner.client.set_client_faults([Fault::IgnoreCondition.into()]);
-    check_delete_through_former_owner(&former_owner, &successor).await;
+/// The owner of `node` overwrites a successor's claim or seal before its revocation. Returns whether
+/// the delete that it acknowledges survives the takeover.
+async fn is_delete_before_revocation_kept(cluster: &Cluster, node: &Node, key: &str) -> bool {
+    let (engine, client) = cluster.create_engine();
+    let id = node.namespace.get_id();
+    let claim = engine.claim(read_head(engine.get_store(), id).await.unwrap()).await.unwrap();
+    sleep_seconds(2).await;
+    let rule = FaultRule::new(Fault::IgnoreCondition).with_key("/manifest/").with_count(1);
+    node.client.set_client_faults([rule.with_method(Method::Put)]);
+    get_reply(node.submit_write(key, None, None)).await.unwrap();
+    node.client.set_client_faults([Fault::Unavailable.into()]);
+    let successor = match claim.activate(create_activation(cluster)).await {
+        Ok(namespace) => Node { namespace, engine, client },
+        Err(_) => cluster.activate_namespace(&engine, &client, id).await.unwrap(),
+    };
+    successor.get(key).await.is_none()
 }
 
-/// Known issue: journal/bugs/restored-manifest-undoes-writes.md
+#[cfg(debug_assertions)]
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "an acknowledged delete is lost")]
-async fn former_owner_acknowledges_nothing_if_an_old_manifest_replaces_the_claim() {
-    let cluster = Cluster::create(3).await;
-    let former_owner = start_idle_owner(&cluster).await;
-    let key = get_manifest_key(0, former_owner.namespace.get_published_sequence() + 1);
-    let bytes = cluster.backend.read_object(&key).unwrap().bytes;
-    let successor = cluster.take_over().await;
-    cluster.backend.write_object(&key, bytes);
-    check_delete_through_former_owner(&former_owner, &successor).await;
+async fn successor_finds_a_commit_that_overwrote_its_claim_or_its_seal() {
+    for bug in [None, Some("no_claim_check")] {
+        tierkv_runtime::instrument::plant_bug(bug);
+        let cluster = Cluster::create(2).await;
+        let node = start_idle_owner(&cluster).await;
+        assert_eq!(is_delete_before_revocation_kept(&cluster, &node, "key").await, bug.is_none());
+
+        let cluster = Cluster::create_with_namespaces(3, NAMESPACE_COUNT).await;
+        let nodes = start_attached_process(&cluster).await;
+        let key = get_key(&nodes[0], 0);
+        assert_eq!(
+            is_delete_before_revocation_kept(&cluster, &nodes[0], &key).await,
+            bug.is_none()
+        );
+    }
+}
+
+#[cfg(debug_assertions)]
+#[tokio::test(start_paused = true)]
+async fn late_claimant_does_not_serve_if_the_store_ignores_the_condition_of_its_activation() {
+    for bug in [None, Some("no_later_head_check")] {
+        tierkv_runtime::instrument::plant_bug(bug);
+        let cluster = Cluster::create(4).await;
+        let (engine, client) = cluster.create_engine();
+        let claim = engine.claim(read_head(engine.get_store(), 0).await.unwrap()).await.unwrap();
+        sleep_seconds(2).await;
+        let _successor = cluster.take_over().await;
+        client.set_client_faults([Fault::IgnoreCondition.into()]);
+        assert_eq!(claim.activate(create_activation(&cluster)).await.is_ok(), bug.is_some());
+    }
 }
 
 /// Checks that an upload of a crashed process creates no object after its erasure is complete.

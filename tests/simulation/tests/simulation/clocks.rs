@@ -187,6 +187,32 @@ fn gap_in_all_monotonic_clocks_expires_nothing_until_the_store_confirms_it() {
     });
 }
 
+/// These pauses are too short for `node forget`, so the cached reads must continue.
+#[test]
+fn gap_in_all_monotonic_clocks_does_not_affect_a_key_without_a_time_to_live() {
+    check_rule("trust_monotonic_gap", create_parameters(3), |world| async move {
+        let mut stage = start_with_expiring_key(&world, 4).await;
+        stage.client.read_key(EXPIRING_KEY).await;
+        world.backend.set_faults([Fault::Unavailable.into()]);
+        // The first pause aligns the updates of the time, so that the second puts 3.2 s between two.
+        for (pause, run_time) in [(SECOND * 2, SECOND * 6 / 10), (SECOND * 26 / 10, SECOND / 5)] {
+            world.list_processes().iter().for_each(|process| process.pause());
+            sleep(pause).await;
+            world.list_processes().iter().for_each(|process| process.resume());
+            sleep(run_time).await;
+        }
+        let (owner, read) =
+            (world.get_process(stage.owner), Request::new(EXPIRING_KEY, Operation::Read));
+        let Attempt { outcome, error } = stage.client.run_request(&owner, read).await;
+        assert!(error.contains("the clocks disagree"), "{outcome:?} {error}");
+        let read = Request::new(0, Operation::Read);
+        let Attempt { outcome, error } = stage.client.run_request(&owner, read).await;
+        assert!(error.is_empty(), "{outcome:?} {error}");
+        world.backend.set_faults([]);
+        assert_eq!(stage.client.read_key(EXPIRING_KEY).await, Some(Response::Value(None)));
+    });
+}
+
 #[test]
 fn cluster_starts_and_serves_with_a_wrong_store_clock() {
     for offset_ms in [4000, -4000] {

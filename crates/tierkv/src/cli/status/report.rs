@@ -45,6 +45,7 @@ pub struct NodeReport {
     pub state: String,
     pub error: Option<String>,
     pub has_abandoned_cache: bool,
+    pub has_blocking_predecessor: bool,
     #[serde(flatten)]
     pub rates: Rates,
     /// The node's own statistics, or null.
@@ -120,6 +121,7 @@ impl NodeReport {
         let error = reply.status.as_ref().err().filter(|_| state != "stopped").cloned();
         let (address, zone) = (get_text("address"), get_text("zone"));
         let mut statistics = reply.status.unwrap_or_default();
+        let has_blocking_predecessor = statistics["cluster"]["has_blocking_predecessor"] == true;
         if let Some(sections) = statistics.as_object_mut() {
             // Every node lists all nodes and namespaces, which would make the report quadratic.
             sections["cluster"] = sections["cluster"]["statistics"].take();
@@ -135,6 +137,7 @@ impl NodeReport {
             state,
             error,
             has_abandoned_cache,
+            has_blocking_predecessor,
             rates,
             statistics,
             time: reply.time,

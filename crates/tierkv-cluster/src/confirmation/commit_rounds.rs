@@ -1,0 +1,85 @@
+//! The rounds that confirm an owner's commits (M4), through the peer socket.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use tierkv_engine::{CommitWitnesses, Namespace};
+use tierkv_runtime::instrument::record_probe;
+
+use crate::ownership::{Ownership, WitnessPlan};
+use crate::transport::{
+    Attempts, Body, Confirm, ConfirmEntry, MAX_ROUND_NAMESPACES, Verdict, Votes,
+};
+
+const ATTEMPTS: Attempts = Attempts::new(5, 20);
+
+#[async_trait]
+impl CommitWitnesses for Ownership {
+    async fn confirm_epochs(&self, namespaces: &[Arc<Namespace>]) -> bool {
+        // Namespaces have different plans only while witnesses change.
+        let mut groups: Vec<(Arc<WitnessPlan>, Vec<&Namespace>)> = Vec::new();
+        for namespace in namespaces {
+            let owned = self.routes.get_owned(namespace.get_id());
+            let Some(owned) = owned.filter(|owned| Arc::ptr_eq(&owned.namespace, namespace)) else {
+                return false;
+            };
+            let plan = owned.get_plan();
+            match groups.last_mut() {
+                Some(group) if group.0 == plan && group.1.len() < MAX_ROUND_NAMESPACES => {
+                    group.1.push(namespace);
+                }
+                _ => groups.push((plan, vec![namespace])),
+            }
+        }
+        let mut rounds = Vec::new();
+        for (plan, namespaces) in &groups {
+            rounds.push(run_round(self, plan, namespaces));
+        }
+        !join_all(rounds).await.contains(&false)
+    }
+}
+
+/// Returns whether each of `namespaces` is confirmed by a quorum of `plan`, or is fenced.
+async fn run_round(ownership: &Ownership, plan: &WitnessPlan, namespaces: &[&Namespace]) -> bool {
+    let create_entry = |namespace: &&Namespace| ConfirmEntry {
+        namespace: namespace.get_id().into(),
+        epoch: namespace.get_epoch(),
+        ..ConfirmEntry::default()
+    };
+    let request = Body::Confirm(Confirm {
+        entries: namespaces.iter().map(create_entry).collect(),
+        is_owner_registered: !ownership.membership.has_unconfirmed_pause(),
+        ..Confirm::default()
+    });
+    let mut replies = FuturesUnordered::new();
+    for (index, witness) in plan.witnesses.iter().enumerate() {
+        // Waiting for a failed witness would delay every commit until it is replaced.
+        if ownership.membership.get_member(witness.key).is_some_and(|latest| latest.is_live()) {
+            let reply = ownership.transport.call(witness, request.clone(), ATTEMPTS);
+            replies.push(async move { (index, reply.await) });
+        }
+    }
+    // For each namespace, a bit mask of the witnesses that have confirmed it.
+    let mut confirmations = vec![0; namespaces.len()];
+    while !confirmations.iter().all(|witnesses| plan.is_quorum(*witnesses)) {
+        let Some((index, reply)) = replies.next().await else { return false };
+        let Some(Body::Votes(Votes { verdicts, .. }) | Body::Verdicts(verdicts)) = reply else {
+            continue;
+        };
+        for (verdict, (namespace, witnesses)) in
+            verdicts.into_iter().zip(namespaces.iter().zip(&mut confirmations))
+        {
+            if verdict == Verdict::Superseded as u8 {
+                record_probe("cluster.commit_superseded");
+                namespace.fence();
+                *witnesses = u8::MAX;
+            } else if verdict == Verdict::Confirmed as u8 {
+                *witnesses |= 1 << index;
+            }
+        }
+    }
+    true
+}

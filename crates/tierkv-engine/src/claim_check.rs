@@ -1,0 +1,85 @@
+//! The reads of M4, which find a swap that succeeded although its object had been replaced.
+//!
+//! A swap over a claim or a seal is acknowledged only if it precedes the revocation, so the successor
+//! finds it with one check after that.
+
+use std::time::Duration;
+
+use futures::future::try_join;
+use tierkv_format::{Manifest, NamespaceId, StreamManifest};
+use tierkv_runtime::instrument::{is_bug_planted, record_probe};
+use tierkv_store::{Priority, Store};
+use tokio::time::timeout;
+
+use crate::engine::Engine;
+use crate::error::EngineError;
+use crate::log_reader::LogReader;
+use crate::manifest::{Head, PairedManifest, read_head, read_pair_head};
+
+const LATER_HEAD_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// Fails with `Fenced` if the store shows that the swap of `head` succeeded although a later manifest
+/// exists. It is an additional check, so an error or a timeout counts as no such manifest.
+pub(crate) async fn check_for_later_head(store: &Store, head: &Head) -> Result<(), EngineError> {
+    let Manifest { namespace, sequence, .. } = *head.manifest;
+    let key = Manifest::get_object_key(namespace as NamespaceId, sequence + 1);
+    let has_later_head = async {
+        !is_bug_planted("no_later_head_check")
+            && !has_etag(store, &key, &head.other.etag).await
+            && (read_head(store, namespace as NamespaceId).await)
+                .is_ok_and(|stored| stored.manifest.sequence > sequence)
+    };
+    match timeout(LATER_HEAD_TIMEOUT, has_later_head).await {
+        Ok(true) => Err(EngineError::Fenced),
+        _ => Ok(()),
+    }
+}
+
+/// Fails with `Fenced` unless `claim` is still the head. Returns the last batch that the stream of
+/// its open attachment has committed for it, or 0.
+pub(crate) async fn check_claim(
+    engine: &Engine,
+    reader: &LogReader,
+    claim: &Head,
+) -> Result<u64, EngineError> {
+    if is_bug_planted("no_claim_check") || is_bug_planted("takeover_without_seal") {
+        return Ok(0);
+    }
+    let (store, namespace) = (&engine.store, claim.manifest.namespace as NamespaceId);
+    let check_head = async {
+        let key = Manifest::get_object_key(namespace, claim.manifest.sequence);
+        let is_head = has_etag(store, &key, &claim.etag).await
+            || read_head(store, namespace).await?.manifest == claim.manifest;
+        is_head.then_some(()).ok_or(EngineError::Fenced)
+    };
+    Ok(try_join(check_head, read_last_stream_batch(engine, reader, &claim.manifest)).await?.1)
+}
+
+async fn read_last_stream_batch(
+    engine: &Engine,
+    reader: &LogReader,
+    claim: &Manifest,
+) -> Result<u64, EngineError> {
+    let Some(attachment) = claim.get_open_attachment() else { return Ok(0) };
+    let (store, stream) = (&engine.store, attachment.stream);
+    let mut head = reader.seal_stream(engine, stream).await?;
+    let keys = [0, 1].map(|offset| stream.get_manifest_key(head.manifest.sequence + offset));
+    let matches = tokio::join!(
+        biased;
+        has_etag(store, &keys[0], &head.etag),
+        has_etag(store, &keys[1], &head.other.etag)
+    );
+    if matches != (true, true) {
+        record_probe("engine.sealed_stream_changed");
+        head = read_pair_head::<StreamManifest>(store, stream).await?;
+    }
+    let entries = (head.other.manifest.iter().chain([&head.manifest]))
+        .filter_map(|manifest| manifest.find_entry(claim.namespace as NamespaceId))
+        .filter(|entry| entry.attachment == attachment.number);
+    Ok(entries.map(|entry| entry.last_batch).max().unwrap_or(0))
+}
+
+/// After an error it returns false, so that the caller reads the object.
+async fn has_etag(store: &Store, key: &str, expected_etag: &str) -> bool {
+    store.get_etag(key, Priority::Commit).await.is_ok_and(|etag| etag == expected_etag)
+}
