@@ -27,7 +27,8 @@ use crate::membership::{
 };
 use crate::ownership::{
     drain_namespaces, load_sequences, manage_namespaces, purge_at_start, purge_periodically,
-    release_all_namespaces, save_sequences, save_sequences_periodically, warm_standbys,
+    release_all_namespaces, restore_sequences, save_sequences, save_sequences_periodically,
+    warm_standbys,
 };
 use crate::parts::Parts;
 use crate::service::PeerService;
@@ -109,9 +110,7 @@ impl Cluster {
         }
         node.engine.set_rollback_guard(Arc::downgrade(ownership) as _);
         node.engine.set_commit_witnesses(Arc::downgrade(ownership) as _);
-        for (namespace, sequence) in node.list_namespaces().zip(sequences) {
-            membership.observe_sequence(namespace, sequence);
-        }
+        restore_sequences(ownership, sequences);
 
         let (gossip_sender, gossip_receiver) = mpsc::channel(GOSSIP_QUEUE_CAPACITY);
         let service = PeerService::run(parts.clone(), gossip_sender).boxed();

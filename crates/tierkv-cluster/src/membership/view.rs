@@ -50,6 +50,11 @@ impl View {
         self.owners[usize::from(namespace)].map(|record| record.owner)
     }
 
+    /// Returns the commit sequence of a manifest that names the owner of `namespace`.
+    pub fn get_owner_sequence(&self, namespace: NamespaceId) -> Option<u64> {
+        self.owners[usize::from(namespace)].map(|record| record.sequence)
+    }
+
     pub fn get_digests(&self) -> Vec<u32> {
         self.digests.to_vec()
     }

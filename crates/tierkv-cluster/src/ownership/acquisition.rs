@@ -50,7 +50,9 @@ impl From<HeadError> for AcquireError {
     fn from(error: HeadError) -> Self {
         match error {
             HeadError::Engine(error) => Self::Engine(error),
-            HeadError::RolledBack { .. } => Self::RolledBack(error),
+            HeadError::RolledBack { .. } | HeadError::RepairedEarlier { .. } => {
+                Self::RolledBack(error)
+            }
         }
     }
 }
@@ -323,6 +325,7 @@ impl NamespaceManager {
             }
         }
         let _permit = ownership.acquisitions.acquire().await;
+        ownership.check_repair_time(&head.manifest)?;
         // If a peer knows a later manifest, the next head read finds it or reports a rollback.
         let known_sequence = ownership.membership.get_known_sequence(namespace);
         if ownership.node.engine.read_commit_sequence(&head.manifest, known_sequence).await?

@@ -4,6 +4,7 @@
 mod acquisition;
 mod evidence;
 mod handover;
+mod latest_commits;
 mod move_limiter;
 mod owned;
 mod purge;
@@ -21,7 +22,9 @@ pub(crate) use self::handover::{drain_namespaces, hand_over_namespace, release_a
 pub(crate) use self::owned::{OwnedNamespace, WitnessPlan};
 pub(crate) use self::purge::{purge_at_start, purge_periodically};
 pub(crate) use self::revocation::MAX_CLOCK_LEAD;
-pub(crate) use self::rollback::{load_sequences, save_sequences, save_sequences_periodically};
+pub(crate) use self::rollback::{
+    load_sequences, restore_sequences, save_sequences, save_sequences_periodically,
+};
 pub(crate) use self::routing::{Destination, LocalState};
 pub(crate) use self::standby::warm_standbys;
 pub(crate) use self::state::Ownership;

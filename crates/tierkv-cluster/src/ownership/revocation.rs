@@ -282,6 +282,6 @@ async fn request_report(
     let member = ownership.membership.get_member(key)?;
     let report = ownership.transport.get_report(&member, request, ATTEMPTS).await?;
     ownership.witness_table.raise_clock(namespace, report.clock_ms);
-    ownership.membership.observe_sequence(namespace, report.sequence);
+    ownership.observe_report(namespace, &report);
     Some(report)
 }

@@ -12,6 +12,7 @@ use tierkv_engine::{Engine, RollbackGuard};
 use tierkv_format::NamespaceId;
 use tokio::time::sleep;
 
+use super::latest_commits::LatestCommit;
 use super::state::Ownership;
 use crate::error::ClusterError;
 use crate::membership::{LastProcess, Member, has_served_other_bucket};
@@ -29,12 +30,19 @@ fn get_state_name(engine: &Engine) -> String {
     format!("manifests-{:016x}", engine.get_cluster_record().cluster_id)
 }
 
-/// Returns the saved sequence of each namespace, unless they belong to a copy of this bucket.
+/// Either list has an item for each namespace, or is empty.
+#[derive(Default)]
+pub(crate) struct SavedSequences {
+    sequences: Vec<u64>,
+    latest_commits: Vec<LatestCommit>,
+}
+
+/// Returns the saved sequences, unless they belong to a copy of this bucket.
 pub(crate) async fn load_sequences(
     engine: &Engine,
     directory: &CacheDirectory,
     node_id: &str,
-) -> Result<Vec<u64>, ClusterError> {
+) -> Result<SavedSequences, ClusterError> {
     let bytes = match directory.read_state(&get_state_name(engine)).await {
         // No retry restores a damaged file. As after the loss of the disk, the peers remember.
         Err(error) if error.kind() == ErrorKind::InvalidData => {
@@ -45,20 +53,32 @@ pub(crate) async fn load_sequences(
     };
     let bytes = bytes.unwrap_or_default();
     let mut sequences = Vec::from_iter(bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes));
-    let namespace_count = engine.get_cluster_record().namespace_count.into();
-    // Earlier releases neither write nor read these two numbers.
-    if let Some(&[process_id, start_ms]) = sequences.get(namespace_count..) {
-        let last = LastProcess { process_id, start_ms };
-        if has_served_other_bucket(engine.get_env(), engine.get_store(), node_id, last).await? {
-            tracing::warn!(
-                "the cache directory last served a copy of this bucket while other nodes served \
-                 this one, so its manifest numbers are discarded"
-            );
-            sequences.clear();
-        }
+    let namespace_count = usize::from(engine.get_cluster_record().namespace_count);
+    // Earlier releases neither write nor read the further numbers.
+    let further_numbers = sequences.split_off(namespace_count.min(sequences.len()));
+    let &[process_id, start_ms, ref commits @ ..] = &further_numbers[..] else {
+        return Ok(SavedSequences { sequences, latest_commits: Vec::new() });
+    };
+    let last = LastProcess { process_id, start_ms };
+    if has_served_other_bucket(engine.get_env(), engine.get_store(), node_id, last).await? {
+        tracing::warn!(
+            "the cache directory last served a copy of this bucket while other nodes served this \
+             one, so its manifest numbers are discarded"
+        );
+        return Ok(SavedSequences::default());
     }
-    sequences.resize(namespace_count, 0);
-    Ok(sequences)
+    let decode_commit = |&[sequence, time_ms]: &[u64; 2]| LatestCommit { sequence, time_ms };
+    let latest_commits = commits.as_chunks().0.iter().map(decode_commit).collect();
+    Ok(SavedSequences { sequences, latest_commits })
+}
+
+pub(crate) fn restore_sequences(ownership: &Ownership, saved: SavedSequences) {
+    for (namespace, sequence) in ownership.node.list_namespaces().zip(saved.sequences) {
+        ownership.membership.observe_sequence(namespace, sequence);
+    }
+    for (namespace, commit) in ownership.node.list_namespaces().zip(saved.latest_commits) {
+        ownership.adopt_commit(namespace, commit);
+    }
 }
 
 /// Adopts the highest sequence of `namespace` that a live peer knows.
@@ -76,7 +96,7 @@ pub(super) async fn fetch_peer_sequences(ownership: &Ownership, namespace: Names
     };
     let peers = ownership.node.sample(ownership.membership.list_peers(Member::is_live), PEER_LIMIT);
     for report in join_all(peers.into_iter().map(fetch_sequence)).await.into_iter().flatten() {
-        ownership.membership.observe_sequence(namespace, report.sequence);
+        ownership.observe_report(namespace, &report);
     }
 }
 
@@ -99,7 +119,15 @@ pub(crate) async fn save_sequences(
         ownership.membership.get_known_sequence(namespace)
     };
     let node = &ownership.node;
-    let numbers = node.list_namespaces().map(get_sequence).chain([node.process_id, node.start_ms]);
+    let encode_commit = |namespace| {
+        let LatestCommit { sequence, time_ms } = ownership.latest_commits.get_commit(namespace);
+        [sequence, time_ms]
+    };
+    let sequences = Vec::from_iter(node.list_namespaces().map(get_sequence));
+    ownership.record_known_owners();
+    let numbers = (sequences.into_iter())
+        .chain([node.process_id, node.start_ms])
+        .chain(node.list_namespaces().flat_map(encode_commit));
     let bytes = Vec::from_iter(numbers.flat_map(u64::to_le_bytes));
     if bytes != *saved_bytes {
         match directory.write_state(&get_state_name(&ownership.node.engine), &bytes).await {

@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use tierkv_format::NamespaceId;
 use tokio::sync::Semaphore;
 
+use super::latest_commits::LatestCommits;
 use super::move_limiter::MoveLimiter;
 use super::owned::{OwnedNamespace, WitnessPlan};
 use super::revocation::Supersessions;
@@ -30,6 +31,7 @@ pub(crate) struct Ownership {
 
     plan_version: AtomicU64,
     pub(super) witness_table: WitnessTable,
+    pub(super) latest_commits: LatestCommits,
     pub(super) supersessions: Supersessions,
     pub(super) standby_namespaces: Mutex<Vec<NamespaceId>>,
     pub(super) acquisitions: Semaphore,
@@ -54,6 +56,7 @@ impl Ownership {
             routes: RouteTable::new(namespace_count),
             plan_version: AtomicU64::new(0),
             witness_table: WitnessTable::new(namespace_count),
+            latest_commits: LatestCommits::new(namespace_count),
             supersessions: Supersessions::default(),
             standby_namespaces: Mutex::default(),
             acquisitions: Semaphore::new(ACQUISITION_CONCURRENCY),

@@ -7,6 +7,7 @@ use tierkv_format::NamespaceId;
 use tierkv_format::id::get_manifest_key;
 use tierkv_runtime::instrument::record_probe;
 
+use super::latest_commits::LatestCommit;
 use super::state::Ownership;
 use crate::transport::{Confirm, ConfirmEntry, NamespaceReport, Verdict, Votes};
 
@@ -17,6 +18,11 @@ pub(crate) enum HeadError {
          the bucket was restored from an old copy; see `tierkv repair`"
     )]
     RolledBack { head_sequence: u64, known_sequence: u64 },
+    #[error(
+        "its rollback was accepted while the cluster still committed, with manifest {known_sequence}; \
+         the bucket was restored from an old copy; see `tierkv repair`"
+    )]
+    RepairedEarlier { known_sequence: u64 },
     #[error(transparent)]
     Engine(#[from] EngineError),
 }
@@ -68,7 +74,11 @@ impl Ownership {
         if !self.witness_table.try_confirm_epoch(namespace, entry.epoch) {
             return Verdict::Superseded;
         }
-        if has_read_head { Verdict::Confirmed } else { Verdict::Abstained }
+        if !has_read_head {
+            return Verdict::Abstained;
+        }
+        self.record_commit(namespace, entry.sequence);
+        Verdict::Confirmed
     }
 
     /// Applies a successor's revocation.
@@ -80,7 +90,10 @@ impl Ownership {
     pub fn create_report(&self, namespace: NamespaceId) -> NamespaceReport {
         self.record_owned_progress(namespace);
         let owned = self.routes.get_owned(namespace).filter(|owned| owned.namespace.is_serving());
+        let latest_commit = self.latest_commits.get_commit(namespace);
         NamespaceReport {
+            latest_commit_sequence: latest_commit.sequence,
+            latest_commit_ms: latest_commit.time_ms,
             process_id: self.node.process_id,
             disk_id: self.node.disk_id,
             uptime_ms: self.node.start_time.elapsed().as_millis() as u64,
@@ -96,11 +109,20 @@ impl Ownership {
         }
     }
 
+    /// Adopts what a peer knows about the manifests of `namespace`.
+    pub(super) fn observe_report(&self, namespace: NamespaceId, report: &NamespaceReport) {
+        self.membership.observe_sequence(namespace, report.sequence);
+        let (sequence, time_ms) = (report.latest_commit_sequence, report.latest_commit_ms);
+        self.adopt_commit(namespace, LatestCommit { sequence, time_ms });
+    }
+
     /// Copies the clock and manifest number of a namespace that this node serves, or just served.
     pub(super) fn record_owned_progress(&self, namespace: NamespaceId) {
         if let Some(owned) = self.routes.get_owned(namespace) {
             self.witness_table.raise_clock(namespace, owned.namespace.get_time_ms());
-            self.membership.observe_sequence(namespace, owned.namespace.get_published_sequence());
+            let sequence = owned.namespace.get_published_sequence();
+            self.membership.observe_sequence(namespace, sequence);
+            self.record_commit(namespace, sequence);
         }
     }
 
@@ -124,6 +146,7 @@ impl Ownership {
             self.node.counters.rollbacks_refused_total.inc();
             return Err(HeadError::RolledBack { head_sequence, known_sequence });
         }
+        self.check_repair_time(manifest)?;
         self.membership.observe_sequence(namespace, manifest.get_commit_sequence());
         // Later epochs arrive as revocations. A claim that cannot finish must not end the owner's reads.
         if !self.has_read_head(namespace) {

@@ -251,6 +251,11 @@ pub(crate) struct NamespaceReport {
     /// From the owner only. The last batch that its reads see.
     #[prost(uint64, optional, tag = "22")]
     pub visible_batch: Option<u64>,
+    /// A manifest number, and the latest time at which its cluster was seen to commit.
+    #[prost(uint64, tag = "23")]
+    pub latest_commit_sequence: u64,
+    #[prost(uint64, tag = "24")]
+    pub latest_commit_ms: u64,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]

@@ -2,6 +2,8 @@
 
 use bytes::Bytes;
 use futures::future::join_all;
+use tierkv_format::Manifest;
+use tierkv_format::id::get_manifest_key;
 use tokio::time::sleep;
 
 use crate::client::{Reply, Request};
@@ -109,6 +111,52 @@ async fn node_refuses_an_outdated_copy_of_a_running_cluster() {
     copy.start_node(2).await;
     sleep(20 * SECOND).await;
     assert!(copy.get_node(2).cluster.get_statistics().rollbacks_refused_total > 0);
+}
+
+/// Raises the numbers of all manifests, as `repair --accept-rollback` does at `repair_ms`.
+fn accept_rollback(cluster: &TestCluster, repair_ms: u64) {
+    for namespace in 0..cluster.record.namespace_count {
+        let read_manifest = |index| {
+            let object = cluster.backend.read_object(&get_manifest_key(namespace, index)).unwrap();
+            Manifest::from_bytes(&object.bytes).unwrap()
+        };
+        let head = (0..2).map(read_manifest).max_by_key(|manifest| manifest.sequence).unwrap();
+        for sequence in [repair_ms * 1000, repair_ms * 1000 + 1] {
+            let manifest = Manifest { epoch: repair_ms, sequence, ..head.clone() };
+            cluster
+                .backend
+                .write_object(&get_manifest_key(namespace, sequence), manifest.to_bytes());
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_whose_rollback_was_accepted_before_a_delete_is_refused() {
+    let cluster = create_stopped_cluster().await;
+    // The second round starts from manifests that were repaired themselves.
+    for _ in 0..2 {
+        let (backup, repair_ms) = (cluster.copy_bucket(), cluster.env.get_unix_ms());
+        cluster.start_nodes(0..3).await;
+        sleep(SECOND).await;
+        cluster.execute_everywhere(0, Request::Delete, None).await;
+        // The witnesses learn the numbers once a second.
+        sleep(2 * SECOND).await;
+        shut_down_nodes(&cluster, 3).await;
+        cluster.restore_bucket(backup);
+        accept_rollback(&cluster, repair_ms);
+        cluster.remove_disk(2);
+        for index in 0..3 {
+            cluster.start_node(index).await;
+        }
+        expect_rollback_errors(&cluster).await;
+
+        shut_down_nodes(&cluster, 3).await;
+        accept_rollback(&cluster, cluster.env.get_unix_ms());
+        cluster.start_nodes(0..3).await;
+        cluster.execute_everywhere(0, Request::Get, Some(1)).await;
+        sleep(10 * SECOND).await;
+        shut_down_nodes(&cluster, 3).await;
+    }
 }
 
 /// Known issue: journal/bugs/rollback-guard-shared-with-copy.md

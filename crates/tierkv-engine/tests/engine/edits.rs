@@ -94,14 +94,14 @@ async fn are_edits_replayed(seed: u64) -> bool {
 
 #[tokio::test(start_paused = true)]
 async fn no_flush_separates_an_edit_from_its_base() {
-    for seed in 0..3 {
+    for seed in 0..12 {
         assert!(are_edits_replayed(seed).await, "seed {seed}");
     }
     assert!(take_probe_counts()["engine.edit_replayed"] > 20);
     for bug in ["edit_of_flushed_base", "cut_before_sent_edit"] {
         plant_bug(Some(bug));
         let mut is_detected = false;
-        for seed in 0..3 {
+        for seed in 0..12 {
             is_detected = is_detected || !are_edits_replayed(seed).await;
         }
         assert!(is_detected, "{bug} survives");
