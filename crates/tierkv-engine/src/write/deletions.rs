@@ -11,21 +11,17 @@ use super::writer::Writer;
 use crate::ledger::{Ledger, Source, SourceError};
 use crate::namespace::Namespace;
 
-/// Further deleted fields of a transaction count as a deletion of their key, which drops more of an
-/// older copy but bounds the batch.
-const MAX_FIELD_ENTRY_COUNT: usize = 65_536;
-
 /// The ledger state of one transaction.
 pub(super) struct Deletions<'a> {
     ledger: &'a Ledger,
-    field_entry_count: usize,
+    has_deleted_field: bool,
     mirror_id: Option<u64>,
     source_error: Option<SourceError>,
 }
 
 impl<'a> Deletions<'a> {
     pub fn new(ledger: &'a Ledger) -> Self {
-        Self { ledger, field_entry_count: 0, mirror_id: None, source_error: None }
+        Self { ledger, has_deleted_field: false, mirror_id: None, source_error: None }
     }
 
     pub fn get_source_error(&self) -> Option<SourceError> {
@@ -163,10 +159,8 @@ impl Transaction<'_> {
 
     pub fn record_field_deletion(&mut self, key: Key<'_>, field: &[u8]) {
         self.write_above_barrier(key);
-        self.deletions.field_entry_count += 1;
-        if self.deletions.field_entry_count > MAX_FIELD_ENTRY_COUNT {
-            self.add_entry(key, Deletion::Key);
-        } else if self.add_entry(key, Deletion::AnyField) {
+        self.deletions.has_deleted_field = true;
+        if self.has_memory_for_write() && self.add_entry(key, Deletion::AnyField) {
             self.add_entry(key, Deletion::Field(field));
         }
     }
@@ -229,7 +223,7 @@ impl Transaction<'_> {
             return RowFilter::Keep { dropped_indexes: Vec::new() };
         }
         // If this transaction deleted the first field since the cutoff, no field entry was loaded.
-        let may_be_undeclared = self.deletions.field_entry_count > 0;
+        let may_be_undeclared = self.deletions.has_deleted_field;
         let is_field_deleted = |field| {
             let entry_key = ledger.get_key().compute_entry_key(key, Deletion::Field(field));
             (!may_be_undeclared || self.has_version(entry_key.view()))

@@ -213,7 +213,7 @@ impl<'a> Transaction<'a> {
 
     /// Short commands can create large rows, so the limit is checked before each write.
     #[inline]
-    fn has_memory_for_write(&mut self) -> bool {
+    pub(super) fn has_memory_for_write(&mut self) -> bool {
         let pool = self.queue_memory;
         if self.memory_bytes > MAX_WRITTEN_BYTES {
             self.refuse_request(WriteError::TooLarge(WRITTEN_BYTES_ERROR));

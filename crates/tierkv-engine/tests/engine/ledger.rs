@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tierkv_engine::{ErasureState, Source, SourceError, WriteError, initialize_cluster};
+use tierkv_engine::{ErasureState, RowFilter, Source, SourceError, WriteError, initialize_cluster};
 use tierkv_format::ledger::{LedgerInfo, LedgerKey};
 use tierkv_format::{ClusterRecord, FeatureSet};
 use tierkv_store::{Fault, FaultRule, MemoryBackend};
@@ -291,4 +291,27 @@ async fn any_batch_may_have_lost_its_entry_after_an_owner_of_an_earlier_release(
         }
     });
     assert_floor_batch(&cluster.take_over().await, 3).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletion_of_many_fields_drops_only_those_fields() {
+    let node = create_cluster(FeatureSet::STABLE).await.take_over().await;
+    let deletion = node.create_request("key", |transaction, key| {
+        (0..70_000)
+            .for_each(|index| transaction.record_field_deletion(key, index.to_string().as_bytes()));
+        String::new()
+    });
+    get_reply(node.namespace.submit(deletion)).await.unwrap();
+    let (source, fields) = (Source::default(), [&b"0"[..], b"kept", b"69999"]);
+    let mut import = node.create_request("key", move |transaction, key| {
+        format!("{:?}", transaction.filter_row(key, source, fields.into_iter()))
+    });
+    node.namespace.declare_imported_row(
+        &mut import,
+        node.hash_key("key"),
+        source,
+        fields.into_iter(),
+    );
+    let expected = format!("{:?}", RowFilter::Keep { dropped_indexes: vec![0, 2] });
+    assert_eq!(get_reply(node.namespace.submit(import)).await.unwrap(), expected);
 }

@@ -97,12 +97,12 @@ async fn deletion_of_the_last_field_drops_only_that_field() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn deletion_of_very_many_fields_drops_the_whole_row() {
+async fn deletion_of_very_many_fields_drops_only_those_fields() {
     let fields: String = (0..70_000).map(|index| format!(" f{index}")).collect();
     check_deletions(
         "MERGE f69999 1 b 2",
         &[&format!("HDEL K{fields}")],
-        ":-1",
+        ":1",
         ("HGET K f69999", "$null"),
     )
     .await;
