@@ -17,7 +17,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use tierkv_engine::{LogReread, MAX_CLOCK_LEAD_MS, reread_source_logs};
+use tierkv_engine::{ClusterSettings, LogReread, MAX_CLOCK_LEAD_MS, reread_source_logs};
 use tierkv_format::id::get_manifest_key;
 use tierkv_format::{
     DamageInfo, Manifest, NamespaceId, SegmentId, SegmentKind, StreamId, StreamManifest,
@@ -277,6 +277,8 @@ impl NamespacePlan {
 /// What [`Admin::apply_repair`] would do. Its `Display` form has one line for each step.
 pub struct RepairPlan {
     options: RepairOptions,
+    /// Those of the stored cluster record, which a restore replaces too.
+    settings: ClusterSettings,
     lost_cluster_records: Vec<&'static str>,
     lost_streams: BTreeMap<StreamId, ManifestPair<StreamManifest>>,
     /// Empty unless a namespace is rolled back.
@@ -329,6 +331,16 @@ impl fmt::Display for RepairPlan {
                     stream.get_manifest_key(index)
                 )?;
             }
+        }
+        if self.options.accepts_rollback {
+            let values = self.settings.list_values();
+            let values =
+                values.map(|(name, value)| format!("{name} {}", humantime::format_duration(value)));
+            writeln!(
+                formatter,
+                "the cluster record has {}: repeat each `configure`, `upgrade` and `ledger-key` since the copy",
+                values.join(", ")
+            )?;
         }
         for plan in &self.namespaces {
             for step in plan.describe_steps(&self.options) {
@@ -485,6 +497,7 @@ impl Admin {
         let lost_cluster_records = self.list_lost_records().await?;
         let plan = RepairPlan {
             options,
+            settings: ClusterSettings::default().apply_stored(self.cluster_record.settings),
             lost_cluster_records,
             lost_streams,
             streams_with_data,

@@ -28,6 +28,7 @@ async fn copy_that_spans_a_flush_keeps_the_writes_from_before_it() {
     let plan = accept_rollback(&bucket).await;
     assert_eq!(count_corrupt_keys(&bucket, &values).await, 0);
     assert!(plan.contains("repeat the deletes made since 20"), "{plan}");
+    assert!(plan.contains("erasure-deadline 14days, request-id-retention 7days"), "{plan}");
 }
 
 #[tokio::test(start_paused = true)]
