@@ -1,9 +1,9 @@
 # After a restore, `ERASURE` said `complete` while the bytes existed
 
 - ID: operator-6
-- State: partly fixed
+- State: fixed
 - Found by: an independent model tester of the operator's tools
-- Test: `erasure_waits_for_streams_that_are_newer_than_the_copy` in `crates/tierkv-admin/tests/admin/restored_copies.rs`
+- Test: `erasure_waits_for_streams_that_are_newer_than_the_copy` in `crates/tierkv-admin/tests/admin/restored_copies.rs`, and `erasure_waits_for_a_stopped_node_whose_registration_a_restore_deleted` in `crates/tierkv-cluster/tests/cluster/erasure.rs`
 
 ## Symptom
 
@@ -17,8 +17,9 @@ Erasure waits only for the streams that the manifest names, and for the nodes th
 
 `--accept-rollback`, and the recreation of a namespace, add an ended attachment for every stream that still holds data. Erasure then collects those streams by its usual rule. Deleting them in `repair` was rejected: with `--namespace` it has not read every manifest.
 
-The restore procedure now keeps `nodes/`. If a restore deletes a registration nevertheless, the bucket has no evidence of that node.
+The restore procedure keeps `nodes/`. Each node also saves the IDs of its peers in its cache directory. At its start, it replaces a peer's registration by a damaged one if it is missing, or is from before that peer returned from `node forget`. Erasure then waits until the peer is forgotten.
+If no starting node has a directory that remembers the peer, nothing shows that it existed.
 
 ## Cost
 
-None
+After a restore that replaced `nodes/`, a node that joined after the copy can need `node forget --former-caches` although it starts again.

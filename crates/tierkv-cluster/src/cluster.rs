@@ -20,9 +20,10 @@ use crate::error::ClusterError;
 use crate::health::{challenge_peers_while_isolated, check_clock, watch_clock, watch_store_access};
 use crate::local_node::LocalNode;
 use crate::membership::{
-    GOSSIP_QUEUE_CAPACITY, Incarnation, LinkSupport, NodeState, StopHandler, poll_registration,
-    register_process, renew_registration, rewrite_registration_on_request, run_gossip,
-    save_exited_processes, set_upload_gate, store_requested_settings,
+    GOSSIP_QUEUE_CAPACITY, Incarnation, LinkSupport, NodeState, StopHandler, load_known_nodes,
+    poll_registration, register_process, renew_registration, replace_lost_registrations,
+    rewrite_registration_on_request, run_gossip, save_exited_processes, save_known_nodes,
+    save_known_nodes_periodically, set_upload_gate, store_requested_settings,
     wait_until_known_to_legacy_nodes, watch_cluster_record, watch_members,
 };
 use crate::ownership::{
@@ -127,6 +128,11 @@ impl Cluster {
         set_upload_gate(membership);
         running.spawn_task(rewrite_registration_on_request(membership.clone()));
         membership.add_listed_members().await?;
+        let known_nodes = load_known_nodes(membership, &directory).await;
+        replace_lost_registrations(membership, &known_nodes).await?;
+        let saves =
+            save_known_nodes_periodically(membership.clone(), directory.clone(), known_nodes);
+        running.spawn_task(saves);
         running.spawn_task(wait_until_known_to_legacy_nodes(membership.clone()));
         membership.announce_start();
         let (is_clock_checked, unpurged) =
@@ -241,6 +247,8 @@ impl Cluster {
             tracing::warn!("cannot record a clean shutdown in the object store");
         }
         save_sequences(&parts.ownership, &self.0.directory, &mut Vec::new()).await;
+        let mut known_nodes = load_known_nodes(&parts.membership, &self.0.directory).await;
+        save_known_nodes(&parts.membership, &self.0.directory, &mut known_nodes).await;
     }
 
     /// Returns when the node has stopped serving and the process must exit.

@@ -65,6 +65,7 @@ pub struct Engine {
     pub(crate) namespaces: Mutex<BTreeMap<NamespaceId, Weak<Namespace>>>,
     pub(crate) rollback_guard: Mutex<Option<Weak<dyn RollbackGuard>>>,
     pub(crate) commit_witnesses: Mutex<Option<Weak<dyn CommitWitnesses>>>,
+    pub(crate) start_time: tokio::time::Instant,
     cluster_record: ClusterRecord,
     revision: CurrentRevision,
 }
@@ -102,6 +103,7 @@ impl Engine {
             backpressure: Backpressure::default(),
             streams: StreamRegistry::default(),
             orphan_scan_permit: Semaphore::new(1),
+            start_time: tokio::time::Instant::now(),
             namespaces: Mutex::default(),
             rollback_guard: Mutex::default(),
             commit_witnesses: Mutex::default(),

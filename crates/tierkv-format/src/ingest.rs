@@ -32,9 +32,17 @@ pub struct IngestInfo {
     /// nothing, even those without a time. A writer that omits it only makes more entries apply.
     #[prost(uint64, tag = "7")]
     pub last_batch_before_cutoff: u64,
+    /// `erasure_deadline / 16` at the start. No builder uploads for longer. Earlier releases omit it.
+    #[prost(uint64, optional, tag = "20")]
+    pub lifetime_ms: Option<u64>,
 }
 
 impl IngestInfo {
+    /// Returns the namespace time after which no builder uploads, if it is known.
+    pub fn get_expiry_ms(&self) -> Option<u64> {
+        self.lifetime_ms.map(|lifetime_ms| self.start_ms.saturating_add(lifetime_ms))
+    }
+
     pub fn create_id(random: u64) -> u64 {
         INGEST_TAG << 62 | random >> 2
     }

@@ -6,6 +6,7 @@ use serde::Serialize;
 use crate::envelope::Envelope;
 use crate::error::FormatError;
 use crate::features::FeatureSet;
+use crate::ingest::IngestInfo;
 use crate::ledger::LedgerInfo;
 use crate::segment::PositionDigest;
 use crate::stream::{Attachment, StreamLocation};
@@ -120,6 +121,9 @@ pub struct Manifest {
     pub erased_before_ms: u64,
     #[prost(message, optional, tag = "41")]
     pub erasure_progress: Option<ErasureProgress>,
+    /// Of the ingests that ended without a commit, the one that expires last.
+    #[prost(message, optional, tag = "42")]
+    pub abandoned_ingest: Option<IngestInfo>,
     /// `None` until the namespace records deletes.
     #[prost(message, optional, tag = "40")]
     pub ledger: Option<LedgerInfo>,
@@ -163,6 +167,17 @@ impl Manifest {
         let is_valid = parts.all(|part| part.summary.is_within_limits(part.byte_count))
             && manifest.tree.has_unique_run_ids();
         if is_valid { Ok(manifest) } else { Err(FormatError::Malformed(MANIFEST.name)) }
+    }
+
+    /// Replaces `tree`, and records an ingest that this ends without a commit.
+    pub fn set_tree(&mut self, tree: TreeManifest) {
+        let ended = self.tree.ingest.filter(|ingest| {
+            tree.ingest.is_none_or(|open| open.id != ingest.id)
+                && !tree.committed_job_ids.contains(&ingest.job_id)
+        });
+        let abandoned = self.abandoned_ingest.into_iter().chain(ended);
+        (self.abandoned_ingest, self.tree) =
+            (abandoned.max_by_key(IngestInfo::get_expiry_ms), tree);
     }
 
     pub fn get_open_attachment(&self) -> Option<Attachment> {

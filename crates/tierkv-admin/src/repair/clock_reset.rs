@@ -41,6 +41,9 @@ impl Admin {
         let lead_ms = manifest.clock_ms.saturating_sub(now_ms);
         manifest.erased_before_ms = manifest.erased_before_ms.saturating_sub(lead_ms);
         manifest.erasure_progress = None;
+        if let Some(ingest) = &mut manifest.abandoned_ingest {
+            ingest.start_ms = ingest.start_ms.min(now_ms);
+        }
         if let Some(ledger) = &mut manifest.ledger {
             ledger.floor_ms = ledger.floor_ms.filter(|floor_ms| *floor_ms <= now_ms);
             ledger.start_ms = ledger.start_ms.min(now_ms);
@@ -88,7 +91,7 @@ impl Admin {
             !tree.needs_erasure(retention),
             "expired data remains after the merge; run `tierkv verify`"
         );
-        manifest.tree = tree.get_manifest();
+        manifest.set_tree(tree.get_manifest());
         Ok(())
     }
 }

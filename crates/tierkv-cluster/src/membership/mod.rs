@@ -7,6 +7,7 @@ mod gossip;
 mod inbox;
 mod incarnation;
 mod join;
+mod known_nodes;
 mod legacy;
 mod link_support;
 mod local_health;
@@ -28,6 +29,9 @@ pub(crate) use self::gossip::{GOSSIP_QUEUE_CAPACITY, run_gossip};
 pub(crate) use self::inbox::Inbox;
 pub use self::incarnation::Incarnation;
 pub(crate) use self::join::{NewRegistration, register_process};
+pub(crate) use self::known_nodes::{
+    load_known_nodes, replace_lost_registrations, save_known_nodes, save_known_nodes_periodically,
+};
 pub(crate) use self::legacy::wait_until_known_to_legacy_nodes;
 pub use self::link_support::{LinkIdentity, LinkPeer, LinkSupport};
 pub(crate) use self::member::Member;

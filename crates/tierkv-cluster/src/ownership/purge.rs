@@ -53,7 +53,16 @@ async fn purge_registered_nodes(ownership: &Arc<Ownership>, namespace: Namespace
     let purge_peer = |peer: Arc<Member>| async move {
         if peer.state == NodeState::Forgotten {
             let registration = ownership.membership.refresh_member(&peer.node_id).await;
-            return registration.is_some_and(|member| member.state == NodeState::Forgotten);
+            let delay = ownership.node.engine.get_settings().get_ended_process_delay();
+            // `node forget` raises the generation to the time at which it runs.
+            let get_age = |member: &Member| {
+                Duration::from_millis(
+                    ownership.node.env.get_unix_ms().saturating_sub(member.generation),
+                )
+            };
+            return registration.is_some_and(|member| {
+                member.state == NodeState::Forgotten && get_age(&member) >= delay
+            });
         }
         let purge =
             ownership.transport.get_outcome(&peer, Body::Purge(namespace.into()), PEER_ATTEMPTS);

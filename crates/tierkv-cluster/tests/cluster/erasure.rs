@@ -1,7 +1,7 @@
 //! Purging other nodes' caches, and the rollback guard.
 
 use tierkv_cluster::{ClusterConfig, forget_former_caches};
-use tierkv_store::Object;
+use tierkv_store::{MAX_REQUEST_LIFETIME, Object};
 use tokio::time::sleep;
 
 use crate::client::{Reply, Request};
@@ -92,22 +92,59 @@ async fn erasure_waits_for_a_stopped_node_whose_registration_is_deleted_or_unusa
     }
 }
 
-/// Known issue: journal/bugs/erasure-complete-after-restore.md
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the erasure ignores a stopped node")]
 async fn erasure_waits_for_a_stopped_node_whose_registration_a_restore_deleted() {
-    let mut cluster = TestCluster::create(1, 2).await;
-    cluster.engine_config.default_settings.erasure_deadline = 40 * SECOND;
-    cluster.start_nodes(0..2).await;
-    for index in [1, 0] {
-        cluster.shut_down_node(index).await;
+    // The copy either lacks the node, or is from a time at which it was forgotten.
+    for was_forgotten in [false, true] {
+        let mut cluster = TestCluster::create(1, 2).await;
+        cluster.engine_config.default_settings.erasure_deadline = 40 * SECOND;
+        cluster.start_nodes(0..2).await;
+        cluster.shut_down_node(1).await;
+        cluster.forget_node(1).await.unwrap();
+        let forgotten = cluster.backend.read_object("nodes/node1").unwrap();
+        cluster.start_nodes([1]).await;
+        for index in [1, 0] {
+            cluster.shut_down_node(index).await;
+        }
+        cluster.backend.remove_object("nodes/node1");
+        if was_forgotten {
+            cluster.backend.write_object("nodes/node1", forgotten.bytes);
+        }
+        cluster.start_nodes([0]).await;
+        let namespace = cluster.get_node(0).cluster.list_owned_namespaces().remove(0);
+        let receipt_ms = namespace.get_time_ms();
+        sleep(80 * SECOND).await;
+        assert!(!namespace.is_erased(receipt_ms), "the erasure ignores a stopped node");
+        cluster.forget_node(1).await.unwrap();
+        wait_until("the erasure", || namespace.is_erased(receipt_ms)).await;
+
+        cluster.shut_down_node(0).await;
+        cluster.start_nodes([0]).await;
+        let namespace = cluster.get_node(0).cluster.list_owned_namespaces().remove(0);
+        let receipt_ms = namespace.get_time_ms();
+        wait_until("the erasure after a restart", || namespace.is_erased(receipt_ms)).await;
     }
-    cluster.backend.remove_object("nodes/node1");
-    cluster.start_nodes([0]).await;
-    let namespace = cluster.get_node(0).cluster.list_owned_namespaces().remove(0);
-    let receipt_ms = namespace.get_time_ms();
-    sleep(80 * SECOND).await;
-    assert!(!namespace.is_erased(receipt_ms), "the erasure ignores a stopped node");
+}
+
+#[tokio::test(start_paused = true)]
+async fn erasure_outlasts_the_uploads_of_a_peer_that_is_restarted_or_forgotten() {
+    for is_forgotten in [false, true] {
+        let mut cluster = TestCluster::create(1, 2).await;
+        cluster.engine_config.default_settings.erasure_deadline = 2 * MAX_REQUEST_LIFETIME;
+        cluster.start_nodes(0..2).await;
+        let namespace = cluster.get_node(0).cluster.list_owned_namespaces().remove(0);
+        let receipt_ms = namespace.get_time_ms();
+        sleep(MAX_REQUEST_LIFETIME).await;
+        cluster.kill_node(1);
+        match is_forgotten {
+            true => cluster.forget_node(1).await.unwrap(),
+            false => cluster.start_node(1).await,
+        }
+        sleep(MAX_REQUEST_LIFETIME).await;
+        assert!(!namespace.is_erased(receipt_ms), "is_forgotten: {is_forgotten}");
+        sleep(MAX_REQUEST_LIFETIME / 2).await;
+        assert!(namespace.is_erased(receipt_ms), "is_forgotten: {is_forgotten}");
+    }
 }
 
 fn copy_manifests(cluster: &TestCluster) -> Vec<(String, Object)> {

@@ -174,7 +174,7 @@ impl Committer {
         // No log shows a takeover that an ingest began or ended.
         needs_both_objects |= tree.get_open_ingest() != proposal.tree.ingest
             && !is_bug_planted("ingest_in_one_manifest");
-        proposal.tree = tree.get_manifest();
+        proposal.set_tree(tree.get_manifest());
         for log in &logs {
             assert_eq!(proposal.get_open_attachment(), None, "{proposal:?} commits a batch itself");
             log.append_to(&mut proposal, is_embedded);

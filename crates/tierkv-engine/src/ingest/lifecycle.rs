@@ -83,8 +83,22 @@ impl Namespace {
     }
 
     fn get_remaining_time(&self, ingest: IngestInfo) -> Duration {
-        let age = Duration::from_millis(self.get_time_ms().saturating_sub(ingest.start_ms));
-        (self.engine.get_settings().erasure_deadline / 16).saturating_sub(age)
+        let age_ms = self.get_time_ms().saturating_sub(ingest.start_ms);
+        let lifetime_ms = self.get_ingest_lifetime_ms().min(ingest.lifetime_ms.unwrap_or(u64::MAX));
+        Duration::from_millis(lifetime_ms.saturating_sub(age_ms))
+    }
+
+    fn get_ingest_lifetime_ms(&self) -> u64 {
+        (self.engine.get_settings().erasure_deadline / 16).as_millis() as u64
+    }
+
+    /// Returns whether a paused builder may upload for longer than erasure's lag allows for, because
+    /// `erasure_deadline` was shortened after its ingest began.
+    pub(crate) fn may_abandoned_ingest_upload(&self) -> bool {
+        self.get_published().abandoned_ingest.is_some_and(|ingest| {
+            ingest.lifetime_ms > Some(self.get_ingest_lifetime_ms())
+                && ingest.get_expiry_ms() > Some(self.get_time_ms())
+        })
     }
 
     async fn publish_ingest(
@@ -117,6 +131,7 @@ impl Namespace {
             cutoff_ms,
             last_batch_before_cutoff: self.ledger.find_last_batch_before(cutoff_ms),
             accepts_lost_deletes: source.accepts_lost_deletes,
+            lifetime_ms: Some(self.get_ingest_lifetime_ms()),
         };
         Ok(self.publish_change(Change::BeginIngest { ingest, cleared_through_batch }).await?)
     }

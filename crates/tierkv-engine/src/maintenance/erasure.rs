@@ -57,10 +57,12 @@ fn list_erased_streams(manifest: &Manifest) -> Vec<StreamId> {
 }
 
 impl Engine {
-    /// Makes sure that no abandoned upload of this process creates a deleted object of `namespace`
-    /// after erasure's wait for late uploads.
+    /// Makes sure that no abandoned upload of this process or its predecessor creates a deleted object
+    /// of `namespace` after erasure's wait for late uploads.
     pub async fn fence_late_uploads(&self, namespace: NamespaceId) -> Result<(), EngineError> {
-        if self.get_settings().get_max_upload_delay() >= MAX_REQUEST_LIFETIME
+        if self.start_time.elapsed() < self.get_settings().get_ended_process_delay() {
+            return Err(EngineError::Timeout("the wait for the uploads of an earlier process"));
+        } else if self.get_settings().get_max_upload_delay() >= MAX_REQUEST_LIFETIME
             || is_bug_planted("no_upload_fence")
         {
             return Ok(());
@@ -173,6 +175,7 @@ impl Namespace {
             loop {
                 if !self.engine.store.is_bucket_versioned()
                     && !self.has_unevicted_objects()
+                    && !self.may_abandoned_ingest_upload()
                     && self.engine.fence_late_uploads(self.id).await.is_ok()
                     && purger.purge_peers(self.id).await
                 {

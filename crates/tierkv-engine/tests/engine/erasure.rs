@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tierkv_cache::{CacheDirectory, DiskCache, DiskCacheConfig, MemoryDisk};
-use tierkv_engine::Source;
+use tierkv_engine::{IngestState, Source};
 use tierkv_format::{SegmentId, SegmentKind};
 use tierkv_store::{Condition, Fault, FaultRule, Priority};
 
@@ -194,4 +194,25 @@ async fn erasure_is_pending_while_an_object_of_a_later_epoch_is_stored() {
     let node = cluster.take_over().await;
     sleep_seconds(100).await;
     assert!(node.namespace.is_erased(receipt_ms) && !cluster.contains_bytes("MARKER"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn erasure_with_a_shortened_deadline_waits_until_no_builder_may_upload() {
+    for is_aborted_first in [false, true] {
+        let mut cluster = Cluster::create(1).await;
+        cluster.config.default_settings.erasure_deadline = Duration::from_secs(16_000);
+        let node = cluster.take_over().await;
+        let state = node.namespace.begin_ingest(1, Source::default()).await.unwrap();
+        let IngestState::Open { ingest_id, remaining_time } = state else { panic!("{state:?}") };
+        if is_aborted_first {
+            node.namespace.abort_ingest(ingest_id).await.unwrap();
+        }
+        cluster.config.default_settings.erasure_deadline = Duration::from_secs(100);
+        let node = cluster.take_over().await;
+        let receipt_ms = node.namespace.get_time_ms();
+        tokio::time::sleep(remaining_time - Duration::from_secs(10)).await;
+        assert!(!node.namespace.is_erased(receipt_ms), "a paused builder may still upload");
+        sleep_seconds(100).await;
+        assert!(node.namespace.is_erased(receipt_ms));
+    }
 }

@@ -128,11 +128,16 @@ async fn erasure_outlasts_the_uploads_of_a_crashed_process() {
     check_upload_of_crashed_process(Duration::from_secs(4 * 3600)).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn erasure_with_a_short_deadline_outlasts_the_uploads_of_a_crashed_process() {
+    check_upload_of_crashed_process(Duration::from_secs(3600)).await;
+}
+
 /// Known issue: journal/bugs/late-upload-outlives-erasure.md
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "an erased key is stored")]
-async fn erasure_with_a_short_deadline_outlasts_the_uploads_of_a_crashed_process() {
-    check_upload_of_crashed_process(Duration::from_secs(3600)).await;
+async fn erasure_with_a_deadline_below_the_request_lifetime_outlasts_late_uploads() {
+    check_upload_of_crashed_process(MAX_REQUEST_LIFETIME / 2).await;
 }
 
 /// Known issue: journal/bugs/minio-locks-manifest-during-upload.md
