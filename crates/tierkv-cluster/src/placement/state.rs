@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tierkv_format::NamespaceId;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
 use super::layout::Layout;
@@ -13,16 +13,23 @@ use crate::hash::NodeKey;
 pub(crate) struct Placement {
     local_key: NodeKey,
     layout: watch::Sender<Arc<Layout>>,
+    /// Unlike `layout`, it wakes waiters in a fixed order, which a simulation needs if one task has several.
+    change: Notify,
 }
 
 impl Placement {
     pub fn new(local_key: NodeKey) -> Self {
-        Self { local_key, layout: watch::Sender::new(Arc::new(Layout::new())) }
+        Self {
+            local_key,
+            layout: watch::Sender::new(Arc::new(Layout::new())),
+            change: Notify::new(),
+        }
     }
 
     /// Wakes every waiter, also if `layout` is unchanged.
     pub fn publish_layout(&self, layout: Arc<Layout>) {
         self.layout.send_replace(layout);
+        self.change.notify_waiters();
     }
 
     pub fn subscribe(&self) -> watch::Receiver<Arc<Layout>> {
@@ -40,13 +47,13 @@ impl Placement {
     /// Returns the first layout, from the current one on, for which `condition` holds. The condition
     /// is also evaluated after each change of the view.
     pub async fn wait_for_layout(&self, mut condition: impl FnMut(&Layout) -> bool) -> Arc<Layout> {
-        let mut changes = self.layout.subscribe();
         loop {
-            let layout = changes.borrow_and_update().clone();
+            let change = self.change.notified();
+            let layout = self.get_layout();
             if condition(&layout) {
                 return layout;
             }
-            changes.changed().await.expect("`self` holds the sender");
+            change.await;
         }
     }
 
