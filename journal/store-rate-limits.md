@@ -55,4 +55,4 @@ cap was taken for that prefix's. The test `log_replay_gets_its_share_of_a_cap_be
 The faster ramps exceed the 20% of retries that the older replay test allows. A constant increase of 20% or 5% per window was tried first on real
 nodes and gained nothing. With the chosen version real takeovers took up to 6.1 s.
 
-A takeover starts again if its replay takes over 20 s. With 220 GETs/s for the logs of 120 namespaces, few had an owner after 30 s. That is not fixed.
+A takeover started again if its replay took over 20 s. With 220 GETs/s for the logs of 120 namespaces, few had an owner after 30 s. It now [keeps its downloads](bugs/cold-start-under-request-caps.md).

@@ -1,16 +1,16 @@
 # A cold start under request caps has late reads and stalled takeovers
 
 - ID: K15
-- State: open
+- State: partly fixed
 - Found by: the cold-start scenario
-- Test: `cold_start_finishes_under_a_low_cap_on_log_downloads` in `crates/tierkv-cluster/tests/cluster/throttling.rs` (expected to fail)
+- Test: `cold_start_finishes_under_a_low_cap_on_log_downloads` in `crates/tierkv-cluster/tests/cluster/throttling.rs`
 
 ## Symptom
 
 On 40 nodes with a cap for each prefix, [a read took 2.09 s](../../docs/performance/fleet.md#scenarios) during the takeovers. The limit is 2 s.
 No test shows that: it was seen on separate machines, with a saturated link at the store.
 
-With 220 GETs/s for the logs of 120 namespaces, [few had an owner after 30 s](../store-rate-limits.md#takeovers-under-one-cap). In simulated time, with 12 namespaces, only a much lower cap now stalls takeovers:
+With 220 GETs/s for the logs of 120 namespaces, [few had an owner after 30 s](../store-rate-limits.md#takeovers-under-one-cap). In simulated time, with 12 namespaces, only a much lower cap still stalled takeovers:
 
 | Nodes | Logs | Cap, GETs/s | Namespaces with an owner |
 |---|---|---|---|
@@ -21,13 +21,14 @@ With 220 GETs/s for the logs of 120 namespaces, [few had an owner after 30 s](..
 
 ## Cause
 
-Unknown for the read. A takeover used to start again after 20 s, and [another fix](large-following-log-blocks-takeover.md) moved log downloads outside that limit.
-The remaining stall was not diagnosed. Its caps are below the floor of a node's rate limit, which is 4 requests a second.
+Unknown for the read. A takeover failed once one log had waited three times for 10 s behind the node's rate limit, or none of its own logs had arrived for 20 s.
+It then discarded its finished downloads, and the next attempt used the cap for the same logs.
 
 ## Fix
 
-No fix was tried.
+While the store is throttled or congested, a takeover repeats its downloads until none has succeeded for 120 s. The test's takeovers then finish within twice the time that the cap allows for the logs.
+Nothing was changed for the read.
 
 ## Cost
 
-None.
+On a store that throttles every request, a takeover or a tool that reads logs reports its failure after 120 s instead of about 30 s.

@@ -8,7 +8,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tierkv_runtime::instrument::record_probe;
 use tierkv_runtime::yield_if_due;
-use tierkv_store::StoreError;
+use tierkv_store::{Store, StoreError};
 use tokio::time::{Instant, sleep};
 
 use crate::error::EngineError;
@@ -20,11 +20,15 @@ const RETRY_DELAY: Duration = Duration::from_millis(200);
 const FAST_DOWNLOAD_TIME: Duration = Duration::from_secs(1);
 /// A failure is final once no download has succeeded for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(20);
+/// The same, after any number of attempts, while `store` is overloaded. Other takeovers then share its
+/// rate limit, and a restart would repeat the finished downloads.
+const OVERLOADED_STALL_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Returns the results of `download` for the indexes below `count`. Downloads that share a slow link
 /// all time out, so each one that finds the store unavailable halves the concurrency and is repeated.
 /// The finished ones are kept meanwhile.
 pub(crate) async fn download_all<T, F>(
+    store: &Store,
     count: usize,
     download: impl Fn(usize) -> F,
 ) -> Result<Vec<T>, EngineError>
@@ -69,7 +73,7 @@ where
                     MAX_CONCURRENCY.min(concurrency + usize::from(duration < FAST_DOWNLOAD_TIME));
             }
             Err(EngineError::Store(StoreError::Unavailable { .. }))
-                if attempt < MAX_ATTEMPT_COUNT && progress_time.elapsed() < STALL_TIMEOUT =>
+                if may_repeat(store, attempt, progress_time.elapsed()) =>
             {
                 record_probe("engine.log_download_repeated");
                 concurrency = concurrency.min(running.len() + 1).div_ceil(2);
@@ -80,9 +84,17 @@ where
     }
 }
 
+fn may_repeat(store: &Store, attempt_count: usize, stall_duration: Duration) -> bool {
+    (attempt_count < MAX_ATTEMPT_COUNT && stall_duration < STALL_TIMEOUT)
+        || (stall_duration < OVERLOADED_STALL_TIMEOUT && store.is_overloaded())
+}
+
 #[cfg(test)]
 mod tests {
     use std::cell::Cell;
+
+    use tierkv_runtime::Env;
+    use tierkv_store::MemoryBackend;
 
     use super::*;
 
@@ -106,8 +118,9 @@ mod tests {
             success_count.update(|count| count + 1);
             Ok(index)
         };
+        let store = MemoryBackend::new(1).create_store(&Env::for_test(1));
         let start_time = Instant::now();
-        assert_eq!(download_all(125, download).await.unwrap(), Vec::from_iter(0..125));
+        assert_eq!(download_all(&store, 125, download).await.unwrap(), Vec::from_iter(0..125));
         assert_eq!(success_count.get(), 125);
         assert!(start_time.elapsed() < Duration::from_secs(95), "{:?}", start_time.elapsed());
     }

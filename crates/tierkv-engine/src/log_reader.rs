@@ -191,12 +191,15 @@ impl LogReader {
             let mut result = Directories { footers: BTreeMap::new(), copies: BTreeMap::new() };
             let is_extracting = takeover_count > 0;
             let mut footers =
-                download_all(logs.len(), |index| read_footer(index, is_extracting)).await?;
+                download_all(&self.store, logs.len(), |index| read_footer(index, is_extracting))
+                    .await?;
             if is_extracting && let Some(start) = footers.iter().position(Option::is_none) {
                 // A later log may hold a copy of the directory.
                 let later =
                     Vec::from_iter((start..logs.len()).filter(|index| footers[*index].is_some()));
-                let reread = download_all(later.len(), |index| read_footer(later[index], false));
+                let reread = download_all(&self.store, later.len(), |index| {
+                    read_footer(later[index], false)
+                });
                 for (footer, &index) in reread.await?.into_iter().zip(&later) {
                     footers[index] = footer.or(footers[index].take());
                 }

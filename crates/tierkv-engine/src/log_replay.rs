@@ -31,8 +31,10 @@ impl LogReader {
         namespace: NamespaceId,
         logs: &[LogEntry],
     ) -> Result<Vec<LogContent>, EngineError> {
-        let reads =
-            download_all(logs.len(), |index| self.read_log(namespace, &logs[index])).await?;
+        let reads = download_all(self.get_store(), logs.len(), |index| {
+            self.read_log(namespace, &logs[index])
+        })
+        .await?;
         let (mut contents, digests): (Vec<LogContent>, Vec<_>) = reads.into_iter().unzip();
         let mut digests: BTreeMap<_, _> = digests.into_iter().flatten().collect();
         for LogContent { entry, .. } in &mut contents {

@@ -6,9 +6,7 @@ use tokio::time::sleep;
 use crate::client::Request;
 use crate::harness::{SECOND, TestCluster};
 
-/// Known issue: journal/bugs/cold-start-under-request-caps.md
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the takeovers need over twice the time of the log downloads")]
 async fn cold_start_finishes_under_a_low_cap_on_log_downloads() {
     let cluster = TestCluster::create(1, 12).await;
     cluster.start_nodes([0]).await;

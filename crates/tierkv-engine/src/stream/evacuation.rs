@@ -51,7 +51,7 @@ impl Engine {
         let (reader, namespace) = (self.get_log_reader(), head.manifest.namespace as NamespaceId);
         let mut manifest = end_claimed_attachment(self, &reader, &head.manifest).await?;
         let download = |index: usize| reader.read_segment(namespace, &manifest.logs[index]);
-        let segments = download_all(manifest.logs.len(), download).await?;
+        let segments = download_all(&self.store, manifest.logs.len(), download).await?;
         for (log, segment) in manifest.logs.iter_mut().zip(segments) {
             if log.segment.id.get_stream().is_some() {
                 if !segment.info.is_intact(&segment.bytes) {

@@ -43,7 +43,8 @@ impl FollowingStreamLogs {
             async move { Ok(store.get_uploaded_log(&key, Priority::Commit, is_intact).await?) }
         };
         let mut following = Self::default();
-        for (download, id) in download_all(ids.len(), download).await?.into_iter().zip(&ids) {
+        for (download, id) in download_all(store, ids.len(), download).await?.into_iter().zip(&ids)
+        {
             let Download::Intact(object) = download else {
                 following.unreadable_log.get_or_insert(*id);
                 continue;
