@@ -45,7 +45,7 @@ accept queues were full of abandoned connections. A request on a new connection 
 connection that worked.
 
 The pool is now replaced only if the silent request took an idle connection, and another is idle. In two runs, 65% to 100% of each batch then succeeded, and the run with the default deadline recovered fully.
-The others still wait in the accept queue, because a node opens up to 512 connections at once. A limit on new connections was not built: it would add round trips to a cold fetch.
+The others still wait in the accept queue, because a node opens up to 512 connections at once. A limit on new connections [came later](bugs/slow-accepts-stop-writes.md).
 
 Behind a relay that delays only its accepts, the same cluster got 2,000 writes about every second for 90 s:
 

@@ -1,24 +1,26 @@
-# Writes keep failing on an HTTP store that accepts connections slowly
+# Writes kept failing on an HTTP store that accepts connections slowly
 
 - ID: K14
-- State: open
+- State: fixed
 - Found by: a load test behind a saturated relay
-- Test: `test_writes_recover_on_a_store_that_accepts_connections_slowly` in `tests/clients/test_overload.py` (expected to fail)
+- Test: `requests_use_the_accepted_connections_of_a_store_that_accepts_no_more` in `crates/tierkv-s3/tests/s3/replies.rs`, and `test_writes_recover_on_a_store_that_accepts_connections_slowly` in `tests/clients/test_overload.py`
 
 ## Symptom
 
-Three nodes with 480 namespaces use an HTTP store that accepts 50 connections a second, from a queue of 512. Most writes fail, without recovery. HTTPS is unaffected.
-
-The test counts only seconds 12 to 20, so it shows the failures, but not that they last. Only timing shows them, so it may pass.
+Three nodes with 480 namespaces used an HTTP store that accepts 50 connections a second, from a queue of 512. At most 28 of 60,000 writes succeeded, without recovery. HTTPS was unaffected.
 
 ## Cause
 
-A node opens up to 512 connections at once. A queued connection looks established, so its request keeps a permit until it times out, and the retry joins the same queue.
+A node opened up to 512 connections at once. A queued connection looks established, so its request waited there until it timed out, and the retry joined the same queue.
 
 ## Fix
 
-No new fix was tried. [Earlier work](../slow-stores.md#a-store-that-accepts-connections-slowly) stopped needless replacements of the pool. It built no limit on new connections, which would add round trips to a cold fetch.
+After 16 new connections have timed out without a reply on any later one, a node allows only four that may still be queued. Other requests take the next idle connection.
+Each prompt reply on a new connection raises the limit, and a probe every 100 ms to 1 s replaces connections that hang (`connection_limit.rs`). A hang on a connection that the store has accepted removes the limit.
+
+The same cluster then converged in 28 s, and all of 149,408 writes succeeded. A fixed limit was rejected, because it would add round trips to every wide cold fetch.
 
 ## Cost
 
-None.
+None over HTTPS or on a healthy store. The first burst still fills the accept queue, so requests fail for one timeout. After an outage in which requests hang, an HTTP store gets its connections back over 100 ms and a few round trips.
+While the limit applies, silent idle connections are not replaced before they time out.

@@ -17,6 +17,7 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use tierkv_store::{BackendError, ClockSample};
 
 use crate::config::S3Config;
+use crate::connector::Connector;
 use crate::credentials::{CredentialCache, find_region};
 use crate::error::{SetupError, describe_error};
 use crate::pool::ConnectionPool;
@@ -43,6 +44,7 @@ impl<'a> S3Request<'a> {
 }
 
 pub(crate) struct S3Client {
+    connector: Connector,
     pool: Mutex<ConnectionPool>,
     bucket_url: String,
     region: String,
@@ -55,10 +57,17 @@ impl S3Client {
     pub async fn new(config: &S3Config) -> Result<Self, SetupError> {
         let region = find_region(config).await?;
         let bucket_url = config.format_bucket_url(&region);
-        let pool =
-            Mutex::new(ConnectionPool::new(create_connector(bucket_url.starts_with("https:"))?));
+        let connector = Connector::new(create_connector(bucket_url.starts_with("https:"))?);
+        let pool = Mutex::new(ConnectionPool::new(connector.clone()));
         let credentials = CredentialCache::load(&config.credentials, &region).await?;
-        Ok(Self { pool, bucket_url, region, credentials, clock_sample: Mutex::new(None) })
+        Ok(Self {
+            connector,
+            pool,
+            bucket_url,
+            region,
+            credentials,
+            clock_sample: Mutex::new(None),
+        })
     }
 
     /// Returns the reply whatever its status. The pool resends only a request of which no byte was written.
@@ -69,9 +78,10 @@ impl S3Client {
         })?;
         let sent_at = Instant::now();
         let (client, generation) = self.pool.lock().start_request(byte_count, sent_at);
-        let response = client.request(request).await.map_err(|error| {
-            BackendError::Failed(format!("{}: {}", self.bucket_url, describe_error(&error)))
-        })?;
+        let response =
+            self.connector.track_request(client.request(request)).await.map_err(|error| {
+                BackendError::Failed(format!("{}: {}", self.bucket_url, describe_error(&error)))
+            })?;
         self.pool.lock().record_reply(generation);
         self.record_date(response.headers(), sent_at);
         Reply::receive(response).await

@@ -6,6 +6,8 @@ mod backend;
 mod bucket;
 mod client;
 mod config;
+mod connection_limit;
+mod connector;
 mod credentials;
 mod error;
 mod pool;

@@ -5,11 +5,10 @@
 
 use std::time::{Duration, Instant};
 
-use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::Client;
-use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioTimer;
 
+use crate::connector::Connector;
 use crate::transfer::{CHUNK_BYTES, ConnectionExecutor, SlicedBody};
 
 /// The time without any reply after which the pool is replaced. A read's last hedge comes later.
@@ -18,8 +17,6 @@ const SILENCE_TIMEOUT: Duration = Duration::from_millis(150);
 const MIN_REPLACEMENT_INTERVAL: Duration = Duration::from_secs(1);
 /// A larger request body can take `SILENCE_TIMEOUT` on a healthy connection.
 const MAX_MONITORED_BYTES: usize = 2 << 20;
-
-type Connector = HttpsConnector<HttpConnector>;
 
 pub(crate) struct ConnectionPool {
     connector: Connector,
@@ -58,6 +55,7 @@ impl ConnectionPool {
         if self.idle_count > 0
             && now >= self.earliest_replacement
             && self.unanswered_since.take_if(|time| now - *time >= SILENCE_TIMEOUT).is_some()
+            && !self.connector.is_limited()
         {
             tracing::debug!("replacing the idle connections to the store");
             self.client = create_client(&self.connector);
@@ -94,7 +92,7 @@ mod tests {
 
     #[test]
     fn only_silent_idle_connections_cause_a_replacement() {
-        let mut pool = ConnectionPool::new(create_connector(false).unwrap());
+        let mut pool = ConnectionPool::new(Connector::new(create_connector(false).unwrap()));
         let start_time = Instant::now();
         let send = |pool: &mut ConnectionPool, second| {
             pool.start_request(0, start_time + Duration::from_secs(second)).1

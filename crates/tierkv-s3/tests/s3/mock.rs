@@ -19,6 +19,8 @@ pub struct MockServer {
     pub connection_count: Arc<AtomicUsize>,
     /// This many of the first connections answer no further request.
     pub silent_count: Arc<AtomicUsize>,
+    /// Later connections stay in the accept queue.
+    pub max_connection_count: Arc<AtomicUsize>,
 }
 
 impl MockServer {
@@ -28,8 +30,13 @@ impl MockServer {
     ) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let endpoint = format!("http://{}", listener.local_addr().unwrap());
-        let server =
-            Self { endpoint, connection_count: Arc::default(), silent_count: Arc::default() };
+        let max_connection_count = Arc::new(AtomicUsize::new(usize::MAX));
+        let server = Self {
+            endpoint,
+            connection_count: Arc::default(),
+            silent_count: Arc::default(),
+            max_connection_count: max_connection_count.clone(),
+        };
         let silent_count = server.silent_count.clone();
         let (respond, connection_count) = (Arc::new(respond), server.connection_count.clone());
         tokio::spawn(async move {
@@ -48,6 +55,9 @@ impl MockServer {
                 });
                 let builder = hyper::server::conn::http1::Builder::new();
                 tokio::spawn(builder.serve_connection(TokioIo::new(stream), service));
+                if index + 1 >= max_connection_count.load(Ordering::Relaxed) {
+                    std::future::pending::<()>().await;
+                }
             }
         });
         server

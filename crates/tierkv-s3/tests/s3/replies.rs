@@ -143,3 +143,21 @@ async fn read_succeeds_after_all_pooled_connections_go_silent() {
     assert_eq!(store.get_object("key", Priority::Read).await.unwrap().bytes, "content");
     assert_eq!(store.get_statistics().timeouts_total, 0, "no hedge used a new connection");
 }
+
+#[tokio::test]
+async fn requests_use_the_accepted_connections_of_a_store_that_accepts_no_more() {
+    let server = MockServer::start(|_| create_response(200, &[("etag", "\"1\"")], "content")).await;
+    server.max_connection_count.store(4, Ordering::Relaxed);
+    let (backend, _) = connect_store(create_config("s3://bucket", &server.endpoint)).await;
+    let count_replies = async |timeout: std::time::Duration| {
+        let mut requests = tokio::task::JoinSet::new();
+        for backend in std::iter::repeat_n(backend.clone(), 50) {
+            requests.spawn(async move { tokio::time::timeout(timeout, backend.get("key")).await });
+        }
+        requests.join_all().await.iter().filter(|reply| matches!(reply, Ok(Ok(_)))).count()
+    };
+    let first_count = count_replies(std::time::Duration::from_secs(3)).await;
+    assert!((4..25).contains(&first_count), "{first_count} of 50 requests were answered");
+    let second_count = count_replies(std::time::Duration::from_secs(3)).await;
+    assert!(second_count > 25, "{second_count} of 50 repeated requests were answered");
+}
