@@ -1,26 +1,40 @@
-# Writes time out for over a minute after an outage that filled the queues
+# Writes timed out for minutes after an outage that filled the queues
 
 - ID: K13
-- State: open
+- State: fixed
 - Found by: the outage scenario on 40 nodes
-- Test: `writes_succeed_within_a_minute_after_an_outage_that_filled_the_queue` in `crates/tierkv-server/tests/server/slow_stores.rs` (expected to fail)
+- Test: `writes_succeed_within_a_minute_after_an_outage_that_filled_the_queue` and the three tests after it in `crates/tierkv-server/tests/server/slow_stores.rs`, and `crates/tierkv-store/tests/store/slow_links.rs`
 
 ## Symptom
 
-After 20 minutes without the store, [some writes still timed out 120 s later](../../docs/performance/fleet.md#scenarios). The limit is 60 s, and the final check of the data was not finished.
-Two nodes with 983 MB queued had timeouts for 66 s on a link of 200 Mbit/s, for 31 s at 400 Mbit/s, and for 1 s without a cap.
-A node with 2 threads [did not drain 1 GB in 120 s](../scenarios.md).
-
-The test has a tenth of the sizes, and a link that carries the queue in 40 s. Writes still time out after 120 s. With four times the bandwidth it meets the limit.
+After 20 minutes without the store, [some writes still timed out 120 s later](../../docs/performance/fleet.md#scenarios). The limit is 60 s.
+On a link that carries the queue in 40 s, no flush finished in 120 s, and the queue grew again.
 
 ## Cause
 
-Not proven. New writes are admitted as soon as the queue has room, and then time out behind the backlog. Flushes probably compete with it for the link.
+1. A timeout assumes 4 MB/s for each request, but a node had up to 64 MiB of logs, 96 MiB of flushes and 96 MiB of compactions in flight. On a slower link they all timed out, and so did their retries.
+   The congestion window ignored background uploads, and shrank only after replies.
+2. An upload's wait for a permit counted toward its deadline. So a call could give up just after it had sent its request, and a flush then lost its other segments.
+3. Each namespace encoded up to 64 MiB of logs at once, which raised a queue of 983 MB to 1,418 MB.
+4. A namespace refused writes behind its backlog only while its own commits were less than `write_timeout` apart. Flow control meanwhile slowed pipelines, whose replies then came over 10 s late.
 
 ## Fix
 
-No fix was tried.
+1. A timeout reduces the bytes of such transfers in flight to one request for each class, or to 8 MiB of logs. Fast replies restore them (`traffic/transfer_limit.rs`). Table uploads above 8 MiB get the [longer timeouts of large logs](large-upload-never-finishes.md).
+2. A bulk upload keeps its position in the queue while others finish, and its deadline starts with its permit.
+3. A node holds at most 96 MiB of large encoded logs, unless their uploads take over 20 s.
+4. Once a node has been committing timed-out writes for `write_timeout`, it answers `OOM` to a write behind such a backlog, and to one that flow control would delay. An outage ends that state, so writes queue up to the limit again.
+
+| Two nodes with 983 MB queued, 200 Mbit/s; one run each, before the change to flow control | Before | After |
+|---|---|---|
+| Last failed write | 65 s | 52 s |
+| Share of timeouts among the failed writes | 43% | 9% |
+| Resident memory of both | 3,170 MB | 2,490 MB |
+
+What exceeds the memtables must cross the link twice, as a log and as a table. So a drain within a minute needs up to 35 MB/s for each GB queued, and the CPU time to flush it.
+Letting the memtables take the whole queue was rejected: a successor would have to replay all of it.
 
 ## Cost
 
-None.
+After a timeout, flushes and compactions regain their parallelism over a few round trips. They run one request at a time on a store that gives each connection less than about 3 MB/s.
+A hung table upload can take four times as long to be repeated. During a drain, a backfill is refused instead of slowed.

@@ -3,6 +3,8 @@
 use std::sync::Arc;
 
 use tierkv_runtime::BacklogReport;
+use tierkv_store::Method;
+use tokio::time::Instant;
 
 use crate::engine::Engine;
 
@@ -50,6 +52,13 @@ impl Engine {
     #[inline]
     pub fn get_write_queue_share(&self) -> f64 {
         self.get_queued_bytes() as f64 / self.queue_memory.get_limit_bytes() as f64
+    }
+
+    /// While the node commits a backlog of timed-out writes, returns the time of the last such commit.
+    pub fn get_drain_progress_time(&self) -> Option<Instant> {
+        let write_timeout = self.config.write_timeout.as_ref()?.get();
+        let unanswered_since = self.store.get_unanswered_since(Method::Put);
+        self.drain.get_progress_time(write_timeout, unanswered_since, Instant::now())
     }
 
     pub fn find_backlog(&self) -> Option<Backlog> {

@@ -29,6 +29,7 @@ use crate::settings::{ClusterSettings, CurrentRevision};
 use crate::statistics::{Counters, EngineStatistics};
 use crate::stream::StreamRegistry;
 use crate::upload_stalls::PendingUploads;
+use crate::write::DrainDetector;
 
 /// What a cluster remembers of published manifests.
 #[async_trait::async_trait]
@@ -58,6 +59,9 @@ pub struct Engine {
     pub(crate) scrub_limit: ScrubLimit,
     pub(crate) counters: Counters,
     pub(crate) backpressure: Backpressure,
+    pub(crate) drain: DrainDetector,
+    /// The bytes of the namespaces' own large logs that are encoded and not yet uploaded.
+    pub(crate) encoded_log_permits: Arc<Semaphore>,
     pub(crate) streams: StreamRegistry,
     /// Periodic orphan scans run one at a time.
     pub(crate) orphan_scan_permit: Semaphore,
@@ -101,6 +105,8 @@ impl Engine {
             scrub_limit: ScrubLimit::default(),
             counters: Counters::default(),
             backpressure: Backpressure::default(),
+            drain: DrainDetector::default(),
+            encoded_log_permits: Arc::new(Semaphore::new(crate::log::MAX_ENCODED_LOG_BYTES)),
             streams: StreamRegistry::default(),
             orphan_scan_permit: Semaphore::new(1),
             start_time: tokio::time::Instant::now(),

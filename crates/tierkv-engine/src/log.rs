@@ -17,6 +17,8 @@ use crate::backoff::Backoff;
 use crate::engine::Engine;
 
 pub(crate) const MAX_UPLOAD_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The store's upload window, and the logs that are encoded meanwhile.
+pub(crate) const MAX_ENCODED_LOG_BYTES: usize = 96 << 20;
 /// A larger log is sent again only if its request seems to hang.
 const MAX_HEDGED_BYTES: usize = 1 << 20;
 /// The encoder prefetches this many records together, and this much of each.

@@ -41,6 +41,14 @@ pub(crate) struct Call<'a> {
 }
 
 impl Call<'_> {
+    fn is_large_transfer(&self) -> bool {
+        is_large_transfer(self.method, self.priority, self.byte_count)
+    }
+
+    pub fn is_bulk_upload(&self) -> bool {
+        self.method == Method::Put && self.describe_request().is_bulk_upload()
+    }
+
     fn describe_request(&self) -> RequestInfo {
         let prefix = self.key.rsplit_once('/').map_or("", |(directory, _)| directory).to_owned();
         RequestInfo {
@@ -88,7 +96,12 @@ impl Executor {
     /// waits for it.
     pub fn extend_deadline<'a>(&self, mut call: Call<'a>, byte_count: u64) -> Call<'a> {
         if !matches!(call.priority, Priority::Read | Priority::Load) {
-            let timeout = self.timeout_factor.get_timeout(&self.config, call.priority, byte_count);
+            let timeout = self.timeout_factor.get_timeout(
+                &self.config,
+                call.method,
+                call.priority,
+                byte_count,
+            );
             call.deadline = call.deadline.max(Instant::now() + timeout + LARGE_CALL_MARGIN);
         }
         call
@@ -97,14 +110,19 @@ impl Executor {
     /// Runs `call`. `send` makes one request from the backend and the key.
     pub async fn run_call<T, F>(
         &self,
-        call: Call<'_>,
+        mut call: Call<'_>,
         send: impl Fn(Arc<dyn Backend>, String) -> F,
     ) -> Result<T, StoreError>
     where
         T: Send + 'static,
         F: Future<Output = Result<T, BackendError>> + Send + 'static,
     {
+        let start_time = Instant::now();
         let permit = self.acquire_permit(&call).await?;
+        if call.is_bulk_upload() {
+            // A call that gave up soon after a long wait would send the same bytes again.
+            call.deadline += start_time.elapsed();
+        }
         self.run_admitted_call(call, permit, send).await
     }
 
@@ -116,13 +134,26 @@ impl Executor {
     pub async fn wait_for_permit(
         &self,
         call: &Call<'_>,
-        ticket: Ticket,
+        mut ticket: Ticket,
     ) -> Result<Permit, StoreError> {
-        let deadline = match call.priority {
+        let mut deadline = match call.priority {
             Priority::Read => call.deadline.min(Instant::now() + MAX_READ_QUEUE_TIME),
             _ => call.deadline,
         };
-        timeout_at(deadline, ticket).await.ok().and_then(Result::ok).ok_or_else(|| {
+        let permit = loop {
+            if let Ok(permit) = timeout_at(deadline, &mut ticket).await {
+                break permit.ok();
+            }
+            // It keeps its position while other uploads finish. Otherwise a flush on a slow link
+            // would lose its uploaded segments whenever another one had waited too long.
+            let progress_time =
+                self.traffic.get_bulk_upload_time().filter(|_| call.is_bulk_upload());
+            match progress_time.map(|time| time + self.config.get_call_timeout(call.priority)) {
+                Some(time) if time > Instant::now() => deadline = time,
+                _ => break None,
+            }
+        };
+        permit.ok_or_else(|| {
             self.traffic.update_statistics(|statistics| statistics.shed_calls_total += 1);
             StoreError::from_cause(call.key, Refusal::Overloaded)
         })
@@ -148,7 +179,7 @@ impl Executor {
         loop {
             attempt_count += 1;
             // A large request that the call abandons would keep the link from the next one.
-            let deadline = match is_large_transfer(call.priority, call.byte_count) {
+            let deadline = match call.is_large_transfer() || call.is_bulk_upload() {
                 true => self.extend_deadline(call.clone(), call.byte_count).deadline,
                 false => call.deadline,
             };
@@ -249,10 +280,7 @@ impl Executor {
 
     fn plan_hedges(&self, call: &Call) -> Vec<Instant> {
         let now = Instant::now();
-        if !call.is_repeatable
-            || call.priority > Priority::Load
-            || is_large_transfer(call.priority, call.byte_count)
-        {
+        if !call.is_repeatable || call.priority > Priority::Load || call.is_large_transfer() {
             return Vec::new();
         }
         if let Some(HedgePolicy { delay, max_count }) = call.hedge_policy {
@@ -276,12 +304,16 @@ impl Executor {
         request: impl Future<Output = Result<T, BackendError>> + Send + 'static,
         results: mpsc::UnboundedSender<Result<T, BackendError>>,
     ) {
-        let duration =
-            self.timeout_factor.get_timeout(&self.config, call.priority, call.byte_count);
+        let duration = self.timeout_factor.get_timeout(
+            &self.config,
+            call.method,
+            call.priority,
+            call.byte_count,
+        );
         let usual_timeout = self.config.get_request_timeout(call.priority, call.byte_count)
             - self.config.get_request_timeout(call.priority, 0);
-        let factor =
-            is_large_transfer(call.priority, call.byte_count).then(|| self.timeout_factor.clone());
+        let factor = call.is_large_transfer().then(|| self.timeout_factor.clone());
+        let (traffic, priority) = (self.traffic.clone(), call.priority);
         self.traffic.update_statistics(|statistics| {
             statistics.record_request(call.method, call.byte_count)
         });
@@ -295,7 +327,18 @@ impl Executor {
                 Ok(_) => Outcome::Answered,
                 Err(_) => Outcome::TimedOut,
             };
-            if let (Some(factor), Ok(Ok(_)) | Err(_)) = (factor, &result) {
+            // Longer timeouts for the flushes that hang in an outage would delay the recovery.
+            let is_hung_in_outage = || {
+                let is_unanswered =
+                    |method| traffic.update_unanswered_since(method, |since| since.is_some());
+                result.is_err()
+                    && priority != Priority::Commit
+                    && is_unanswered(Method::Put)
+                    && is_unanswered(Method::Get)
+            };
+            if let (Some(factor), Ok(Ok(_)) | Err(_)) = (factor, &result)
+                && !is_hung_in_outage()
+            {
                 factor.record_duration(sent_at.elapsed(), usual_timeout);
             }
             permit.record_outcome(sent_at, outcome);

@@ -1,10 +1,11 @@
-//! The timeouts of large logs. Commits and takeovers cannot continue without them, so they must
-//! finish on a slow link too.
+//! The timeouts of large logs and of large table uploads. Commits and takeovers cannot continue
+//! without them, so they must finish on a slow link too.
 
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use crate::backend::Method;
 use crate::config::{Priority, StoreConfig};
 
 /// Only a single large write makes a longer log.
@@ -13,8 +14,8 @@ const MIN_LARGE_BYTES: u64 = 8 << 20;
 const MAX_TIMEOUT_FACTOR: u32 = 4;
 
 /// Such a request is not hedged, because the copies would share the link and all time out.
-pub(crate) fn is_large_transfer(priority: Priority, byte_count: u64) -> bool {
-    priority == Priority::Commit && byte_count > MIN_LARGE_BYTES
+pub(crate) fn is_large_transfer(method: Method, priority: Priority, byte_count: u64) -> bool {
+    (priority == Priority::Commit || method == Method::Put) && byte_count > MIN_LARGE_BYTES
 }
 
 /// The multiple of the usual time for each byte that large transfers get.
@@ -28,10 +29,12 @@ impl TimeoutFactor {
     pub fn get_timeout(
         &self,
         config: &StoreConfig,
+        method: Method,
         priority: Priority,
         byte_count: u64,
     ) -> Duration {
-        let factor = if is_large_transfer(priority, byte_count) { self.0.load(Relaxed) } else { 1 };
+        let factor =
+            if is_large_transfer(method, priority, byte_count) { self.0.load(Relaxed) } else { 1 };
         config.get_request_timeout(priority, byte_count.saturating_mul(factor.into()))
     }
 

@@ -14,7 +14,6 @@ use crate::config::{HedgePolicy, Priority};
 use crate::digest::is_md5_etag_in_slices;
 use crate::error::StoreError;
 use crate::executor::Call;
-use crate::large_transfers::is_large_transfer;
 use crate::store::Store;
 use crate::verified_read::Download;
 
@@ -62,6 +61,8 @@ impl Store {
     async fn create_object(&self, call: Call<'_>, bytes: Bytes) -> Result<(), StoreError> {
         let call = self.executor.extend_deadline(call, bytes.len() as u64);
         let Call { key, priority, deadline, .. } = call;
+        let is_bulk_upload =
+            Call { byte_count: bytes.len() as u64, ..call.clone() }.is_bulk_upload();
         let _guard = self.unresolved_uploads.start_call(key);
         let upload = Upload::create_in_slices(bytes).await;
         let condition = match is_bug_planted("no_segment_create_only") {
@@ -75,8 +76,8 @@ impl Store {
         }
         let describe_call = |method| {
             let call = self.executor.describe_call(method, key, priority);
-            // A large upload can succeed after `deadline`.
-            match is_large_transfer(priority, upload.bytes.len() as u64) {
+            // A bulk upload can succeed after `deadline`.
+            match is_bulk_upload {
                 true => call,
                 false => Call { deadline, ..call },
             }

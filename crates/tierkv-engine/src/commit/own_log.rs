@@ -1,18 +1,27 @@
 //! A batch that is stored as a log segment of its own namespace.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tierkv_format::LogEntry;
 use tierkv_format::segment::{LogMetadata, PositionDigest};
 use tierkv_runtime::Reservation;
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::timeout;
 
 use super::driver::Log;
 use super::log_chain::PendingDigests;
-use crate::log::LogSegment;
+use crate::log::{LogSegment, MAX_ENCODED_LOG_BYTES};
 use crate::maintenance::UploadScope;
 use crate::namespace::Namespace;
 use crate::write::Batch;
+
+/// A smaller log, which a swap may embed, never waits for the uploads of other namespaces.
+const MIN_LIMITED_LOG_BYTES: usize = 2 << 20;
+/// An upload that keeps failing delays the logs of other namespaces for at most this long.
+const MAX_PERMIT_DURATION: Duration = Duration::from_secs(20);
 
 pub(super) struct OwnLog {
     namespace: Arc<Namespace>,
@@ -21,6 +30,8 @@ pub(super) struct OwnLog {
     pending_digests: Arc<Mutex<PendingDigests>>,
     /// `None` before encoding, and if the batch has no record.
     encoded: Option<(LogSegment, PositionDigest, Reservation)>,
+    /// Held from the encoding of a large log until the end of its upload.
+    encoding_permit: Option<OwnedSemaphorePermit>,
     /// Protects the segment from garbage collection until a published manifest names it.
     pub uploads: Arc<UploadScope>,
 }
@@ -39,6 +50,7 @@ impl OwnLog {
             metadata: LogMetadata { required_batch, clock_ms, ..LogMetadata::default() },
             pending_digests,
             encoded: None,
+            encoding_permit: None,
             uploads: namespace.create_upload_scope(),
         }
     }
@@ -78,6 +90,13 @@ impl Log for OwnLog {
             pending_digests.remove_flushed(&published);
             pending_digests.add_digest(self.batch.number, digest.clone(), &mut self.metadata);
         }
+        // After an outage, the copies of all namespaces' batches would double the memory of the queue.
+        let byte_count = self.batch.estimate_log_bytes();
+        if byte_count >= MIN_LIMITED_LOG_BYTES {
+            let permit_count = byte_count.min(MAX_ENCODED_LOG_BYTES / 3) as u32;
+            let permit = engine.encoded_log_permits.clone().acquire_many_owned(permit_count);
+            self.encoding_permit = permit.await.ok();
+        }
         let id = self.uploads.allocate_log(self.batch.number);
         let segment = LogSegment::encode(id, &records, &self.metadata).await;
         engine.counters.batches_total.inc();
@@ -94,7 +113,14 @@ impl Log for OwnLog {
     async fn upload(&mut self) {
         if let Some((segment, ..)) = &mut self.encoded {
             let allocate_id = || self.uploads.allocate_log(self.batch.number);
-            segment.upload(&self.namespace.engine, self.namespace.id, allocate_id).await;
+            let mut upload =
+                pin!(segment.upload(&self.namespace.engine, self.namespace.id, allocate_id));
+            if let Some(_permit) = self.encoding_permit.take()
+                && timeout(MAX_PERMIT_DURATION, &mut upload).await.is_ok()
+            {
+                return;
+            }
+            upload.await;
         }
     }
 }

@@ -178,7 +178,7 @@ impl Writer {
                 may_apply: false,
             });
         } else if request.admission != Admission::Continued
-            && (state.overload.is_overloaded(now_ms)
+            && (self.is_overloaded(state, now_ms)
                 || self.context.engine.is_large_write_refused(transaction.get_memory_bytes()))
         {
             record_probe("engine.write_refused_for_overload");

@@ -155,7 +155,7 @@ impl Writer {
                         .is_some_and(|queue| queue.keys.contains_key(&key.to_owned_key()))
             });
         if admission == Admission::Admitted
-            && state.overload.is_overloaded(self.context.clock.get_time().now_ms)
+            && self.is_overloaded(state, self.context.clock.get_time().now_ms)
         {
             record_probe("engine.write_refused_for_overload");
             admission = Admission::Refused;

@@ -3,6 +3,7 @@
 mod admission;
 mod batch;
 mod deletions;
+mod drain;
 mod evaluation;
 mod inputs;
 mod loading;
@@ -17,6 +18,7 @@ mod writer;
 pub use admission::Admission;
 pub(crate) use batch::Batch;
 pub use deletions::{ImportedFields, RowFilter};
+pub(crate) use drain::DrainDetector;
 pub(crate) use queue::{NextBatch, QueuedVersion};
 pub use submit::WriteRequest;
 pub use ticket::{Evaluated, Outcome, Progress, Ticket};

@@ -14,6 +14,7 @@ use tierkv_format::{Key, NamespaceId};
 use tierkv_runtime::instrument::is_bug_planted;
 use tierkv_runtime::{Reservation, TaskClass};
 use tokio::sync::{Notify, oneshot};
+use tokio::time::Instant;
 
 use super::admission::Admission;
 use super::batch::{Batch, BatchEnd};
@@ -348,6 +349,25 @@ impl Writer {
     pub fn record_commit(&self, now_ms: u64) {
         let state = &mut *self.state.lock();
         state.overload.record_commit(state.queue.get_oldest_evaluation_ms(), now_ms);
+        if let Some(timeout) = self.find_exceeded_timeout(state, now_ms) {
+            self.context.engine.drain.record_late_commit(timeout, Instant::now());
+        }
+    }
+
+    /// Returns `write_timeout` if the oldest queued write has waited for longer.
+    #[inline]
+    fn find_exceeded_timeout(&self, state: &WriteState, now_ms: u64) -> Option<Duration> {
+        let age_ms = now_ms.saturating_sub(state.queue.get_oldest_evaluation_ms()?);
+        let timeout = self.context.engine.config.write_timeout.as_ref()?.get();
+        (age_ms > timeout.as_millis() as u64).then_some(timeout)
+    }
+
+    /// Returns whether a new write would time out behind a backlog, although the store takes commits.
+    #[inline]
+    pub(super) fn is_overloaded(&self, state: &WriteState, now_ms: u64) -> bool {
+        state.overload.is_overloaded(now_ms)
+            || (self.find_exceeded_timeout(state, now_ms).is_some()
+                && self.context.engine.get_drain_progress_time().is_some())
     }
 
     /// Starts a flush, and returns its last batch. That is sent, but may be unpublished.

@@ -109,6 +109,11 @@ impl FlowControl {
             self.is_late = batch.is_late();
             delay = self.find_overload(batch, unacknowledged_bytes);
             self.allowed_bytes = unacknowledged_bytes + UPDATE_BYTES;
+            // Behind timed-out writes, a slowed pipeline would fall further behind until they are committed.
+            if delay.is_some() && self.is_draining(batch.start_time) {
+                batch.refuse_writes();
+                (delay, self.allowed_bytes, self.resume_time) = (None, 0, None);
+            }
         }
         if delay.is_none() && !self.turn.try_start_write(context, request_bytes, self.is_late) {
             delay = Some(WriteDelay::TimeSlice);
@@ -120,6 +125,12 @@ impl FlowControl {
             *counters.write_delays_total_by_cause.entry(cause).or_default() += 1;
         }
         delay.is_none()
+    }
+
+    fn is_draining(&self, now: Instant) -> bool {
+        let server = &self.worker.server;
+        let progress_time = server.engine.get_drain_progress_time();
+        progress_time.is_some_and(|time| now < time + server.config.write_timeout.get())
     }
 
     fn find_overload(

@@ -1,6 +1,6 @@
 //! The properties that consecutive requests of one connection share.
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 
 use tierkv_cluster::RoundTicket;
 use tierkv_engine::{Admission, Engine, TimeBounds};
@@ -23,7 +23,7 @@ pub(crate) struct RequestBatch {
     /// The wait before `start_time`, which shortens loads and the wait for an owner.
     pub backlog: Backlog,
     pub ticket: RoundTicket,
-    admission: OnceCell<Admission>,
+    admission: Cell<Option<Admission>>,
     time: OnceCell<TimeBounds>,
     write_timing: OnceCell<WriteTiming>,
 }
@@ -74,6 +74,13 @@ impl RequestBatch {
     /// The first write decides, so that reads do not touch the write queue's shared counter.
     #[inline]
     pub fn get_admission(&self, engine: &Engine) -> Admission {
-        *self.admission.get_or_init(|| engine.decide_admission())
+        let admission = self.admission.get().unwrap_or_else(|| engine.decide_admission());
+        self.admission.set(Some(admission));
+        admission
+    }
+
+    /// Treats the remaining writes as if the queue were full.
+    pub(super) fn refuse_writes(&self) {
+        self.admission.set(Some(Admission::Refused));
     }
 }

@@ -4,9 +4,12 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tierkv_engine::EngineConfig;
+use tierkv_server::Port;
 use tierkv_store::Latency;
-use tokio::time::sleep;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::client::encode_commands;
 use crate::harness::{Deployment, Node};
 
 const WRITES_PER_SECOND: u32 = 30;
@@ -30,11 +33,8 @@ async fn collect_write_errors(
     replies
 }
 
-/// Known issue: journal/bugs/writes-time-out-after-outage.md
-///
 /// The sizes are a tenth of the defaults. The link can carry the whole queue in 40 s.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a write failed more than 60 s after the outage")]
 async fn writes_succeed_within_a_minute_after_an_outage_that_filled_the_queue() {
     let defaults = EngineConfig::default();
     let engine_config = EngineConfig {
@@ -58,6 +58,73 @@ async fn writes_succeed_within_a_minute_after_an_outage_that_filled_the_queue() 
         last_error.as_ref().is_none_or(|(send_time, _)| *send_time <= Duration::from_secs(60)),
         "a write failed more than 60 s after the outage: {last_error:?}"
     );
+}
+
+/// Returns a node with 12 namespaces of 16 MB in its full queue, at the end of an outage.
+async fn start_node_after_outage() -> Node {
+    let engine_config = EngineConfig {
+        write_queue_bytes: 200_000_000,
+        write_timeout: Some(Duration::from_secs(3).into()),
+        ..EngineConfig::default()
+    };
+    let deployment = Deployment { engine_config, namespace_count: 12, ..Deployment::default() };
+    let [node] = deployment.start_nodes().await;
+    node.cut_off_store();
+    let errors = collect_write_errors(&node, 2000, 10).await;
+    assert!(errors.last().unwrap().1.starts_with("-OOM"), "the queue is not full");
+    node.backend.set_transfer_rate(8e6);
+    node.backend.set_client_faults([]);
+    node
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_behind_the_backlog_of_an_outage_are_refused_instead_of_timing_out() {
+    let node = start_node_after_outage().await;
+    let errors = collect_write_errors(&node, WRITES_PER_SECOND, 45).await;
+    let timeout_count = errors.iter().filter(|(_, error)| !error.starts_with("-OOM")).count();
+    assert!(10 * timeout_count < errors.len(), "{timeout_count} of {} timed out", errors.len());
+    assert!(errors.last().unwrap().0 < Duration::from_secs(40), "{:?}", errors.last());
+}
+
+#[tokio::test(start_paused = true)]
+async fn pipeline_is_answered_promptly_while_the_backlog_of_an_outage_drains() {
+    const CHUNK_LENGTH: u32 = 150;
+    const CHUNK_INTERVAL: Duration = Duration::from_millis(100);
+    let node = start_node_after_outage().await;
+    let (client_stream, server_stream) = tokio::io::duplex(64 << 10);
+    node.serve_stream(Port::Cluster, server_stream);
+    let (reader, mut writer) = tokio::io::split(client_stream);
+    let (start_time, value) = (Instant::now(), "v".repeat(1000));
+    let send_chunks = async {
+        for index in 0..400 {
+            sleep_until(start_time + CHUNK_INTERVAL * index).await;
+            let commands = (0..CHUNK_LENGTH).map(|row| format!("SET {index}:{row} {value}"));
+            writer.write_all(&encode_commands(&Vec::from_iter(commands))).await.unwrap();
+        }
+    };
+    let receive_replies = async {
+        let mut replies = BufReader::new(reader).lines();
+        for index in 0..400 * CHUNK_LENGTH {
+            let reply = replies.next_line().await.unwrap().expect("the connection was closed");
+            let latency = start_time.elapsed() - CHUNK_INTERVAL * (index / CHUNK_LENGTH);
+            assert!(
+                latency < Duration::from_secs(5),
+                "write {index} got {reply} after {latency:?}"
+            );
+            assert!(reply == "+OK" || index < 350 * CHUNK_LENGTH, "write {index} got {reply}");
+        }
+    };
+    tokio::join!(biased; receive_replies, send_chunks);
+}
+
+#[tokio::test(start_paused = true)]
+async fn encoded_logs_do_not_double_the_queue_after_an_outage() {
+    let node = start_node_after_outage().await;
+    for _ in 0..300 {
+        let queue_bytes = node.engine.get_statistics().queue_bytes;
+        assert!(queue_bytes < 200_000_000 + (100 << 20), "queue_bytes is {queue_bytes}");
+        sleep(Duration::from_millis(100)).await;
+    }
 }
 
 /// Known issue: journal/bugs/planned-moves-fail-writes.md

@@ -4,8 +4,9 @@ use tokio::time::Instant;
 
 use super::RequestInfo;
 use super::congestion::CongestionWindow;
+use super::transfer_limit::{FinishedTransfer, TransferLimit};
 use crate::backend::Method;
-use crate::config::StoreConfig;
+use crate::config::{Priority, StoreConfig};
 
 /// Commits have their own bound, so that hung reads cannot delay them.
 const MAX_COMMIT_COUNT: usize = 512;
@@ -43,6 +44,11 @@ pub(super) struct InFlight {
     download_window: CongestionWindow,
     /// Limits the bytes of bulk commits.
     upload_window: CongestionWindow,
+    /// The part of each of `usages` that belongs to bulk uploads.
+    upload_bytes: [u64; 6],
+    pub upload_limit: TransferLimit,
+    /// Applies to background downloads.
+    download_limit: TransferLimit,
     /// When the next background download may start, after one that exceeded the window.
     background_ready_time: Instant,
 }
@@ -74,6 +80,9 @@ impl InFlight {
                 config.max_in_flight_bytes,
             ),
             upload_window: CongestionWindow::new(MIN_UPLOAD_WINDOW_BYTES, MAX_UPLOAD_WINDOW_BYTES),
+            upload_bytes: [0; 6],
+            upload_limit: TransferLimit::new(),
+            download_limit: TransferLimit::new(),
             background_ready_time: Instant::now(),
         }
     }
@@ -87,7 +96,17 @@ impl InFlight {
                 limit.request_count = MAX_REPLAY_COUNT;
             }
         } else if request.is_bulk_commit {
-            limit.byte_count = self.upload_window.byte_count;
+            let upload_limit = self.upload_limit.byte_count.max(MIN_UPLOAD_WINDOW_BYTES);
+            limit.byte_count = self.upload_window.byte_count.min(upload_limit);
+        }
+        let max_class_bytes = match request.priority >= Priority::Warmup {
+            true if request.is_bulk_upload() => self.upload_limit.byte_count,
+            true if request.is_background_download() => self.download_limit.byte_count,
+            _ => u64::MAX,
+        };
+        let class_bytes = self.get_class_bytes(request);
+        if class_bytes > 0 && class_bytes + request.byte_count > max_class_bytes {
+            return false;
         }
         self.usages[index].has_room(request, limit)
     }
@@ -101,10 +120,41 @@ impl InFlight {
         let usage = self.get_usage_mut(request);
         usage.request_count += 1;
         usage.byte_count += request.byte_count;
+        if request.is_bulk_upload() {
+            self.upload_bytes[get_class_index(request)] += request.byte_count;
+        }
         if request.is_background_download()
             && let Some(duration) = self.download_window.get_oversize_duration(request.byte_count)
         {
             self.background_ready_time = now + duration;
+        }
+    }
+
+    pub fn remove_request(&mut self, request: &RequestInfo) {
+        let usage = self.get_usage_mut(request);
+        usage.request_count -= 1;
+        usage.byte_count -= request.byte_count;
+        if request.is_bulk_upload() {
+            self.upload_bytes[get_class_index(request)] -= request.byte_count;
+        }
+    }
+
+    /// Returns the bytes of the bulk uploads in the class of `request` if it is one, and otherwise the rest.
+    pub fn get_class_bytes(&self, request: &RequestInfo) -> u64 {
+        let index = get_class_index(request);
+        match request.is_bulk_upload() {
+            true => self.upload_bytes[index],
+            false => self.usages[index].byte_count - self.upload_bytes[index],
+        }
+    }
+
+    pub fn record_transfer(&mut self, method: Method, transfer: &FinishedTransfer, now: Instant) {
+        let Self { upload_limit, download_limit, .. } = self;
+        if method.is_read() {
+            download_limit.record_transfer(transfer, now);
+        } else if upload_limit.record_transfer(transfer, now) {
+            // Both directions may share the bottleneck. Otherwise a few round trips undo this.
+            download_limit.byte_count = download_limit.byte_count.min(upload_limit.byte_count);
         }
     }
 

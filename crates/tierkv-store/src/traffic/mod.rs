@@ -10,6 +10,7 @@ mod queue;
 mod rate_limit;
 mod state;
 mod throttling;
+mod transfer_limit;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -45,6 +46,11 @@ impl RequestInfo {
 
     fn is_replay(&self) -> bool {
         self.priority == Priority::Commit && self.method.is_read() && self.byte_count > 0
+    }
+
+    /// Whether it uploads a large log, or an object of a flush or a compaction.
+    pub fn is_bulk_upload(&self) -> bool {
+        self.is_bulk_commit || (self.priority >= Priority::Warmup && self.method == Method::Put)
     }
 
     fn is_background_download(&self) -> bool {
@@ -96,12 +102,7 @@ impl Permit {
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        {
-            let mut state = self.traffic.state.lock();
-            let usage = state.in_flight.get_usage_mut(&self.request);
-            usage.request_count -= 1;
-            usage.byte_count -= self.request.byte_count;
-        }
+        self.traffic.state.lock().in_flight.remove_request(&self.request);
         self.traffic.dispatch_queue();
     }
 }
@@ -207,6 +208,11 @@ impl Traffic {
 
     pub fn get_min_commit_interval(&self) -> Duration {
         self.state.lock().commit_backoff.get_interval(Instant::now())
+    }
+
+    /// Returns when a bulk upload was last answered.
+    pub fn get_bulk_upload_time(&self) -> Option<Instant> {
+        self.state.lock().in_flight.upload_limit.answered_at
     }
 
     pub fn is_overloaded(&self) -> bool {

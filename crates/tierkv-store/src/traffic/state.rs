@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use tierkv_runtime::LiveSetting;
 use tierkv_runtime::ReadShedder;
 use tierkv_runtime::instrument::record_probe;
 use tokio::sync::oneshot;
@@ -16,6 +15,7 @@ use super::merge_limit::MergeLimit;
 use super::queue::{LaneKey, WaitQueue, Waiter};
 use super::rate_limit::RateLimiter;
 use super::throttling::{CommitBackoff, ThrottleFilter};
+use super::transfer_limit::FinishedTransfer;
 use super::{Outcome, Permit, Refusal, RequestInfo};
 use crate::backend::Method;
 use crate::config::{HedgeConfig, Priority, StoreConfig};
@@ -66,7 +66,7 @@ pub(super) struct TrafficState {
     merge_limit: MergeLimit,
     queue: WaitQueue,
     read_shedder: ReadShedder,
-    read_timeout: LiveSetting<Duration>,
+    config: StoreConfig,
     pub in_flight: InFlight,
     pub commit_backoff: CommitBackoff,
     /// When a timer will next dispatch the queue.
@@ -87,7 +87,7 @@ impl TrafficState {
             merge_limit: MergeLimit::new(),
             queue: WaitQueue::default(),
             read_shedder: ReadShedder::new(MAX_READ_QUEUE_DELAY),
-            read_timeout: config.read_timeout.clone(),
+            config: config.clone(),
             in_flight: InFlight::new(config),
             commit_backoff: CommitBackoff::default(),
             timer_time: None,
@@ -164,8 +164,9 @@ impl TrafficState {
                 self.read_shedder.record_overload(now, unix_ms);
             }
             // A retry, or the second GET of a lookup, belongs to a fetch that was admitted earlier.
-            let start_time =
-                deadline.checked_sub(self.read_timeout.get()).map_or(now, |time| time.min(now));
+            let start_time = deadline
+                .checked_sub(self.config.read_timeout.get())
+                .map_or(now, |time| time.min(now));
             is_overloaded |= delay_s > 2.0 * MAX_READ_QUEUE_DELAY.as_secs_f64()
                 || (bucket_rate.or(prefix_rate).is_some()
                     && self.read_shedder.is_refused(start_time));
@@ -240,6 +241,18 @@ impl TrafficState {
                 outcome == Outcome::Answered,
                 now,
             );
+        }
+        if (request.is_bulk_upload() || request.is_background_download())
+            && matches!(outcome, Outcome::Answered | Outcome::TimedOut)
+        {
+            let transfer = FinishedTransfer {
+                sent_at,
+                byte_count: request.byte_count,
+                is_answered: outcome == Outcome::Answered,
+                timeout: self.config.get_request_timeout(request.priority, request.byte_count),
+                class_bytes: self.in_flight.get_class_bytes(request),
+            };
+            self.in_flight.record_transfer(request.method, &transfer, now);
         }
         if request.method == Method::Get && matches!(outcome, Outcome::Answered | Outcome::TimedOut)
         {

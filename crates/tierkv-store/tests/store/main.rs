@@ -7,6 +7,7 @@ mod outage;
 mod probe;
 mod reads;
 mod scenario;
+mod slow_links;
 mod throttling;
 mod uploads;
 

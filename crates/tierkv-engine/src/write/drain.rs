@@ -1,0 +1,71 @@
+//! Detects that a node is committing a backlog of timed-out writes, as after a long outage.
+//!
+//! Its namespaces then take turns on the link and wait for flushes, so one of them can go without a commit for too
+//! long for its own `OverloadDetector`. A write behind its backlog would only time out and prolong the drain.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+/// A drain continues for this multiple of `write_timeout` without a commit, unless the store is down.
+const MAX_GAP_FACTOR: u32 = 5;
+
+#[derive(Default)]
+pub(crate) struct DrainDetector {
+    /// The first and the last of the recent commits, of any namespace, that left a timed-out write in its queue.
+    late_commits: Mutex<Option<Range<Instant>>>,
+}
+
+impl DrainDetector {
+    pub fn record_late_commit(&self, write_timeout: Duration, now: Instant) {
+        let mut commits = self.late_commits.lock();
+        commits.take_if(|commits| now - commits.end > write_timeout * MAX_GAP_FACTOR);
+        commits.get_or_insert(now..now).end = now;
+    }
+
+    /// Returns the time of the last late commit during a drain. `unanswered_since` is the store's value for
+    /// uploads. An outage ends the drain, so that writes are queued.
+    pub fn get_progress_time(
+        &self,
+        write_timeout: Duration,
+        unanswered_since: Option<Instant>,
+        now: Instant,
+    ) -> Option<Instant> {
+        let mut commits = self.late_commits.lock();
+        commits.take_if(|commits| {
+            now - commits.end > write_timeout * MAX_GAP_FACTOR
+                || unanswered_since.is_some_and(|time| now - time > write_timeout * 2 / 3)
+        });
+        commits
+            .as_ref()
+            .filter(|commits| commits.end - commits.start >= write_timeout)
+            .map(|commits| commits.end)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn drain_needs_lasting_late_commits_and_ends_with_an_outage_or_a_gap() {
+        let (detector, timeout, start) =
+            (DrainDetector::default(), Duration::from_secs(3), Instant::now());
+        let get_time = |second| start + Duration::from_secs(second);
+        let commit = |second| detector.record_late_commit(timeout, get_time(second));
+        let is_draining = |second, unanswered_second: Option<u64>| {
+            detector
+                .get_progress_time(timeout, unanswered_second.map(get_time), get_time(second))
+                .is_some()
+        };
+        [0, 2].into_iter().for_each(commit);
+        assert!(!is_draining(5, None), "a backlog that commits within write_timeout");
+        commit(8);
+        assert!(is_draining(20, Some(19)));
+        assert!(!is_draining(20, Some(17)) && !is_draining(21, None), "an outage");
+        [22, 25].into_iter().for_each(commit);
+        assert!(is_draining(40, None) && !is_draining(41, None));
+    }
+}
