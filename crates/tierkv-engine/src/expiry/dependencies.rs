@@ -85,6 +85,13 @@ impl ExpiryDependencies {
         dependencies.update_reservation();
     }
 
+    /// Returns the last batch in which a request has several keys of `slot`.
+    pub fn find_multi_key_batch(&self, slot: u16) -> Option<u64> {
+        let mut batches = self.batches.iter().rev();
+        batches
+            .find_map(|(batch, entry)| entry.multi_key_slots.contains_key(&slot).then_some(*batch))
+    }
+
     /// Merges the dependencies of `position` on data that is expired at `now_ms`.
     pub fn find_elapsed(&self, position: Position, now_ms: u64) -> Option<ExpiryDependency> {
         let (hash, slot) = (get_table_hash(position), get_position_slot(position));

@@ -165,6 +165,9 @@ impl Writer {
             transaction.add_write(record.to_record(request_id.get_key()));
         }
         if !transaction.has_writes() {
+            // It may follow such a request on a key that the request used and left unchanged.
+            input_batch =
+                input_batch.max(state.expiry_dependencies.find_multi_key_batch(request.slot));
             if let Some(batch) = input_batch.filter(|batch| *batch > 0)
                 && !is_bug_planted("read_ignores_queued_read")
             {

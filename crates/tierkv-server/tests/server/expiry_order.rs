@@ -396,7 +396,11 @@ async fn expiry_follows_every_write_that_a_multi_key_request_orders_before_it() 
         "HGET @row lease",
         "EXEC",
     ];
-    let cases: [(&[&str], &[&str], _, _); 3] = [
+    let unchanged_row = ["MULTI", "SET @state new", "PERSIST @row", "EXEC", "HGET @row lease"];
+    let read_chain = ["MULTI", "SET @state new", "PERSIST @absent", "EXEC", "MGET @absent @b"];
+    let cases: [(&[&str], &[&str], _, _); 5] = [
+        (&unchanged_row, &[], "$1", "HGET @row lease"),
+        (&read_chain, &[], "*[$null $1]", "GET @b"),
         (&["PEXPIRE @a 500", "SET @state new"], &["MGET @a @state"], "*[$1 $new]", "GET @a"),
         (&["PERSIST @a", "SET @state new"], &["MGET @a @b @state"], "*[$1 $1 $new]", "GET @b"),
         (&hash_writes, &[], "*[:1 $1]", "HGET @row lease"),
