@@ -239,6 +239,19 @@ async def test_no_failed_submit_is_forgotten_at_the_limit(
     assert await client.fetch([("EXISTS", "oldest")], timeout=30) == [0 if is_erased else 1]
 
 
+async def test_a_replay_does_not_apply_a_write_that_was_too_large(
+    client: tierkv.AsyncClient, batch_errors: list[Exception]
+) -> None:
+    command, request_id = ("HSET", "large", "name", "value"), tierkv.create_request_id()
+    batch_errors.append(redis.ResponseError("the transaction is too large; split it"))
+    for _ in range(2):
+        await client.submit(command, request_id=request_id)
+        await client.submit(("ERASE", "large"), request_id="large")
+        with suppress(redis.ResponseError):
+            await client.flush()
+    assert await client.fetch([("EXISTS", "large")], timeout=30) == [0]
+
+
 async def test_a_task_that_never_flushes_can_replay(
     client: tierkv.AsyncClient, batch_errors: list[Exception]
 ) -> None:

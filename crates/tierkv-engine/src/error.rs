@@ -46,7 +46,7 @@ pub enum WriteError {
     NotOwner,
     #[error("the write queue is full")]
     QueueFull,
-    /// The request exceeds a fixed limit, so a repeat fails too.
+    /// The request exceeds a fixed limit, so a repeat fails too unless the stored rows have changed.
     #[error("{0}")]
     TooLarge(&'static str),
     #[error(transparent)]

@@ -297,6 +297,8 @@ class BatchWriter:
                     continue
                 is_repeat = write.attempt_count > 1
                 result = get_outcome_error(result, write.request_id, is_repeat=is_repeat) or result
+                if write.is_replayed and str(result).endswith("; split it"):
+                    result = await self._record_refusal(write, result)
                 if not is_write_result(result):
                     failures.append((write, result))
                     continue
@@ -304,6 +306,12 @@ class BatchWriter:
             self._finish_write(write, result)
         if failures:
             self._fail_writes(failures)
+
+    async def _record_refusal(self, write: _Write, refusal: Exception) -> Exception:
+        """Keep a replay from applying `write`. A node of an earlier release has not recorded its ID."""
+        probe = self._pool.pack_commands([create_probe(write.identity, is_cancelling=True)])
+        [reply] = await self._run_pipeline(probe, 1)
+        return refusal if parse_probe_reply(reply) is True else IndeterminateError(write.request_id)
 
     def _fail_writes(self, failures: list[tuple[_Write, Exception]]) -> None:
         """Finish writes that have no result, and all queued writes of their keys."""

@@ -235,6 +235,17 @@ impl<'a> Transaction<'a> {
         self.limit_error.is_some()
     }
 
+    /// If the request is too large, discards its changes and returns the message, so that it can
+    /// end with a reply instead.
+    pub fn take_size_refusal(&mut self) -> Option<&'static str> {
+        let Some(WriteError::TooLarge(message)) = self.limit_error else { return None };
+        self.versions.clear();
+        self.index.clear();
+        self.changes.clear();
+        (self.memory_bytes, self.limit_error) = (0, None);
+        Some(message)
+    }
+
     /// Returns the positions of the data keys that the transaction reads or writes.
     pub(super) fn list_data_positions(&self) -> impl Iterator<Item = Position> {
         let positions = self.versions.iter().map(|version| version.get_key().position);

@@ -24,3 +24,17 @@ async fn transaction_that_processes_too_many_bytes_is_refused_whole() {
         assert_eq!(client.call("HGET row count").await, expected_count);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn repeat_of_a_refused_transaction_does_not_undo_a_delete() {
+    let node = start_single_node(ServerConfig::default()).await;
+    let mut client = node.connect();
+    assert_eq!(client.call(&format!("HSET row large {}", "v".repeat(8 << 20))).await, ":1");
+    let writes = vec!["HSET row count 2 other 2"; 600];
+    let commands = [vec!["MULTI", "ONCE row id"], writes, vec!["EXEC"]].concat();
+    for expected_count in [":1", ":0"] {
+        let reply = client.run_pipeline(&commands).await.pop().unwrap();
+        assert_eq!(reply, "-ERR the transaction processes too much stored data; split it");
+        client.check_pipeline(&[("HLEN row", expected_count), ("DEL row", expected_count)]).await;
+    }
+}

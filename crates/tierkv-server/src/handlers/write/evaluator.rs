@@ -85,6 +85,7 @@ impl PendingReply {
         Evaluator {
             steps,
             is_transaction: self.is_transaction,
+            is_recorded: self.is_recorded,
             // A repeat may come on a connection with another protocol.
             protocol: if self.is_recorded { Protocol::Resp3 } else { self.protocol },
             hasher,
@@ -117,6 +118,7 @@ impl PendingReply {
 pub(super) struct Evaluator {
     steps: SmallVec<[Step; 1]>,
     is_transaction: bool,
+    is_recorded: bool,
     protocol: Protocol,
     hasher: KeyHasher,
     reply_memory: Option<Arc<ReplyMemory>>,
@@ -134,6 +136,13 @@ impl Evaluator {
             writer.write_error(Failure::ClientBuffersFull.describe(0));
         } else {
             self.run_steps(transaction, &mut writer);
+        }
+        // The size depends on the stored rows. Without a record, a repeat could apply after a delete.
+        if self.is_recorded
+            && let Some(message) = transaction.take_size_refusal()
+        {
+            writer.truncate(0);
+            writer.write_error(Failure::Invalid(message.into()).describe(0));
         }
         if let Some(memory) = self.reply_memory.filter(|_| reply.len() > LARGE_REPLY_BYTES) {
             *memory.reservation.lock() = Some(memory.pool.force_reserve(reply.capacity()));
