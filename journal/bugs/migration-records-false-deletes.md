@@ -1,13 +1,13 @@
 # `migrate` recorded expired and unsupported keys as deleted
 
-- ID: test-endpoint-2
+- ID: test-endpoint-2, t-operator-9
 - State: fixed
 - Found by: an independent model tester of the first fixes
 - Test: `delete_counts_whatever_the_state_of_its_copy`, `expiry_eviction_and_changes_of_another_database_are_no_deletes` and `removal_without_an_event_counts_as_a_delete` in `crates/tierkv/tests/process/bulk/migration_deletes.rs`; `mirror_records_no_deletion_of_an_absent_or_expiring_key` in `crates/tierkv-server/tests/server/import.rs`
 
 ## Symptom
 
-A later import dropped their rows. After the first fix, it restored a key that the source had deleted before it was copied, and dropped an evicted one.
+A later import dropped their rows. After the first fix, it restored a key that the source had deleted before it was copied, and dropped an evicted one. It also restored about 3% of the hashes that were deleted between the reads of their fields and of their TTLs.
 
 ## Cause
 
@@ -27,7 +27,7 @@ Where the cause is unknown, the removal counts as a delete, because an import re
 
 ## Cost
 
-`migrate` sets an empty `notify-keyspace-events` on the source, refuses one that lacks its events, and needs the right to subscribe to them. All nodes must be upgraded first.
+`migrate` sets an empty `notify-keyspace-events` on the source while it runs, refuses one that lacks its events, and needs the right to subscribe to them. All nodes must be upgraded first.
 Each pipeline of 500 keys takes one more round trip.
 
 The events cannot show two deletes: on Valkey, an expiry time in the past for a key without a lasting copy, and a field that one `HDEL` removes beside another and that is written again before the next read.

@@ -131,6 +131,8 @@ fn list_deletions<'a>(
         }
         old => has_removed_data = old.is_some(),
     }
-    let is_key_deleted = fields.len() < min_field_count || (has_removed_data && row.is_removal());
+    // A string becomes a hash only through its deletion.
+    let is_key_deleted = fields.len() < min_field_count
+        || (has_removed_data && (row.is_removal() || fields.is_empty()));
     Ok(if is_key_deleted { vec![None] } else { fields })
 }

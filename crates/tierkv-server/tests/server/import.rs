@@ -304,6 +304,9 @@ async fn mirror_records_the_deletion_of_expiring_data_unless_it_may_be_an_expiry
         ("PEXPIRE hash 900", ":1"),
         ("IMPORT hash 0 MIRROR FIELDDELETES 1 REPLACE b 2", ":0"),
         ("IMPORT hash 0 MERGE a 1 b 2", ":1"),
+        ("SET retyped v", "+OK"),
+        ("IMPORT retyped 0 MIRROR FIELDDELETES 0 REPLACE a 1", ":0"),
+        ("IMPORT retyped 0 STRING v", ":-1"),
     ];
     node.connect().check_pipeline(&steps).await;
 }

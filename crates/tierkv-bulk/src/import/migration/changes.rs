@@ -47,8 +47,39 @@ pub struct ChangeFeed {
     ping_time: Instant,
     /// The key of the last message, if that was `hexpired`.
     field_expiry_key: Option<Vec<u8>>,
-    has_verified_setting: bool,
+    /// Is present once the setting is known to enable the events.
+    setting: Option<EventSetting>,
     has_received_delete: bool,
+}
+
+struct EventSetting {
+    connection: Connection,
+    /// It was empty before this feed.
+    is_changed: bool,
+}
+
+/// Empties the setting again, unless an operator has changed it or another migration depends on it.
+fn restore_event_setting(connection: &mut Connection) -> Result<()> {
+    let channels: Vec<String> =
+        redis::cmd("PUBSUB").arg(("CHANNELS", "__keyevent@*__:move_from")).query(connection)?;
+    let counts: BTreeMap<String, u64> =
+        redis::cmd("PUBSUB").arg(("NUMSUB", channels)).query(connection)?;
+    ensure!(counts.values().sum::<u64>() <= 1, "another client subscribes to its events");
+    let flags = fetch_event_flags(connection)?.unwrap_or_default();
+    if flags.len() == EVENT_FLAGS.len() && has_required_flags(&flags) {
+        redis::cmd("CONFIG").arg(("SET", EVENT_SETTING, "")).exec(connection)?;
+    }
+    Ok(())
+}
+
+impl Drop for ChangeFeed {
+    fn drop(&mut self) {
+        if let Some(EventSetting { connection, is_changed: true }) = &mut self.setting
+            && let Err(error) = restore_event_setting(connection)
+        {
+            eprintln!("warning: a source node's {EVENT_SETTING} was not emptied again: {error:#}");
+        }
+    }
 }
 
 /// Returns `None` if the source refuses CONFIG, as managed services do.
@@ -83,7 +114,7 @@ impl ChangeFeed {
             later_changes: BTreeMap::new(),
             ping_time: Instant::now(),
             field_expiry_key: None,
-            has_verified_setting: false,
+            setting: None,
             has_received_delete: false,
         };
         feed.receive_changes()?;
@@ -91,32 +122,37 @@ impl ChangeFeed {
     }
 
     /// Enables the events of `node`, unless that would send more of them to other subscribers.
-    pub fn enable_events(&mut self, node: &str, connection: &mut Connection) -> Result<()> {
-        let Some(flags) = fetch_event_flags(connection)? else {
+    pub fn enable_events(&mut self, node: &str, mut connection: Connection) -> Result<()> {
+        let Some(flags) = fetch_event_flags(&mut connection)? else {
             eprintln!(
                 "{node} refused CONFIG GET. Unless its {EVENT_SETTING} includes {EVENT_FLAGS}, \
                  expired and evicted keys count as deleted."
             );
             return Ok(());
         };
-        if !has_required_flags(&flags) {
+        let is_changed = !has_required_flags(&flags);
+        if is_changed {
             let advice = format!(
                 "{node} does not report its deletes; run CONFIG SET {EVENT_SETTING} {flags}{EVENT_FLAGS} there"
             );
             ensure!(flags.is_empty(), advice);
             let mut command = redis::cmd("CONFIG");
-            command.arg(("SET", EVENT_SETTING, EVENT_FLAGS)).exec(connection).context(advice)?;
-            eprintln!("Set {EVENT_SETTING} to {EVENT_FLAGS} on {node}.");
+            command
+                .arg(("SET", EVENT_SETTING, EVENT_FLAGS))
+                .exec(&mut connection)
+                .context(advice)?;
+            eprintln!("Set {EVENT_SETTING} to {EVENT_FLAGS} on {node} until the copy ends.");
         }
-        self.has_verified_setting = true;
+        self.setting = Some(EventSetting { connection, is_changed });
         Ok(())
     }
 
     /// Fails if the events were disabled after [`Self::enable_events`].
-    pub fn check_events(&self, connection: &mut Connection) -> Result<()> {
+    pub fn check_events(&mut self) -> Result<()> {
+        let Some(setting) = &mut self.setting else { return Ok(()) };
         ensure!(
-            !self.has_verified_setting
-                || fetch_event_flags(connection)?.is_some_and(|flags| has_required_flags(&flags)),
+            fetch_event_flags(&mut setting.connection)?
+                .is_some_and(|flags| has_required_flags(&flags)),
             "its {EVENT_SETTING} no longer includes {EVENT_FLAGS}"
         );
         Ok(())
@@ -152,7 +188,7 @@ impl ChangeFeed {
             events.is_evicted |= later.is_evicted;
         }
         // Tracking also reports the keys of other databases, and can follow the event of its change.
-        let may_lack_events = !self.has_verified_setting && !self.has_received_delete;
+        let may_lack_events = self.setting.is_none() && !self.has_received_delete;
         let deletes = match events {
             Events { is_deleted: true, .. } => MirroredDeletes::Key,
             // Valkey also reports an expiry time in the past as an expiry, and that is a delete.

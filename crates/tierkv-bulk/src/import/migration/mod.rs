@@ -102,7 +102,7 @@ impl<'a> Migration<'a> {
         }
         self.topology.check_all_nodes(&self.source)?;
         for (node, feed, _) in &mut inputs {
-            feed.enable_events(node, &mut self.source.connect(node)?)?;
+            feed.enable_events(node, self.source.connect(node)?)?;
         }
         let progress = ProgressBar::no_length()
             .with_style(ProgressStyle::with_template("{human_pos} keys and changes copied")?);
@@ -119,7 +119,7 @@ impl<'a> Migration<'a> {
                     ensure!(!is_last_round || is_complete, StoppedEarly);
                     if is_last_round || check_time.elapsed() >= TOPOLOGY_CHECK_INTERVAL {
                         self.topology.check_node(node, &mut connection)?;
-                        feed.check_events(&mut connection)?;
+                        feed.check_events()?;
                         check_time = Instant::now();
                     }
                     let mut keys = feed.take_changed_keys()?;

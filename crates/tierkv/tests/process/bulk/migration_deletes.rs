@@ -123,6 +123,21 @@ fn events_of_other_subscribers_are_not_changed() {
 
 #[test]
 #[ignore = "needs valkey-server on PATH"]
+fn events_are_disabled_again_unless_another_migration_needs_them() {
+    let (source, fixture) = (Valkey::start(&[]), Fixture::start());
+    let read_setting = || source.execute("CONFIG GET notify-keyspace-events");
+    let original_setting = read_setting();
+    finish_migration(&fixture, fixture.start_migration(&source, &[]), || {});
+    assert_eq!(read_setting(), original_setting);
+    let first = fixture.start_migration(&source, &["--prefix", "a"]);
+    fixture.take_migration_log();
+    let second = fixture.start_migration(&source, &["--prefix", "b"]);
+    assert!(first.terminate(WAIT_TIMEOUT));
+    finish_migration(&fixture, second, || {});
+}
+
+#[test]
+#[ignore = "needs valkey-server on PATH"]
 fn resume_from_the_same_process_copies_a_recreated_key() {
     let (source, fixture) = (Valkey::start(&[]), Fixture::start());
     run_commands(&source, &["HSET recreated a 1"]);

@@ -44,10 +44,15 @@ impl Fixture {
         let _migration =
             Process::spawn_logged(create_migrate_command(source, &self.cluster, flags), &path)
                 .unwrap();
+        let remove_notices = |log: String| {
+            String::from_iter(
+                log.split_inclusive('\n').filter(|line| !line.starts_with("Set notify")),
+            )
+        };
         wait_until("the migration prints a line", || {
-            std::fs::read_to_string(&path).unwrap().ends_with('\n')
+            remove_notices(std::fs::read_to_string(&path).unwrap()).ends_with('\n')
         });
-        let log = self.take_migration_log();
+        let log = remove_notices(self.take_migration_log());
         assert!(log.starts_with("error") && log.contains(expected_message), "{log}");
     }
 }
