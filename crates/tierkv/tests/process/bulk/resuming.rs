@@ -65,6 +65,17 @@ fn write_while_a_bulk_import_copies_its_input_wins() {
     fixture.assert_hash("b", "v=imported");
 }
 
+/// Known issue: journal/bugs/plain-import-replaces-concurrent-writes.md
+#[test]
+#[should_panic(expected = "key concurrent")]
+fn write_while_a_plain_import_copies_its_input_wins() {
+    let fixture = Fixture::start();
+    fixture.import_standard_input("- --format csv", "key,v\nconcurrent,imported\n", || {
+        fixture.run_command("HSET concurrent v written");
+    });
+    fixture.assert_hash("concurrent", "v=written");
+}
+
 #[test]
 fn second_import_with_the_same_state_file_is_refused() {
     let fixture = Fixture::start();
