@@ -15,7 +15,7 @@ Nodes exempted redis-py from the filter that refuses such a redirect. Only versi
 
 ## Fix
 
-The exemption is gone. After a crash, version 7 can still resend a transaction without its watch, as GLIDE and ioredis do; no node takes part in that.
+The exemption is gone. [A lost connection](repeated-read-loses-watch.md) is another case.
 
 ## Cost
 

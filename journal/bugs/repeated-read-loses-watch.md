@@ -3,7 +3,7 @@
 - ID: test-scan-4
 - State: partly fixed
 - Found by: an independent model tester of the fixes
-- Test: `redis_py_gets_no_redirect_of_a_watched_slot_until_its_next_watch` in `crates/tierkv-server/tests/server/libraries.rs`
+- Test: `redis_py_gets_no_redirect_of_a_watched_slot_until_its_next_watch` in `crates/tierkv-server/tests/server/libraries.rs`; `test_cluster_client_keeps_the_watch` in `tests/clients/test_redis_py_watches.py`, whose graceful stop is an expected failure
 
 ## Symptom
 
@@ -15,8 +15,11 @@ Only the first redirect of a watched slot was refused.
 
 ## Fix
 
-For redis-py, which ends each watch, all of them are. A watch that stays open for longer than `shutdown_delay`, until its node has exited, is still lost inside the client; use redis-py 8 or the endpoint.
+For redis-py, which ends each watch, all of them are. After a detected crash, version 7 gets the [refusal of GLIDE and ioredis](clients-lose-watch-after-crash.md) on the cluster port.
+
+A watch that stays open for longer than `shutdown_delay`, until its node has exited, is still lost inside the client; use redis-py 8 or the endpoint.
+The resent transaction is identical to one without a watch, so a refusal would fail transactions in every rolling restart.
 
 ## Cost
 
-None
+After a crash, some transactions of redis-py 7 fail that never had a watch. `tierkv.Client` repeats them.

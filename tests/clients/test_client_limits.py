@@ -9,6 +9,7 @@ from contextlib import ExitStack, suppress
 
 import pytest
 import redis
+import redis.asyncio
 
 from cluster import Cluster
 from driver import ClientError, start_driver
@@ -83,3 +84,31 @@ def test_increment_applies_once(cluster: Cluster, library: str, is_reply_lost: b
         if is_reply_lost:
             is_armed.set()
         check_result(driver.send("command", ["INCRBY", key, "5"]), 5)
+
+
+@pytest.mark.anyio
+@pytest.mark.parametrize(
+    "has_stop", [False, mark_known_issue("asyncio-cluster-repeats-writes", True)]
+)
+async def test_asyncio_pipeline_repeats_no_answered_write(cluster: Cluster, has_stop: bool) -> None:
+    async with redis.asyncio.RedisCluster(HOST, cluster.ports[0], socket_timeout=5) as client:
+        keys_by_port = {}
+        for key in (f"repeated:{has_stop}:{index}" for index in range(100)):
+            owner = client.get_node_from_key(key)
+            assert owner
+            keys_by_port[owner.port] = key
+        key, other_key = (keys_by_port[port] for port in cluster.ports[:2])
+        await client.execute_command("HSET", key, "number", "old")
+        if has_stop:
+            cluster.stop_node(1, signal.SIGTERM)
+        pipeline = client.pipeline()
+        for command in [("HSET", key, "number", "new"), ("DEL", key), ("GET", other_key)]:
+            pipeline.execute_command(*command)
+        try:
+            await pipeline.execute()
+            key_count = await client.execute_command("EXISTS", key)
+        finally:
+            if has_stop:
+                cluster.start_node(1)
+                cluster.wait_until_converged()
+        check_result(key_count, 0)

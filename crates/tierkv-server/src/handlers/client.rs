@@ -327,10 +327,16 @@ impl Session {
                     }
                 };
                 let value = parse_attribute(arguments.get(3), &attribute_name)?;
-                (self.library, self.lost_watches.is_enabled) = self.update_client_info(|info| {
+                let (library, name, version) = self.update_client_info(|info| {
                     *select(info) = value;
-                    (info.get_library(), Library::from_name(&info.library_name).loses_watches())
+                    (info.get_library(), info.library_name.clone(), info.library_version.clone())
                 });
+                self.library = library;
+                self.lost_watches.set_library(
+                    Library::from_name(&name),
+                    &version,
+                    self.proxy.is_some(),
+                );
                 self.replies.redirect_filter.ends_watches = self.library == Library::RedisPy;
                 self.replies.redirect_filter.local_address =
                     self.library.needs_redirect_to_reconnect().then(|| {

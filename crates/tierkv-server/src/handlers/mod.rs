@@ -316,6 +316,8 @@ impl Session {
             id => {
                 if id == CommandId::Unwatch {
                     self.take_watches();
+                } else if id == CommandId::Ping {
+                    self.lost_watches.record_ping();
                 }
                 // `tierkv import` derives its TTLs and request IDs from `TIME`.
                 let time = self.worker.server.engine.get_time_source().get_time();

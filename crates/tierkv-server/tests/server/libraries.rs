@@ -363,6 +363,38 @@ async fn whole_pipeline_that_is_resent_on_an_idle_connection_is_in_order() {
     client.check_pipeline(&[(&write, "+OK"), (&delete, ":1")]).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn node_that_was_declared_failed_refuses_the_first_transaction() {
+    let deployment = Deployment::default();
+    let [node, others @ ..] = deployment.start_nodes::<3>().await;
+    let key = node.find_owned_key();
+    let addresses = others.each_ref().map(|other| other.peer_address);
+    deployment.network.partition(&[node.peer_address], &addresses);
+    wait_until(|| others.iter().any(|other| is_owner(other, &key))).await;
+    deployment.network.heal();
+    sleep(Duration::from_secs(60)).await;
+    wait_until(|| is_owner(&node, &key) && !others.iter().any(|other| is_owner(other, &key))).await;
+    let (mut client, write) = (connect_as(&node, "ioredis").await, format!("SET {key} 1"));
+    for expected in ["-UNAVAILABLE", "*[+OK]"] {
+        client.check_pipeline(&[("MULTI", "+OK"), (&write, "+QUEUED"), ("EXEC", expected)]).await;
+    }
+}
+
+/// Known issue: journal/bugs/shared-redis-py-reads-before-its-write.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = ":1, not -UNAVAILABLE")]
+async fn redirected_delete_of_redis_py_is_refused_after_a_read_of_its_key() {
+    let [former, owner] = Deployment::default().start_nodes().await;
+    let [write, delete, read] =
+        ["INCR", "DEL", "GET"].map(|name| format!("{name} {}", former.find_owned_key()));
+    former.connect().call(&write).await;
+    former.cluster.shut_down().await;
+    let mut client = connect_as(&owner, "redis-py").await;
+    connect_as(&former, "redis-py").await.check_pipeline(&[(&delete, "-MOVED")]).await;
+    client.call(&read).await;
+    client.check_pipeline(&[(&delete, "-UNAVAILABLE")]).await;
+}
+
 /// Known issue: journal/bugs/clients-lose-watch-after-crash.md
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "EXEC: *[+OK], not -UNAVAILABLE")]

@@ -95,10 +95,12 @@ impl<T: Transport> Connection<T> {
         const LINGER_IDLE_TIMEOUT: Duration = Duration::from_millis(200);
         let Self { mut transport, session, reader, runner, .. } = self;
         let client_timeout = session.worker.server.config.client_timeout;
+        let notice = session.get_lost_watch_notice().unwrap_or_default();
         drop((session, reader, runner));
         let stream = transport.get_stream();
         // The shutdown waits until the client has made room for the last send.
-        if !matches!(timeout(client_timeout, stream.shutdown()).await, Ok(Ok(()))) {
+        let shutdown = async { stream.write_all(notice).await.and(stream.shutdown().await) };
+        if !matches!(timeout(client_timeout, shutdown).await, Ok(Ok(()))) {
             return;
         }
         let linger = async {
