@@ -15,7 +15,7 @@ The copy replaces the cluster record, and neither the plan nor the manual said s
 
 ## Fix
 
-The plan of `--accept-rollback` prints the restored settings, and the procedure includes repeating the later commands.
+The plan of `--accept-rollback` prints the restored settings, and the procedure includes repeating the later commands. The settings still revert, because the bucket no longer holds the later ones.
 
 ## Cost
 

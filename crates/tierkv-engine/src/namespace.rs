@@ -191,9 +191,10 @@ impl Namespace {
     /// Records that the batches through `visible_batch` are visible, and that `clock_ms` is published.
     pub(crate) fn record_commit(&self, visible_batch: u64, clock_ms: u64) {
         self.published.advance_clock(clock_ms);
-        // Until a later commit gives them a time, deletions apply to every source.
-        if let Some(now_ms) = self.clock.get_deletion_time_ms() {
-            self.ledger.record_visible_batches(visible_batch, now_ms);
+        match self.clock.get_deletion_time_ms() {
+            Some(now_ms) => self.ledger.record_visible_batches(visible_batch, now_ms),
+            // Until they have a time, deletions apply to every source.
+            None => self.ledger.record_missed_time(),
         }
         self.writer.record_commit(self.get_time_ms());
     }

@@ -169,7 +169,7 @@ pub async fn rebuild_provisional_runs(
 
 /// Ends the errors of logs that only the former owner could not read, and returns the resulting head.
 pub(crate) async fn retry_inherited_logs(engine: &Engine, head: Head) -> Result<Head, EngineError> {
-    if head.manifest.tree.runs.iter().all(|run| run.source_logs.is_empty()) {
+    if !head.manifest.tree.has_provisional_run() {
         return Ok(head);
     }
     let mut proposal = Manifest::clone(&head.manifest);
@@ -185,6 +185,8 @@ pub(crate) async fn retry_inherited_logs(engine: &Engine, head: Head) -> Result<
         return Ok(head);
     };
     proposal.tree = rebuilt.get_manifest();
+    // The rebuilt runs may have later entries without a time.
+    proposal.ledger.iter_mut().for_each(|ledger| ledger.covering_commit = None);
     swap_manifest(engine, &head, proposal).await
 }
 

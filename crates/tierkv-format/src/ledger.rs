@@ -185,6 +185,10 @@ pub struct LedgerInfo {
     /// Every deletion of a later batch has an entry. An owner of an earlier release omits it.
     #[prost(uint64, optional, tag = "7")]
     pub floor_batch: Option<u64>,
+    /// Dates every entry that a run holds without a time, unless a run is provisional. If it is
+    /// absent, a successor gives them its own time.
+    #[prost(message, optional, tag = "8")]
+    pub covering_commit: Option<CommitTime>,
 }
 
 /// Every batch through `last_batch` was visible at `visible_ms`.

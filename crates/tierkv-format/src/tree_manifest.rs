@@ -32,6 +32,10 @@ pub struct TreeManifest {
 }
 
 impl TreeManifest {
+    pub fn has_provisional_run(&self) -> bool {
+        self.runs.iter().any(|run| !run.source_logs.is_empty())
+    }
+
     pub(crate) fn has_unique_run_ids(&self) -> bool {
         self.runs.iter().map(|run| run.id).collect::<BTreeSet<_>>().len() == self.runs.len()
     }

@@ -30,8 +30,12 @@ const COMPACTION_MEMORY_BYTES: usize = 1 << 30;
 /// would count as recent for each later owner.
 fn limit_commit_times(manifest: &mut Manifest, max_ms: u64) {
     let last_batch = manifest.last_batch;
-    let Some(LedgerInfo { commit_times, .. }) = &mut manifest.ledger else { return };
-    commit_times.retain(|time| time.last_batch <= last_batch && time.visible_ms <= max_ms);
+    let Some(LedgerInfo { commit_times, covering_commit, .. }) = &mut manifest.ledger else {
+        return;
+    };
+    let is_valid = |time: &CommitTime| time.last_batch <= last_batch && time.visible_ms <= max_ms;
+    commit_times.retain(is_valid);
+    covering_commit.take_if(|time| !is_valid(time));
     if commit_times.last().is_none_or(|time| time.last_batch < last_batch) {
         commit_times.push(CommitTime { last_batch, visible_ms: max_ms });
     }

@@ -17,6 +17,7 @@ use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_tree::LogContent;
 use timeline::Timeline;
 pub use timeline::{Source, SourceError};
+use tokio::sync::Notify;
 
 use crate::config::EngineConfig;
 use crate::engine::Engine;
@@ -31,6 +32,8 @@ pub(crate) struct Ledger {
     /// The number of ingests that are open or about to be.
     barrier_count: AtomicUsize,
     timeline: Mutex<Timeline>,
+    /// Notified when batches become visible while no time is known.
+    time_missed: Notify,
 }
 
 impl EngineConfig {
@@ -86,6 +89,7 @@ impl Ledger {
             barrier_count,
             is_recording: manifest.ledger.is_some().into(),
             timeline,
+            time_missed: Notify::new(),
         })
     }
 
@@ -98,7 +102,7 @@ impl Ledger {
         &self.key
     }
 
-    /// Returns a batch, no older than those of earlier epochs, and a time at which it was visible.
+    /// Returns a batch, no older than any entry that a run holds without a time, and a time at which it was visible.
     pub fn get_oldest_commit(&self) -> Option<(u64, u64)> {
         self.timeline.lock().get_oldest_commit()
     }
@@ -172,6 +176,10 @@ impl Ledger {
         self.timeline.lock().record_visible_batches(last_batch, now_ms);
     }
 
+    pub fn record_missed_time(&self) {
+        self.time_missed.notify_one();
+    }
+
     /// Returns a time at which `batch` was visible, if one is known.
     pub fn get_visible_ms(&self, batch: u64) -> Option<u64> {
         self.timeline.lock().get_visible_ms(batch)
@@ -240,13 +248,31 @@ impl Namespace {
         record_probe("engine.ledger_floor_reset");
         // A queued deletion may lack its entry, so the floor must follow its commit.
         let floor_batch = self.wait_for_queued_writes().await?;
-        let now_ms = loop {
-            match self.clock.get_deletion_time_ms() {
-                Some(now_ms) => break now_ms,
-                None => tokio::time::sleep(std::time::Duration::from_secs(1)).await,
-            }
-        };
+        let now_ms = self.wait_for_deletion_time().await;
         self.ledger.timeline.lock().set_floor(now_ms + 1, floor_batch);
         self.publish_barrier().await
+    }
+
+    async fn wait_for_deletion_time(&self) -> u64 {
+        loop {
+            match self.clock.get_deletion_time_ms() {
+                Some(now_ms) => return now_ms,
+                None => tokio::time::sleep(std::time::Duration::from_secs(1)).await,
+            }
+        }
+    }
+
+    /// Publishes a time for the batches of a clock dispute once it ends, even if no commit follows.
+    pub(crate) async fn publish_missed_times(self: Arc<Self>) -> Result<(), EngineError> {
+        loop {
+            if self.ledger.get_visible_ms(self.progress.get_visible_batch()).is_some() {
+                self.ledger.time_missed.notified().await;
+                continue;
+            }
+            self.wait_for_deletion_time().await;
+            // A swap records the time when it ends, so the next one publishes it.
+            self.publish_barrier().await?;
+            self.publish_barrier().await?;
+        }
     }
 }

@@ -79,8 +79,8 @@ pub(super) struct Timeline {
     commits: VecDeque<(u64, u64)>,
     /// The times that former owners published. They precede `commits`.
     inherited_commits: Vec<CommitTime>,
-    /// The first commit after all entries that runs may hold without a time: those of earlier epochs,
-    /// and those that were flushed during a clock dispute.
+    /// The first commit after all entries that runs may hold without a time: those that a takeover
+    /// or an earlier release flushed, and those that were flushed during a clock dispute.
     covering_commit: Option<(u64, u64)>,
     flushed_batch: u64,
 }
@@ -100,13 +100,17 @@ impl Timeline {
         let inherited_commits = (info.iter().flat_map(|info| info.commit_times.iter().copied()))
             .filter(|commit| commit.last_batch <= manifest.last_batch)
             .collect();
-        let covering_commit = replay_ms.map(|time_ms| (manifest.last_batch, time_ms));
+        let replay_commit = replay_ms.map(|time_ms| (manifest.last_batch, time_ms));
+        let covering_commit = (info.as_ref().and_then(|info| info.covering_commit))
+            .filter(|_| !manifest.tree.has_provisional_run())
+            .map(|commit| (commit.last_batch.min(manifest.last_batch), commit.visible_ms))
+            .or(replay_commit);
         Self {
             info,
             inherited_commits,
             key_fingerprint,
             cleared_batch,
-            commits: covering_commit.into_iter().collect(),
+            commits: replay_commit.into_iter().collect(),
             covering_commit,
             flushed_batch: 0,
         }
@@ -188,12 +192,12 @@ impl Timeline {
     /// Returns `None` if `batch` is still queued.
     pub fn get_visible_ms(&self, batch: u64) -> Option<u64> {
         let index = self.inherited_commits.partition_point(|commit| commit.last_batch < batch);
-        if let Some(commit) = self.inherited_commits.get(index) {
-            return Some(commit.visible_ms);
-        } else if let Some((last_batch, time_ms)) = self.covering_commit
-            && batch <= last_batch
-        {
-            return Some(time_ms);
+        let inherited_ms = self.inherited_commits.get(index).map(|commit| commit.visible_ms);
+        let covering = self.covering_commit.filter(|(last_batch, _)| batch <= *last_batch);
+        let earliest_ms =
+            inherited_ms.into_iter().chain(covering.map(|(_, time_ms)| time_ms)).min();
+        if earliest_ms.is_some() {
+            return earliest_ms;
         }
         // Each commit asks for one of the latest batches, and a binary search would miss the CPU cache.
         let is_earlier = |(last_batch, _): &(u64, u64)| *last_batch < batch;
@@ -242,6 +246,8 @@ impl Timeline {
         if self.cleared_batch != info.cleared_batch && cleared_ms.is_some() {
             (info.cleared_batch, info.cleared_ms) = (self.cleared_batch, cleared_ms);
         }
+        info.covering_commit = (self.covering_commit)
+            .map(|(last_batch, visible_ms)| CommitTime { last_batch, visible_ms });
         if retention_start_ms > info.start_ms {
             info.floor_ms = info.floor_ms.map(|floor_ms| floor_ms.max(retention_start_ms));
         }

@@ -133,3 +133,53 @@ async fn entry_that_a_takeover_flushed_applies_to_no_later_source() {
     commit_many_batches(&node).await;
     assert_eq!(filter_row(&node, "key", source_ms).await.unwrap(), KEEP);
 }
+
+/// Deletes `key` while the store's clock is wrong. Returns the owner and the time of the delete, a
+/// second before the correction.
+async fn delete_during_dispute(cluster: &Cluster, is_flushed: bool) -> (Node, u64) {
+    let node = cluster.take_over().await;
+    cluster.backend.set_clock_offset_ms(60_000);
+    node.set("other", "value").await;
+    sleep_seconds(2).await;
+    let delete_ms = cluster.env.get_unix_ms();
+    node.delete("key").await;
+    if is_flushed {
+        node.namespace.flush_memtable().await.unwrap();
+    }
+    sleep_seconds(1).await;
+    assert!(node.namespace.get_time().is_disputed());
+    cluster.backend.set_clock_offset_ms(0);
+    // A node reads its registration every second, and so the store's date.
+    for _ in 0..20 {
+        node.engine.get_store().read_clock().await.unwrap();
+        sleep_seconds(1).await;
+    }
+    (node, delete_ms)
+}
+
+async fn assert_time_within_dispute(node: &Node, delete_ms: u64) {
+    assert_eq!(filter_row(node, "key", delete_ms).await.unwrap(), "Deleted");
+    assert_eq!(filter_row(node, "key", delete_ms + 15_000).await.unwrap(), KEEP);
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletion_during_a_dispute_gets_a_time_without_a_further_commit() {
+    let cluster = Cluster::create(1).await;
+    let (node, delete_ms) = delete_during_dispute(&cluster, false).await;
+    assert_time_within_dispute(&node, delete_ms).await;
+    assert_time_within_dispute(&cluster.take_over().await, delete_ms).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn entry_that_was_flushed_during_a_dispute_keeps_its_time_through_takeovers_and_merges() {
+    let cluster = Cluster::create(1).await;
+    let (mut node, delete_ms) = delete_during_dispute(&cluster, true).await;
+    while node.engine.get_statistics().compaction_steps_total == 0 {
+        node = cluster.take_over().await;
+        assert_time_within_dispute(&node, delete_ms).await;
+        node.set("other", "value").await;
+        node.namespace.flush_memtable().await.unwrap();
+        sleep_seconds(10).await;
+    }
+    assert_time_within_dispute(&node, delete_ms).await;
+}
