@@ -32,6 +32,14 @@ fn outage_with_refused_requests_is_survived() {
 
 #[test]
 #[ignore = "runs a cluster for 60 s"]
+fn outage_is_survived_through_the_endpoint() {
+    run_check(
+        "--scenario outage --through-endpoint --nodes 4 --duration 20s --write-rate 2000 --read-rate 2000 --write-queue-limit 4MB --node-arg=--threads=2",
+    );
+}
+
+#[test]
+#[ignore = "runs a cluster for 60 s"]
 fn outage_with_hung_requests_is_survived() {
     run_check(
         "--scenario outage --outage timeout --nodes 1 --duration 20s --write-rate 2000 --read-rate 2000 --write-queue-limit 16MB --node-arg=--threads=2",

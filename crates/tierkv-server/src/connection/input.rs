@@ -312,8 +312,9 @@ impl Input {
         let command = command
             .filter(|command| command.role == Role::Write || command.id == CommandId::Exec)?;
         let (first_position, request_bytes) = (*first_position, frame.get_length());
+        let arguments = self.parser.get_arguments(*frame, &self.buffer[self.start..]);
         Some(NextWrite {
-            kind: WriteKind::from_command(command.id),
+            kind: WriteKind::from_request(command.id, arguments),
             first_position,
             request_bytes,
             following_bytes: self.get_length() - request_bytes,

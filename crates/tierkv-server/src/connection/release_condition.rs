@@ -17,7 +17,10 @@ pub(crate) enum ReleaseCondition {
     /// The reply acknowledges a write, which may apply even if its commit times out.
     Committed,
     /// The reply comes from the owner of the command's slot.
-    Forwarded,
+    Forwarded {
+        /// It may wait for a commit, so the earlier replies of its batch must not wait for it.
+        is_behind_write: bool,
+    },
 }
 
 impl ReleaseCondition {
@@ -25,7 +28,7 @@ impl ReleaseCondition {
     pub(super) fn get_confirmed_namespace(self) -> Option<NamespaceId> {
         match self {
             Self::Confirmed(id) | Self::Loaded(id) => Some(id.get_namespace()),
-            Self::Immediate | Self::Completed | Self::Committed | Self::Forwarded => None,
+            Self::Immediate | Self::Completed | Self::Committed | Self::Forwarded { .. } => None,
         }
     }
 }

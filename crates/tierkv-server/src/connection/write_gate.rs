@@ -164,6 +164,11 @@ impl WriteGate {
         self.state != State::Open || self.has_incarnation_ended()
     }
 
+    /// Returns whether the gate is closed only because a write was too old.
+    pub(super) fn has_timed_out(&self) -> bool {
+        self.state == State::Expired && !self.has_incarnation_ended()
+    }
+
     /// Returns whether every command gets [`Failure::StaleConnection`].
     #[inline]
     pub fn is_fenced(&self) -> bool {

@@ -1,6 +1,6 @@
 //! The effect of a write, as far as admission and the ordering of abandoned writes depend on it.
 
-use tierkv_commands::CommandId;
+use tierkv_commands::{Arguments, CommandId, find_command};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum WriteKind {
@@ -25,6 +25,13 @@ impl WriteKind {
             Incr | Decr | IncrBy | DecrBy | IncrByFloat | HIncrBy | HIncrByFloat => Self::Increment,
             _ => Self::Store,
         }
+    }
+
+    /// Returns the kind of a request, or of the command that it wraps in `ONCE`.
+    #[inline]
+    pub fn from_request(id: CommandId, arguments: Arguments<'_>) -> Self {
+        let name = (id == CommandId::Once).then(|| arguments.iter().nth(3));
+        Self::from_command(name.flatten().and_then(find_command).map_or(id, |command| command.id))
     }
 
     /// Returns the kind of a transaction that has commands of both kinds.

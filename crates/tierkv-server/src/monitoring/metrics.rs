@@ -40,7 +40,7 @@ fn get_tier_index(label: CommandLabel, condition: ReleaseCondition) -> usize {
         (ReleaseCondition::Completed, _) if is_write() => NONE_TIER_INDEX,
         (ReleaseCondition::Completed, Some(_)) | (ReleaseCondition::Loaded(_), _) => 2,
         (ReleaseCondition::Committed, _) => COMMIT_TIER_INDEX,
-        (ReleaseCondition::Forwarded, _) => FORWARDED_TIER_INDEX,
+        (ReleaseCondition::Forwarded { .. }, _) => FORWARDED_TIER_INDEX,
     }
 }
 

@@ -315,3 +315,22 @@ async fn write_whose_close_is_hidden_does_not_undo_a_delete() {
         "the abandoned write restored the key"
     );
 }
+
+/// redis-py discards the errors that it has read if the connection closes, and repeats the applied writes.
+#[tokio::test(start_paused = true)]
+async fn expired_write_does_not_close_the_connection_inside_its_pipeline() {
+    const PART_LENGTH: usize = 20_000;
+    for port in [Port::Cluster, Port::Proxy] {
+        let [node] = Deployment::default().start_nodes().await;
+        let mut client = node.connect_to_port(port);
+        node.cut_off_store();
+        let part = Vec::from_iter((0..PART_LENGTH).map(|key| format!("INCR {key}")));
+        for _ in 0..12 {
+            client.send(&part).await;
+            sleep(Duration::from_millis(400)).await;
+        }
+        let replies = client.receive_replies(12 * PART_LENGTH).await;
+        assert!(replies[12 * PART_LENGTH - 1].contains("reconnect"), "{port:?}");
+        assert_eq!(client.receive().await, CLOSED);
+    }
+}

@@ -67,3 +67,27 @@ async fn drain_closes_a_connection_after_a_short_request_without_delaying_its_re
         tokio::join!(biased; run_commands, node.server.drain());
     }
 }
+
+/// A retransmission or a descheduled thread interrupts the sending of a pipeline.
+#[tokio::test(start_paused = true)]
+async fn drain_does_not_take_a_pause_inside_a_pipeline_for_its_end() {
+    let part = encode_commands(&[format!("INCR {:06000}", 0)]);
+    for pause in [250, 700].map(Duration::from_millis) {
+        let node = start_single_node(ServerConfig::default()).await;
+        let mut client = node.connect_to_port(Port::Proxy);
+        client.call("SET key 1").await;
+        let run_pipelines = async {
+            loop {
+                let _ = client.0.write_all(&part).await;
+                sleep(pause).await;
+                let _ = client.0.write_all(&part).await;
+                let replies = client.receive_replies(2).await;
+                if replies[1] == CLOSED {
+                    return replies;
+                }
+            }
+        };
+        let (replies, ()) = tokio::join!(biased; run_pipelines, node.server.drain());
+        assert_eq!(replies, [CLOSED; 2], "pauses of {pause:?}");
+    }
+}

@@ -90,3 +90,16 @@ async fn refused_writes_of_the_last_written_key_obey_the_limit_on_unread_replies
     sleep(Duration::from_millis(500)).await;
     assert_eq!(node.connect().call("GET k").await, "$1");
 }
+
+#[tokio::test(start_paused = true)]
+async fn unread_replies_do_not_separate_a_write_from_an_expiry_with_a_request_id() {
+    let [node] = Deployment::default().start_nodes().await;
+    let mut client = node.connect_to_port(Port::Proxy);
+    client.call(&format!("SETRANGE large {} x", 9 << 20)).await;
+    client.send(&["GETSET large small", "ONCE 0 first SET 0 1"]).await;
+    sleep(Duration::from_millis(500)).await;
+    client.send(&["ONCE 0 second EXPIRE 0 900"]).await;
+    sleep(Duration::from_secs(1)).await;
+    let ttl = node.connect().call("TTL 0").await;
+    assert!(ttl.starts_with(":8"), "{ttl}");
+}

@@ -128,3 +128,33 @@ async fn transaction_that_its_owner_refuses_gets_the_error_of_the_owner() {
     let steps = [("MULTI", "+OK"), (&write, "+QUEUED"), ("EXEC", "-OOM")];
     entry.connect_to_port(Port::Proxy).check_pipeline(&steps).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn pipeline_whose_reads_wait_for_each_write_may_outlast_write_timeout() {
+    let (node, _) = start_node_with_rows(ServerConfig::default(), 0).await;
+    node.backend.set_latency(Latency::Fixed(Duration::from_millis(100)));
+    let commands = ["SET {tag}key 1", "MGET {tag}key {tag}", "GET {tag}"].repeat(60);
+    for port in [Port::Cluster, Port::Proxy] {
+        let replies = node.connect_to_port(port).run_pipeline(&commands).await;
+        assert_eq!(replies.iter().find(|reply| reply.starts_with('-')), None, "{port:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_behind_another_of_its_slot_in_an_outage_leaves_the_connection_open() {
+    let (node, mut client) = start_node_with_rows(ServerConfig::default(), 0).await;
+    client.call("SET cached 1").await;
+    node.cut_off_store();
+    for command in ["SET {tag}first 1", "SET {tag}second 1", "EXPIRE {tag}second 900"] {
+        client.send(&[command]).await;
+        sleep(Duration::from_millis(10)).await;
+    }
+    let replies = client.receive_replies(3).await;
+    let codes = Vec::from_iter(replies.iter().filter_map(|reply| reply.split(' ').next()));
+    assert_eq!(codes, ["-INDETERMINATE", "-UNAVAILABLE", "-UNAVAILABLE"]);
+    sleep(Duration::from_secs(2)).await;
+    client.check_pipeline(&[("GET cached", "$1"), ("SET other 1", "-INDETERMINATE")]).await;
+    node.backend.set_client_faults([]);
+    sleep(Duration::from_secs(30)).await;
+    client.check_pipeline(&[("GET {tag}first", "$1"), ("EXISTS {tag}second", ":0")]).await;
+}

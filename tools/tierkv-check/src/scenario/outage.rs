@@ -313,8 +313,10 @@ fn check_outage(
         format!("{offered_rate}/s"),
     );
     report.require("no write is acknowledged without the store", inner.writes == 0, inner.writes);
-    let has_allowed_codes =
-        outage.write_errors.keys().all(|code| code == "OOM" || code == "INDETERMINATE");
+    // The endpoint refuses a write that has waited for an earlier one of its connection and slot.
+    let has_allowed_codes = outage.write_errors.keys().all(|code| {
+        code == "OOM" || code == "INDETERMINATE" || (args.through_endpoint && code == "UNAVAILABLE")
+    });
     let has_expected_codes = has_allowed_codes && outage.write_errors.contains_key("OOM");
     report.require(
         "writes get INDETERMINATE, then OOM",

@@ -42,6 +42,7 @@ const BACKLOG_WINDOW_BYTES: usize = 128 * 1024;
 /// While the client buffers are exhausted, a larger reply to a read is dropped.
 const LARGE_REPLY_BYTES: usize = 64 * 1024;
 const NO_OWNER_ERROR: &str = "this node reached no owner of the slot in time; see `tierkv status`";
+const UNCOMMITTED_SLOT_ERROR: &str = "an earlier write to the slot is not committed yet";
 
 /// A client's command, as one request for each slot.
 pub(crate) struct Forward {
@@ -101,12 +102,22 @@ impl Part {
         gate: &mut WriteGate,
         now: Instant,
         write_timeout: Duration,
+        commit_timeout_time: Option<Instant>,
     ) -> Option<OperationResult> {
         let is_renewed = self.renew_timeouts(write_timeout);
         let Some(write) = &self.write else {
             // An earlier write got `TRYAGAIN`, and its repetition must not follow this read.
             return gate.is_fenced().then_some(Err(Failure::StaleConnection));
         };
+        // It has waited for a commit of its slot. The connection has not stalled, so it can stay open.
+        let late_ages = write_timeout * 7 / 8..write_timeout * 3 / 2;
+        if !is_renewed
+            && !gate.is_closed()
+            && commit_timeout_time.is_some_and(|time| now < time + write_timeout / 8)
+            && late_ages.contains(&(now - write.arrival.time))
+        {
+            return Some(Err(Failure::unavailable(UNCOMMITTED_SLOT_ERROR)));
+        }
         let age = gate.check_write_age(now, write.arrival.time + write_timeout, is_renewed);
         age.err().map(Err).or_else(|| write.chain.get_refusal())
     }
@@ -190,6 +201,8 @@ pub(crate) struct Dispatcher {
     backlog_end_time: Option<Instant>,
     /// A command of the current pipeline found no owner, so its later ones are not held again.
     has_hold_timed_out: bool,
+    /// When an owner last answered `INDETERMINATE`.
+    commit_timeout_time: Option<Instant>,
 }
 
 impl Dispatcher {
@@ -206,6 +219,7 @@ impl Dispatcher {
             size_bytes: 0,
             backlog_end_time: None,
             has_hold_timed_out: false,
+            commit_timeout_time: None,
         }
     }
 
@@ -244,6 +258,7 @@ impl Dispatcher {
     pub fn add_command(
         &mut self,
         replies: &mut ReplyQueue,
+        gate: &WriteGate,
         request: &Request<'_>,
         (protocol, read_timeout): (Protocol, Option<Duration>),
         Forward { parts, merge, is_write, write_target, watch }: Forward,
@@ -251,7 +266,9 @@ impl Dispatcher {
         let (batch, part_count) = (request.batch, parts.len());
         let request_bytes = parts.iter().map(|(_, request)| request.len()).sum();
         let cost = Cost { request_bytes, read_count: if is_write { 0 } else { part_count } };
-        let sequence = replies.push_forwarded(CommandLabel::new(request, None), cost);
+        let is_behind_write = gate.has_unanswered_write(replies);
+        let sequence =
+            replies.push_forwarded(CommandLabel::new(request, None), cost, is_behind_write);
         self.size_bytes += request_bytes + part_count * size_of::<Part>();
         if part_count > 1 {
             let results = vec![Ok(Vec::new()); part_count];
@@ -325,6 +342,13 @@ impl Dispatcher {
                     if response.has_backlog {
                         self.backlog_end_time = Some(Instant::now() + HOLD_TIMEOUT / 4);
                     }
+                    if response
+                        .results
+                        .iter()
+                        .any(|result| result.reply.starts_with(b"-INDETERMINATE"))
+                    {
+                        self.commit_timeout_time = Some(Instant::now());
+                    }
                     let decide = |(mut part, result)| {
                         let decision = self.decide_result(&mut part, result, send_time, gate);
                         (part, decision)
@@ -373,7 +397,9 @@ impl Dispatcher {
                 let overflow_result = command
                     .filter(|_| !part.is_write())
                     .and_then(|command| command.overflow_result.clone());
-                match overflow_result.or_else(|| part.find_refusal(gate, now, write_timeout)) {
+                match overflow_result.or_else(|| {
+                    part.find_refusal(gate, now, write_timeout, self.commit_timeout_time)
+                }) {
                     Some(result) => {
                         part.record_result(&result);
                         expired.push((part, result));

@@ -38,6 +38,8 @@ use crate::worker::Worker;
 
 /// No further command of a message starts once its replies have this size.
 const MAX_RESPONSE_BYTES: usize = 1 << 20;
+/// A message starts its writes within `write_timeout` over this.
+const MESSAGE_TIME_DIVISOR: u32 = 8;
 /// Limits the running messages of a link while the client buffers are exhausted. Reads and writes
 /// count separately, so that writes which wait for the store exclude no cached read.
 const MAX_RUNNING_COUNT: usize = 16;
@@ -104,6 +106,8 @@ impl Executor {
             session,
             starts,
             is_overloaded,
+            write_end_time: Instant::now()
+                + server.config.write_timeout.get() / MESSAGE_TIME_DIVISOR,
             backlog: Backlog::default(),
             refused_slots: BTreeMap::new(),
             load_window: LoadWindow::default(),
@@ -174,6 +178,8 @@ struct MessageRun<'a> {
     starts: &'a mut Vec<Start>,
     /// Only continuations start.
     is_overloaded: bool,
+    /// Later writes are deferred, because only a reply to the client renews their `write_timeout`.
+    write_end_time: Instant,
     backlog: Backlog,
     refused_slots: BTreeMap<u32, CommandResult>,
     load_window: LoadWindow,
@@ -246,7 +252,7 @@ impl MessageRun<'_> {
             self.backlog.forwarded_deadline =
                 command.load_timeout_us.map(|timeout_us| now + Duration::from_micros(timeout_us));
             let batch = RequestBatch::new(&server.config, now, arrival, self.backlog, ticket);
-            let refusal = match self.find_refusal(command, *is_link_open) {
+            let refusal = match self.find_refusal(command, *is_link_open, now) {
                 Some(refusal) => Some(refusal),
                 None => match self.start_requests(command, &batch, &cache_guard) {
                     Poll::Ready(outcome) => outcome.map(CommandResult::from),
@@ -292,6 +298,7 @@ impl MessageRun<'_> {
         &mut self,
         command: &ForwardedCommand,
         is_link_open: bool,
+        now: Instant,
     ) -> Option<CommandResult> {
         let reply_bytes = self.session.replies.get_reply_bytes() + self.output.get_length();
         if let Some(refusal) = self.refused_slots.get(&command.slot) {
@@ -301,7 +308,10 @@ impl MessageRun<'_> {
             || (self.is_overloaded && !command.is_continuation)
         {
             return Some(Outcome::Refused.into());
-        } else if reply_bytes >= MAX_RESPONSE_BYTES && !command.is_continuation {
+        } else if (reply_bytes >= MAX_RESPONSE_BYTES
+            || (command.arrival.is_some() && !self.starts.is_empty() && now >= self.write_end_time))
+            && !command.is_continuation
+        {
             return Some(Outcome::Deferred.into());
         }
         let epoch = self

@@ -34,6 +34,8 @@ pub(super) struct Batches {
     batches: VecDeque<Batch>,
     /// The reads of the open batch that load a row.
     load_count: usize,
+    /// The open batch has a read for which its other replies do not wait.
+    pub has_separate_read: bool,
 }
 
 impl Batches {
@@ -49,7 +51,7 @@ impl Batches {
         self.load_count += 1;
     }
 
-    /// Closes the open batch, and returns whether it waits.
+    /// Closes the open batch, and returns whether it has a read that waits.
     #[inline]
     pub fn close_batch(
         &mut self,
@@ -65,7 +67,7 @@ impl Batches {
             unfinished_count,
             failed_confirmations,
         });
-        unfinished_count > 0
+        std::mem::take(&mut self.has_separate_read) || unfinished_count > 0
     }
 
     #[inline]

@@ -256,11 +256,18 @@ impl ReplyQueue {
     }
 
     /// Adds the entry of a forwarded command, and returns its sequence number.
-    pub(super) fn push_forwarded(&mut self, label: CommandLabel, cost: Cost) -> u64 {
-        if is_loading_read(ReleaseCondition::Forwarded, cost) {
+    pub(super) fn push_forwarded(
+        &mut self,
+        label: CommandLabel,
+        cost: Cost,
+        is_behind_write: bool,
+    ) -> u64 {
+        let condition = ReleaseCondition::Forwarded { is_behind_write };
+        if is_loading_read(condition, cost) {
             self.batches.add_load();
         }
-        self.push_running(label, ReleaseCondition::Forwarded, cost)
+        self.batches.has_separate_read |= is_behind_write && cost.read_count > 0;
+        self.push_running(label, condition, cost)
     }
 
     pub(super) fn finish_forwarded(&mut self, sequence: u64, cost: Cost, result: OperationResult) {
@@ -596,7 +603,9 @@ fn is_load_failure(reply: &[u8]) -> bool {
 fn is_loading_read(condition: ReleaseCondition, cost: Cost) -> bool {
     matches!(
         condition,
-        ReleaseCondition::Loaded(_) | ReleaseCondition::Completed | ReleaseCondition::Forwarded
+        ReleaseCondition::Loaded(_)
+            | ReleaseCondition::Completed
+            | ReleaseCondition::Forwarded { is_behind_write: false }
     ) && cost.read_count > 0
 }
 

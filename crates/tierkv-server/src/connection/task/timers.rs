@@ -23,9 +23,9 @@ const MAX_REDIRECT_REPETITION: Duration = Duration::from_millis(500);
 const MAX_EXTENDED_REPETITION: Duration = Duration::from_secs(3);
 /// A draining node closes a connection that has sent no command for this long.
 const DRAIN_IDLE_TIME: Duration = Duration::from_millis(500);
-/// A draining node takes a pause of this length for the end of a pipeline with writes. A client's
-/// thread can be descheduled for longer than [`PIPELINE_GAP`].
-const DRAIN_PIPELINE_GAP: Duration = Duration::from_millis(100);
+/// Before a close, a pause of this length counts as the end of a pipeline with writes. It covers two
+/// TCP retransmissions, or a client's thread that is descheduled.
+const CLOSE_PIPELINE_GAP: Duration = Duration::from_secs(1);
 /// A client library sends a pipeline in larger parts than this, except for the last one.
 const MIN_PIPELINE_PART_BYTES: u64 = 4096;
 /// Replaces `client_timeout` for a connection that exceeds its share of scarce client buffers.
@@ -41,9 +41,9 @@ pub(super) struct Timers {
     /// The waker that the signals hold. Polling one takes a lock that all threads share.
     signal_waker: Waker,
     drain_deadline: Option<Instant>,
-    /// While the node drains: the client may be sending a pipeline of which a write has started.
+    /// Before a close: the client may be sending a pipeline of which a write has started.
     has_pipeline_write: bool,
-    /// While the node drains: the size of the input when all of it was last answered.
+    /// The size of the input when all of it was last answered.
     answered_offset: u64,
     is_output_withheld: bool,
     /// When a connection that takes no more writes closes although it is not idle.
@@ -289,8 +289,20 @@ impl<T: Transport> Connection<T> {
         let write_timeout = self.session.worker.server.config.write_timeout.get();
         let deadline = *self.timers.close_deadline.get_or_insert(schedule.now + write_timeout);
         let is_idle = self.reader.get_length() == 0 && self.session.replies.is_empty();
-        self.session.is_closing = is_idle
-            || (self.runner.get_stall() == Stall::Input && schedule.check_deadline(deadline));
+        let idle_time = self.runner.get_last_command_time() + CLOSE_PIPELINE_GAP;
+        // A client repeats the applied writes of a pipeline that is interrupted. It reads no reply
+        // until it has sent all of it.
+        let may_interrupt =
+            self.timers.has_pipeline_write && self.session.write_gate.has_timed_out();
+        self.session.is_closing = match may_interrupt {
+            true if is_idle => schedule.check_deadline(idle_time),
+            true if self.output.has_unsent_bytes() => false,
+            _ => {
+                is_idle
+                    || (self.runner.get_stall() == Stall::Input
+                        && schedule.check_deadline(deadline))
+            }
+        };
         self.session.is_closing
     }
 
@@ -305,20 +317,24 @@ impl<T: Transport> Connection<T> {
         self.session.is_closing
     }
 
-    /// Returns whether the output must wait. Past the drain deadline, the last reply to a large pipeline
-    /// with a write waits for further input or for the close, so that the client starts no other pipeline.
+    /// Returns whether the output must wait. Past the drain deadline, or once a write has expired, the
+    /// last reply to a large pipeline with a write waits for further input or for the close, so that the
+    /// client starts no other pipeline.
     #[inline]
     pub(super) fn try_withhold_output(&mut self, had_unanswered_write: bool) -> bool {
         let (timers, offset) = (&mut self.timers, self.reader.get_arrivals().get_read_offset());
-        let Some(deadline) = timers.drain_deadline else { return false };
-        timers.has_pipeline_write |= had_unanswered_write;
+        let has_timed_out = self.session.write_gate.has_timed_out();
+        timers.has_pipeline_write |=
+            had_unanswered_write && (has_timed_out || timers.drain_deadline.is_some());
         if self.reader.get_length() == 0
             && self.session.replies.is_empty()
             && offset > timers.answered_offset
         {
             timers.has_pipeline_write &= offset - timers.answered_offset >= MIN_PIPELINE_PART_BYTES;
             timers.answered_offset = offset;
-            timers.is_output_withheld = timers.has_pipeline_write && Instant::now() >= deadline;
+            timers.is_output_withheld = timers.has_pipeline_write
+                && (has_timed_out
+                    || timers.drain_deadline.is_some_and(|deadline| Instant::now() >= deadline));
         }
         timers.is_output_withheld && !self.session.is_closing
     }
@@ -332,8 +348,8 @@ impl<T: Transport> Connection<T> {
             *self.timers.drain_deadline.get_or_insert(schedule.now + server.config.drain_timeout);
         let is_idle = self.reader.get_length() == 0 && self.session.replies.is_empty();
         let idle_time = match schedule.check_deadline(deadline) {
+            _ if self.timers.has_pipeline_write => CLOSE_PIPELINE_GAP,
             false => DRAIN_IDLE_TIME,
-            true if self.timers.has_pipeline_write => DRAIN_PIPELINE_GAP,
             true => Duration::ZERO,
         };
         // A client repeats the applied writes of a pipeline that is interrupted.

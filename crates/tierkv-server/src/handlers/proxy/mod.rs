@@ -4,7 +4,7 @@ mod split;
 
 use std::sync::Arc;
 
-use tierkv_commands::{CommandError, CommandId, CommandKind, KeyRange, Role, find_command};
+use tierkv_commands::{CommandError, CommandId, CommandKind, KeyRange, Role};
 use tierkv_format::key::get_position_slot;
 
 use self::split::{
@@ -35,12 +35,6 @@ pub(super) struct ProxyWatch {
 pub(crate) struct Proxy {
     pub dispatcher: Dispatcher,
     pub(super) watch: Option<ProxyWatch>,
-}
-
-/// Returns the kind of the write `request`, or of the command that it wraps in `ONCE`.
-fn get_write_kind(request: &Request<'_>) -> WriteKind {
-    let name = (request.command.id == CommandId::Once).then(|| request.arguments.iter().nth(3));
-    WriteKind::from_command(name.flatten().and_then(find_command).unwrap_or(request.command).id)
 }
 
 impl Session {
@@ -98,8 +92,10 @@ impl Session {
             },
         };
         let is_write = command.role == Role::Write;
-        let write_target = (request.first_key.filter(|_| is_write && parts.len() == 1))
-            .map(|key| (key.position, get_write_kind(request)));
+        let write_target =
+            (request.first_key.filter(|_| is_write && parts.len() == 1)).map(|key| {
+                (key.position, WriteKind::from_request(request.command.id, request.arguments))
+            });
         let forward = Forward { parts, merge, is_write, write_target, watch: None };
         if is_write
             && self.is_write_window_full(request)
@@ -154,7 +150,13 @@ impl Session {
         let read_timeout =
             router.read_timeout.filter(|_| request.command.kind == CommandKind::Read);
         let proxy = proxy.as_mut().expect("the session belongs to the non-cluster endpoint");
-        proxy.dispatcher.add_command(replies, request, (*protocol, read_timeout), forward);
+        proxy.dispatcher.add_command(
+            replies,
+            write_gate,
+            request,
+            (*protocol, read_timeout),
+            forward,
+        );
         Flow::Started
     }
 

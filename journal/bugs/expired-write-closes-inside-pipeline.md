@@ -1,0 +1,22 @@
+# In an outage, a node closed a connection inside a long pipeline, and redis-py doubled its increments
+
+- ID: t-clients-11
+- State: fixed
+- Found by: an independent model tester of the clients
+- Test: `expired_write_does_not_close_the_connection_inside_its_pipeline` in `crates/tierkv-server/tests/server/abandoned_writes.rs`
+
+## Symptom
+
+After an outage of 4 s, up to 29,149 of the 800,000 counters of one pipeline were 2, without an exception.
+
+## Cause
+
+Once a write had expired, the connection closed as soon as its socket was empty. redis-py then discards the errors that it has read, and resends everything.
+
+## Fix
+
+As in a drain, the last reply to a large pipeline waits for 1 s without input, and the connection then closes. It stays open while the client has not taken its replies. Every write is refused meanwhile.
+
+## Cost
+
+The last error of such a pipeline comes 1 s later. A client that pauses for longer inside a pipeline can still be interrupted.
