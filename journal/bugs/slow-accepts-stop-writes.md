@@ -18,9 +18,10 @@ A node opened up to 512 connections at once. A queued connection looks establish
 After 16 new connections have timed out without a reply on any later one, a node allows only four that may still be queued. Other requests take the next idle connection.
 Each prompt reply on a new connection raises the limit, and a probe every 100 ms to 1 s replaces connections that hang (`connection_limit.rs`). A hang on a connection that the store has accepted removes the limit.
 
-The same cluster then converged in 28 s, and all of 149,408 writes succeeded. A fixed limit was rejected, because it would add round trips to every wide cold fetch.
+With that alone, the first burst still filled the queue, and the cluster converged after 28 s. So a process also starts with a limit of 32, until that has delayed nothing for 10 s. Every write then succeeds from the sixth second on.
+A permanent limit was rejected, because it would add round trips to every wide cold fetch.
 
 ## Cost
 
-None over HTTPS or on a healthy store. The first burst still fills the accept queue, so requests fail for one timeout. After an outage in which requests hang, an HTTP store gets its connections back over 100 ms and a few round trips.
-While the limit applies, silent idle connections are not replaced before they time out.
+None over HTTPS. Over HTTP, the first burst of a starting process takes up to three more round trips. A later burst can still fill the accept queue, and requests then fail until it has emptied. After an outage in which requests hang, an HTTP store gets its connections back over 100 ms and a few round trips.
+While the limit applies to a slow store, silent idle connections are not replaced before they time out.

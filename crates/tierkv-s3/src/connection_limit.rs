@@ -11,12 +11,16 @@ use tokio::time::Instant;
 /// The limit starts after this many abandoned new connections without a reply on any new one.
 const MIN_ABANDONED_COUNT: u32 = 16;
 /// The limit on unconfirmed connections starts here. Each first reply within [`PROMPT_REPLY_TIME`] adds one.
-const INITIAL_LIMIT: u64 = 4;
+const MIN_LIMIT: u64 = 4;
 const PROMPT_REPLY_TIME: Duration = Duration::from_millis(500);
 /// At this value the limit is removed.
 const MAX_LIMIT: u64 = 256;
 /// It is also removed once it has delayed no connection for this long.
 const IDLE_LIFETIME: Duration = Duration::from_secs(60);
+/// All nodes may start together, each with hundreds of takeovers and no connection. So a process starts with this
+/// limit, which is removed sooner.
+const START_LIMIT: u64 = 32;
+const START_IDLE_LIFETIME: Duration = Duration::from_secs(10);
 /// Unconfirmed connections can hang forever, so one more may open after this time without any reply,
 const SILENT_PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// and after this time in any case.
@@ -34,6 +38,9 @@ pub(crate) struct NewConnection {
 
 pub(crate) struct ConnectionLimit {
     max_unconfirmed_count: Option<u64>,
+    idle_lifetime: Duration,
+    /// A new connection has waited for [`PROMPT_REPLY_TIME`] or longer.
+    has_slow_connection: bool,
     last_opened_number: u64,
     last_confirmed_number: u64,
     abandoned_count: u32,
@@ -45,7 +52,9 @@ pub(crate) struct ConnectionLimit {
 impl ConnectionLimit {
     pub fn new(now: Instant) -> Self {
         Self {
-            max_unconfirmed_count: None,
+            max_unconfirmed_count: Some(START_LIMIT),
+            idle_lifetime: START_IDLE_LIFETIME,
+            has_slow_connection: false,
             last_opened_number: 0,
             last_confirmed_number: 0,
             abandoned_count: 0,
@@ -56,7 +65,12 @@ impl ConnectionLimit {
     }
 
     pub fn is_active(&self, now: Instant) -> bool {
-        self.max_unconfirmed_count.is_some() && now - self.needed_at < IDLE_LIFETIME
+        self.max_unconfirmed_count.is_some() && now - self.needed_at < self.idle_lifetime
+    }
+
+    /// Returns whether closed connections would be slow to replace.
+    pub fn is_opening_slow(&self, now: Instant) -> bool {
+        self.has_slow_connection && self.is_active(now)
     }
 
     /// Returns the number of a connection that may open now, or else the time of the next probe.
@@ -92,6 +106,8 @@ impl ConnectionLimit {
                 .max_unconfirmed_count
                 .map(|limit| limit + 1)
                 .filter(|limit| *limit < MAX_LIMIT);
+        } else {
+            self.has_slow_connection = true;
         }
     }
 
@@ -104,7 +120,8 @@ impl ConnectionLimit {
         }
         self.abandoned_count = self.abandoned_count.saturating_add(1);
         if self.abandoned_count >= MIN_ABANDONED_COUNT {
-            (self.max_unconfirmed_count, self.needed_at) = (Some(INITIAL_LIMIT), now);
+            (self.max_unconfirmed_count, self.needed_at) = (Some(MIN_LIMIT), now);
+            (self.idle_lifetime, self.has_slow_connection) = (IDLE_LIFETIME, true);
         }
     }
 }
@@ -124,15 +141,16 @@ mod tests {
     fn limit_starts_with_abandoned_connections_and_ends_if_they_were_accepted() {
         let start = Instant::now();
         let mut limit = ConnectionLimit::new(start);
-        let hung = open_connections(&mut limit, start);
-        let now = start + Duration::from_secs(5);
+        assert_eq!(open_connections(&mut limit, start).len() as u64, START_LIMIT);
+        let hung = open_connections(&mut limit, start + START_IDLE_LIFETIME);
+        let now = start + START_IDLE_LIFETIME + Duration::from_secs(5);
         hung[..50].iter().for_each(|connection| limit.record_abandonment(*connection, now));
         let probes = open_connections(&mut limit, now);
         assert_eq!((hung.len(), probes.len()), (100, 1));
         assert_eq!(limit.try_open(now), Err(now + SILENT_PROBE_INTERVAL));
 
         limit.record_reply(Some(probes[0]), now);
-        assert_eq!(open_connections(&mut limit, now).len() as u64, INITIAL_LIMIT + 1);
+        assert_eq!(open_connections(&mut limit, now).len() as u64, MIN_LIMIT + 1);
         assert!(limit.is_active(now) && !limit.is_active(now + IDLE_LIFETIME));
         limit.record_abandonment(hung[50], now);
         assert_eq!(open_connections(&mut limit, now).len(), 100);

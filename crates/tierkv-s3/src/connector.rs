@@ -59,8 +59,8 @@ impl Connector {
         Self { inner, shared: Arc::new(SharedLimit { limit, change: Notify::new() }) }
     }
 
-    pub fn is_limited(&self) -> bool {
-        self.shared.limit.lock().is_active(Instant::now())
+    pub fn is_opening_slow(&self) -> bool {
+        self.shared.limit.lock().is_opening_slow(Instant::now())
     }
 
     /// Runs `request` of a client that uses this connector, and reports its result or its cancellation to the limit.

@@ -55,7 +55,7 @@ impl ConnectionPool {
         if self.idle_count > 0
             && now >= self.earliest_replacement
             && self.unanswered_since.take_if(|time| now - *time >= SILENCE_TIMEOUT).is_some()
-            && !self.connector.is_limited()
+            && !self.connector.is_opening_slow()
         {
             tracing::debug!("replacing the idle connections to the store");
             self.client = create_client(&self.connector);
