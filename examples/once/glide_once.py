@@ -10,9 +10,9 @@ from tierkv import IndeterminateError, create_request_id
 
 RETRY_TIMEOUT_SECONDS = 30
 # GLIDE raises `RequestError` for its own failures too, so only these replies end the attempts.
-FINAL_REPLY = re.compile(
-    r"\b(ResponseError|WRONGTYPE|CrossSlot|NOPERM|PermissionDenied|APPLIED|LOSTDELETES)\b"
-)
+FINAL_REPLY = re.compile(r"\b(ResponseError|WRONGTYPE|CrossSlot|APPLIED|LOSTDELETES)\b")
+# A denial says nothing about an earlier attempt, but a retry does not help.
+DENIAL = re.compile(r"\b(NOPERM|PermissionDenied)\b")
 
 
 def connect(host: str, port: int) -> glide.GlideClusterClient:
@@ -41,6 +41,6 @@ def execute_once(
         except glide.RequestError as error:
             if FINAL_REPLY.search(str(error)):
                 raise
-            if time.monotonic() > deadline:
+            if DENIAL.search(str(error)) or time.monotonic() > deadline:
                 raise IndeterminateError(request_id) from error
         time.sleep(random.uniform(0.05, 0.25))

@@ -3,19 +3,23 @@
 use std::time::{Duration, Instant};
 
 use redis::cluster_async::ClusterConnection;
-use redis::{RedisResult, Value};
+use redis::{ErrorKind, RedisResult, Value};
 
 const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const TRANSIENT_CODES: [&str; 5] = ["INDETERMINATE", "UNAVAILABLE", "OOM", "TRYAGAIN", "MOVED"];
+/// Any other refusal, such as NOAUTH or CORRUPT, says nothing about an earlier attempt.
+const FINAL_CODES: [&str; 5] = ["ERR", "WRONGTYPE", "CROSSSLOT", "APPLIED", "LOSTDELETES"];
 
-/// Runs a write whose second element is its key. After a timeout its outcome is unknown.
+/// Runs a write whose second element is its key. `request_id` is a new UUIDv7. After an error of
+/// [`ErrorKind::Client`] the outcome is unknown: repeat the call with the same `request_id`.
 pub async fn execute_once(
     connection: &mut ClusterConnection,
     command: &[String],
+    request_id: &str,
 ) -> RedisResult<Value> {
     let mut request = redis::cmd("ONCE");
-    request.arg(&command[1]).arg(uuid::Uuid::now_v7().to_string()).arg(command);
+    request.arg(&command[1]).arg(request_id).arg(command);
     let deadline = Instant::now() + RETRY_TIMEOUT;
     loop {
         match request.query_async(connection).await {
@@ -25,6 +29,10 @@ pub async fn execute_once(
                     && Instant::now() < deadline =>
             {
                 tokio::time::sleep(RETRY_INTERVAL).await;
+            }
+            Err(error) if error.code().is_none_or(|code| !FINAL_CODES.contains(&code)) => {
+                let description = "the outcome of the write is unknown";
+                return Err((ErrorKind::Client, description, error.to_string()).into());
             }
             result => return result,
         }

@@ -58,7 +58,11 @@ fn main() -> Result<()> {
                 all.for_each(|command| _ = pipeline.add_command(command));
                 runtime.block_on(pipeline.query_async(&mut async_connection))?
             }
-            _ => runtime.block_on(example::execute_once(&mut async_connection, &commands[0]))?,
+            _ => runtime.block_on(example::execute_once(
+                &mut async_connection,
+                &commands[0],
+                &uuid::Uuid::now_v7().to_string(),
+            ))?,
         })
     };
     for line in std::io::stdin().lines() {
