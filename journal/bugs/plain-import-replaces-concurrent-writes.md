@@ -15,8 +15,16 @@ Each row is an ordinary write, which is linearizable but can come at any time du
 
 ## Fix
 
-None was built. A barrier, as `--bulk` uses, shows only that a key was written. It would discard the whole imported row of every key whose counters are in use, and merging into such rows is the purpose of this mode.
-Keeping single fields needs a write time for each field, in a new format. Use `--bulk` where concurrent writes must win.
+One was built and rejected: each node remembered every key that a client had written, without a memory limit, and `IMPORT` skipped those rows.
+An import then refreshed one field of 20,300 hashes on three nodes, while clients set that field in 300 and incremented another field in 4,440. It ran once in each case.
+
+| | Writes replaced, of 300 | Rows with a counter that kept their old field, of 4,440 |
+|---|---|---|
+| No fault | 0 | 4,440 |
+| One node killed | 103 | 2,903 |
+
+So the rule withholds fresh values from exactly the keys that are in use, and merging into such rows is the purpose of this mode. A barrier, as `--bulk` uses, would survive the kill, but also knows only keys.
+Keeping single fields through failovers needs a durable write time for each field, in a new format, which was not built. Use `--bulk` where concurrent writes must win.
 
 ## Cost
 
