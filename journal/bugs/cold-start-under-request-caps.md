@@ -3,7 +3,7 @@
 - ID: K15
 - State: partly fixed
 - Found by: the cold-start scenario
-- Test: `cold_start_finishes_under_a_low_cap_on_log_downloads` in `crates/tierkv-cluster/tests/cluster/throttling.rs`
+- Test: `cold_start_finishes_under_a_low_cap_on_log_downloads` and `cold_start_of_four_nodes_finishes_under_one_low_cap` in `crates/tierkv-cluster/tests/cluster/throttling.rs`
 
 ## Symptom
 
@@ -21,12 +21,13 @@ With 220 GETs/s for the logs of 120 namespaces, [few had an owner after 30 s](..
 
 ## Cause
 
-Unknown for the read. A takeover failed once one log had waited three times for 10 s behind the node's rate limit, or none of its own logs had arrived for 20 s.
+Unknown for the read: its timers allow a hold of 1.4 s and then a load of 0.3 s, so it probably also waited for the CPU or the network.
+A takeover failed once one log had waited three times for 10 s behind the node's rate limit, or none of its own logs had arrived for 20 s.
 It then discarded its finished downloads, and the next attempt used the cap for the same logs.
 
 ## Fix
 
-While the store is throttled or congested, a takeover repeats its downloads until none has succeeded for 120 s. The test's takeovers then finish within twice the time that the cap allows for the logs.
+While the store is throttled or congested, a takeover repeats its downloads until none has succeeded for 120 s. The tests' takeovers then finish within twice the time that the cap allows for the logs.
 Nothing was changed for the read.
 
 ## Cost

@@ -17,7 +17,7 @@ A write is held for at most 2.8 s, and a move needs several store requests in se
 
 ## Fix
 
-No new fix was tried. [Earlier work](../planned-moves.md) ended the failed reads, and raised the hold from 0.7 s.
+No new fix was tried. A longer hold would pass the `write_timeout` of 3 s, so a fix needs fewer store requests in a move. [Earlier work](../planned-moves.md) ended the failed reads, and raised the hold from 0.7 s.
 
 ## Cost
 
