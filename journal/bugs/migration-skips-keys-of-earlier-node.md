@@ -3,7 +3,7 @@
 - ID: test-endpoint-5
 - State: fixed
 - Found by: an independent model tester of the first fixes
-- Test: none, because it needs a node of an earlier release; checked with the tester's script
+- Test: `node_without_import_mirror_stops_the_migration` in `crates/tierkv/tests/process/bulk/migration_earlier_nodes.rs`
 
 ## Symptom
 

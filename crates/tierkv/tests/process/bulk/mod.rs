@@ -8,6 +8,7 @@ mod ingest;
 mod large_transactions;
 mod migration;
 mod migration_deletes;
+mod migration_earlier_nodes;
 mod migration_guards;
 mod parquet_files;
 mod resuming;
