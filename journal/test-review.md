@@ -57,7 +57,7 @@ Moved helpers, new signatures and added cases are omitted.
 | Server, `libraries.rs` | The survivor's challenges fail | As strict: the same assertions, in the state that still reaches them |
 | Simulation, `clocks.rs` | After all nodes pause in an outage, a cached read must fail instead of succeed | **Still weaker**, as the cost of a safe `node forget`. P6 now states the exception, and the old assertion is an expected failure: the nodes receive the same as ones that were forgotten while paused. A second test makes that assertion after a gap that is too short for `node forget` |
 | Simulation's random seeds; cluster, `random_faults.rs` | An operator forgets former processes whenever a status asks | Restored for plain crashes: the operator acts only in a run that has replaced a machine or damaged a transfer |
-| `test_async_failures.py` | 5ee787a deleted the test that every `flush` raises until a failed write has run | **Still weaker**, with the rule and its promise: consumers that share a client must now call `submit` and `flush` in one task. Restore the rule, or keep the deleted assertion as an expected failure |
+| `test_async_failures.py` | 5ee787a deleted the test that every `flush` raises until a failed write has run | **Still weaker**, with the rule and its promise: consumers that share a client must now call `submit` and `flush` in one task. The deleted assertion is now an expected failure |
 
 ## Changes after 5ee787a
 

@@ -1,9 +1,9 @@
 # One task's flush took the failure of another task's write
 
 - ID: clients-3, test-python-1, test-python-2, test-python-5, test-python-6
-- State: fixed
+- State: partly fixed
 - Found by: an independent model tester of the clients and connectors
-- Test: `test_a_flush_does_not_take_the_failure_of_another_consumer` in `tests/clients/test_async_failures.py`
+- Test: `test_a_flush_does_not_take_the_failure_of_another_consumer`, and the expected failure `test_every_flush_raises_until_a_write_with_a_stored_id_has_run`, in `tests/clients/test_async_failures.py`
 
 ## Symptom
 
@@ -24,6 +24,7 @@ A second model tester broke it in four ways. A child consumer took its parent's 
 return their coroutine, and no refusal depends on a task.
 
 Also rejected: raising until each failed ID is repeated never ends for a consumer that replays with new IDs.
+So only the first `flush` of a task raises. A consumer that shares a client, and calls `flush` both in its own task and in others, can miss a failure.
 
 ## Cost
 

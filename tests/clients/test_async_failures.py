@@ -371,3 +371,16 @@ async def test_writes_that_fail_at_different_times_are_replayed_in_their_first_o
         for command, request_id in zip(commands, request_ids, strict=True):
             await client.write(command, request_id=request_id)
         assert await client.fetch([("EXISTS", "{order}a", "{order}b")], timeout=30) == [0]
+
+
+@pytest.mark.xfail(
+    reason="journal/bugs/flush-takes-other-error.md", strict=True, raises=pytest.fail.Exception
+)
+async def test_every_flush_raises_until_a_write_with_a_stored_id_has_run(
+    client: tierkv.AsyncClient, batch_errors: list[Exception]
+) -> None:
+    batch_errors.append(redis.ConnectionError())
+    await client.submit(("INCR", "stored"), request_id="stored")
+    for _ in range(3):
+        with pytest.raises(tierkv.IndeterminateError):
+            await client.flush()

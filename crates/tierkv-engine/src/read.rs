@@ -181,6 +181,7 @@ impl Namespace {
                 keys: queued_keys,
                 last_batch,
                 turn: sequence.add_read(keys, last_batch),
+                turn_deadline: None,
                 progress: self.progress.clone(),
                 deadline: Instant::now() + self.engine.config.read_timeout.get(),
             })

@@ -72,6 +72,9 @@ pub(crate) struct QueuedWrites {
     pub turn: ReadTurn,
     pub progress: Arc<Progress>,
     pub deadline: Instant,
+    /// From the client's read timeout. The earlier reads end by their own deadlines, except for a load
+    /// that continues in the background.
+    pub turn_deadline: Option<Instant>,
 }
 
 impl QueuedWrites {
@@ -125,10 +128,11 @@ pub struct LoadedRead {
 }
 
 impl LoadedRead {
-    /// Makes a wait for a commit fail at `deadline`, if not earlier.
+    /// Makes a wait for a commit or for an earlier read fail at `deadline`, if not earlier.
     pub(crate) fn limit_commit_wait(mut self, deadline: Instant) -> Self {
         if let Some(queued) = &mut self.queued {
             queued.deadline = queued.deadline.min(deadline);
+            queued.turn_deadline = Some(deadline);
         }
         self
     }
@@ -147,7 +151,13 @@ impl LoadedRead {
             None => is_same_reply(left, right),
         };
         if let Some(queued) = &mut self.queued {
-            queued.turn.wait_for_earlier_reads().await;
+            let turn = queued.turn.wait_for_earlier_reads();
+            match queued.turn_deadline {
+                None => turn.await,
+                Some(deadline) => Box::pin(timeout_at(deadline, turn)).await.map_err(|_| {
+                    TreeError::Unavailable("an earlier read of the connection is not ready".into())
+                })?,
+            }
             queued.apply_visible_batches(&mut self.records);
         }
         let mut snapshot = Snapshot::new(&self.records, now_ms)?;

@@ -86,8 +86,8 @@ fn write_digest_input<'a>(
 /// 64 would pass for a UUIDv7 with an arbitrary time.
 fn parse_id_time_ms(id: &str) -> Option<u64> {
     match id.len() {
-        // The decoder discards the two excess bits of the first digit; decimal IDs are not ULIDs.
-        26 if id.starts_with('0') && !id.bytes().all(|byte| byte.is_ascii_digit()) => {
+        // The decoder discards the two excess bits of the first digit; hexadecimal IDs are not ULIDs.
+        26 if id.starts_with('0') && !id.bytes().all(|byte| byte.is_ascii_hexdigit()) => {
             let time_ms = ulid::Ulid::from_string(id).ok()?.timestamp_ms();
             (time_ms >= EARLIEST_ULID_MS).then_some(time_ms)
         }

@@ -8,7 +8,7 @@ use tierkv_commands::{
 };
 use tierkv_runtime::Env;
 use tierkv_server::Port;
-use tierkv_store::Fault;
+use tierkv_store::{Fault, FaultRule};
 use tierkv_testkit::exact_reply::ExactReply;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -430,4 +430,24 @@ async fn expiry_follows_every_write_that_a_multi_key_request_orders_before_it() 
         stale_reads.extend((state_replies != ["$new"]).then_some(lease_read));
     }
     assert!(stale_reads.is_empty(), "the old state followed {stale_reads:?}");
+}
+
+/// The first read has failed, and its row keeps loading in the background.
+#[tokio::test(start_paused = true)]
+async fn read_timeout_of_the_client_bounds_the_wait_for_an_earlier_read() {
+    let fixture = Fixture::start(0).await;
+    fixture.run_pipeline(STEP, &["SET @cold 1"]).await;
+    fixture.nodes[0].cluster.list_owned_namespaces()[0].flush_memtable().await.unwrap();
+    fixture.run_pipeline(STEP, &["SET @lease 1 PX 200"]).await;
+    let slow_tables = FaultRule::new(Fault::Latency(6 * STEP)).with_key("/table/");
+    fixture.nodes[0].backend.set_client_faults([slow_tables]);
+    fixture.pause_commits(8 * STEP);
+    let read_rows = async {
+        let start_time = Instant::now() + 2 * STEP;
+        let reads = ["CLIENT READTIMEOUT 20", "MGET @lease @cold", "GET @lease"];
+        let replies = fixture.run_pipeline(2 * STEP, &reads).await;
+        assert!(replies[1..].iter().all(|reply| reply.starts_with("-UNAVAILABLE")), "{replies:?}");
+        assert!(start_time.elapsed() < STEP / 4, "{:?}", start_time.elapsed());
+    };
+    tokio::join!(fixture.run_pipeline(Duration::ZERO, &["PERSIST @lease"]), read_rows);
 }

@@ -140,3 +140,11 @@ async fn edits_of_a_wide_hash_stay_invisible_until_their_commit() {
     assert_eq!(client.receive_replies(2).await, [":0", ":0"]);
     assert_eq!(other.call("HGET wide f1").await, "$9");
 }
+
+/// As a ULID, this ID would have a time in 2018.
+#[tokio::test(start_paused = true)]
+async fn hexadecimal_request_id_of_26_digits_never_expires() {
+    let node = start_single_node(ServerConfig::default()).await;
+    let write = "ONCE key 01c4f09e77b2a6d3058e1fab92 INCR key";
+    node.connect().check_steps(false, &[(write, ":1"); 2]).await;
+}
