@@ -15,7 +15,7 @@ The verdicts on Rust tests come from reading. The first reviewer restored a6c708
 | 93a6c52, 6ca5450 | No ingests in the default seeds; two writes in the log model | Restored by 681047b |
 | a6c708e | The endpoint test allowed any read pause, and ran no fault of the entry node | Restored: no read error, 2 s for a fetch, and four faults of the entry node. Its graceful restart may repeat no write |
 | 63fe134 | Half of the reads of a former owner are single; some clients prefer long transactions | As strict. No oracle or required probe changed, both earlier workloads remain, and the forced SSD reads apply only to two new planted bugs |
-| bf8a537, 117e55d, ea05b57 | The promise on abandoned writes got exceptions | **Still weaker** behind a proxy, and for a lost FIN of some writes without TLS. The exceptions for deletes and for 12 ms are gone |
+| bf8a537, 117e55d, ea05b57 | The promise on abandoned writes got exceptions | **Still weaker** behind a proxy, and for a lost FIN without TLS. The exceptions for deletes and for 12 ms are gone |
 | 781e079 | Failover lost its limit of 2 s | Restored in the guarantees |
 | e5d4d7a | A cluster-port scan could miss keys | Restored: it is complete or fails |
 | 77de0be | "Service resumes once faults stop" was removed | Restored, except where the guarantees name a step for the operator |

@@ -54,7 +54,7 @@ pub struct State {
     sees_close: bool,
     /// The input ends within a request, or has a missing segment.
     has_missing_input: bool,
-    /// The SET follows idle time, and node 0 can send a byte that reaches the client's own socket.
+    /// The SET follows idle time, and a reply or a byte of a TLS record reaches the client's own socket.
     allows_probe: bool,
     is_expired: bool,
     predates_failover: bool,

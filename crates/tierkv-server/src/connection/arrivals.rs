@@ -257,7 +257,7 @@ impl ArrivalTracker {
         input_end: InputEnd,
         deadlines: CheckDeadlines,
         now: Instant,
-        request_proof: Option<&mut dyn FnMut() -> bool>,
+        send_probe: Option<&mut dyn FnMut() -> bool>,
     ) -> bool {
         self.is_close_confirmed = self.peer_state != PeerState::Open;
         // By this time the input that a full window held back will have arrived.
@@ -265,7 +265,7 @@ impl ArrivalTracker {
         self.close_check_time = match held_input_time {
             _ if self.is_close_confirmed => None,
             Some(time) if now < time => Some(time),
-            _ => self.network_delay.advance_close_check(input_end, deadlines, now, request_proof),
+            _ => self.network_delay.advance_close_check(input_end, deadlines, now, send_probe),
         };
         self.close_check_time.is_none()
     }

@@ -295,16 +295,6 @@ impl Input {
         command.is_some_and(|command| WriteKind::from_command(command.id) == WriteKind::Delete)
     }
 
-    /// Lists the valid commands that have been parsed and have not started.
-    pub fn list_parsed_commands(&self) -> impl Iterator<Item = (&'static Command, Arguments<'_>)> {
-        let mut offset = self.start;
-        self.window[self.next_index..].iter().filter_map(move |request| {
-            let arguments = self.parser.get_arguments(request.frame, &self.buffer[offset..]);
-            offset += request.frame.get_length();
-            Some((request.command?, arguments))
-        })
-    }
-
     /// Describes the first request of a filled window, if it may write.
     #[inline]
     pub fn peek_write(&self) -> Option<NextWrite> {

@@ -213,13 +213,13 @@ impl NetworkDelay {
 
     /// Continues a check for a close, after a probe at `now` found none and all input was acknowledged.
     /// Returns when to call it again, or `None` once the check has ended. If the check needs a proof,
-    /// `request_proof` returns whether the connection has output for the client to acknowledge.
+    /// `send_probe` returns whether it has sent a byte for the client to acknowledge (A7).
     pub fn advance_close_check(
         &mut self,
         input_end: InputEnd,
         deadlines: CheckDeadlines,
         now: Instant,
-        request_proof: Option<&mut dyn FnMut() -> bool>,
+        send_probe: Option<&mut dyn FnMut() -> bool>,
     ) -> Option<Instant> {
         let check = self.check.get_or_insert(CloseCheck { start_time: now, idle_since: None });
         let (start_time, idle_since) = (check.start_time, *check.idle_since.get_or_insert(now));
@@ -241,10 +241,10 @@ impl NetworkDelay {
             && self.get_gap().is_some()
             && !self.path.is_window_closed;
         let conclusion = conclusion.filter(|(fin_time, _)| {
-            let is_proof_pending = |request: &mut dyn FnMut() -> bool| {
-                now >= deadlines.write || self.path.has_unacknowledged_output || request()
+            let is_proof_pending = |send_probe: &mut dyn FnMut() -> bool| {
+                now >= deadlines.write || self.path.has_unacknowledged_output || send_probe()
             };
-            !(may_hide_fin && now >= *fin_time && request_proof.is_some_and(is_proof_pending))
+            !(may_hide_fin && now >= *fin_time && send_probe.is_some_and(is_proof_pending))
         });
         match conclusion {
             Some((fin_time, open_time)) if now >= fin_time => self.open_time = open_time,

@@ -9,11 +9,9 @@ use tierkv_runtime::instrument::record_probe;
 use tokio::time::Instant;
 
 use super::arrivals::ArrivalTracker;
-use super::client_proof::{ProofSource, request_proof};
 use super::input::{Input, STREAMING_CAPACITY};
 use super::limits::Limits;
 use super::network_delay::{CheckDeadlines, InputEnd};
-use super::output::Output;
 use super::poll_monitor::estimate_socket_wait;
 use super::transport::{PeerState, Transport};
 use crate::handlers::Session;
@@ -200,7 +198,6 @@ impl Reader {
         &mut self,
         transport: &impl Transport,
         session: &mut Session,
-        output: &mut Output,
     ) -> bool {
         let Some(arrival) = session.write_gate.get_checked_arrival() else { return true };
         let write_timeout = session.worker.server.config.write_timeout.get();
@@ -212,14 +209,15 @@ impl Reader {
         transport.acknowledge_input();
         let now = Instant::now();
         self.arrivals.record_probe(transport.probe_socket(), now);
-        let (needs_proof, mut source) = (session.write_gate.needs_proof(), ProofSource::None);
-        let request: &mut dyn FnMut() -> bool = &mut || {
-            source = request_proof(transport, session, &self.input, output);
-            source != ProofSource::None
+        let mut has_sent_probe = false;
+        let send_probe: &mut dyn FnMut() -> bool = &mut || {
+            has_sent_probe = transport.try_send_probe();
+            has_sent_probe
         };
-        let request = needs_proof.then_some(request);
-        let is_finished = self.arrivals.try_finish_close_check(input_end, deadlines, now, request);
-        if source == ProofSource::TransportProbe {
+        let send_probe = session.write_gate.needs_proof().then_some(send_probe);
+        let is_finished =
+            self.arrivals.try_finish_close_check(input_end, deadlines, now, send_probe);
+        if has_sent_probe {
             self.arrivals.record_reply(now);
         }
         if is_finished {

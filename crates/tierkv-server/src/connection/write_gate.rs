@@ -195,7 +195,7 @@ impl WriteGate {
         is_continuation: bool,
     ) {
         self.request_close_check(arrival);
-        self.needs_proof |= !is_continuation && !is_bug_planted("no_client_proof");
+        self.needs_proof |= !is_continuation;
     }
 
     pub(super) fn needs_proof(&self) -> bool {
@@ -380,7 +380,7 @@ impl WriteGate {
         let is_overtaken = get_conflict_time(&history, kind) > timing.earliest_close_time
             && !is_bug_planted("no_overtaking_check");
         if is_overtaken && !batch.arrival.is_connection_closed {
-            self.request_overtaken_write_check(batch.arrival, inherited == Some(Outcome::Queued));
+            self.request_overtaken_write_check(batch.arrival, completes_row);
             return Err(Rejection::NeedsCloseCheck);
         }
 

@@ -43,8 +43,8 @@ use self::lost_watches::LostWatches;
 use self::proxy::Proxy;
 use self::transaction::{OpenTransaction, WatchedKeys};
 use crate::connection::{
-    ClientChecks, HeldNamespace, LoadGate, ReleaseCondition, ReplyGate, ReplyProbe, ReplyQueue,
-    Request, Router, Routing, WriteGate,
+    ClientChecks, HeldNamespace, LoadGate, ReleaseCondition, ReplyGate, ReplyQueue, Request,
+    Router, Routing, WriteGate,
 };
 use crate::failure::Failure;
 use crate::monitoring::CommandLabel;
@@ -90,7 +90,6 @@ pub(crate) struct Session {
     pub is_read_only: bool,
     pub load_gate: LoadGate,
     pub reply_gate: ReplyGate,
-    pub reply_probe: ReplyProbe,
     /// No further command starts; the connection closes once the earlier ones are answered.
     pub is_closing: bool,
     /// Present until the client authenticates.
@@ -145,7 +144,6 @@ impl Session {
             is_read_only: false,
             load_gate: LoadGate::default(),
             reply_gate: ReplyGate::default(),
-            reply_probe: ReplyProbe::default(),
             is_closing: false,
             authentication_deadline: None,
             user: None,
@@ -173,11 +171,6 @@ impl Session {
         self.transaction.is_some()
     }
 
-    pub fn has_watch(&self) -> bool {
-        !self.watched_keys.watches.is_empty()
-            || self.proxy.as_ref().is_some_and(|proxy| proxy.watch.is_some())
-    }
-
     #[inline]
     pub fn get_size_bytes(&self) -> usize {
         self.replies.get_size_bytes()
@@ -192,9 +185,6 @@ impl Session {
             return Flow::Blocked;
         }
         self.is_behind_barrier = false;
-        if !self.reply_probe.try_admit_request(request, &self.replies) {
-            return Flow::Blocked;
-        }
         if self.write_gate.is_fenced() {
             let label = CommandLabel::new(request, request.first_key.map(|key| key.get_slot()));
             self.replies.push_failure(label, Failure::StaleConnection);

@@ -105,7 +105,7 @@ async fn run_writes(
         accepted_socket.attach_filter(&DROP_FIN).unwrap();
         // The node sees the same as if the client had closed before the later write.
         client_socket.attach_filter(&[DROP]).unwrap();
-        client.send(&[case.delayed_write.replace("{}", key)]).await;
+        client.send(&Vec::from_iter(case.delayed_write.replace("{}", key).split(';'))).await;
         sleep(Duration::from_millis(100)).await;
         client_socket.shutdown(Shutdown::Both).unwrap();
         return client_socket.detach_filter().unwrap();
@@ -195,25 +195,23 @@ async fn retransmitted_write_waits_for_the_fin_behind_a_partial_request() {
 }
 
 #[tokio::test]
-async fn write_whose_fin_is_lost_does_not_undo_a_delete() {
+async fn write_whose_fin_is_lost_does_not_undo_a_delete_with_tls() {
+    for delayed_write in ["SET {} old", "INCR {}", "DEL {};SET {} old"] {
+        let case =
+            Case { delayed_write, close: Close::Lost, later_write: "DEL {}", expected: "$null" };
+        check_case_with_tls_modes(case, &[true]).await;
+    }
+}
+
+#[tokio::test]
+async fn transaction_whose_fin_is_lost_does_not_undo_a_delete() {
     check_case(Case {
-        delayed_write: "SET {} old",
+        delayed_write: "MULTI;SET {} old;EXEC",
         close: Close::Lost,
         later_write: "DEL {}",
         expected: "$null",
     })
     .await;
-}
-
-#[tokio::test]
-async fn increment_whose_fin_is_lost_does_not_undo_a_delete_with_tls() {
-    let case = Case {
-        delayed_write: "INCR {}",
-        close: Close::Lost,
-        later_write: "DEL {}",
-        expected: "$null",
-    };
-    check_case_with_tls_modes(case, &[true]).await;
 }
 
 #[tokio::test]

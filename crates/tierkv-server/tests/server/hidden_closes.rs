@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
-use tierkv_runtime::instrument::plant_bug;
 use tierkv_server::{Port, ServerConfig};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, sleep};
 
 use crate::abandoned_writes::read_final_value;
@@ -33,51 +32,14 @@ async fn connect_before_delete(node: &Node, port: Port, key: &str) -> Client {
     client
 }
 
-async fn read_until_close(client: &mut Client) -> String {
-    let mut output = String::new();
-    let read = client.0.read_to_string(&mut output);
-    tokio::time::timeout(Duration::from_secs(10), read).await.unwrap().unwrap();
-    output
-}
-
-#[tokio::test(start_paused = true)]
-async fn write_whose_fin_is_lost_does_not_undo_a_later_write() {
-    for port in PORTS {
-        for (abandoned, later_write, expected) in [
-            (&["SET key old"][..], "DEL key", "$null"),
-            (&["SET key old EX 100"], "SET key new", "$new"),
-            (&["HSET key field old", "EXPIRE key 100"], "DEL key", "$null"),
-            (&["DEL key"], "SET key new", "$new"),
-            (&["SET other 1", "SET key old"], "DEL key", "$null"),
-            (&["INCR other", "INCR key"], "DEL key", "$null"),
-            (&["GET other", "INCR key"], "DEL key", "$null"),
-            (&["MULTI", "INCR key", "EXEC"], "DEL key", "$null"),
-        ] {
-            let node = start_single_node(ServerConfig::default()).await;
-            deliver_without_fin(&node, port, abandoned, later_write).await;
-            assert_eq!(read_final_value(&node, "key").await, expected, "{abandoned:?}, {port:?}");
-        }
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn write_whose_fin_is_lost_undoes_a_delete_without_a_proof() {
-    plant_bug(Some("no_client_proof"));
-    for port in PORTS {
-        let node = start_single_node(ServerConfig::default()).await;
-        deliver_without_fin(&node, port, &["SET key old"], "DEL key").await;
-        assert_eq!(read_final_value(&node, "key").await, "$old", "{port:?}");
-    }
-}
-
 /// Known issue: journal/bugs/abandoned-write-with-hidden-close.md
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the abandoned increment restored the key")]
-async fn lone_increment_whose_fin_is_lost_does_not_undo_a_delete() {
+#[should_panic(expected = "the abandoned write restored the key")]
+async fn lone_write_whose_fin_is_lost_does_not_undo_a_delete_without_tls() {
     let node = start_single_node(ServerConfig::default()).await;
-    deliver_without_fin(&node, Port::Cluster, &["INCR key"], "DEL key").await;
+    deliver_without_fin(&node, Port::Cluster, &["SET key old"], "DEL key").await;
     let value = read_final_value(&node, "key").await;
-    assert_eq!(value, "$null", "the abandoned increment restored the key");
+    assert_eq!(value, "$null", "the abandoned write restored the key");
 }
 
 #[tokio::test(start_paused = true)]
@@ -110,43 +72,22 @@ async fn waiting_client_gets_whole_replies_without_a_timeout() {
     }
 }
 
+/// After a close instead, a library would resend the pipeline.
 #[tokio::test(start_paused = true)]
-async fn error_after_a_probe_closes_the_connection_and_starts_no_unrepeatable_write() {
-    for port in PORTS {
-        let node = start_single_node(ServerConfig::default()).await;
-        let mut client = connect_before_delete(&node, port, "key").await;
-        node.connect().call("SET counter 1").await;
-        node.cut_off_store();
-        client.send(&["HSET key field 1", "EXPIRE key 100", "PING"]).await;
-        sleep(Duration::from_millis(100)).await;
-        client.send(&["INCR counter"]).await;
-        assert_eq!(read_until_close(&mut client).await, ":", "{port:?}");
-        node.backend.set_client_faults([]);
-        assert_eq!(read_final_value(&node, "counter").await, "$1", "{port:?}");
-        assert!(node.connect().call("TTL key").await[1..].parse::<i64>().unwrap() > 0, "{port:?}");
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn pipeline_that_is_unsafe_to_resend_gets_its_errors() {
-    let cases: [(&[&str], &[&str]); 6] = [
-        (&[], &["INCR key"]),
-        (&[], &["SET key 1 NX"]),
-        (&[], &["SET key 1", "INCR counter"]),
-        (&[], &["SET key 1", "MULTI", "SET key 2", "EXEC"]),
-        (&["INCR counter"], &["SET key 1"]),
-        (&["WATCH counter"], &["SET key 1"]),
+async fn overtaken_write_gets_its_error_in_an_outage_and_delays_no_expiry() {
+    let pipelines: [&[&str]; 2] = [
+        &["SET key 1", "HSET row field 1", "EXPIRE row 100"],
+        &["HSET row field 1", "HSET key field 1", "EXPIRE row 100"],
     ];
     for port in PORTS {
-        for (earlier_commands, commands) in cases {
+        for commands in pipelines {
             let node = start_single_node(ServerConfig::default()).await;
-            let mut client = node.connect_to_port(port);
-            client.run_pipeline(earlier_commands).await;
-            sleep(IDLE_TIME).await;
-            node.connect().call("DEL key").await;
+            let mut client = connect_before_delete(&node, port, "key").await;
             node.cut_off_store();
             let replies = client.run_pipeline(commands).await;
-            assert!(replies[0].starts_with('-'), "{commands:?}, {port:?}: {replies:?}");
+            assert!(replies.iter().all(|reply| reply.starts_with('-')), "{replies:?}");
+            assert!(replies[2].starts_with("-INDETERMINATE"), "{replies:?}");
+            assert_eq!(client.call("PING").await, "+PONG");
         }
     }
 }

@@ -227,15 +227,6 @@ impl Dispatcher {
         self.queues.is_empty()
     }
 
-    /// Returns whether a check for a close, which stops all sends, may wait for the reply to the oldest
-    /// command, `sequence`. It must delay neither that command nor a continuation.
-    pub fn may_await_reply(&self, sequence: u64) -> bool {
-        !self.queues.list_ready_commands().any(|part| {
-            part.sequence == sequence
-                || part.write.as_ref().is_some_and(|write| write.chain.is_continuation)
-        })
-    }
-
     pub fn has_hold_timed_out(&self) -> bool {
         self.has_hold_timed_out
     }

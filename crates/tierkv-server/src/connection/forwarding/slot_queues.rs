@@ -32,11 +32,6 @@ impl<C: QueuedCommand> SlotQueues<C> {
         !self.ready_slots.is_empty()
     }
 
-    /// Lists the first command of each ready slot.
-    pub fn list_ready_commands(&self) -> impl Iterator<Item = &C> {
-        self.ready_slots.iter().filter_map(|slot| self.queues[slot].front())
-    }
-
     pub fn push_command(&mut self, slot: u16, command: C) {
         let queue = self.queues.entry(slot).or_insert_with(|| {
             self.ready_slots.push(slot);

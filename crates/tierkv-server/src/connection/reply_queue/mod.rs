@@ -81,11 +81,6 @@ impl ReplyQueue {
         !self.entries.get_entry(self.get_first_sequence()).is_finished()
     }
 
-    /// The queue must not be empty.
-    pub(super) fn get_first_label(&self) -> CommandLabel {
-        self.entries.get_entry(self.get_first_sequence()).label
-    }
-
     /// Returns whether the reply to any further command must wait for a commit.
     #[inline]
     pub fn is_waiting_for_commit(&self) -> bool {

@@ -115,11 +115,7 @@ impl<T: Transport> Connection<T> {
             let mut has_progress = self.poll_input(context);
             let is_check_postponed = self.session.write_gate.needs_close_check()
                 && (has_progress
-                    || !self.reader.try_check_for_close(
-                        &self.transport,
-                        &mut self.session,
-                        &mut self.output,
-                    ));
+                    || !self.reader.try_check_for_close(&self.transport, &mut self.session));
             has_progress |= self.start_commands(context);
             has_progress |= self.session.write_gate.needs_close_check() && !is_check_postponed;
             self.report_abandoned_write();
@@ -254,18 +250,11 @@ impl<T: Transport> Connection<T> {
 
     #[inline]
     fn release_replies(&mut self) -> bool {
-        let Session {
-            replies, router, worker, peer_address, user, reply_probe, is_closing, ..
-        } = &mut self.session;
+        let Session { replies, router, worker, peer_address, user, .. } = &mut self.session;
         let client = ClientLabel { peer_address, user: user.as_ref() };
         let record_redirect = |slot, redirect: &_| router.record_redirect(slot, redirect);
-        let output = self.output.get_queue();
-        let offset = output.get_length();
-        let mut has_progress = replies.release_replies(output, worker, client, record_redirect);
-        if reply_probe.is_active() {
-            reply_probe.adapt_replies(output, offset);
-            *is_closing |= reply_probe.has_failed();
-        }
+        let mut has_progress =
+            replies.release_replies(self.output.get_queue(), worker, client, record_redirect);
         if replies.is_empty() && (self.runner.get_stall() != Stall::Commands || router.is_blocked())
         {
             // A command that waited for its guard to be released can now be routed.
