@@ -16,6 +16,7 @@ use tokio::time::Instant;
 use super::request_batch::RequestBatch;
 use super::throughput_window::ThroughputWindow;
 use super::write_scheduler::WriteTurn;
+use crate::server::Server;
 use crate::worker::Worker;
 
 /// The unacknowledged requests that a connection may have until the write queue is nearly full.
@@ -49,6 +50,13 @@ pub enum WriteDelay {
 impl WriteDelay {
     pub(crate) const ALL: [Self; 5] =
         [Self::TimeSlice, Self::Commits, Self::WriteQueue, Self::Flush, Self::Compaction];
+}
+
+/// Returns until when writes may be slowed. In an outage no commit frees memory or ends a backlog, so
+/// the write queue decides at once.
+pub(super) fn get_delay_end_time(server: &Server, now: Instant) -> Instant {
+    let unanswered_since = server.engine.get_store().get_unanswered_since(Method::Put);
+    unanswered_since.unwrap_or(now) + server.config.write_timeout.get() / 3
 }
 
 /// Limits a worker's unacknowledged writes to those that commit in a fifth of `write_timeout`.
@@ -148,9 +156,7 @@ impl FlowControl {
         // Only a failing store delays a write this long. The write queue then takes or refuses it.
         let resume_time = batch.arrival.time + write_timeout * 2 / 3;
         let is_late = self.is_late;
-        // In an outage no commit frees memory or ends a backlog, so the write queue decides at once.
-        let unanswered_since = server.engine.get_store().get_unanswered_since(Method::Put);
-        let resume_time = resume_time.min(unanswered_since.unwrap_or(now) + write_timeout / 3);
+        let resume_time = resume_time.min(get_delay_end_time(server, now));
         if now >= resume_time {
             return None;
         } else if queue_share > if is_late { MAX_LATE_QUEUE_SHARE } else { MAX_QUEUE_SHARE } {

@@ -20,6 +20,8 @@ pub(crate) struct RequestBatch {
     pub deadline: Instant,
     /// A started write gets `INDETERMINATE` at this time. However long it waited, it has time to commit.
     pub commit_deadline: Instant,
+    /// A read that waits for the commit of an earlier write fails at this time.
+    pub queued_read_deadline: Instant,
     /// The wait before `start_time`, which shortens loads and the wait for an owner.
     pub backlog: Backlog,
     pub ticket: RoundTicket,
@@ -46,12 +48,19 @@ impl RequestBatch {
             arrival,
             deadline,
             commit_deadline,
+            queued_read_deadline: start_time + write_timeout,
             backlog,
             ticket,
             admission,
             time,
             write_timing,
         }
+    }
+
+    /// Ends the waits for a commit at `time`, if they would last longer.
+    pub(super) fn limit_commit_waits(&mut self, time: Instant) {
+        self.commit_deadline = self.commit_deadline.min(time);
+        self.queued_read_deadline = self.queued_read_deadline.min(time);
     }
 
     /// Returns whether its writes have waited for a quarter of `write_timeout`.

@@ -158,3 +158,34 @@ async fn write_behind_another_of_its_slot_in_an_outage_leaves_the_connection_ope
     sleep(Duration::from_secs(30)).await;
     client.check_pipeline(&[("GET {tag}first", "$1"), ("EXISTS {tag}second", ":0")]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn backlog_in_an_outage_does_not_delay_later_writes() {
+    let mut deployment = Deployment::default();
+    deployment.engine_config.write_queue_bytes = 2 << 20;
+    let [node] = deployment.start_nodes().await;
+    let (mut client, value) = (node.connect_to_port(Port::Proxy), "v".repeat(20_000));
+    node.cut_off_store();
+    // These fill over half of the queue, so the owner reports a backlog with their errors.
+    client.run_pipeline(&Vec::from_iter((0..60).map(|row| format!("SET {row} {value}")))).await;
+    let commands = Vec::from_iter((60..80).map(|row| format!("SET {row} {value}")));
+    let replies =
+        tokio::time::timeout(Duration::from_secs(4), client.run_pipeline(&commands)).await;
+    for reply in replies.unwrap() {
+        assert!(reply.starts_with("-INDETERMINATE"), "{reply}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_in_an_outage_does_not_wait_for_the_timeout_of_a_later_one() {
+    let (node, mut client) = start_node_with_rows(ServerConfig::default(), 0).await;
+    node.cut_off_store();
+    client.send(&["SET {tag}first 1"]).await;
+    sleep(Duration::from_millis(500)).await;
+    client.send(&["SET {tag}second 1"]).await;
+    let deadline = tokio::time::Instant::now() + Duration::from_secs(5);
+    sleep(Duration::from_millis(2400)).await;
+    client.send(&["SET {tag}third 1"]).await;
+    let replies = tokio::time::timeout_at(deadline, client.receive_replies(2)).await.unwrap();
+    assert!(replies[1].starts_with("-INDETERMINATE"), "{}", replies[1]);
+}

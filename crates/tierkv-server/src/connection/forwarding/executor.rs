@@ -24,6 +24,7 @@ use super::merge::take_reply;
 use crate::connection::arrivals::Arrival;
 use crate::connection::backlog::Backlog;
 use crate::connection::byte_queue::ByteQueue;
+use crate::connection::flow_control::get_delay_end_time;
 use crate::connection::limits::DEFAULT_LIMITS;
 use crate::connection::load_window::LoadWindow;
 use crate::connection::{
@@ -100,14 +101,20 @@ impl Executor {
         session.write_gate =
             WriteGate::new(message.client_id, Instant::now(), server.cluster.get_incarnation());
         let request_bytes = message.commands.iter().map(|command| command.request.len()).sum();
+        let (now, write_timeout) = (Instant::now(), server.config.write_timeout.get());
+        let oldest_time = (message.commands.iter().filter_map(|command| command.arrival))
+            .min_by_key(|times| times.time_ns)
+            .map(|times| decode_arrival(server.start_time, times, message.clock_offset, now).time);
+        let response_deadline =
+            oldest_time.map(|time| (time + write_timeout * 4 / 3).max(now + write_timeout / 3));
         let mut run = MessageRun {
             executor: self,
             message: &message,
             session,
             starts,
             is_overloaded,
-            write_end_time: Instant::now()
-                + server.config.write_timeout.get() / MESSAGE_TIME_DIVISOR,
+            write_end_time: now + write_timeout / MESSAGE_TIME_DIVISOR,
+            response_deadline,
             backlog: Backlog::default(),
             refused_slots: BTreeMap::new(),
             load_window: LoadWindow::default(),
@@ -122,7 +129,9 @@ impl Executor {
         // Tokio's budget would suspend finished commands one by one. A poll is bounded instead.
         tokio::task::coop::unconstrained(poll_fn(|context| run.poll_commands(context))).await;
         response.results = run.collect_results();
-        response.has_backlog = has_write && server.engine.find_backlog().is_some();
+        response.has_backlog = has_write
+            && server.engine.find_backlog().is_some()
+            && Instant::now() < get_delay_end_time(server, Instant::now());
         match message.witness_digest {
             Some(digest) => {
                 response.is_delegation_refused = !is_bug_planted("no_delegation_check")
@@ -180,6 +189,8 @@ struct MessageRun<'a> {
     is_overloaded: bool,
     /// Later writes are deferred, because only a reply to the client renews their `write_timeout`.
     write_end_time: Instant,
+    /// The response waits for every write, so none may outlast the timeout of the oldest one's client.
+    response_deadline: Option<Instant>,
     backlog: Backlog,
     refused_slots: BTreeMap<u32, CommandResult>,
     load_window: LoadWindow,
@@ -251,7 +262,8 @@ impl MessageRun<'_> {
             };
             self.backlog.forwarded_deadline =
                 command.load_timeout_us.map(|timeout_us| now + Duration::from_micros(timeout_us));
-            let batch = RequestBatch::new(&server.config, now, arrival, self.backlog, ticket);
+            let mut batch = RequestBatch::new(&server.config, now, arrival, self.backlog, ticket);
+            self.response_deadline.into_iter().for_each(|time| batch.limit_commit_waits(time));
             let refusal = match self.find_refusal(command, *is_link_open, now) {
                 Some(refusal) => Some(refusal),
                 None => match self.start_requests(command, &batch, &cache_guard) {

@@ -34,7 +34,7 @@ impl Submitter<'_> {
     fn get_deadline(&self, is_write: bool) -> Instant {
         match is_write {
             true => self.batch.commit_deadline,
-            false => self.batch.start_time + self.worker.server.config.write_timeout.get(),
+            false => self.batch.queued_read_deadline,
         }
     }
 
