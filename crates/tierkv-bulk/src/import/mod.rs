@@ -118,6 +118,7 @@ pub fn import_files(
             &sender.owners,
             state.get_namespace_count(),
             source_time_ms,
+            &source_time::list_source_batches(&files),
         )?;
     }
     let progress = ProgressBar::new(files.iter().map(|file| file.content_length).sum())

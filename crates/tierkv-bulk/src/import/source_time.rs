@@ -4,18 +4,27 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
-use tierkv_format::{SlotMap, get_slot};
+use tierkv_format::{NamespaceId, SlotMap, get_slot};
 
 use super::generations::CONCURRENT_REQUEST_COUNT;
+use super::inputs::InputFile;
 use super::sender::STALL_TIMEOUT;
 use crate::ingest::run_in_parallel;
 use crate::slot_owners::OwnerMap;
 
-/// Fails unless every namespace accepts rows of `source_time_ms`.
+/// Returns the last batch of each namespace that `files` export; of several exports, the lowest.
+pub fn list_source_batches(files: &[InputFile]) -> BTreeMap<NamespaceId, u64> {
+    let mut snapshots = Vec::from_iter(files.iter().filter_map(|file| file.snapshot));
+    snapshots.sort_by_key(|snapshot| std::cmp::Reverse(snapshot.last_batch));
+    snapshots.iter().map(|snapshot| (snapshot.namespace, snapshot.last_batch)).collect()
+}
+
+/// Fails unless every namespace accepts rows of `source_time_ms` and of its batch in `source_batches`.
 pub fn check_source_time(
     owners: &OwnerMap<'_>,
     namespace_count: u16,
     source_time_ms: u64,
+    source_batches: &BTreeMap<NamespaceId, u64>,
 ) -> Result<()> {
     let (slot_map, mut keys) = (SlotMap::new(namespace_count), BTreeMap::new());
     for key in (0_u32..).map(|index| index.to_string()) {
@@ -24,10 +33,12 @@ pub fn check_source_time(
             break;
         }
     }
-    run_in_parallel(keys.values(), CONCURRENT_REQUEST_COUNT, |key, _| {
+    run_in_parallel(keys.iter(), CONCURRENT_REQUEST_COUNT, |(namespace, key), _| {
         // An expired row changes nothing.
         let mut command = redis::cmd("IMPORT");
-        command.arg((key, source_time_ms, "PXAT", 1, "STRING", ""));
+        command.arg((key, source_time_ms));
+        command.arg(source_batches.get(namespace).map(|batch| ("BATCH", batch)));
+        command.arg(("PXAT", 1, "STRING", ""));
         owners
             .query_with_retries::<i64>(get_slot(key.as_bytes()), &command, STALL_TIMEOUT)
             .map(drop)

@@ -32,6 +32,7 @@ use crate::sorter::SortedRecords;
 
 /// Owners remember the writes before a BEGIN only briefly, so no BEGIN of a default cluster waits for another.
 const CONCURRENT_REQUEST_COUNT: usize = 512;
+const CONCURRENT_READ_COUNT: usize = 32;
 const PROGRESS_STEP_BYTES: u64 = 4 << 20;
 
 #[derive(Clone, Copy)]
@@ -137,6 +138,22 @@ impl IngestJob<'_> {
             });
         }
         Ok(committed_count.into_inner())
+    }
+
+    /// Fails unless each of `ingests` accepts an export that ends with its batch in `source_batches`.
+    pub fn check_source_batches(
+        &self,
+        ingests: &OpenIngests,
+        source: Source,
+        source_batches: &BTreeMap<NamespaceId, u64>,
+    ) -> Result<()> {
+        run_in_parallel(source_batches.iter(), CONCURRENT_READ_COUNT, |(&namespace, batch), _| {
+            let Some(ingest) = ingests.get(&namespace) else { return Ok(()) };
+            let target = IngestTarget { namespace, job_id: self.id, ingest_id: ingest.id };
+            let source = Source { last_batch: Some(*batch), ..source };
+            (self.runtime.block_on(target.check_source_batch(&self.store, &self.env, source)))
+                .with_context(|| format!("cannot ingest namespace {namespace}"))
+        })
     }
 
     pub fn abort_ingests(&self, ingests: &OpenIngests) -> Result<()> {

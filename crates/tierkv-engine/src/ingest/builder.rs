@@ -11,7 +11,9 @@ use tierkv_format::segment::BlockRecords;
 use tierkv_format::{
     ClusterRecord, Expiry, FormatError, Manifest, NamespaceId, Record, RecordKind, RecordRef,
 };
+use tierkv_runtime::Env;
 use tierkv_runtime::instrument::record_probe;
+use tierkv_store::Store;
 use tierkv_tree::{DeletedData, RunBuilder, RunRange, Tree, TreeContext, VerifyError};
 use tokio::time::Instant;
 
@@ -41,16 +43,29 @@ pub struct IngestTarget {
 }
 
 impl IngestTarget {
+    /// Fails if the builder would now refuse the rows of `source` because of its last batch.
+    pub async fn check_source_batch(
+        self,
+        store: &Store,
+        env: &Env,
+        source: Source,
+    ) -> Result<(), IngestError> {
+        match self.read_manifest(store, env).await {
+            Err(IngestError::AlreadyCommitted) => Ok(()),
+            manifest => Ok(source.check_floor_batch(manifest?.get_floor_batch())?),
+        }
+    }
+
     /// Returns the published manifest, in which the ingest is open.
-    async fn read_manifest(self, context: &TreeContext) -> Result<Arc<Manifest>, IngestError> {
+    async fn read_manifest(self, store: &Store, env: &Env) -> Result<Arc<Manifest>, IngestError> {
         let (mut backoff, start_time) = (Backoff::new(MAX_RETRY_DELAY), Instant::now());
         let manifest = loop {
-            match read_head(&context.store, self.namespace).await {
+            match read_head(store, self.namespace).await {
                 Err(error)
                     if error.may_be_transient()
                         && start_time.elapsed() < RunBuilder::RETRY_TIMEOUT =>
                 {
-                    backoff.wait(&context.env).await
+                    backoff.wait(env).await
                 }
                 head => break head?.manifest,
             }
@@ -89,7 +104,8 @@ impl IngestBuilder {
         target: IngestTarget,
         run_bytes: u64,
     ) -> Result<Self, IngestError> {
-        let (namespace, manifest) = (target.namespace, target.read_manifest(&context).await?);
+        let (namespace, manifest) =
+            (target.namespace, target.read_manifest(&context.store, &context.env).await?);
         let parts = manifest.tree.runs.iter().flat_map(|run| &run.parts);
         let older_bytes = parts.map(|part| part.summary.record_bytes).sum();
         let positions = cluster.get_slot_map().get_positions(namespace);
@@ -131,7 +147,7 @@ impl IngestBuilder {
     }
 
     async fn reload_tree(&mut self) -> Result<(), IngestError> {
-        let manifest = self.target.read_manifest(&self.context).await?;
+        let manifest = self.target.read_manifest(&self.context.store, &self.context.env).await?;
         self.tree = self.tree.open_version(manifest.tree.clone());
         self.floor_batch = manifest.get_floor_batch();
         Ok(())

@@ -26,6 +26,7 @@ pub use self::options::BulkOptions;
 use super::inputs::{InputFile, open_inputs};
 use super::options::ImportOptions;
 use super::sender::Sender;
+use super::source_time::list_source_batches;
 use super::staging::StagedSources;
 use super::state::ImportState;
 use super::summary::ImportSummary;
@@ -112,12 +113,8 @@ pub fn ingest_files(
             "--bulk needs one source time for all files; import each export by itself, and name its own directory"
         );
         state.check_inputs(&files)?;
-        let source_batches = BTreeMap::from_iter(
-            files
-                .iter()
-                .filter_map(|file| file.snapshot)
-                .map(|snapshot| (snapshot.namespace, snapshot.last_batch)),
-        );
+        let source_batches = list_source_batches(&files);
+        job.check_source_batches(&ingests, source, &source_batches)?;
         let is_cleared = source_batches
             .iter()
             .any(|(namespace, batch)| state.get_cleared_batch(*namespace) > *batch);

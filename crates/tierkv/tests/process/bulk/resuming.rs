@@ -8,7 +8,7 @@ use rustix::process::Signal;
 use serde_json::json;
 
 use super::{Fixture, create_import, format_summary};
-use crate::harness::{Cluster, Process, WAIT_TIMEOUT, wait_until};
+use crate::harness::{Cluster, Process, WAIT_TIMEOUT, run_to_success, wait_until};
 
 const STATE_FILE: &str = "tierkv-import-state.json";
 /// The resolution of a process's start time.
@@ -228,4 +228,34 @@ fn ttl_of_a_bulk_import_starts_after_its_input_has_arrived() {
         redis::from_redis_value::<i64>(fixture.run_command(&format!("PEXPIRETIME {key}"))).unwrap()
     };
     assert!(get_expiry_ms("imported") > get_expiry_ms("earlier"));
+}
+
+#[test]
+fn export_below_the_floor_batch_of_one_namespace_is_refused_before_any_write() {
+    let mut fixture = Fixture::start();
+    for key in ["{b}first", "{a}last"] {
+        fixture.run_command(&format!("HSET {key} v exported"));
+    }
+    fixture.cluster.stop_node(0);
+    let backup = fixture.cluster.store.read_all_objects();
+    fixture.cluster.start_all_nodes();
+    fixture.run_command("HSET {a}last v later");
+    fixture.cluster.stop_node(0);
+    let repair = ["repair", "--accept-rollback", "--apply"];
+    run_to_success(&mut fixture.cluster.store.create_command(&repair));
+    fixture.cluster.start_all_nodes();
+    // The new floor must precede the source time by more than max_clock_skew.
+    std::thread::sleep(Duration::from_secs(5));
+    fixture.cluster.stop_node(0);
+    let current = fixture.cluster.store.read_all_objects();
+    fixture.cluster.store.restore_objects(&backup);
+    fixture.run_export();
+    fixture.cluster.store.restore_objects(&current);
+    fixture.cluster.start_all_nodes();
+    for arguments in [fixture.format_bulk_arguments("export --threads 1"), "export".into()] {
+        fixture.assert_import_fails(&arguments, "it ends with batch");
+        assert!(!fixture.directory.path().join(STATE_FILE).exists(), "{arguments}");
+    }
+    fixture.run_bulk_import("export --accept-lost-deletes");
+    fixture.assert_hash("{a}last", "v=exported");
 }
