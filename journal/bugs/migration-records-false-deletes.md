@@ -1,9 +1,9 @@
 # `migrate` recorded expired and unsupported keys as deleted
 
-- ID: test-endpoint-2, t-operator-9
-- State: fixed
+- ID: test-endpoint-2, t-operator-9, f-tools-1, f-tools-2
+- State: partly fixed
 - Found by: an independent model tester of the first fixes
-- Test: `delete_counts_whatever_the_state_of_its_copy`, `expiry_eviction_and_changes_of_another_database_are_no_deletes` and `removal_without_an_event_counts_as_a_delete` in `crates/tierkv/tests/process/bulk/migration_deletes.rs`; `mirror_records_no_deletion_of_an_absent_or_expiring_key` in `crates/tierkv-server/tests/server/import.rs`
+- Test: `delete_counts_whatever_the_state_of_its_copy`, `removal_during_the_read_of_its_key_counts_exactly`, `expiry_eviction_and_changes_of_another_database_are_no_deletes` and `removal_without_an_event_counts_as_a_delete` in `crates/tierkv/tests/process/bulk/migration_deletes.rs`; `mirror_records_no_deletion_of_an_absent_or_expiring_key` in `crates/tierkv-server/tests/server/import.rs`. The expected failure is `past_expiry_of_a_field_counts_if_the_field_is_written_again`
 
 ## Symptom
 
@@ -16,7 +16,8 @@ The node decided from the state of the copy whether a removal was a delete. At f
 ## Fix
 
 `migrate` subscribes to the source's `del`, `rename_from`, `move_from`, `hdel`, `expired`, `hexpired` and `evicted` events, and sends the cause with the row.
-It receives them again after each read, so it has the event of every removal that the read shows.
+It receives them again after each read, so it has the event of every removal that the read shows. A key with a removal since the start of its round is read again in the next one, up to 8 times.
+Without that, about 1% of the `HDEL`s soon after a write counted for the whole key, and as many expiry times in the past did not count.
 
 Where the cause is unknown, the removal counts as a delete, because an import reports the rows that it drops and cannot report those that it restores:
 
@@ -28,6 +29,6 @@ Where the cause is unknown, the removal counts as a delete, because an import re
 ## Cost
 
 `migrate` sets an empty `notify-keyspace-events` on the source while it runs, refuses one that lacks its events, and needs the right to subscribe to them. All nodes must be upgraded first.
-Each pipeline of 500 keys takes one more round trip.
+The copy of a key with constant removals lags by up to 8 rounds. Each pipeline of 500 keys takes one more round trip.
 
-The events cannot show two deletes: on Valkey, an expiry time in the past for a key without a lasting copy, and a field that one `HDEL` removes beside another and that is written again before the next read.
+Still open: the events cannot show three deletes. On Valkey, an expiry time in the past looks like an expiry if its key has no lasting copy, or if its field is written again before the next read. The third is a field that one `HDEL` removes beside another and that is written again before the next read.

@@ -240,9 +240,10 @@ impl ChunkBuilder {
     }
 
     /// Makes the following rows those of the live source `mirror_id`.
-    pub fn set_mirror(&mut self, mirror_id: u64, deletes: MirroredDeletes) {
+    pub fn set_mirror(&mut self, mirror_id: u64, trusts_source: bool, deletes: MirroredDeletes) {
         let arguments = &mut self.filter.mirror_arguments;
         *arguments = vec!["MIRROR".into(), "SOURCEID".into(), mirror_id.to_string()];
+        arguments.extend(trusts_source.then(|| "TRUSTSOURCE".into()));
         match deletes {
             MirroredDeletes::LastingData => {}
             MirroredDeletes::AllData { min_field_count } => {

@@ -64,6 +64,7 @@ pub struct ImportRow<'a> {
     pub accepts_lost_deletes: bool,
     pub ignores_flushall: bool,
     pub mirror_id: Option<u64>,
+    pub trusts_source: bool,
     pub mirrored_deletes: MirroredDeletes,
     mode: Mode,
     expiry_ms: Option<u64>,
@@ -138,6 +139,7 @@ impl<'a> ImportRow<'a> {
         let (mut is_encoded, mut is_mirror, mut source_batch) = (false, false, None);
         let (mut source_id, mut mirrored_deletes) =
             (MIRROR_IDS.start, MirroredDeletes::LastingData);
+        let mut trusts_source = false;
         let mode = loop {
             let keyword = take_arguments(&mut rest, 1)?.get(0);
             let is_keyword = |name: &str| keyword.eq_ignore_ascii_case(name.as_bytes());
@@ -155,6 +157,8 @@ impl<'a> ImportRow<'a> {
                 is_mirror = true;
             } else if is_keyword("sourceid") && is_mirror {
                 source_id = take_unsigned(&mut rest)?;
+            } else if is_keyword("trustsource") && is_mirror {
+                trusts_source = true;
             } else if is_keyword("keydeleted") && is_mirror {
                 mirrored_deletes = MirroredDeletes::Key;
             } else if is_keyword("fielddeletes") && is_mirror {
@@ -188,6 +192,7 @@ impl<'a> ImportRow<'a> {
             accepts_lost_deletes,
             ignores_flushall,
             mirror_id: is_mirror.then_some(source_id),
+            trusts_source,
             mirrored_deletes,
             mode,
             expiry_ms,

@@ -27,6 +27,8 @@ pub struct Source {
     pub ignores_flushall: bool,
     /// Identifies a live source, whose rows are newer than the deletions that were copied from it.
     pub mirror_id: Option<u64>,
+    /// The row is also newer than the deletions that were copied from other sources.
+    pub ignores_all_mirrors: bool,
     /// The last batch in an export of this namespace. Later deletions apply whatever their time,
     /// because the export may have read an old copy of the bucket.
     pub last_batch: Option<u64>,

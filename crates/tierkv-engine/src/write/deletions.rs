@@ -209,7 +209,8 @@ impl Transaction<'_> {
             self.get(entry_key).is_some_and(|record| {
                 let entry = LedgerEntry::from_record(record).ok().flatten();
                 let mirror_id = entry.and_then(|entry| entry.mirror_id);
-                (mirror_id.is_none() || mirror_id != source.mirror_id)
+                mirror_id
+                    .is_none_or(|id| !source.ignores_all_mirrors && Some(id) != source.mirror_id)
                     && ledger.is_deleted_since(record, source, cutoff_ms)
             })
         };

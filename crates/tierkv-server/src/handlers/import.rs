@@ -7,6 +7,7 @@ use tierkv_commands::{
 };
 use tierkv_engine::{Namespace, RowFilter, Source, WriteRequest};
 use tierkv_format::hash::HashView;
+use tierkv_format::ledger::MIRROR_IDS;
 use tierkv_format::{Expiry, KeyHasher, RecordKind, RecordRef};
 
 use super::write::TransactionKeyspace;
@@ -20,6 +21,10 @@ fn get_source(row: &ImportRow<'_>) -> Source {
         accepts_lost_deletes: row.accepts_lost_deletes,
         ignores_flushall: row.ignores_flushall,
         mirror_id: row.mirror_id,
+        // A source that lacks the key, or has deleted it itself, has not lost its deletion.
+        ignores_all_mirrors: row.trusts_source
+            || row.mirrored_deletes == MirroredDeletes::Key
+            || (row.mirror_id.is_some() && row.is_removal()),
         last_batch: row.source_batch,
     }
 }
@@ -73,14 +78,25 @@ fn import_row(
                 }
                 MirroredDeletes::Key => true,
             };
-            // A mirrored entry would replace the one that keeps this source from restoring the key.
             if has_delete {
-                keyspace.transaction.delete(key);
+                delete_dropped_row(&row, keyspace);
             }
             Ok(ImportOutcome::Deleted)
         }
         // The engine discards the reply of a refused request.
         (RowFilter::Deleted | RowFilter::Refused, _) => Ok(ImportOutcome::Deleted),
+    }
+}
+
+/// Deletes the key of a mirrored `row` that the ledger drops. The new entry replaces the one that
+/// drops the row, so it must apply to the same sources.
+fn delete_dropped_row(row: &ImportRow<'_>, keyspace: &mut TransactionKeyspace<'_, '_>) {
+    let (key, transaction) = (keyspace.hasher.hash_key(row.key), &mut *keyspace.transaction);
+    let source = Source { ignores_all_mirrors: true, ..get_source(row) };
+    let is_mirrored = transaction.filter_row(key, source, std::iter::empty()) != RowFilter::Deleted;
+    transaction.delete(key);
+    if is_mirrored {
+        transaction.record_mirrored_deletion(MIRROR_IDS.start, key, None);
     }
 }
 

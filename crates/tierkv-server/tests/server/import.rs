@@ -286,9 +286,15 @@ async fn mirrored_deletion_applies_to_every_other_source() {
         ("IMPORT key 0 MIRROR STRING v", ":-1"),
         ("IMPORT key 0 MIRROR SOURCEID 7 STRING v", ":-1"),
         ("EXISTS key", ":1"),
-        ("IMPORT key 0 MIRROR SOURCEID 7 KEYDELETED REPLACE", ":-1"),
+        ("IMPORT key 0 MIRROR SOURCEID 7 FIELDDELETES 1 REPLACE a 1", ":-1"),
         ("EXISTS key", ":0"),
         ("IMPORT key 0 MIRROR SOURCEID 7 STRING v", ":-1"),
+        ("IMPORT key 0 MIRROR SOURCEID 7 TRUSTSOURCE STRING v", ":0"),
+        ("IMPORT key 0 MIRROR SOURCEID 7 KEYDELETED REPLACE", ":0"),
+        ("IMPORT key 0 MIRROR SOURCEID 7 STRING v", ":0"),
+        ("DEL key", ":1"),
+        ("IMPORT key 0 MIRROR SOURCEID 7 KEYDELETED STRING v", ":-1"),
+        ("IMPORT key 0 MIRROR SOURCEID 7 TRUSTSOURCE STRING v", ":-1"),
     ];
     node.connect().check_pipeline(&imports).await;
 }

@@ -18,16 +18,34 @@ const EVENT_NAMES: [&str; 7] =
 const EVENT_SETTING: &str = "notify-keyspace-events";
 /// The flags of [`EVENT_SETTING`] that enable [`EVENT_NAMES`].
 const EVENT_FLAGS: &str = "Eghxe";
+/// A key with a removal during each read is copied after this many rounds. An `hdel` then counts for the key.
+const MAX_DEFERRAL_COUNT: usize = 8;
 const LOST: &str = "the connection that reports changes was lost; if the source is healthy, \
     raise its client-output-buffer-limit for pubsub";
 
 /// The events that have removed a key or some of its fields.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 struct Events {
     is_deleted: bool,
     field_delete_count: usize,
-    has_expiry: bool,
+    is_expired: bool,
+    has_expired_field: bool,
     is_evicted: bool,
+    /// The number of rounds that have not copied the key since its first event.
+    deferral_count: usize,
+}
+
+impl Events {
+    fn merge_with(self, other: Self) -> Self {
+        Self {
+            is_deleted: self.is_deleted || other.is_deleted,
+            field_delete_count: self.field_delete_count + other.field_delete_count,
+            is_expired: self.is_expired || other.is_expired,
+            has_expired_field: self.has_expired_field || other.has_expired_field,
+            is_evicted: self.is_evicted || other.is_evicted,
+            deferral_count: self.deferral_count + other.deferral_count,
+        }
+    }
 }
 
 /// How the import of a row treats the data that its copy loses.
@@ -35,6 +53,8 @@ pub struct Removals {
     pub deletes: MirroredDeletes,
     /// The source has evicted the key, so the removal of its earlier copy is no delete.
     pub is_evicted: bool,
+    /// The key has expired and exists again, so its earlier copy must be removed first.
+    pub is_recreated: bool,
 }
 
 pub struct ChangeFeed {
@@ -43,6 +63,8 @@ pub struct ChangeFeed {
     /// The changes that the last [`Self::take_changed_keys`] returned.
     taken_changes: BTreeMap<Vec<u8>, Events>,
     later_changes: BTreeMap<Vec<u8>, Events>,
+    /// No further round follows, so no key is deferred.
+    pub is_last_round: bool,
     /// Every event before this time has been received.
     ping_time: Instant,
     /// The key of the last message, if that was `hexpired`.
@@ -112,6 +134,7 @@ impl ChangeFeed {
             prefix: prefix.into(),
             taken_changes: BTreeMap::new(),
             later_changes: BTreeMap::new(),
+            is_last_round: false,
             ping_time: Instant::now(),
             field_expiry_key: None,
             setting: None,
@@ -168,37 +191,43 @@ impl ChangeFeed {
     }
 
     /// Classifies the removals that the state of `key` shows. It was read after the last
-    /// [`Self::take_changed_keys`] and before `reply_time`.
+    /// [`Self::take_changed_keys`] and before `reply_time`. Returns `None` if the read may precede
+    /// one of them; the next round then has the key and its events again.
     pub fn take_removals(
         &mut self,
         key: &[u8],
         is_absent: bool,
         reply_time: Instant,
-    ) -> Result<Removals> {
+    ) -> Result<Option<Removals>> {
         if self.ping_time <= reply_time {
             self.receive_changes()?;
         }
         let (taken, later) = (self.taken_changes.get(key), self.later_changes.get_mut(key));
         let is_changed = taken.is_some() || later.is_some();
         let mut events = taken.copied().unwrap_or_default();
-        if let Some(later) = later {
-            events.is_deleted |= later.is_deleted;
-            events.field_delete_count += std::mem::take(&mut later.field_delete_count);
-            events.has_expiry |= later.has_expiry;
-            events.is_evicted |= later.is_evicted;
+        if let Some(later) = later.filter(|later| **later != Events::default()) {
+            events = events.merge_with(std::mem::take(later));
+            if events.deferral_count < MAX_DEFERRAL_COUNT && !self.is_last_round {
+                *later = Events { deferral_count: events.deferral_count + 1, ..events };
+                return Ok(None);
+            }
         }
         // Tracking also reports the keys of other databases, and can follow the event of its change.
         let may_lack_events = self.setting.is_none() && !self.has_received_delete;
         let deletes = match events {
             Events { is_deleted: true, .. } => MirroredDeletes::Key,
             // Valkey also reports an expiry time in the past as an expiry, and that is a delete.
-            Events { has_expiry: true, field_delete_count: 0, .. } => MirroredDeletes::LastingData,
+            Events { is_expired: true, field_delete_count: 0, .. }
+            | Events { has_expired_field: true, field_delete_count: 0, .. } => {
+                MirroredDeletes::LastingData
+            }
             Events { is_evicted: false, .. } if may_lack_events && is_changed && is_absent => {
                 MirroredDeletes::Key
             }
             _ => MirroredDeletes::AllData { min_field_count: events.field_delete_count },
         };
-        Ok(Removals { deletes, is_evicted: events.is_evicted })
+        let is_recreated = events.is_expired && !is_absent;
+        Ok(Some(Removals { deletes, is_evicted: events.is_evicted, is_recreated }))
     }
 
     fn receive_changes(&mut self) -> Result<()> {
@@ -243,8 +272,10 @@ impl ChangeFeed {
         let events = self.later_changes.entry(key.clone()).or_default();
         match name {
             Some("hdel") => events.field_delete_count += 1,
-            Some("expired") => events.has_expiry = true,
-            Some("hexpired") => (events.has_expiry, self.field_expiry_key) = (true, Some(key)),
+            Some("expired") => events.is_expired = true,
+            Some("hexpired") => {
+                (events.has_expired_field, self.field_expiry_key) = (true, Some(key))
+            }
             Some("evicted") => events.is_evicted = true,
             // The expiry of the last field removes the key.
             Some("del") if field_expiry_key == Some(key) => {}

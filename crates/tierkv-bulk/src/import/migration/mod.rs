@@ -51,6 +51,10 @@ pub struct MigrationOptions {
     /// Resume even if that removes most of the cluster's keys
     #[arg(long, requires = "resume")]
     accept_removals: bool,
+    /// The source has lost no write in a restart or failover, so copy the keys that it has deleted
+    /// and written again
+    #[arg(long, requires = "resume")]
+    trust_source: bool,
     /// Keys and fields that were deleted in the cluster since this time are not copied
     /// [default: every delete applies]
     #[arg(long = "source-time", value_name = "TIME", value_parser = parse_unix_ms)]
@@ -122,6 +126,7 @@ impl<'a> Migration<'a> {
                         feed.check_events()?;
                         check_time = Instant::now();
                     }
+                    feed.is_last_round = is_last_round;
                     let mut keys = feed.take_changed_keys()?;
                     keys.extend(scan.take_keys(ROUND_KEY_COUNT)?);
                     let reception = stale_keys.try_recv().map(|stale_keys| keys.extend(stale_keys));
@@ -207,10 +212,13 @@ impl<'a> Migration<'a> {
         eprintln!(
             "All keys are copied{exceptions}; following changes. To cut over, stop the writers and press Ctrl-C."
         );
-        if self.options.resume && deleted_row_count + deleted_field_count > 0 {
+        if self.options.resume
+            && !self.options.trust_source
+            && deleted_row_count + deleted_field_count > 0
+        {
             eprintln!(
                 "After a restart or failover of the source, the deletes that an earlier run followed \
-                 apply too. If the source has lost no write, pass the current time as --source-time."
+                 apply too. If the source has lost no write, pass --trust-source."
             );
         }
     }
@@ -300,20 +308,27 @@ impl<'a> Migration<'a> {
         let mut builder =
             ChunkBuilder::new(ImportId::new(clock.get_unix_ms()), Vec::new(), None, chunk_sender);
         builder.start_file(0, 0, self.options.source_time_ms.unwrap_or(0));
-        let mirror_id = self.topology.get_mirror_id(node);
+        let (mirror_id, trusts_source) =
+            (self.topology.get_mirror_id(node), self.options.trust_source);
         std::thread::scope(|scope| {
             let reading = scope.spawn(move || {
                 reader.read_rows(keys, |key, row| {
+                    let is_absent = row.content == Content::Absent;
+                    let Some(removals) = feed.take_removals(key, is_absent, row.reply_time)? else {
+                        return Ok(());
+                    };
                     if let Content::Unsupported(_) = row.content {
                         builder.add_bad_row(0, "its type is not supported")?;
                     }
-                    let is_absent = row.content == Content::Absent;
-                    let removals = feed.take_removals(key, is_absent, row.reply_time)?;
-                    if removals.is_evicted {
-                        builder.set_mirror(mirror_id, MirroredDeletes::LastingData);
-                        builder.add_row(0, &create_expired_row(key), WriteMode::Replace)?;
+                    if removals.is_evicted || removals.is_recreated {
+                        builder.set_mirror(mirror_id, trusts_source, MirroredDeletes::LastingData);
+                        builder.add_row(
+                            0,
+                            &create_removal(key, removals.is_recreated),
+                            WriteMode::Replace,
+                        )?;
                     }
-                    builder.set_mirror(mirror_id, removals.deletes);
+                    builder.set_mirror(mirror_id, trusts_source, removals.deletes);
                     builder.add_row(0, &convert_row(key, &row, clock), WriteMode::Replace)
                 })?;
                 builder.finish_chunk()
@@ -341,9 +356,11 @@ impl<'a> Migration<'a> {
 #[error("it was stopped before all keys were copied")]
 struct StoppedEarly;
 
-/// Returns a row that removes `key` without a ledger entry.
-fn create_expired_row(key: &[u8]) -> SnapshotRow<'_> {
-    SnapshotRow { key, value: Some(b""), fields: Vec::new(), expiry_ms: Some(1) }
+/// Returns a row that removes `key`. Unless it `may_be_delete`, it is an expired one, which adds no
+/// ledger entry.
+fn create_removal(key: &[u8], may_be_delete: bool) -> SnapshotRow<'_> {
+    let (value, expiry_ms) = if may_be_delete { (None, None) } else { (Some(&b""[..]), Some(1)) };
+    SnapshotRow { key, value, fields: Vec::new(), expiry_ms }
 }
 
 /// A key of an unsupported type becomes a removal, so that no older value remains.

@@ -1,11 +1,17 @@
 //! Which removals in the source of `tierkv migrate` count as deletes for a later import.
 
+use std::io::{Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::mpsc::{Sender, channel};
+use std::sync::{Arc, Mutex};
+
 use rustix::process::Signal;
 use tierkv_testkit::client::Reply;
 use tierkv_testkit::valkey::Valkey;
 
+use super::migration::start_migration;
 use super::{Fixture, connect, read_hash};
-use crate::harness::{Process, WAIT_TIMEOUT, wait_until};
+use crate::harness::{Process, WAIT_TIMEOUT, create_command, wait_until};
 
 fn run_commands(source: &Valkey, commands: &[&str]) {
     for command in commands {
@@ -42,7 +48,9 @@ fn wait_for_absence(source: &Valkey, key: &str) {
 #[ignore = "needs valkey-server on PATH"]
 fn delete_counts_whatever_the_state_of_its_copy() {
     let (source, fixture) = (Valkey::start(&[]), Fixture::start());
-    for key in ["expiring", "reduced", "recreated", "refilled", "renamed", "past", "lasting"] {
+    for key in
+        ["expiring", "reduced", "recreated", "refilled", "renamed", "past", "rewritten", "lasting"]
+    {
         source.execute(&format!("HSET {key} a 1 b 2"));
     }
     let migration = fixture.start_migration(&source, &[]);
@@ -56,6 +64,7 @@ fn delete_counts_whatever_the_state_of_its_copy() {
         run_commands(&source, &["DEL recreated", "HSET recreated a 3 b 3"]);
         run_commands(&source, &["HDEL refilled a", "HSET refilled a 3"]);
         run_commands(&source, &["RENAME renamed other", "EXPIRE past 0"]);
+        run_commands(&source, &["EXPIRE rewritten 0", "HSET rewritten a 3 b 3"]);
     });
     assert!(!read_hash(&mut connect(&fixture.cluster), "reduced").contains("a="));
     fixture.run_command("IMPORT reduced 0 MERGE a old");
@@ -69,6 +78,7 @@ fn delete_counts_whatever_the_state_of_its_copy() {
         ("refilled", "a=3 b=2"),
         ("renamed", ""),
         ("past", ""),
+        ("rewritten", "a=3 b=3"),
     ];
     assert_older_import(&fixture, &expected_rows);
 }
@@ -148,6 +158,85 @@ fn resume_from_the_same_process_copies_a_recreated_key() {
     fixture.assert_hash("recreated", "a=2");
 }
 
+#[test]
+#[ignore = "needs valkey-server on PATH"]
+fn trusted_source_restores_its_own_keys_but_no_erased_one() {
+    let (source, successor, fixture) = (Valkey::start(&[]), Valkey::start(&[]), Fixture::start());
+    for server in [&source, &successor] {
+        run_commands(server, &["HSET recreated a 1", "HSET erased a 1"]);
+    }
+    let migration = fixture.start_migration(&source, &[]);
+    finish_migration(&fixture, migration, || run_commands(&source, &["DEL recreated"]));
+    fixture.run_command("ERASE erased");
+    fixture.assert_cutover_fails(
+        fixture.start_migration(&successor, &["--resume"]),
+        "pass --trust-source",
+    );
+    let migration = fixture.start_migration(&successor, &["--resume", "--trust-source"]);
+    fixture.assert_cutover_fails(migration, "Only in the source: 1");
+    fixture.assert_hash("recreated", "a=1");
+    fixture.assert_hash("erased", "");
+}
+
+/// Returns the address of a proxy, and a channel of commands. Each runs in the source just before
+/// the next HPTTL, which follows the read of a hash's fields.
+fn start_injecting_proxy(source_address: SocketAddr) -> (SocketAddr, Sender<&'static str>) {
+    let listener = TcpListener::bind((source_address.ip(), 0)).unwrap();
+    let (address, (sender, commands)) = (listener.local_addr().unwrap(), channel::<&str>());
+    let commands = Arc::new(Mutex::new(commands));
+    std::thread::spawn(move || {
+        for mut client in listener.incoming().flatten() {
+            let mut server = TcpStream::connect(source_address).unwrap();
+            let (mut input, mut output) =
+                (server.try_clone().unwrap(), client.try_clone().unwrap());
+            std::thread::spawn(move || std::io::copy(&mut input, &mut output));
+            let commands = commands.clone();
+            std::thread::spawn(move || {
+                let mut buffer = vec![0; 1 << 16];
+                while let Ok(length @ 1..) = client.read(&mut buffer) {
+                    if String::from_utf8_lossy(&buffer[..length]).contains("\r\nFIELDS\r\n")
+                        && let Ok(command) = commands.lock().unwrap().try_recv()
+                    {
+                        let mut source =
+                            redis::Client::open(format!("redis://{source_address}")).unwrap();
+                        redis::Cmd::new()
+                            .arg(Vec::from_iter(command.split(' ')))
+                            .exec(&mut source)
+                            .unwrap();
+                    }
+                    server.write_all(&buffer[..length]).unwrap();
+                }
+                server.shutdown(Shutdown::Both)
+            });
+        }
+    });
+    (address, sender)
+}
+
+#[test]
+#[ignore = "needs valkey-server on PATH"]
+fn removal_during_the_read_of_its_key_counts_exactly() {
+    let (source, fixture) = (Valkey::start(&[]), Fixture::start());
+    let cases = [
+        ("hdel", "HDEL hdel a", "b=3", "b=old"),
+        ("field", "HPEXPIRE field 0 FIELDS 1 a", "b=3", "b=old"),
+        ("key", "PEXPIRE key 0", "", ""),
+    ];
+    cases.iter().for_each(|(key, ..)| run_commands(&source, &[&format!("HSET {key} a 1 b 2")]));
+    let (proxy_address, injected_commands) = start_injecting_proxy(source.address);
+    let mut command = create_command();
+    command.args(["migrate", "--from", &format!("redis://{proxy_address}")]);
+    command.args(["--address", &fixture.cluster.get_address(0)]);
+    let migration = start_migration(command, &fixture.directory.path().join("log"));
+    for (key, removal, expected_copy, _) in cases {
+        injected_commands.send(removal).unwrap();
+        run_commands(&source, &[&format!("HSET {key} b 3")]);
+        wait_until(removal, || read_hash(&mut connect(&fixture.cluster), key) == expected_copy);
+    }
+    finish_migration(&fixture, migration, || {});
+    assert_older_import(&fixture, &cases.map(|(key, _, _, expected)| (key, expected)));
+}
+
 /// Known issue: journal/bugs/migration-misses-deletes-near-expiry.md
 #[test]
 #[ignore = "needs valkey-server on PATH"]
@@ -161,4 +250,18 @@ fn delete_before_a_resume_counts_if_its_copy_has_expired() {
     wait_until("the copy expires", || read_hash(&mut connect(&fixture.cluster), "key").is_empty());
     finish_migration(&fixture, fixture.start_migration(&source, &["--resume"]), || {});
     assert_older_import(&fixture, &[("key", "")]);
+}
+
+/// Known issue: journal/bugs/migration-records-false-deletes.md
+#[test]
+#[ignore = "needs valkey-server on PATH"]
+#[should_panic(expected = "a=old")]
+fn past_expiry_of_a_field_counts_if_the_field_is_written_again() {
+    let (source, fixture) = (Valkey::start(&[]), Fixture::start());
+    run_commands(&source, &["HSET key a 1 b 2"]);
+    let migration = fixture.start_migration(&source, &[]);
+    finish_migration(&fixture, migration, || {
+        run_commands(&source, &["HPEXPIRE key 0 FIELDS 1 a", "HSET key a 3"]);
+    });
+    assert_older_import(&fixture, &[("key", "a=3 b=old")]);
 }
