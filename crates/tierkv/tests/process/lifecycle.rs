@@ -80,6 +80,14 @@ fn sigterm_and_drain_hand_over_without_a_failover() {
 }
 
 #[test]
+fn first_signal_does_not_interrupt_a_requested_drain() {
+    let mut cluster = Cluster::start(2, 2, "--shutdown-delay 5s");
+    run_to_success(create_command().args(["node", "drain", "--address", &cluster.get_address(1)]));
+    wait_until("the node drains", || cluster.read_log(1).contains("draining"));
+    assert!(cluster.nodes[1].take().unwrap().terminate(WAIT_TIMEOUT));
+}
+
+#[test]
 fn status_reports_every_node_and_namespace() {
     let mut cluster = Cluster::start(3, 6, "--log-format json");
     // Written rows stay in RAM, so only those that exceed the row cache are read from the SSD.

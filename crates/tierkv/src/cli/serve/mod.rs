@@ -117,15 +117,21 @@ async fn run_node(
         "the node is running"
     );
 
-    tokio::select! {
+    let is_signaled = tokio::select! {
         error = node.cluster.wait_for_fatal_error() => return Err(error.into()),
-        () = signals.wait() => {}
-        () = node.server.wait_for_drain_request() => {}
-    }
+        () = signals.wait() => true,
+        () = node.server.wait_for_drain_request() => false,
+    };
+    let second_signal = async {
+        if !is_signaled {
+            signals.wait().await;
+        }
+        signals.wait().await;
+    };
     tracing::info!("draining");
     tokio::select! {
         () = node.shut_down() => tracing::info!("the node has stopped"),
-        () = signals.wait() => bail!("a second signal interrupted the drain"),
+        () = second_signal => bail!("a second signal interrupted the drain"),
     }
     Ok(())
 }
