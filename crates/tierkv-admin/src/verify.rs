@@ -388,7 +388,9 @@ impl<'a> Verification<'a> {
             for finding in self.check_manifest(&manifest).await? {
                 if age == 0 {
                     findings.push(finding);
-                } else if findings.iter().all(|known| known.object != finding.object) {
+                } else if finding.problem != Problem::Recorded
+                    && findings.iter().all(|known| known.object != finding.object)
+                {
                     findings.push(Finding { slots: Vec::new(), ..finding });
                 }
             }

@@ -117,3 +117,14 @@ async fn agreeing_incomplete_listings_do_not_make_repair_undo_a_commit() {
         assert_eq!(count_corrupt_keys(&bucket, &values).await, ROUND_KEY_COUNT, "seed {seed}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn withdrawn_damage_is_not_reported() {
+    let (bucket, ..) = create_crashed_bucket(1).await;
+    let key = bucket.backend.list_keys("/log/").remove(0);
+    bucket.backend.set_faults([FaultRule::new(Fault::NotFound).with_key(&key)]);
+    drop(bucket.start_owner(1 << 20).await);
+    bucket.backend.clear_faults();
+    drop(bucket.start_owner(1 << 20).await);
+    assert_eq!(bucket.open_admin().await.verify(&[]).await.unwrap().findings, []);
+}
