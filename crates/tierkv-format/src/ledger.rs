@@ -31,15 +31,23 @@ pub enum Deletion<'a> {
     /// Accompanies every `Field`, so that a row without deleted fields needs no lookup per field.
     AnyField,
     Field(&'a [u8]),
+    /// A version of an erased key ends without a delete, at the entry's time. No import reads it.
+    Expiry,
 }
 
 impl Deletion<'_> {
+    /// Returns whether `entry_key`, the key of a ledger record, is of this kind.
+    pub fn is_kind_of(self, entry_key: Key<'_>) -> bool {
+        entry_key.bytes.last() == Some(&self.get_tag())
+    }
+
     fn get_tag(self) -> u8 {
         match self {
             Self::Key => 0,
             Self::Erase => 1,
             Self::AnyField => 2,
             Self::Field(_) => 3,
+            Self::Expiry => 4,
         }
     }
 }
@@ -71,6 +79,7 @@ impl LedgerKey {
     pub fn compute_entry_key(&self, key: Key<'_>, deletion: Deletion<'_>) -> EntryKey {
         let digest = match deletion {
             Deletion::Field(field) => compute_short_digest(&self.0, b"field", [key.bytes, field]),
+            Deletion::Expiry => compute_short_digest(&self.0, b"expiry", [key.bytes]),
             _ => compute_short_digest(&self.0, b"key", [key.bytes]),
         };
         let mut bytes = [deletion.get_tag(); 17];
@@ -147,7 +156,14 @@ impl LedgerEntry {
     }
 
     pub(crate) fn apply_retention(self, key: Key<'_>, retention: Retention) -> Option<Record> {
-        if self.visible_ms.is_none() {
+        if Deletion::Expiry.is_kind_of(key) {
+            return (self.visible_ms? < retention.erased_before_ms)
+                .then(|| Record::new_tombstone(key));
+        } else if let Some(max_ms) = retention.max_ledger_ms
+            && self.visible_ms.is_none_or(|visible_ms| visible_ms > max_ms)
+        {
+            return Some(Self { visible_ms: Some(max_ms), ..self }.to_record(key));
+        } else if self.visible_ms.is_none() {
             let (_, time_ms) = retention.ledger_commit.filter(|(batch, _)| self.batch <= *batch)?;
             return Some(Self { visible_ms: Some(time_ms), ..self }.to_record(key));
         }

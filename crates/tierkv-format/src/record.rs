@@ -98,6 +98,10 @@ pub struct Retention {
     pub ledger_floor_ms: u64,
     /// A batch and a time at which it was visible, for ledger entries that reached a run without one.
     pub ledger_commit: Option<(u64, u64)>,
+    /// Every batch was visible at this time, so it replaces a later one in a ledger entry.
+    pub max_ledger_ms: Option<u64>,
+    /// Ledger entries of an earlier expiry are dropped.
+    pub erased_before_ms: u64,
 }
 
 /// A view of one well-formed encoded record.

@@ -31,6 +31,7 @@ fn check_segment(input: &[u8]) {
         reply_cutoff_ms: 10,
         ledger_floor_ms: 10,
         ledger_commit: Some((10, 10)),
+        ..Retention::default()
     };
     records.iter().for_each(|record| drop(record.view().apply_retention(retention)));
     // Compaction and repair pass decoded records to a builder, which requires record order.

@@ -80,6 +80,7 @@ async fn check_tree(replaced_key: &str, replacement: &[u8]) {
         reply_cutoff_ms: 10,
         ledger_floor_ms: 10,
         ledger_commit: Some((10, 10)),
+        ..Retention::default()
     };
     for compaction in tree.plan_compaction(&[]).into_iter().chain(tree.plan_full_compaction()) {
         let allocator = Arc::new(Allocator(env.next_u64().into()));

@@ -10,6 +10,7 @@ pub enum Defect {
     NoEntryCheck,
     IgnoreLaterErase,
     IgnoreLaterDelete,
+    IgnoreLaterExpiry,
     IgnoreCurrentRecord,
     SuccessorSkipsConfirmation,
     ConfirmLaterMerge,
@@ -21,6 +22,7 @@ pub const DEFECTS: &[Defect] = {
         NoEntryCheck,
         IgnoreLaterErase,
         IgnoreLaterDelete,
+        IgnoreLaterExpiry,
         IgnoreCurrentRecord,
         SuccessorSkipsConfirmation,
         ConfirmLaterMerge,
@@ -45,7 +47,7 @@ struct Bucket {
     has_replaced_object: bool,
     /// The time of the key's last ERASE, from the ledger.
     erase_time: Option<u8>,
-    /// The time of its last DEL, from the ledger.
+    /// The time of its last DEL or expiry, from the ledger.
     delete_time: Option<u8>,
     cleaned_before: u8,
     erased_before: u8,
@@ -133,10 +135,13 @@ impl Protocol for Receipts {
                 (state.bucket.key, state.bucket.delete_time) =
                     (StoredKey::Hidden, Some(state.time));
             });
-        }
-        if state.bucket.key == StoredKey::Readable && state.bucket.erase_time < state.receipt_time {
-            steps
-                .add(0, "expires the restored value", |state| state.bucket.key = StoredKey::Hidden);
+            steps.add(0, "expires the value", |state| {
+                state.bucket.key = StoredKey::Hidden;
+                if state.bucket.erase_time.is_some() && !self.has_defect(Defect::IgnoreLaterExpiry)
+                {
+                    state.bucket.delete_time = Some(state.time);
+                }
+            });
         }
         steps.add(1, "caches the value", |state| {
             state.has_cached_copy |= state.bucket.key == StoredKey::Readable

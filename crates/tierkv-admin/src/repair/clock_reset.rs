@@ -36,7 +36,7 @@ impl Admin {
     ) -> Result<()> {
         // The record of any earlier request ID may be dropped, so the floor cannot fall below now.
         manifest.request_floor_ms = manifest.request_floor_ms.min(now_ms);
-        self.discard_expired_data(manifest, allocator).await?;
+        self.discard_expired_data(manifest, allocator, now_ms).await?;
         // Deletes that wait for erasure keep their age.
         let lead_ms = manifest.clock_ms.saturating_sub(now_ms);
         manifest.erased_before_ms = manifest.erased_before_ms.saturating_sub(lead_ms);
@@ -46,6 +46,8 @@ impl Admin {
         }
         if let Some(ledger) = &mut manifest.ledger {
             ledger.floor_ms = ledger.floor_ms.filter(|floor_ms| *floor_ms <= now_ms);
+            // The next owner's covers all batches, and so limits the times of their receipts.
+            ledger.covering_commit = None;
             ledger.start_ms = ledger.start_ms.min(now_ms);
             ledger.cleared_ms =
                 ledger.cleared_ms.map(|time_ms| time_ms.min(now_ms + MAX_CLOCK_LEAD_MS));
@@ -59,12 +61,14 @@ impl Admin {
         &self,
         manifest: &mut Manifest,
         allocator: Arc<EpochAllocator>,
+        now_ms: u64,
     ) -> Result<()> {
         let namespace = manifest.namespace as NamespaceId;
         let retention = Retention {
             now_ms: manifest.clock_ms,
             // A reply that was recorded in the future would outlive the erasure deadline.
             reply_cutoff_ms: u64::MAX,
+            max_ledger_ms: Some(now_ms + MAX_CLOCK_LEAD_MS),
             ..Retention::default()
         };
         let mut tree = self.open_tree(namespace, manifest);

@@ -63,3 +63,22 @@ async fn entry_without_a_published_time_is_no_later_than_the_repair_that_flushes
     assert!(owner.is_deleted_since("key", delete_ms).await);
     assert!(!owner.is_deleted_since("key", source_ms).await, "the delete has a later time");
 }
+
+#[tokio::test(start_paused = true)]
+async fn clock_reset_lowers_the_time_of_a_flushed_entry() {
+    let bucket = Bucket::create().await;
+    tokio::time::advance(Duration::from_secs(86_400)).await;
+    let owner = bucket.start_owner(1 << 20).await;
+    owner.submit_write("key", None).wait().await.unwrap();
+    owner.namespace.flush_memtable().await.unwrap();
+    drop(owner);
+
+    // The clocks of a new bucket start at the time at which the first one's did.
+    let bucket = Bucket::restore(&bucket.take_snapshot(), 2);
+    let reset_ms = bucket.open_admin().await.env.get_unix_ms();
+    bucket.repair_with_options(RepairOptions { resets_clock: true, ..Default::default() }).await;
+    sleep(Duration::from_secs(60)).await;
+    let owner = bucket.start_owner(1 << 20).await;
+    assert!(owner.is_deleted_since("key", reset_ms).await);
+    assert!(!owner.is_deleted_since("key", reset_ms + 30_000).await, "the delete has a later time");
+}

@@ -1,7 +1,7 @@
 //! Issuing the receipts of ERASE, and checking them against the stored state.
 
 use futures::future::join3;
-use tierkv_format::ledger::LedgerEntry;
+use tierkv_format::ledger::{Deletion, LedgerEntry};
 use tierkv_format::receipt::ReceiptSigner;
 use tierkv_format::{Key, Record, RecordKind};
 use tokio::time::Instant;
@@ -67,6 +67,9 @@ impl Namespace {
         let entry_keys = self.ledger.key.compute_row_keys(key);
         let [key_entry, erase_entry, field_entry] =
             entry_keys.map(|entry_key| self.load_stored_record(entry_key.view(), deadline));
+        let expiry_key = self.ledger.key.compute_entry_key(key, Deletion::Expiry);
+        let expiry_entry = self.load_stored_record(expiry_key.view(), deadline);
+        let cleared_batch = self.get_generation()[0];
         let erased_before_ms = self.get_published().erased_before_ms;
         let record = self.load_stored_record(key, deadline);
         let (ledger, is_cleared) = (
@@ -77,6 +80,11 @@ impl Namespace {
             // The entries share a block, and so a request to the store.
             let (key_entry, erase_entry, field_entry) =
                 join3(key_entry, erase_entry, field_entry).await;
+            let get_batch = |entry: &Result<Option<Record>, ReadError>| {
+                decode_entry(entry.clone().ok()?).ok()?.map(|entry| entry.batch)
+            };
+            let removal_batch =
+                get_batch(&key_entry).max(get_batch(&erase_entry)).unwrap_or(0).max(cleared_batch);
             let erase_ms = match (signed_ms, unbound_ms) {
                 (Some(receipt_ms), _) => match erase_entry.and_then(decode_entry) {
                     // A later ERASE may have followed a restore, so only its completion is evidence.
@@ -113,7 +121,15 @@ impl Namespace {
                     return Ok(ErasureState::Pending);
                 }
             }
-            Ok(if is_cleared { ErasureState::Pending } else { ErasureState::Complete })
+            // So do those of a version that has expired, unless it was removed before.
+            let has_expired = decode_entry(expiry_entry.await?)?.is_some_and(|entry| {
+                entry.batch >= removal_batch && entry.visible_ms >= Some(erased_before_ms)
+            });
+            Ok(if is_cleared || has_expired {
+                ErasureState::Pending
+            } else {
+                ErasureState::Complete
+            })
         }
     }
 

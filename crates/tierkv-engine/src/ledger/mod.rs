@@ -4,6 +4,7 @@
 //! only the floor and the time of the last FLUSHALL.
 
 mod evidence;
+mod expiry_entries;
 mod timeline;
 
 use std::sync::Arc;

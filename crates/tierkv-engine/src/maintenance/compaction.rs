@@ -54,6 +54,8 @@ impl Namespace {
             ledger_commit: self.ledger.get_oldest_commit(),
             // A repair raises the floor past intact entries, and ERASURE needs those of unerased deletes.
             ledger_floor_ms: floor_ms.min(retention_start_ms).min(manifest.erased_before_ms),
+            max_ledger_ms: None,
+            erased_before_ms: manifest.erased_before_ms,
             reply_cutoff_ms: manifest
                 .clock_ms
                 .saturating_sub(settings.get_reply_retention_ms())

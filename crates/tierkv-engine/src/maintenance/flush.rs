@@ -97,7 +97,8 @@ impl Namespace {
         self.wait_until_fenced().await;
     }
 
-    async fn flush_records(self: &Arc<Self>, input: FlushInput) -> Result<(), EngineError> {
+    async fn flush_records(self: &Arc<Self>, mut input: FlushInput) -> Result<(), EngineError> {
+        self.ledger.add_expiry_entries(&mut input, &*self.get_tree()?, self.get_time_ms()).await;
         let (uploads, last_batch) = (self.create_upload_scope(), input.last_batch);
         let edit = self.get_tree()?.flush(uploads.clone(), input).await?;
         self.publish_change(Change::Tree {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tierkv_cache::{CacheDirectory, DiskCache, DiskCacheConfig, MemoryDisk};
 use tierkv_engine::{IngestState, Source};
-use tierkv_format::{SegmentId, SegmentKind};
+use tierkv_format::{Expiry, Record, RecordKind, SegmentId, SegmentKind};
 use tierkv_store::{Condition, Fault, FaultRule, Priority};
 
 use crate::harness::{Cluster, get_reply, sleep_seconds};
@@ -162,7 +162,8 @@ async fn erasure_removes_the_cache_file_of_a_failed_ingest_whose_objects_have_va
         disk.take_snapshot().values().any(has_marker)
     };
     let node = cluster.take_over().await;
-    let (request, _) = build_run(&node, "MARKER", Source::default()).await.unwrap();
+    let record = Record::new(node.hash_key("MARKER"), RecordKind::String, Expiry::NEVER, b"value");
+    let (request, _) = build_run(&node, record, Source::default()).await.unwrap();
     // The abort is published while the commit waits for the same swap.
     node.namespace.pause_commits(Duration::from_secs(5));
     let (abort, commit) = tokio::join!(

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use tierkv_engine::{ErasureState, RowFilter, Source, SourceError, WriteError, initialize_cluster};
 use tierkv_format::ledger::{LedgerInfo, LedgerKey};
-use tierkv_format::{ClusterRecord, FeatureSet};
+use tierkv_format::{ClusterRecord, Expiry, FeatureSet, Record, RecordKind};
 use tierkv_store::{Fault, FaultRule, MemoryBackend};
 
 use crate::harness::{Cluster, Node, get_reply, sleep_seconds};
-use crate::ledger_times::try_ingest_row;
+use crate::ledger_times::{build_run, try_ingest_row};
 
 pub const KEEP: &str = "Keep { dropped_indexes: [] }";
 
@@ -221,15 +221,88 @@ async fn receipt_is_pending_until_a_later_flushed_value_is_gone() {
     .await;
 }
 
-/// Known issue: journal/bugs/erasure-complete-with-later-value.md
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the later value is stored")]
 async fn receipt_is_pending_until_a_later_expired_value_is_gone() {
     check_receipt_of_rewritten_key(async |node| {
         let key_ms = node.namespace.get_time_ms() + 1000;
         get_reply(node.submit_write("key", Some("MARKER"), Some(key_ms))).await.unwrap();
     })
     .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn receipt_is_pending_until_a_later_value_that_an_import_removed_is_gone() {
+    check_receipt_of_rewritten_key(async |node| {
+        let request = node.create_request("key", |transaction, key| {
+            transaction.put(key, RecordKind::Tombstone, Expiry::NEVER, &[]);
+            String::new()
+        });
+        get_reply(node.namespace.submit(request)).await.unwrap();
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn expiry_time_of_a_later_value_delays_no_receipt_once_that_value_is_removed() {
+    for command in ["DEL", "ERASE", "FLUSHALL"] {
+        let cluster = create_cluster(FeatureSet::STABLE).await;
+        let node = cluster.take_over().await;
+        let receipt = erase_key(&node, "key").await;
+        let key_ms = node.namespace.get_time_ms() + 10_000_000;
+        get_reply(node.submit_write("key", Some("value"), Some(key_ms))).await.unwrap();
+        node.namespace.flush_memtable().await.unwrap();
+        match command {
+            "DEL" => node.delete("key").await,
+            "ERASE" => drop(erase_key(&node, "key").await),
+            _ => drop(get_reply(node.namespace.clear()).await.unwrap()),
+        }
+        sleep_seconds(100).await;
+        assert_eq!(
+            check_erasure(&node, "key", &receipt).await,
+            ErasureState::Complete,
+            "{command}"
+        );
+    }
+}
+
+/// Known issue: journal/bugs/erasure-complete-with-later-value.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the later value is stored")]
+async fn receipt_is_pending_until_a_later_value_that_a_bulk_import_removed_is_gone() {
+    check_receipt_of_rewritten_key(async |node| {
+        let source = Source { time_ms: node.namespace.get_time_ms(), ..Source::default() };
+        let tombstone = Record::new_tombstone(node.hash_key("key"));
+        let (request, _) = build_run(node, tombstone, source).await.unwrap();
+        node.namespace.commit_ingest(request, Duration::from_secs(60)).await.unwrap();
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn expiring_rows_that_were_never_deleted_get_few_entries_and_keep_none() {
+    let cluster = create_cluster(FeatureSet::STABLE).await;
+    let node = cluster.take_over().await;
+    let count_entries = async || {
+        let head = tierkv_engine::read_head(node.engine.get_store(), 0).await.unwrap();
+        let parts = head.manifest.tree.runs.iter().flat_map(|run| &run.parts);
+        parts.map(|part| part.summary.request_count).sum::<u64>()
+    };
+    for round in 0..10 {
+        let key_ms = Some(node.namespace.get_time_ms() + 20_000);
+        let writes = (0..2000).map(|index| {
+            let value = (index >= 200).then_some("value");
+            get_reply(node.submit_write(&format!("key{round}:{index}"), value, key_ms))
+        });
+        futures::future::try_join_all(writes).await.unwrap();
+        node.namespace.flush_memtable().await.unwrap();
+    }
+    let entry_count = count_entries().await - 2000;
+    assert!(entry_count < 18_000 / 20, "{entry_count} of 18,000 expiring rows have an entry");
+    for _ in 0..3 {
+        node.set("other", "value").await;
+        sleep_seconds(100).await;
+    }
+    assert_eq!(count_entries().await, 2000);
 }
 
 /// Returns a source that was read just now, from a bucket whose namespace ends with `last_batch`.

@@ -28,10 +28,10 @@ async fn commit_many_batches(node: &Node) {
     }
 }
 
-/// Begins an ingest, and uploads a run with a row for `key`.
+/// Begins an ingest, and uploads a run with `record`.
 pub async fn build_run(
     node: &Node,
-    key: &str,
+    record: Record,
     source: Source,
 ) -> Result<(CommitRequest, BuildSummary), IngestError> {
     let (engine, context) = (&node.engine, node.engine.get_tree_context().clone());
@@ -43,7 +43,6 @@ pub async fn build_run(
     let (cluster, ledger_key) = (engine.get_cluster_record(), engine.get_ledger_key());
     let builder = IngestBuilder::open(context, cluster, ledger_key, target, 0).await?;
     let mut builder = builder.with_source_batch(source.last_batch);
-    let record = Record::new(node.hash_key(key), RecordKind::String, Expiry::NEVER, b"imported");
     builder.add_record(record.view()).await?;
     let result = builder.finish().await;
     if result.is_err() {
@@ -54,7 +53,8 @@ pub async fn build_run(
 
 /// Ingests a row for `key`, and returns the number of rows that the ledger dropped.
 pub async fn try_ingest_row(node: &Node, key: &str, source: Source) -> Result<u64, IngestError> {
-    let (request, summary) = build_run(node, key, source).await?;
+    let record = Record::new(node.hash_key(key), RecordKind::String, Expiry::NEVER, b"imported");
+    let (request, summary) = build_run(node, record, source).await?;
     let progress = node.namespace.commit_ingest(request, Duration::from_secs(60)).await;
     assert_eq!(progress?, CommitProgress::Committed);
     Ok(summary.deleted_row_count)

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use tierkv_format::ledger::LedgerEntry;
+use tierkv_format::ledger::{Deletion, LedgerEntry};
 use tierkv_format::{Position, Record, RecordKind, RecordRef, Retention, SegmentId, SegmentInfo};
 use tierkv_runtime::instrument::record_probe;
 
@@ -95,6 +95,7 @@ impl RangeMerge<'_> {
             let position = record.get_position();
             if record.get_kind() == RecordKind::Tombstone
                 && let Ok(Some(entry)) = LedgerEntry::from_record(merger.get_record())
+                && !Deletion::Expiry.is_kind_of(record.get_key())
             {
                 discarded_entry_batch = entry.batch.max(discarded_entry_batch);
             }

@@ -82,6 +82,7 @@ async fn full_compaction_erases_each_kind_of_obsolete_data() {
         reply_cutoff_ms: 10,
         ledger_floor_ms: 10,
         ledger_commit: Some((10, 10)),
+        ..Retention::default()
     };
     let cases = [
         (create_string("key", "secret"), Some(create_string("key", "public")), never),
