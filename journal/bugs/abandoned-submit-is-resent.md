@@ -1,9 +1,9 @@
 # AsyncClient resent a failed submit that its application never replayed
 
-- ID: test-scan-5, test-scan-6, test-scan-7
+- ID: test-scan-5, test-scan-6, test-scan-7, f-server-6
 - State: fixed
 - Found by: an independent model tester of the Python package
-- Test: `test_an_abandoned_submit_does_not_undo_an_erasure` and `test_no_failed_submit_is_forgotten_at_the_limit` in `tests/clients/test_async_failures.py`
+- Test: `test_an_abandoned_submit_does_not_undo_an_erasure`, `test_a_replay_can_start_with_an_invalid_write` and `test_no_failed_submit_is_forgotten_at_the_limit` in `tests/clients/test_async_failures.py`
 
 ## Symptom
 
@@ -20,6 +20,8 @@ The [fix for the order of a replay](write-overtakes-failed-submit.md) resent suc
 The client resends nothing, and refuses the writes that would overtake a failed one. It first asks the cluster whether either request ID has run,
 which admits the start of a replay, and unblocks a key whose stream another process has replayed. The question is an `IMPORT` with a future source time under that ID:
 every node with an endpoint answers it, and records nothing. At the limit the client refuses new writes of all keys, and forgets none.
+
+An invalid write leaves no record of its ID, so at first it was refused in every replay, which never ended. The client now also admits its latest 20,000 submits that got an error.
 
 A resend after a check of the ledger was rejected. A delete can arrive between the two, and the resend would still replace other clients' writes.
 

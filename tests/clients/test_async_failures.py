@@ -210,6 +210,22 @@ async def test_a_replay_can_start_with_writes_that_have_run(
     assert await client.write(increment, request_id=request_id) == 6
 
 
+async def test_a_replay_can_start_with_an_invalid_write(
+    client: tierkv.AsyncClient, batch_errors: list[Exception]
+) -> None:
+    invalid_id, command = tierkv.create_request_id(), ("HSET", "invalid", "name", "value")
+
+    async def submit_invalid_write() -> None:
+        await client.submit(("HSET", "invalid"), request_id=invalid_id)
+        with pytest.raises(redis.ResponseError, match="wrong number of arguments"):
+            await client.flush()
+
+    await submit_invalid_write()
+    [request_id] = await fail_submits(client, batch_errors, [command])
+    await submit_invalid_write()
+    assert await client.write(command, request_id=request_id) == 1
+
+
 async def test_a_replay_cancels_the_failed_write_before_it(
     client: tierkv.AsyncClient, batch_errors: list[Exception]
 ) -> None:

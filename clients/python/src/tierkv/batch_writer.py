@@ -302,6 +302,8 @@ class BatchWriter:
                 if not is_write_result(result):
                     failures.append((write, result))
                     continue
+                if write.is_replayed:
+                    self._failed_writes.record_rejection(write.identity)
             self._failed_writes.remove_write(write.identity)
             self._finish_write(write, result)
         if failures:

@@ -68,6 +68,8 @@ class FailedWrites:
         # Both are in the order of `sequence`.
         self._positions: dict[Identity, Position] = {}
         self._positions_by_key: dict[bytes, dict[Identity, Position]] = {}
+        # An ordered set of the latest replayed writes whose result was an error.
+        self._rejected_identities: dict[Identity, None] = {}
 
     def is_full(self) -> bool:
         return len(self._positions) >= self._max_count
@@ -91,6 +93,12 @@ class FailedWrites:
             for key in position.keys:
                 self._positions_by_key.setdefault(key, {})[identity] = position
 
+    def record_rejection(self, identity: Identity) -> None:
+        """Admit the replay of a write that got an error. An invalid one leaves no record to probe."""
+        self._rejected_identities[identity] = None
+        if len(self._rejected_identities) > self._max_count:
+            del self._rejected_identities[next(iter(self._rejected_identities))]
+
     def remove_write(self, identity: Identity) -> None:
         position = self._positions.pop(identity, None)
         for key in position.keys if position else ():
@@ -112,6 +120,8 @@ class FailedWrites:
         conflicts: dict[bytes, list[Position]] = {}
         blockers: dict[Position, list[Position]] = {}
         for write in batch:
+            if write.identity in self._rejected_identities:
+                continue
             for key in write.keys - conflicts.keys():
                 failed = self._positions_by_key.get(key, {}).values()
                 others = (
