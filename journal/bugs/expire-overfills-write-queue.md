@@ -15,8 +15,10 @@ An `EXPIRE` of a row that its connection wrote last is exempt from the limit, so
 
 ## Fix
 
-The exemption ends at an eighth of the limit plus 16 MiB above it.
+The exemption ends at an eighth of the limit plus 16 MiB above it. An `EXPIRE` that directly follows its write keeps the former bound, because a connection has only one at a time.
+At first it had the new one too, and a model tester's concurrent writes of large rows left 8 of 12 without a TTL.
 
 ## Cost
 
-Beyond that, an `EXPIRE` gets `OOM` although its write may apply. That needs a pipeline which sends so many bytes of rows before their `EXPIRE`s, just as the queue fills.
+Beyond the margin, any other `EXPIRE` gets `OOM` although its write may apply. That needs a pipeline which sends so many bytes of rows before their `EXPIRE`s, just as the queue fills.
+Concurrent writes of rows of several MB, each with its `EXPIRE`, can still take the queue to about twice its limit.

@@ -1,6 +1,6 @@
 # A redis-py write undid its `DEL` if it was resent after 5 s, or two minutes after a move
 
-- ID: t-clients-1, t-clients-3
+- ID: t-clients-1, t-clients-3, f-server-5
 - State: fixed
 - Found by: an independent model tester of the clients
 - Test: `write_that_is_resent_minutes_after_its_redirect_does_not_undo_its_delete` and `redis_py_pipeline_that_is_split_long_after_a_move_fails` in `crates/tierkv-server/tests/server/libraries.rs`
@@ -16,6 +16,7 @@ The [order check](shared-redis-py-splits-pipeline.md) forgot a redirect after 5 
 ## Fix
 
 An owner keeps a redirected write until it is resent, or until no write at all has been resent for two minutes. It checks the writes of redis-py at all times.
+At first a pipeline of over 65,536 redirected writes then filled the table, which refused all redirects for two minutes. A full table now drops the writes that have had no conflict for 5 s.
 
 ## Cost
 

@@ -87,11 +87,17 @@ impl RecentWrites {
         if self.sweep_time.is_some_and(|time| now < time + SWEEP_INTERVAL) {
             return;
         }
+        let is_table_full = self.redirect_count >= MAX_TRACKED_REDIRECT_COUNT;
         (self.sweep_time, self.redirect_count) = (Some(now), 0);
         self.overflow_keys.remove_old_keys(now);
         let is_resending = self.resend_time.is_some_and(|time| now < time + RESEND_TIMEOUT);
         self.keys.retain(|_, key| {
-            key.redirected.retain(|write| is_resending || now < write.time + RESEND_TIMEOUT);
+            // A full table refuses redirects, so no client could correct its map and resend.
+            let is_full = is_table_full || key.redirected.len() >= MAX_KEY_REDIRECT_COUNT;
+            key.redirected.retain(|write| match is_full && !write.is_unordered {
+                true => is_recent(write.time, now),
+                false => is_resending || now < write.time + RESEND_TIMEOUT,
+            });
             self.redirect_count += key.redirected.len();
             is_recent(key.time, now) || !key.redirected.is_empty()
         });
@@ -280,6 +286,20 @@ mod tests {
             assert!(writes.record_arrival(&delete, false, start_time));
             assert_eq!(writes.record_arrival(&increment, true, start_time + delay), expected);
         }
+    }
+
+    #[test]
+    fn redirects_that_fill_the_table_give_way_unless_they_are_unordered() {
+        let (mut writes, start_time) = (RecentWrites::default(), Instant::now());
+        assert!(writes.record_arrival(&create_write(0, 2), false, start_time));
+        let last_position = MAX_TRACKED_REDIRECT_COUNT as Position;
+        for position in 0..last_position {
+            assert!(writes.record_redirect((7, position), &create_write(position, 1), start_time));
+        }
+        let (write, now) = (create_write(last_position, 1), start_time + PIPELINE_DURATION);
+        assert!(!writes.record_redirect((8, 0), &write, start_time));
+        assert!(writes.record_redirect((8, 1), &write, now));
+        assert!(!writes.record_arrival(&create_write(0, 1), false, now));
     }
 
     #[test]

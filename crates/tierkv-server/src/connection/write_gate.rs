@@ -4,7 +4,8 @@
 //! - A write from a closed connection is not queued behind a write to its key that may have arrived
 //!   after the close, unless both are increments or both are deletes.
 //! - Once a write is refused for its age or for that of its connection, no later write is queued.
-//! - A full queue takes the expiry time of a row that it took from the same connection, within a margin.
+//! - A full queue takes the expiry time of a row that it took from the same connection. One that does
+//!   not directly follow its write must fit a margin.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -227,7 +228,11 @@ impl WriteGate {
         is_continuation: bool,
     ) -> Result<(), Failure> {
         self.last_write_sequence = Some(replies.get_next_sequence());
-        self.check_write_age(batch.start_time, batch.deadline, is_continuation)
+        match self.check_write_age(batch.start_time, batch.deadline, is_continuation) {
+            // The dispatcher checks it again, with a deadline from the reply to its write.
+            Err(Failure::WriteExpired) if is_continuation => Ok(()),
+            result => result,
+        }
     }
 
     pub(super) fn has_had_write(&self) -> bool {
@@ -406,7 +411,11 @@ impl WriteGate {
                 && (history.is_awaiting_expiry
                     || replies.writes.get_key_use(position) == KeyUse::Written));
         let admission = if is_continued && !is_bug_planted("separate_expiry_admission") {
-            server.engine.decide_continued_admission()
+            // A connection has one direct continuation at a time, but any number of other expiries.
+            match completes_row {
+                true => Admission::Continued,
+                false => server.engine.decide_continued_admission(),
+            }
         } else if inherited == Some(Outcome::QueueFull) && kind != WriteKind::Delete {
             Admission::Refused
         } else {

@@ -103,3 +103,51 @@ async fn unread_replies_do_not_separate_a_write_from_an_expiry_with_a_request_id
     let ttl = node.connect().call("TTL 0").await;
     assert!(ttl.starts_with(":8"), "{ttl}");
 }
+
+/// The thread stops between the two commands, so it reads the `EXPIRE` after that one's deadline.
+#[tokio::test(start_paused = true)]
+async fn stalled_entry_thread_does_not_separate_a_write_from_its_expiry() {
+    let [node] = Deployment::default().start_nodes().await;
+    let mut client = node.connect_to_port(Port::Proxy);
+    client.send(&["HSET 0 field 1"]).await;
+    sleep(Duration::from_millis(5)).await;
+    client.send(&["EXPIRE 0 900"]).await;
+    tokio::time::advance(Duration::from_millis(3100)).await;
+    let replies = client.receive_replies(2).await;
+    let ttls = read_final_ttls(&node, 1).await;
+    assert!(ttls[0].starts_with(":8"), "{ttls:?} after {replies:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn refusal_of_a_second_write_does_not_separate_the_first_from_its_expiry() {
+    for port in PORTS {
+        let [node] = Deployment::default().start_nodes().await;
+        let mut client = node.connect_to_port(port);
+        node.cut_off_store();
+        client.send(&["HSET 0 a 1"]).await;
+        sleep(Duration::from_millis(2)).await;
+        client.send(&["HSET 0 b 1", "HSET 0 c 1", "EXPIRE 0 900"]).await;
+        let replies = client.receive_replies(4).await;
+        let ttls = read_final_ttls(&node, 1).await;
+        assert!(ttls[0].starts_with(":8"), "{ttls:?} after {replies:?} on {port:?}");
+    }
+}
+
+/// Each `EXPIRE` copies a large row, which takes the queue far above its limit.
+#[tokio::test(start_paused = true)]
+async fn full_queue_takes_each_expiry_that_directly_follows_its_write() {
+    const ROW_COUNT: usize = 10;
+    let mut deployment = Deployment::default();
+    deployment.engine_config.write_queue_bytes = 64 << 20;
+    let [node] = deployment.start_nodes().await;
+    node.cut_off_store();
+    let mut clients = Vec::from_iter((0..ROW_COUNT).map(|_| node.connect()));
+    for command in ["SETRANGE # 4999999 x", "EXPIRE # 900"] {
+        for (row, client) in clients.iter_mut().enumerate() {
+            client.send(&[command.replace('#', &row.to_string())]).await;
+        }
+        sleep(Duration::from_millis(10)).await;
+    }
+    let ttls = read_final_ttls(&node, ROW_COUNT).await;
+    assert!(ttls.iter().all(|ttl| ttl.starts_with(":8")), "{ttls:?}");
+}

@@ -23,6 +23,8 @@ enum Outcome {
 #[derive(Default)]
 pub(super) struct ChainMember {
     outcome: Arc<OnceLock<Outcome>>,
+    /// In a continuation, [`Chain::earlier_outcome`].
+    earlier_outcome: Option<Arc<OnceLock<Outcome>>>,
     pub is_continuation: bool,
 }
 
@@ -40,15 +42,23 @@ impl ChainMember {
         }
     }
 
+    /// If the first write was refused, an earlier one that has started still needs the expiry.
+    fn get_outcome(&self) -> Option<&Outcome> {
+        match (self.outcome.get()?, self.earlier_outcome.as_deref().and_then(OnceLock::get)) {
+            (Outcome::Refused(_), Some(earlier @ Outcome::Started(_))) => Some(earlier),
+            (outcome, _) => Some(outcome),
+        }
+    }
+
     /// Returns the time from which the timeouts of a continuation run, if the first write has started.
     pub fn get_renewal_time(&self) -> Option<Instant> {
-        let Outcome::Started(time) = self.outcome.get()? else { return None };
+        let Outcome::Started(time) = self.get_outcome()? else { return None };
         Some(*time)
     }
 
     /// Returns the error of the first write, if it was refused.
     pub fn get_refusal(&self) -> Option<OperationResult> {
-        let Outcome::Refused(result) = self.outcome.get()? else { return None };
+        let Outcome::Refused(result) = self.get_outcome()? else { return None };
         Some(result.clone())
     }
 }
@@ -59,6 +69,8 @@ struct Chain {
     deadline: Instant,
     continuation_count: u32,
     outcome: Arc<OnceLock<Outcome>>,
+    /// That of the oldest unanswered write to the key that directly preceded the first write.
+    earlier_outcome: Option<Arc<OnceLock<Outcome>>>,
 }
 
 /// The chain of a connection's latest write.
@@ -91,14 +103,25 @@ impl Continuations {
                 Some(Outcome::Refused(_)) => MAX_CONTINUATION_COUNT,
                 _ => chain.continuation_count + 1,
             };
-            return ChainMember { outcome: chain.outcome.clone(), is_continuation: true };
+            return ChainMember {
+                outcome: chain.outcome.clone(),
+                earlier_outcome: chain.earlier_outcome.clone(),
+                is_continuation: true,
+            };
         }
         let (member, deadline) = (ChainMember::default(), batch.deadline);
+        let earlier_outcome = (self.0.take())
+            .filter(|chain| target.is_some_and(|(position, _)| position == chain.position))
+            .and_then(|chain| {
+                let mut outcomes = chain.earlier_outcome.into_iter().chain([chain.outcome]);
+                outcomes.find(|outcome| outcome.get().is_none())
+            });
         self.0 = target.filter(|(_, kind)| kind.stores_data()).map(|(position, _)| Chain {
             position,
             deadline,
             continuation_count: 0,
             outcome: member.outcome.clone(),
+            earlier_outcome,
         });
         member
     }

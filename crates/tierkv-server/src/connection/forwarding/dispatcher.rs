@@ -493,6 +493,12 @@ impl Dispatcher {
                 write.was_overtaken = true;
                 Decision::RetryNow
             }
+            // It shared the message of its write, whose reply renews its deadline.
+            (Outcome::Expired, Some(write))
+                if write.chain.is_continuation && write.chain.get_renewal_time().is_none() =>
+            {
+                Decision::RetryNow
+            }
             (Outcome::Expired, Some(_)) => {
                 // This also refuses the connection's later writes.
                 let failure = gate.check_age(send_time, send_time).err();
