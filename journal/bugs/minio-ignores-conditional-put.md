@@ -18,7 +18,7 @@ That release skips `If-Match` and `If-None-Match` if it cannot read the object's
 A fence is sent only after a HEAD request finds the object absent.
 
 [Rule M4](../../docs/design/protocol.md#swapping-the-manifest): after its swap, an owner asks its witnesses as for a read. If no quorum answers within 100 ms, it swaps the namespace's manifest once more,
-which an activation excludes. A successor checks its claim and the seal after the revocation, so it finds every commit that the witnesses confirmed.
+which an activation excludes. After a stream's commit, a HEAD request that finds no claim suffices; swaps there delayed the failover of a cut-off node by about 0.3 s. A successor checks its claim and the seal after the revocation, so it finds every commit that the witnesses confirmed.
 
 Before that second swap, and after an activation, a node also looks for a later manifest in the other object. That covers a store which ignores every condition of one node.
 
@@ -27,4 +27,4 @@ The protocol still assumes atomic conditions. Two ignored ones beside failing re
 ## Cost
 
 One HEAD request for each unresolved upload in an erasure cycle, and up to four for each takeover. Each commit waits for a round trip to the witnesses.
-Without a quorum of them, it waits for up to 200 ms, a HEAD request and two more swaps. A commit that just precedes a failover can now get `INDETERMINATE`.
+Without a quorum of them, it waits for up to 100 ms and a HEAD request for each namespace, and a direct commit also for a second swap. A commit that just precedes a failover can now get `INDETERMINATE`.

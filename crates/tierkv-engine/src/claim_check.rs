@@ -15,8 +15,16 @@ use crate::engine::Engine;
 use crate::error::EngineError;
 use crate::log_reader::LogReader;
 use crate::manifest::{Head, PairedManifest, read_head, read_pair_head};
+use crate::namespace::Namespace;
 
-const LATER_HEAD_TIMEOUT: Duration = Duration::from_millis(500);
+/// An owner waits at most this long for a read, so that its writes do not depend on one.
+const READ_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// Returns true if the store shows that nobody has claimed `namespace`.
+pub(crate) async fn is_unclaimed(namespace: &Namespace) -> bool {
+    let Some((key, etag)) = namespace.published.get_other_object() else { return false };
+    timeout(READ_TIMEOUT, has_etag(&namespace.engine.store, &key, &etag)).await == Ok(true)
+}
 
 /// Fails with `Fenced` if the store shows that the swap of `head` succeeded although a later manifest
 /// exists. It is an additional check, so an error or a timeout counts as no such manifest.
@@ -29,7 +37,7 @@ pub(crate) async fn check_for_later_head(store: &Store, head: &Head) -> Result<(
             && (read_head(store, namespace as NamespaceId).await)
                 .is_ok_and(|stored| stored.manifest.sequence > sequence)
     };
-    match timeout(LATER_HEAD_TIMEOUT, has_later_head).await {
+    match timeout(READ_TIMEOUT, has_later_head).await {
         Ok(true) => Err(EngineError::Fenced),
         _ => Ok(()),
     }

@@ -15,6 +15,8 @@ pub(crate) struct Published {
     /// Without embedded copies, which are user data.
     pub manifest: Arc<Manifest>,
     etag: String,
+    /// That of the object which a claim would replace, unless it is void. Void objects can share an ETag.
+    other_etag: Option<String>,
     /// The number of barriers that were requested before that swap was prepared.
     pub barrier_count: u64,
 }
@@ -23,7 +25,8 @@ impl Published {
     pub fn new(head: &Head, barrier_count: u64) -> Self {
         let mut manifest = Manifest::clone(&head.manifest);
         manifest.logs.iter_mut().for_each(|log| log.embedded_copy = None);
-        Self { manifest: Arc::new(manifest), etag: head.etag.clone(), barrier_count }
+        let other_etag = head.other.manifest.as_ref().map(|_| head.other.etag.clone());
+        Self { manifest: Arc::new(manifest), etag: head.etag.clone(), other_etag, barrier_count }
     }
 }
 
@@ -58,6 +61,13 @@ impl PublishedState {
     pub fn get_object(&self) -> (String, String) {
         let Published { manifest, etag, .. } = &*self.swap.borrow();
         (get_manifest_key(manifest.namespace as NamespaceId, manifest.sequence), etag.clone())
+    }
+
+    /// Returns the key and the ETag of the other object, if it is intact.
+    pub fn get_other_object(&self) -> Option<(String, String)> {
+        let Published { manifest, other_etag, .. } = &*self.swap.borrow();
+        let key = get_manifest_key(manifest.namespace as NamespaceId, manifest.sequence + 1);
+        Some((key, other_etag.clone()?))
     }
 
     pub fn subscribe(&self) -> watch::Receiver<Published> {

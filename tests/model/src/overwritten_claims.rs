@@ -8,6 +8,7 @@ use crate::checker::{ENVIRONMENT, Protocol, Steps, find_first_violation};
 pub enum Defect {
     NoConfirmation,
     ConfirmationBeforeSwap,
+    ReadConfirmsOwnSwap,
     NoClaimCheck,
     NoSealCheck,
     CheckBeforeRevocation,
@@ -16,6 +17,7 @@ pub enum Defect {
 pub const DEFECTS: &[Defect] = &[
     Defect::NoConfirmation,
     Defect::ConfirmationBeforeSwap,
+    Defect::ReadConfirmsOwnSwap,
     Defect::NoClaimCheck,
     Defect::NoSealCheck,
     Defect::CheckBeforeRevocation,
@@ -115,6 +117,14 @@ impl OverwrittenClaims {
                     if !state.is_revoked
                         || state.is_confirmed_early
                         || self.has_defect(Defect::NoConfirmation)
+                    {
+                        state.processes[0].phase = Phase::Finished;
+                    }
+                });
+                steps.add(0, "reads the object that a claim replaces", |state| {
+                    let index = (get_head(state.processes[0].objects).sequence + 1) % 2;
+                    if state.objects[index] == state.processes[0].objects[index]
+                        && (state.is_attached || self.has_defect(Defect::ReadConfirmsOwnSwap))
                     {
                         state.processes[0].phase = Phase::Finished;
                     }

@@ -10,6 +10,7 @@ use futures::future::join_all;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::time::sleep;
 
+use crate::claim_check::is_unclaimed;
 use crate::engine::Engine;
 use crate::namespace::Namespace;
 
@@ -48,7 +49,16 @@ impl Engine {
         if self.confirm_by_witnesses(namespaces).await {
             return;
         }
-        record_probe("engine.stream_commit_confirmed_by_swap");
+        record_probe("engine.stream_commit_confirmed_by_store");
+        // A swap of an owner that is cut off competes with its successor's claim, so it comes last.
+        let mut checks = Vec::new();
+        for namespace in namespaces {
+            checks.push(async move {
+                if !is_unclaimed(namespace).await {
+                    let _ = namespace.publish_barrier().await;
+                }
+            });
+        }
         // One manifest that cannot be written must not stop the stream after the witnesses have returned.
         let repeat_rounds = async {
             sleep(ROUND_RETRY_DELAY).await;
@@ -58,7 +68,7 @@ impl Engine {
         };
         tokio::select! {
             biased;
-            _ = join_all(namespaces.iter().map(|namespace| namespace.publish_barrier())) => {}
+            _ = join_all(checks) => {}
             () = repeat_rounds => {}
         }
     }
