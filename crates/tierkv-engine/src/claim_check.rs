@@ -14,7 +14,7 @@ use tokio::time::timeout;
 use crate::engine::Engine;
 use crate::error::EngineError;
 use crate::log_reader::LogReader;
-use crate::manifest::{Head, PairedManifest, read_head, read_pair_head};
+use crate::manifest::{Head, PairedManifest, read_head, read_manifest_object, read_pair_head};
 use crate::namespace::Namespace;
 
 /// An owner waits at most this long for a read, so that its writes do not depend on one.
@@ -24,6 +24,22 @@ const READ_TIMEOUT: Duration = Duration::from_millis(500);
 pub(crate) async fn is_unclaimed(namespace: &Namespace) -> bool {
     let Some((key, etag)) = namespace.published.get_other_object() else { return false };
     timeout(READ_TIMEOUT, has_etag(&namespace.engine.store, &key, &etag)).await == Ok(true)
+}
+
+/// Returns true if the store shows that no successor has swapped since its activation. That holds
+/// whatever was put back into the object of the published manifest.
+pub(crate) async fn has_no_later_commit(namespace: &Namespace) -> bool {
+    let (store, claim_sequence) = (&namespace.engine.store, namespace.get_published().sequence + 1);
+    if is_bug_planted("lookup_ignores_other_object") {
+        return true;
+    } else if let Some((key, etag)) = namespace.published.get_other_object()
+        && has_etag(store, &key, &etag).await
+    {
+        return true;
+    }
+    // A claim alone must not end the owner's reads.
+    let object = read_manifest_object::<Manifest>(store, namespace.id, claim_sequence).await;
+    object.is_ok_and(|object| object.manifest.is_none_or(|other| other.sequence <= claim_sequence))
 }
 
 /// Fails with `Fenced` if the store shows that the swap of `head` succeeded although a later manifest

@@ -15,6 +15,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use crate::claim_check::has_no_later_commit;
 use crate::clock::{NamespaceClock, TimeBounds};
 use crate::commit::{Change, ChangeRequest, CommitState};
 use crate::engine::Engine;
@@ -344,8 +345,14 @@ impl Namespace {
             if required_clock_ms <= self.get_published_clock_ms() {
                 let (key, expected_etag) = self.published.get_object();
                 // A successor's activation overwrites this object.
-                let etag = self.engine.store.get_etag(&key, Priority::Commit).await?;
-                if etag == expected_etag || is_bug_planted("lookup_accepts_any_manifest") {
+                let (etag, is_current) = futures::future::try_join(
+                    self.engine.store.get_etag(&key, Priority::Commit),
+                    async { Ok(has_no_later_commit(self).await) },
+                )
+                .await?;
+                if (etag == expected_etag && is_current)
+                    || is_bug_planted("lookup_accepts_any_manifest")
+                {
                     return Ok(());
                 }
             }

@@ -103,7 +103,7 @@ async fn former_owner_acknowledges_nothing_if_an_old_manifest_replaces_the_claim
 async fn delete_is_acknowledged_without_the_confirmation_of_commits() {
     tierkv_runtime::instrument::plant_bug(Some("no_commit_confirmation"));
     for has_streams in [false, true] {
-        let scenario = Scenario { has_streams, has_witnesses: true, is_condition_ignored: true };
+        let scenario = Scenario { has_streams, has_witnesses: false, is_condition_ignored: true };
         assert_eq!(delete_through_former_owner(scenario).await, Reply::Value(None));
     }
 }

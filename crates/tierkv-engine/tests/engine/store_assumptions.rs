@@ -95,6 +95,26 @@ async fn late_claimant_does_not_serve_if_the_store_ignores_the_condition_of_its_
     }
 }
 
+#[cfg(debug_assertions)]
+#[tokio::test(start_paused = true)]
+async fn store_confirms_no_read_of_a_former_owner_whose_manifest_was_put_back() {
+    for bug in [None, Some("lookup_ignores_other_object")] {
+        tierkv_runtime::instrument::plant_bug(bug);
+        let cluster = Cluster::create(5).await;
+        let former_owner = start_idle_owner(&cluster).await;
+        let key = get_manifest_key(0, former_owner.namespace.get_published_sequence());
+        let bytes = cluster.backend.read_object(&key).unwrap().bytes;
+        let (engine, client) = cluster.create_engine();
+        let claim = engine.claim(read_head(engine.get_store(), 0).await.unwrap()).await.unwrap();
+        former_owner.namespace.confirm_by_store(0).await.unwrap();
+
+        let namespace = claim.activate(create_activation(&cluster)).await.unwrap();
+        Node { namespace, engine, client }.delete("key").await;
+        cluster.backend.write_object(&key, bytes);
+        assert_eq!(former_owner.namespace.confirm_by_store(0).await.is_ok(), bug.is_some());
+    }
+}
+
 /// Checks that an upload of a crashed process creates no object after its erasure is complete.
 async fn check_upload_of_crashed_process(erasure_deadline: Duration) {
     let mut cluster = Cluster::create(4).await;
