@@ -22,4 +22,4 @@ If no starting node has a directory that remembers the peer, nothing shows that 
 
 ## Cost
 
-After a restore that replaced `nodes/`, a node that joined after the copy can need `node forget --former-caches` although it starts again.
+A node whose registration a restore has removed needs `node forget --former-caches` if a peer starts before it (f-tools-3). The lost registration may have named another directory, and only the operator can rule that out.

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tierkv_cache::{DiskCache, MetadataCache};
@@ -14,7 +15,7 @@ use tierkv_engine::{
 use tierkv_format::ledger::{CommitTime, LedgerInfo};
 use tierkv_format::{Manifest, NamespaceId, SegmentId, StreamId};
 use tierkv_runtime::MemoryPool;
-use tierkv_store::Priority;
+use tierkv_store::{Priority, STORE_CLOCK_TOLERANCE_MS};
 use tierkv_tree::{FlushInput, Tree, TreeConfig, TreeContext};
 
 use super::loss_check::RETRY_ADVICE;
@@ -26,19 +27,28 @@ use crate::{Admin, store_record_copies};
 const METADATA_CACHE_BYTES: usize = 64 << 20;
 const COMPACTION_MEMORY_BYTES: usize = 1 << 30;
 
-/// Gives every batch a commit time of at most `max_ms`. A ledger entry that is flushed without one
-/// would count as recent for each later owner.
-fn limit_commit_times(manifest: &mut Manifest, max_ms: u64) {
+struct RepairedNamespace {
+    /// Its manifest records damage that is not dropped.
+    has_damage: bool,
+    /// Some of its deletes count as up to [`MAX_CLOCK_LEAD_MS`] after the repair.
+    has_future_time: bool,
+}
+
+/// Gives every logged batch a commit time of at most `max_ms`. A ledger entry that is flushed without one
+/// would count as recent for each later owner. Returns whether a batch got `max_ms`.
+fn limit_commit_times(manifest: &mut Manifest, max_ms: u64) -> bool {
     let last_batch = manifest.last_batch;
+    let has_logs = !manifest.logs.is_empty() || manifest.tree.has_provisional_run();
     let Some(LedgerInfo { commit_times, covering_commit, .. }) = &mut manifest.ledger else {
-        return;
+        return false;
     };
     let is_valid = |time: &CommitTime| time.last_batch <= last_batch && time.visible_ms <= max_ms;
     commit_times.retain(is_valid);
     covering_commit.take_if(|time| !is_valid(time));
-    if commit_times.last().is_none_or(|time| time.last_batch < last_batch) {
-        commit_times.push(CommitTime { last_batch, visible_ms: max_ms });
-    }
+    let lacks_time =
+        has_logs && commit_times.last().is_none_or(|time| time.last_batch < last_batch);
+    commit_times.extend(lacks_time.then_some(CommitTime { last_batch, visible_ms: max_ms }));
+    lacks_time
 }
 
 impl Admin {
@@ -47,15 +57,16 @@ impl Admin {
     pub async fn apply_repair(&self, plan: &RepairPlan) -> Result<()> {
         self.probe_downloads(plan).await?;
         store_record_copies(&self.store, &self.cluster_record).await?;
-        let mut unfinished_namespaces = Vec::new();
+        let (mut unfinished_namespaces, mut has_future_time) = (Vec::new(), false);
         for namespace_plan in plan.namespaces.iter().filter(|each| each.has_changes(&plan.options))
         {
             let namespace = namespace_plan.namespace;
             let result =
                 self.repair_namespace(namespace_plan, &plan.options, &plan.streams_with_data).await;
-            let has_damage =
+            let repaired =
                 result.with_context(|| format!("cannot repair namespace {namespace}"))?;
-            if has_damage && (plan.options.drops_damaged || !namespace_plan.has_loss()) {
+            has_future_time |= repaired.has_future_time;
+            if repaired.has_damage && (plan.options.drops_damaged || !namespace_plan.has_loss()) {
                 unfinished_namespaces.push(namespace);
             }
         }
@@ -65,6 +76,11 @@ impl Admin {
             let result = self.rebuild_stream(*stream, pair).await;
             result.with_context(|| format!("cannot repair stream {stream}"))?;
         }
+        // The deletes that got that time must precede the source time of every later export.
+        if has_future_time {
+            let lead = Duration::from_millis(MAX_CLOCK_LEAD_MS + STORE_CLOCK_TOLERANCE_MS);
+            tokio::time::sleep(lead + plan.settings.max_clock_skew).await;
+        }
         ensure!(
             unfinished_namespaces.is_empty(),
             "some keys of the restored objects of namespaces {unfinished_namespaces:?} still return CORRUPT; repeat the repair"
@@ -72,13 +88,12 @@ impl Admin {
         Ok(())
     }
 
-    /// Returns whether the repaired manifest records damage that is not dropped.
     async fn repair_namespace(
         &self,
         plan: &NamespacePlan,
         options: &RepairOptions,
         streams_with_data: &[StreamId],
-    ) -> Result<bool> {
+    ) -> Result<RepairedNamespace> {
         let namespace = plan.namespace;
         ensure!(
             self.read_manifest_pair(namespace).await? == plan.stored,
@@ -111,7 +126,8 @@ impl Admin {
         }
         let resets_clock = options.resets_clock && plan.clock_lead_ms.is_some();
         let end_ms = if resets_clock { now_ms } else { manifest.clock_ms };
-        limit_commit_times(&mut manifest, end_ms + MAX_CLOCK_LEAD_MS);
+        let has_future_time =
+            limit_commit_times(&mut manifest, end_ms + MAX_CLOCK_LEAD_MS) || resets_clock;
         // If the repair fails, the next owner collects only the uploads of epochs up to its own.
         let epoch = plan.base.as_ref().map_or(0, |base| base.epoch);
         let allocator = Arc::new(EpochAllocator { env: self.env.clone(), epoch });
@@ -127,7 +143,7 @@ impl Admin {
         let mut ranges = manifest.tree.runs.iter().flat_map(|run| &run.damage);
         let has_damage = ranges.any(|range| !range.is_dropped);
         self.write_pair(namespace, manifest, plan.count_lost_swaps(options), &plan.stored).await?;
-        Ok(has_damage)
+        Ok(RepairedNamespace { has_damage, has_future_time })
     }
 
     pub(super) fn open_tree(&self, namespace: NamespaceId, manifest: &Manifest) -> Arc<Tree> {

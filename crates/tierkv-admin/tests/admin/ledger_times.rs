@@ -6,8 +6,9 @@ use tierkv_admin::RepairOptions;
 use tierkv_store::{Fault, FaultRule};
 use tokio::time::sleep;
 
-use crate::bucket::Bucket;
+use crate::bucket::{Bucket, format_key};
 use crate::clock::advance_namespace_clock;
+use crate::logs::create_crashed_bucket;
 
 /// Deletes a key, and lets `damage_log` affect an earlier log. Checks the time of the delete after a repair.
 async fn check_deletion_time(damage_log: impl AsyncFn(&Bucket, &str)) {
@@ -57,7 +58,8 @@ async fn entry_without_a_published_time_is_no_later_than_the_repair_that_flushes
     drop(owner);
     advance_namespace_clock(&bucket);
     bucket.repair_with_options(RepairOptions { resets_clock: true, ..Default::default() }).await;
-    let source_ms = bucket.open_admin().await.env.get_unix_ms() + 10_000;
+    // An export starts at once.
+    let source_ms = bucket.open_admin().await.store.read_validated_time_ms().await.unwrap();
     sleep(Duration::from_secs(60)).await;
     let owner = bucket.start_owner(1 << 20).await;
     assert!(owner.is_deleted_since("key", delete_ms).await);
@@ -81,4 +83,18 @@ async fn clock_reset_lowers_the_time_of_a_flushed_entry() {
     let owner = bucket.start_owner(1 << 20).await;
     assert!(owner.is_deleted_since("key", reset_ms).await);
     assert!(!owner.is_deleted_since("key", reset_ms + 30_000).await, "the delete has a later time");
+}
+
+#[tokio::test(start_paused = true)]
+async fn delete_of_a_crashed_owner_precedes_a_source_from_the_end_of_the_repair() {
+    let (bucket, _, head, _) = create_crashed_bucket(1).await;
+    // The clocks of a new bucket start before the times in the copy.
+    sleep(Duration::from_secs(60)).await;
+    bucket.backend.write_object(&head, "torn");
+    bucket.repair_with_options(RepairOptions::default()).await;
+    let source_ms = bucket.open_admin().await.store.read_validated_time_ms().await.unwrap();
+    let (owner, key) = (bucket.start_owner(1 << 20).await, format_key(9));
+    owner.namespace.flush_memtable().await.unwrap();
+    assert!(owner.is_deleted_since(&key, source_ms - 50_000).await);
+    assert!(!owner.is_deleted_since(&key, source_ms).await, "the delete has a later time");
 }
