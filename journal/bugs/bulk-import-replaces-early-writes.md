@@ -1,6 +1,6 @@
 # A bulk import replaced writes that were acknowledged after it started
 
-- ID: bulk-3
+- ID: bulk-3, f-tools-7
 - State: fixed
 - Found by: an independent model tester of the operator's tools
 - Test: `write_while_a_bulk_import_copies_its_input_wins`, `write_before_the_ingests_are_open_wins`, `bulk_import_fails_if_a_former_owner_took_writes_since_its_start` and `bulk_import_does_not_resume_after_its_ingests_have_ended` in `crates/tierkv/tests/process/bulk/resuming.rs`
@@ -23,7 +23,8 @@ Each node remembers the positions of its latest batches, also after a flush. The
 A barrier in the past was not built, because any flush prevents it, and one of 480 namespaces flushes in almost every second.
 
 The start is the end of the kernel's 10 ms tick in which the process was forked, or the start of `main` if that is earlier.
-It is also the start of `main` if the process has waited for children or is over 10 s old, because then a shell has run other commands before its `exec`.
+It is also the start of `main` if the process has waited for children, has written to a file, has read over 64 KiB or is over 10 s old, because then another program ran before its `exec`.
+With only the first and last of these signs, a Python launcher's earlier writes won over the import (`write_of_a_launcher_without_children_before_its_exec_is_replaced`).
 
 ## Cost
 

@@ -12,16 +12,20 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 
 /// A process that is older than this at the start of `main` has run another program before.
 const MAX_LOAD_DURATION: Duration = Duration::from_secs(10);
+/// So has one that has read more than this, or has written anything.
+const MAX_LOAD_READ_BYTES: u64 = 64 << 10;
 
 /// Returns the earliest time at which this program is known to have been started. The kernel has
 /// only the time of the fork, in clock ticks, and a shell can run other commands before its `exec`.
 pub fn read_process_start_time(main_time: Instant) -> Instant {
     let read_fork_time = || {
-        let status = Process::myself().and_then(|process| process.stat()).ok()?;
+        let process = Process::myself().ok()?;
+        let status = process.stat().ok()?;
         let tick = Duration::from_secs(1) / procfs::ticks_per_second() as u32;
         let fork_uptime = Duration::from_nanos((status.starttime + 1) * tick.as_nanos() as u64);
         let uptime = Duration::try_from(clock_gettime(ClockId::Boottime)).ok()?;
-        let has_run_commands = status.cminflt > 0;
+        let has_run_commands = status.cminflt > 0
+            || process.io().is_ok_and(|io| io.wchar > 0 || io.rchar > MAX_LOAD_READ_BYTES);
         Instant::now().checked_sub(uptime.checked_sub(fork_uptime)?).filter(|_| !has_run_commands)
     };
     let fork_time = read_fork_time().filter(|time| main_time - *time < MAX_LOAD_DURATION);

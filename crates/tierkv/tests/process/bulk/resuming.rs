@@ -188,12 +188,25 @@ fn bulk_import_fails_if_a_former_owner_took_writes_since_its_start() {
 
 #[test]
 fn write_of_a_shell_before_it_executes_the_bulk_import_is_replaced() {
+    check_write_before_exec("cat");
+}
+
+#[test]
+fn write_of_a_launcher_without_children_before_its_exec_is_replaced() {
+    check_write_before_exec("echo request >/dev/null; read reply");
+}
+
+/// `script` waits for the end of its standard input.
+fn check_write_before_exec(script: &str) {
     let fixture = Fixture::start();
     fixture.write_file("rows.csv", "key,v\nearlier,imported\n");
     let arguments = fixture.format_bulk_arguments("rows.csv --replace");
     let import = create_import(&fixture.cluster, fixture.directory.path(), &arguments);
     let mut shell = Command::new("sh");
-    shell.args(["-c", "cat; exec \"$0\" \"$@\""]).arg(import.get_program()).args(import.get_args());
+    shell
+        .args(["-c", &format!("{script}; exec \"$0\" \"$@\"")])
+        .arg(import.get_program())
+        .args(import.get_args());
     shell.envs(import.get_envs().filter_map(|(name, value)| Some((name, value?))));
     shell.current_dir(&fixture.directory).stdin(Stdio::piped());
     let mut import = Process::spawn(shell).unwrap();
