@@ -226,6 +226,32 @@ async def test_a_replay_can_start_with_an_invalid_write(
     assert await client.write(command, request_id=request_id) == 1
 
 
+async def test_a_refused_replay_stops_no_other_consumer(
+    client: tierkv.AsyncClient, batch_errors: list[Exception]
+) -> None:
+    first, second = (("SET", "common", name) for name in ("first", "second"))
+    first_id, second_id = await fail_submits(client, batch_errors, [first, second])
+    is_refused, has_replayed = asyncio.Event(), asyncio.Event()
+
+    async def replay_second_stream() -> None:
+        replies = [await client.submit(second, request_id=second_id)]
+        replies.append(await client.submit(("SET", "common", "third"), request_id="third"))
+        await asyncio.wait(replies)
+        is_refused.set()
+        await has_replayed.wait()
+        with pytest.raises(tierkv.IndeterminateError):
+            await client.flush()
+
+    consumer = asyncio.create_task(replay_second_stream())
+    await is_refused.wait()
+    await (await client.submit(first, request_id=first_id))
+    await (await client.submit(second, request_id=second_id))
+    # The refused write was never sent, so it precedes only those of its own consumer.
+    await (await client.submit(("SET", "common", "fourth"), request_id="fourth"))
+    has_replayed.set()
+    await consumer
+
+
 async def test_a_replay_cancels_the_failed_write_before_it(
     client: tierkv.AsyncClient, batch_errors: list[Exception]
 ) -> None:

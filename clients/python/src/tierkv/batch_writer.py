@@ -138,6 +138,7 @@ class BatchWriter:
                 keys,
                 commutation_class,
                 is_replayed,
+                submission.task if submission else None,
                 request_id,
                 request,
                 len(frames),
@@ -277,7 +278,7 @@ class BatchWriter:
                 failures.append((write, NotSentError(write.request_id)))
                 failures[-1][1].__cause__ = cause
         if failures:
-            self._fail_writes(failures)
+            self._fail_writes(failures, is_withheld=True)
         return [write for write in batch if write not in withheld and not write.is_finished]
 
     async def _send_batch(self, batch: Sequence[_Write]) -> None:
@@ -315,12 +316,19 @@ class BatchWriter:
         [reply] = await self._run_pipeline(probe, 1)
         return refusal if parse_probe_reply(reply) is True else IndeterminateError(write.request_id)
 
-    def _fail_writes(self, failures: list[tuple[_Write, Exception]]) -> None:
-        """Finish writes that have no result, and all queued writes of their keys."""
+    def _fail_writes(
+        self, failures: list[tuple[_Write, Exception]], *, is_withheld: bool = False
+    ) -> None:
+        """Finish writes that have no result, and all queued writes of their keys.
+
+        `is_withheld` says that they would overtake a failed write. Such failures stop no `submit`
+        if they are remembered, because another consumer must reach that write in its replay.
+        """
+        is_remembered = is_withheld and not self._failed_writes.is_full()
         uncertain_keys: set[bytes] = set()
         for write, error in failures:
             uncertain_keys |= write.keys
-            self._finish_write(write, error)
+            self._finish_write(write, error, is_remembered=is_remembered)
         # The caller repeats such a write, so later writes of its keys must not run first.
         first_sequence = min(self._failed_writes.get_sequence(write) for write, _ in failures)
         for write in self._queue:
@@ -328,15 +336,17 @@ class BatchWriter:
             if not write.is_finished and is_later and write.keys & uncertain_keys:
                 uncertain_keys |= write.keys
                 failures.append((write, IndeterminateError(write.request_id)))
-                self._finish_write(*failures[-1])
+                self._finish_write(*failures[-1], is_remembered=is_remembered)
         is_replay_pending = self._reports.is_replay_pending()
         for waiter in self._capacity_waiters:
             if waiter.keys & uncertain_keys or (waiter.is_submit and is_replay_pending):
                 uncertain_keys |= waiter.keys
                 waiter.follows_failure = True
-        self._remember_failures(failures)
+        self._remember_failures(failures, is_withheld)
 
-    def _remember_failures(self, failures: Sequence[tuple[_Write, Exception]]) -> None:
+    def _remember_failures(
+        self, failures: Sequence[tuple[_Write, Exception]], is_withheld: bool
+    ) -> None:
         positions: list[Position] = []
         is_full = self._failed_writes.is_full()
         for write, error in failures:
@@ -344,7 +354,8 @@ class BatchWriter:
             if has_error_code(error.__cause__ or error, ["EXPIREDID"]):
                 self._failed_writes.remove_write(write.identity)
             elif write.attempt_count > 0 or not is_full:
-                positions.append(write.copy_position())
+                is_unsent = is_withheld and write.attempt_count == 0
+                positions.append(write.copy_position(is_withheld=is_unsent))
         self._failed_writes.add_writes(positions)
 
     def _record_failure(self, write: _Write) -> float:
@@ -354,14 +365,15 @@ class BatchWriter:
             write.first_failure_time = now
         return now - write.first_failure_time
 
-    def _finish_write(self, write: _Write, result: Any) -> None:
+    def _finish_write(self, write: _Write, result: Any, *, is_remembered: bool = False) -> None:
         if write.is_finished:
             return
         write.is_finished = True
         if write.submission is not None:
-            self._record_errors(
-                write.submission.task, result if isinstance(result, list) else [result]
-            )
+            stops_submits = not (is_remembered and write.is_replayed)
+            for reply in result if isinstance(result, list) else [result]:
+                if isinstance(reply, Exception) and not isinstance(reply, AlreadyAppliedError):
+                    self._reports.record_failure(write.submission.task, reply, stops_submits)
         self._capacity.release()
         if write.future.cancelled():
             return
@@ -371,11 +383,6 @@ class BatchWriter:
             write.future.exception()
         else:
             write.future.set_result(result)
-
-    def _record_errors(self, submitter: Task | None, replies: Sequence[Any]) -> None:
-        for reply in replies:
-            if isinstance(reply, Exception) and not isinstance(reply, AlreadyAppliedError):
-                self._reports.record_failure(submitter, reply)
 
     def _remove_finished_writes(self) -> None:
         self._queue = [write for write in self._queue if not write.is_finished]

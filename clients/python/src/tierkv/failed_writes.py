@@ -11,6 +11,7 @@ from itertools import islice
 from typing import Any
 
 from tierkv.errors import has_error_code
+from tierkv.failure_reports import Task
 from tierkv.requests import Command
 
 Identity = tuple[bytes, str]
@@ -31,12 +32,23 @@ class Position:
     commutation_class: object
     # The write was submitted with the caller's request ID.
     is_replayed: bool
+    # The task that submitted the write. For a failed write, it is None unless that was withheld.
+    task: Task | None
 
-    def copy_position(self) -> "Position":
+    def copy_position(self, *, is_withheld: bool) -> "Position":
         """Return a copy without the fields of a subclass, such as the write's values."""
+        task = self.task if is_withheld else None
         return Position(
-            self.sequence, self.identity, self.keys, self.commutation_class, self.is_replayed
+            self.sequence, self.identity, self.keys, self.commutation_class, self.is_replayed, task
         )
+
+    def conflicts_with(self, write: "Position") -> bool:
+        """Return whether this failed write must precede a later `write` of its key.
+
+        A withheld write does not block other consumers, whose refusals would block further writes.
+        """
+        is_independent = self.task and write.task not in (None, self.task) and not self.task.done()
+        return self.commutation_class != write.commutation_class and not is_independent
 
 
 def create_probe(identity: Identity, *, is_cancelling: bool) -> Command:
@@ -80,7 +92,10 @@ class FailedWrites:
 
     def add_writes(self, positions: Iterable[Position]) -> None:
         """Add the replayed writes among `positions`, and the others that precede such a write."""
-        candidates = {position.identity: position for position in positions} | self._positions
+        candidates = dict(self._positions)
+        for position in positions:
+            first_attempt = candidates.setdefault(position.identity, position)
+            first_attempt.task = first_attempt.task and position.task
         kept: list[Position] = []
         kept_keys: set[bytes] = set()
         for position in sorted(candidates.values(), key=lambda position: -position.sequence):
@@ -117,21 +132,21 @@ class FailedWrites:
         oldest = list(
             islice(self._positions.values(), _MAX_BLOCKERS_PER_KEY if self.is_full() else 0)
         )
-        conflicts: dict[bytes, list[Position]] = {}
+        conflicts: dict[tuple[bytes, Task | None], list[Position]] = {}
         blockers: dict[Position, list[Position]] = {}
         for write in batch:
             if write.identity in self._rejected_identities:
                 continue
-            for key in write.keys - conflicts.keys():
-                failed = self._positions_by_key.get(key, {}).values()
-                others = (
-                    other for other in failed if other.commutation_class != write.commutation_class
-                )
-                conflicts[key] = list(islice(others, _MAX_BLOCKERS_PER_KEY))
             sequence, is_repeat = self.get_sequence(write), write.identity in self._positions
-            earlier = [
-                other for key in write.keys for other in conflicts[key] if other.sequence < sequence
-            ]
+            earlier: list[Position] = []
+            for key in write.keys:
+                if (key, write.task) not in conflicts:
+                    failed = self._positions_by_key.get(key, {}).values()
+                    others = (other for other in failed if other.conflicts_with(write))
+                    conflicts[key, write.task] = list(islice(others, _MAX_BLOCKERS_PER_KEY))
+                earlier += (
+                    other for other in conflicts[key, write.task] if other.sequence < sequence
+                )
             # A write that has no replay may never be repeated, so it is cancelled instead.
             replayed = [other for other in earlier if other.is_replayed]
             if selected := replayed or (earlier if is_repeat else oldest):

@@ -34,6 +34,7 @@ class FailureReports:
         # The failures since the last `flush` of any task.
         self._new_error: Exception | None = None
         self._new_submitters: set[Task | None] = set()
+        self._is_replay_pending = False
         self._task_errors: WeakKeyDictionary[Task, Exception] = WeakKeyDictionary()
         self._flushing_tasks: WeakSet[Task] = WeakSet()
         self._failed_submitters: WeakSet[Task] = WeakSet()
@@ -42,7 +43,8 @@ class FailureReports:
         if task is not None:
             self._flushing_tasks.add(task)
 
-    def record_failure(self, submitter: Task | None, error: Exception) -> None:
+    def record_failure(self, submitter: Task | None, error: Exception, stops_submits: bool) -> None:
+        self._is_replay_pending |= stops_submits and _needs_replay(error)
         self._new_error = _merge_errors(self._new_error, error)
         if submitter is None or submitter.done():
             self._new_submitters.add(None)
@@ -52,12 +54,12 @@ class FailureReports:
             self._add_task_error(submitter, error)
 
     def is_replay_pending(self) -> bool:
-        """Return whether a write must be repeated, and no `flush` has raised since it failed."""
-        return _needs_replay(self._new_error)
+        """Return whether a failure stops all submits, and no `flush` has raised since."""
+        return self._is_replay_pending
 
     def raise_for_flush(self, task: Task | None) -> None:
         """Raise a failure that no `flush` has raised, or none of `task` if the write can be its own."""
-        error, self._new_error = self._new_error, None
+        error, self._new_error, self._is_replay_pending = self._new_error, None, False
         submitters, self._new_submitters = self._new_submitters, set()
         if error is not None and not submitters.issubset(self._flushing_tasks):
             # Any task can be the one that flushes for such a submitter.
