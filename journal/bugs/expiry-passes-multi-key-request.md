@@ -1,6 +1,6 @@
 # Two clients saw a write and an expiry in opposite orders
 
-- ID: t-history-2, t-history-3
+- ID: t-history-2, t-history-3, f-cluster-3
 - State: fixed
 - Found by: an independent model tester of request histories
 - Test: `expiry_follows_every_write_that_a_multi_key_request_orders_before_it` in `crates/tierkv-server/tests/server/expiry_order.rs`
@@ -15,8 +15,8 @@ A read does not wait for a queued request whose changes are all expired, unless 
 
 ## Fix
 
-Each batch records the slots in which a request has several keys. In those slots every request in the write queue waits for that batch, and no read is exempt; none is after a queued `FLUSHALL` either. A read of several keys that may wait for a batch precedes every later expiry in its slot.
+Each batch records the slots in which a request has several keys. In those slots every request in the write queue waits for that batch, unless it has one key without a TTL, and no read is exempt; none is after a queued `FLUSHALL` either. A read of several keys that may wait for a batch precedes every later expiry in its slot.
 
 ## Cost
 
-In such a slot, writes that change nothing and reads of data that has just expired can wait for a commit, and get `UNAVAILABLE` in an outage.
+In such a slot, watched reads, writes that change nothing and reads of data that has just expired can wait for a commit, and get `UNAVAILABLE` in an outage.

@@ -103,6 +103,8 @@ impl Writer {
                 let max_watch_ms = self.context.engine.get_settings().get_max_watch_ms();
                 watch.has_failed(self.context.epoch, &input.record, now_ms, max_watch_ms)
             });
+        let has_expiring_input = (inputs[first_data_index..].iter())
+            .any(|input| input.record.view().get_expiry().get_earliest_ms().is_some());
         let mut required_clock_ms = 0;
         let logs_edits = self.context.published.get_features().contains(Feature::LoggedEdits);
         for Input { record, base_batch, .. } in inputs.drain(first_data_index..) {
@@ -165,9 +167,12 @@ impl Writer {
             transaction.add_write(record.to_record(request_id.get_key()));
         }
         if !transaction.has_writes() {
-            // It may follow such a request on a key that the request used and left unchanged.
-            input_batch =
-                input_batch.max(state.expiry_dependencies.find_multi_key_batch(request.slot));
+            // It may follow a multi-key request on a key that the request used and left unchanged. That
+            // order reaches an expiry only through this key's own, or through another key.
+            if has_expiring_input || transaction.list_data_positions().nth(1).is_some() {
+                input_batch =
+                    input_batch.max(state.expiry_dependencies.find_multi_key_batch(request.slot));
+            }
             if let Some(batch) = input_batch.filter(|batch| *batch > 0)
                 && !is_bug_planted("read_ignores_queued_read")
             {

@@ -451,3 +451,16 @@ async fn read_timeout_of_the_client_bounds_the_wait_for_an_earlier_read() {
     };
     tokio::join!(fixture.run_pipeline(Duration::ZERO, &["PERSIST @lease"]), read_rows);
 }
+
+#[tokio::test(start_paused = true)]
+async fn queued_multi_key_write_delays_no_request_on_another_key_without_a_ttl() {
+    let fixture = Fixture::start(1 << 20).await;
+    fixture.run_pipeline(STEP, &["SET @a 1"]).await;
+    fixture.pause_commits(30 * STEP);
+    let reads = ["WATCH @a", "MULTI", "GET @a", "EXEC", "GETEX @a", "SETNX @a 2", "GET @a"];
+    let (_, replies) = tokio::join!(
+        fixture.run_pipeline(Duration::ZERO, &["MSET @x 1 @y 1"]),
+        fixture.run_pipeline(STEP, &reads),
+    );
+    assert_eq!(replies[3..], ["*[$1]", "$1", ":0", "$1"]);
+}
