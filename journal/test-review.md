@@ -1,6 +1,6 @@
 # Review of changed tests and promises
 
-An independent model reviewer, who wrote none of these changes, compared each with the version before it. A second one reviewed the changes after 5ee787a. The last commit reviewed is 8c62348.
+An independent model reviewer, who wrote none of these changes, compared each with the version before it. A second one reviewed the changes after 5ee787a, and a third those after 8c62348. The last commit reviewed is 5674b6f.
 The verdicts on Rust tests come from reading. The first reviewer restored a6c708e in 68c10f5, which the second checked.
 
 ## Changes up to 0d1a70d
@@ -15,7 +15,7 @@ The verdicts on Rust tests come from reading. The first reviewer restored a6c708
 | 93a6c52, 6ca5450 | No ingests in the default seeds; two writes in the log model | Restored by 681047b |
 | a6c708e | The endpoint test allowed any read pause, and ran no fault of the entry node | Restored: no read error, 2 s for a fetch, and four faults of the entry node. Its graceful restart may repeat no write |
 | 63fe134 | Half of the reads of a former owner are single; some clients prefer long transactions | As strict. No oracle or required probe changed, both earlier workloads remain, and the forced SSD reads apply only to two new planted bugs |
-| bf8a537, 117e55d, ea05b57 | The promise on abandoned writes got exceptions | **Still weaker** behind a proxy, and for a lost FIN without TLS. The exceptions for deletes and for 12 ms are gone |
+| bf8a537, 117e55d, ea05b57 | The promise on abandoned writes got exceptions | **Still weaker** behind a proxy, and for a lost FIN without TLS if the write follows no reply. The exceptions for deletes and for 12 ms are gone |
 | 781e079 | Failover lost its limit of 2 s | Restored in the guarantees |
 | e5d4d7a | A cluster-port scan could miss keys | Restored: it is complete or fails |
 | 77de0be | "Service resumes once faults stop" was removed | Restored, except where the guarantees name a step for the operator |
@@ -57,7 +57,7 @@ Moved helpers, new signatures and added cases are omitted.
 | Server, `libraries.rs` | The survivor's challenges fail | As strict: the same assertions, in the state that still reaches them |
 | Simulation, `clocks.rs` | After all nodes pause in an outage, a cached read must fail instead of succeed | **Still weaker**, as the cost of a safe `node forget`. P6 now states the exception, and the old assertion is an expected failure: the nodes receive the same as ones that were forgotten while paused. A second test makes that assertion after a gap that is too short for `node forget` |
 | Simulation's random seeds; cluster, `random_faults.rs` | An operator forgets former processes whenever a status asks | Restored for plain crashes: the operator acts only in a run that has replaced a machine or damaged a transfer |
-| `test_async_failures.py` | 5ee787a deleted the test that every `flush` raises until a failed write has run | **Still weaker**, with the rule and its promise: consumers that share a client must now call `submit` and `flush` in one task. The deleted assertion is now an expected failure |
+| `test_async_failures.py` | 5ee787a deleted the test that every `flush` raises until a failed write has run | **Still weaker**, with the rule and its promise: consumers that share a client must now call `submit` and `flush` in one task. Since e45ef47 the deleted assertion is a strict expected failure, with one failed write instead of two |
 
 ## Changes after 5ee787a
 
@@ -67,12 +67,48 @@ All verdicts come from reading. The restorations above are not repeated.
 |---|---|---|
 | `test_endpoint.py`, `fault_matrix.py` (68c10f5) | A read limit, faults of the entry node, and pauses that last until detected | Stricter |
 | `test_client_limits.py`, `reply_dropping_proxy.py` | An expected failure must now pass; lowercase commands also lose replies | Stricter |
-| Server, `import.rs` (2c5b361) | The key exists before its mirrored delete | **Weaker**, with the rule: a key that the source deletes before it was copied gets no ledger entry, so an older export can restore it. That is [a fix's cost](bugs/migration-records-false-deletes.md), and has no expected failure |
-| Process, `bulk/migration.rs` | The kill test has 1,000 more keys, which are never deleted | As strict on data, but an **easier workload**: it avoids the guard that sometimes refused this correct resume without `--accept-removals` |
+| Server, `import.rs` (2c5b361) | The key exists before its mirrored delete | Restored by 6def035: the delete of a key that was never copied drops an older export's row, in a server test and against Valkey. [Three rarer deletes](bugs/migration-records-false-deletes.md) are still missed |
+| Process, `bulk/migration.rs` | The kill test has 1,000 more keys, which are never deleted | Restored by 55753de: the extra keys are gone. The test computes whether the resume removes over half of the copies. Only then it passes `--accept-removals`, after asserting a refusal that changes nothing |
 | Server, `transaction_work.rs` | 600 `HINCRBY`s are accepted | As strict: other commands test the refusal, and that it applies nothing |
-| Server, `proxy_limits.rs` | 200 pairs of a large `GET` and a small `GETDEL` in 1 s replace 100 large `GETDEL`s in 3 s | Stricter on time. The former test, whose writes have large replies, is restored beside it |
+| Server, `proxy_limits.rs` | 200 pairs of a large `GET` and a small `GETDEL` in 1 s replace 100 large `GETDEL`s in 3 s | Stricter on time. Since 38da1e9 the former test, whose writes have large replies, runs beside it with its workload and its 3 s |
 | Process, `bulk/directories.rs` | Dates without padding need no `--name-order` | As strict: the last file must still win, and another pair needs the flag |
 | Engine, `ledger_times.rs`, `clears.rs`, `streams.rs`; cluster, `former_processes.rs`; admin, `restored_copies.rs`; required probes | More crashes and assertions | Stricter |
-| Receipts model | A `DEL` can run at any time; one more defect | Stricter. Expiry still cannot follow a rewrite, which is [an open bug](bugs/erasure-complete-with-later-value.md) |
+| Receipts model | A `DEL` can run at any time; one more defect | Stricter. Since 79de7f2 an expiry can follow a rewrite too |
 | Tree harness | Ten attempts to open the cache instead of any number | Stricter |
 | Cluster harness (8c62348) | A node whose start fails releases its socket | As strict: a real process does so when it exits, and no assertion changed |
+
+## Changes after 8c62348
+
+All verdicts come from reading. Moved helpers, new signatures and added cases are omitted.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Cluster, `rollback.rs` (14a388f) | A node that has served a copy need not serve the original again | **Weaker**, with the rule: the assertion is an expected failure, because [its fix restored deleted keys](bugs/rollback-guard-shared-with-copy.md). A running original is tested and passes |
+| The same | The test of a backup at a new location was deleted | As strict: the guard no longer knows a location, and two tests refuse an outdated copy |
+| `tierkv check`, outage (0de82c6) | Through the endpoint, writes may also get `UNAVAILABLE` | **Weaker**, with the promise: any number of them passes, whatever their cause. The cluster port's condition, the required `OOM` and the 5 s are unchanged |
+| Cluster, `overwritten_claims.rs` (909ed12) | The planted bug runs without reachable witnesses instead of with them | **Weaker**: nothing shows that the scenarios with witnesses can fail, and the commit gives no reason. All scenarios still run on the correct code |
+| Server, `hidden_closes.rs`, `delayed_writes.rs` (cd958f0) | Without TLS, a `SET` whose FIN is lost is an expected failure; the planted bug `no_client_proof` and the tests of reply probes were deleted | **Weaker** than 38da1e9, whose [fix was undone](bugs/abandoned-write-with-hidden-close.md), and stricter than before it. With TLS, no case has a later `SET`, or an `HSET` with its `EXPIRE`. Only the model still removes the proof |
+| Process, `bulk/resuming.rs` (87e0b4f) | An expected failure must now pass, but its write waits 10 ms | Stricter than the expected failure. A write within the kernel's tick of the import's start is not checked, and [can be replaced](bugs/bulk-import-replaces-early-writes.md) |
+| Engine, `edits.rs` (f5956cb, 20ab43d) | Any of 12 seeds must detect each planted bug, instead of seed 0 | As strict: the correct code must pass the same 12 seeds, instead of 3, so either bug would fail the test |
+| Engine, `store_assumptions.rs` (f5956cb) | Two expected failures moved to the cluster tests | Stricter: they must pass, with and without streams and witnesses. An engine without witnesses has no such protection |
+| The same (c6abb98) | The late upload with a deadline of one hour must pass | Stricter. A shorter deadline is a new expected failure |
+| Cluster, `erasure.rs` (c6abb98) | An expected failure must now pass; its node is first forgotten and restarted | Stricter: the same assertion, a second copy, and the erasure must complete afterwards |
+| `test_async_failures.py` (fc5b6bc) | A write behind a failed submit is refused, and the test replays that submit | As strict on order: the final states are the same. The refusal is the fix's cost, and is asserted. One expected failure must now pass |
+| Server, `import.rs` (4da6abc) | An `HDEL` of 70,000 fields drops only those | Stricter: the deleted field must still be absent |
+| The same (6def035, 05cd9ec) | A mirrored delete has `KEYDELETED`; one step of the test of sources removes the key by another command | As strict: the replies are exact, and the former command is still sent. An expected failure must now pass |
+| Process, `bulk/migration_guards.rs` | The refusal may follow a notice about the source's events; a resume from an older copy must fail its cutover | As strict, and stricter |
+| Admin, `void_manifest.rs` (c0c1d69) | The repaired sequence must equal the lost one, instead of exceeding it | As strict: it is exact, and a rollback guard refuses only a lower one |
+| Admin, `ledger_times.rs` (3bbe41e) | The export starts at the end of the repair, instead of 10 s later | Stricter |
+| S3, `connection_limit.rs` (5643013) | The 100 hung connections open after the limit at the start has ended | As strict: the same assertions, and one on that limit |
+| `security.rs`, `throttling.rs`, `slow_stores.rs`, `test_overload.py`; engine, `ledger.rs` | Six expected failures must now pass | Stricter: no workload or limit of the first four changed, and the ledger's two check more |
+| Ledger, ingest and receipts models | Backups, writes before the barrier, and an expiry at any time; four more defects | Stricter. The ingest may now abort after an early takeover, which is the fix's cost |
+| Model of abandoned writes | One more covered case, and its defect | Stricter |
+| `tierkv check`, failover | It also checks `FLUSHALL` in four cases on both ports | Stricter |
+
+Every new test has a check that can fail, except where an expected failure is not strict:
+
+| Test | Defect |
+|---|---|
+| `test_client_limits.py`, `test_redis_py_watches.py` | The five expected failures of `mark_known_issue`, three of them new, also pass if their bug does not show. They cannot fail CI at random, but a fix or a lost trigger goes unnoticed |
+| `test_overload.py` | The same for its one expected failure, which depends on timing |
+| `bulk_import_fails_if_a_former_owner_took_writes_since_its_start` | It can fail on an overloaded machine: if the import is stopped before `main` and the restart takes over 10 s, the import counts from `main` and succeeds |
