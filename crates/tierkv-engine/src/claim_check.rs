@@ -5,9 +5,10 @@
 
 use std::time::Duration;
 
-use futures::future::try_join;
+use futures::FutureExt;
+use futures::future::{join, try_join};
 use tierkv_format::{Manifest, NamespaceId, StreamManifest};
-use tierkv_runtime::instrument::{is_bug_planted, record_probe};
+use tierkv_runtime::instrument::is_bug_planted;
 use tierkv_store::{Priority, Store};
 use tokio::time::timeout;
 
@@ -19,6 +20,8 @@ use crate::namespace::Namespace;
 
 /// An owner waits at most this long for a read, so that its writes do not depend on one.
 const READ_TIMEOUT: Duration = Duration::from_millis(500);
+/// A HEAD request that takes longer is raced by a download.
+const HEDGE_DELAY: Duration = Duration::from_millis(150);
 
 /// Returns true if the store shows that nobody has claimed `namespace`.
 pub(crate) async fn is_unclaimed(namespace: &Namespace) -> bool {
@@ -48,10 +51,10 @@ pub(crate) async fn check_for_later_head(store: &Store, head: &Head) -> Result<(
     let Manifest { namespace, sequence, .. } = *head.manifest;
     let key = Manifest::get_object_key(namespace as NamespaceId, sequence + 1);
     let has_later_head = async {
+        let read = read_head(store, namespace as NamespaceId);
+        let stored = read_if_changed(has_etag(store, &key, &head.other.etag), read).await;
         !is_bug_planted("no_later_head_check")
-            && !has_etag(store, &key, &head.other.etag).await
-            && (read_head(store, namespace as NamespaceId).await)
-                .is_ok_and(|stored| stored.manifest.sequence > sequence)
+            && matches!(stored, Some(Ok(stored)) if stored.manifest.sequence > sequence)
     };
     match timeout(READ_TIMEOUT, has_later_head).await {
         Ok(true) => Err(EngineError::Fenced),
@@ -72,8 +75,9 @@ pub(crate) async fn check_claim(
     let (store, namespace) = (&engine.store, claim.manifest.namespace as NamespaceId);
     let check_head = async {
         let key = Manifest::get_object_key(namespace, claim.manifest.sequence);
-        let is_head = has_etag(store, &key, &claim.etag).await
-            || read_head(store, namespace).await?.manifest == claim.manifest;
+        let read = read_head(store, namespace);
+        let stored = read_if_changed(has_etag(store, &key, &claim.etag), read).await.transpose()?;
+        let is_head = stored.is_none_or(|head| head.manifest == claim.manifest);
         is_head.then_some(()).ok_or(EngineError::Fenced)
     };
     Ok(try_join(check_head, read_last_stream_batch(engine, reader, &claim.manifest)).await?.1)
@@ -86,21 +90,34 @@ async fn read_last_stream_batch(
 ) -> Result<u64, EngineError> {
     let Some(attachment) = claim.get_open_attachment() else { return Ok(0) };
     let (store, stream) = (&engine.store, attachment.stream);
-    let mut head = reader.seal_stream(engine, stream).await?;
-    let keys = [0, 1].map(|offset| stream.get_manifest_key(head.manifest.sequence + offset));
-    let matches = tokio::join!(
-        biased;
-        has_etag(store, &keys[0], &head.etag),
-        has_etag(store, &keys[1], &head.other.etag)
-    );
-    if matches != (true, true) {
-        record_probe("engine.sealed_stream_changed");
-        head = read_pair_head::<StreamManifest>(store, stream).await?;
-    }
+    let seal = reader.seal_stream(engine, stream).await?;
+    let keys = [0, 1].map(|offset| stream.get_manifest_key(seal.manifest.sequence + offset));
+    let matches =
+        join(has_etag(store, &keys[0], &seal.etag), has_etag(store, &keys[1], &seal.other.etag));
+    let read = read_pair_head::<StreamManifest>(store, stream);
+    let stored = read_if_changed(matches.map(|matches| matches == (true, true)), read).await;
+    let head = stored.transpose()?.unwrap_or(seal);
     let entries = (head.other.manifest.iter().chain([&head.manifest]))
         .filter_map(|manifest| manifest.find_entry(claim.namespace as NamespaceId))
         .filter(|entry| entry.attachment == attachment.number);
     Ok(entries.map(|entry| entry.last_batch).max().unwrap_or(0))
+}
+
+/// Returns `None` if `is_unchanged` yields true, or else the result of `read`, whichever comes first.
+async fn read_if_changed<T>(
+    is_unchanged: impl Future<Output = bool>,
+    read: impl Future<Output = T>,
+) -> Option<T> {
+    tokio::pin!(is_unchanged);
+    match timeout(HEDGE_DELAY, &mut is_unchanged).await {
+        Ok(true) => None,
+        Ok(false) => Some(read.await),
+        Err(_) => tokio::select! {
+            biased;
+            true = is_unchanged => None,
+            result = read => Some(result),
+        },
+    }
 }
 
 /// After an error it returns false, so that the caller reads the object.

@@ -5,10 +5,10 @@ use std::time::Duration;
 use tierkv_engine::{Activation, read_head};
 use tierkv_format::NamedProcess;
 use tierkv_format::id::get_manifest_key;
-use tierkv_store::{Fault, FaultRule, MAX_REQUEST_LIFETIME, Method};
+use tierkv_store::{Fault, FaultRule, Latency, MAX_REQUEST_LIFETIME, Method};
 
 use crate::harness::{Cluster, Node, get_reply, sleep_seconds};
-use crate::streams::{NAMESPACE_COUNT, get_key, start_attached_process};
+use crate::streams::{NAMESPACE_COUNT, crash_process, get_key, start_attached_process};
 
 #[tokio::test(start_paused = true)]
 async fn erasure_sends_no_fence_for_a_stored_table() {
@@ -112,6 +112,18 @@ async fn store_confirms_no_read_of_a_former_owner_whose_manifest_was_put_back() 
         Node { namespace, engine, client }.delete("key").await;
         cluster.backend.write_object(&key, bytes);
         assert_eq!(former_owner.namespace.confirm_by_store(0).await.is_ok(), bug.is_some());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn takeover_does_not_wait_for_head_requests() {
+    for fault in [Fault::Timeout, Fault::Unavailable] {
+        let cluster = Cluster::create_with_namespaces(6, NAMESPACE_COUNT).await;
+        crash_process(start_attached_process(&cluster).await);
+        cluster.backend.set_latency(Latency::Fixed(Duration::from_millis(20)));
+        cluster.backend.set_faults([FaultRule::new(fault).with_method(Method::Head)]);
+        let takeover = tokio::time::timeout(Duration::from_secs(1), cluster.take_over());
+        assert!(takeover.await.is_ok(), "the takeover is late with {fault:?}");
     }
 }
 
