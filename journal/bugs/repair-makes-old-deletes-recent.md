@@ -21,4 +21,4 @@ Entries that an earlier release has flushed get a time in their next merge, as b
 
 ## Cost
 
-A repair after a crash, or of a clock, takes about 9 s longer.
+A repair after a crash, or of a clock, takes about 8 s longer.

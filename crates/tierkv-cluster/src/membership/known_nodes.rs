@@ -61,6 +61,10 @@ pub(crate) async fn replace_lost_registrations(
             _ => Ok(registration.clone()),
         };
         match update_registration(&node.env, &node.store, node_id, None, decide).await {
+            Ok(stored) if stored.content == Registration::Damaged => tracing::warn!(
+                node_id,
+                "the registration of a peer is lost, so erasure stays pending until that peer starts or is forgotten"
+            ),
             // Erasure waits for an unusable registration too.
             Ok(_) | Err(ClusterError::Registration { .. }) => {}
             Err(error) => return Err(error),
@@ -75,8 +79,10 @@ pub(crate) async fn save_known_nodes(
     directory: &CacheDirectory,
     saved_nodes: &mut KnownNodes,
 ) {
+    // Without the registration, `node forget` cannot exceed a generation from a fast clock.
+    let now_ms = membership.node.env.get_unix_ms();
     let get_generation =
-        |peer: &Member| (peer.state != NodeState::Forgotten).then_some(peer.generation);
+        |peer: &Member| (peer.state != NodeState::Forgotten).then_some(peer.generation.min(now_ms));
     let changed_peers = membership.list_peers(|peer| {
         let saved_generation = saved_nodes.get(&peer.node_id).copied();
         saved_generation != get_generation(peer) && saved_generation <= Some(peer.generation)

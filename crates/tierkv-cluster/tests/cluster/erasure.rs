@@ -127,6 +127,24 @@ async fn erasure_waits_for_a_stopped_node_whose_registration_a_restore_deleted()
 }
 
 #[tokio::test(start_paused = true)]
+async fn node_that_started_with_a_fast_clock_stays_forgotten_after_a_restore() {
+    let cluster = TestCluster::create(1, 2).await;
+    cluster.start_nodes([0]).await;
+    cluster.try_start_node(1, cluster.create_config(1), 86_400_000).await.unwrap();
+    sleep(10 * SECOND).await;
+    for index in [1, 0] {
+        cluster.shut_down_node(index).await;
+    }
+    cluster.backend.remove_object("nodes/node1");
+    cluster.start_nodes([0]).await;
+    cluster.forget_node(1).await.unwrap();
+    let forgotten = cluster.backend.read_object("nodes/node1").unwrap();
+    cluster.shut_down_node(0).await;
+    cluster.start_nodes([0]).await;
+    assert_eq!(cluster.backend.read_object("nodes/node1").unwrap().bytes, forgotten.bytes);
+}
+
+#[tokio::test(start_paused = true)]
 async fn erasure_outlasts_the_uploads_of_a_peer_that_is_restarted_or_forgotten() {
     for is_forgotten in [false, true] {
         let mut cluster = TestCluster::create(1, 2).await;
