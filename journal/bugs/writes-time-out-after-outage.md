@@ -3,7 +3,7 @@
 - ID: K13
 - State: fixed
 - Found by: the outage scenario on 40 nodes
-- Test: `writes_succeed_within_a_minute_after_an_outage_that_filled_the_queue` and the three tests after it in `crates/tierkv-server/tests/server/slow_stores.rs`, and `crates/tierkv-store/tests/store/slow_links.rs`
+- Test: `writes_succeed_within_a_minute_after_an_outage_that_filled_the_queue` and the four tests after it in `crates/tierkv-server/tests/server/slow_stores.rs`, and `crates/tierkv-store/tests/store/slow_links.rs`
 
 ## Symptom
 
@@ -16,14 +16,16 @@ On a link that carries the queue in 40 s, no flush finished in 120 s, and the qu
    The congestion window ignored background uploads, and shrank only after replies.
 2. An upload's wait for a permit counted toward its deadline. So a call could give up just after it had sent its request, and a flush then lost its other segments.
 3. Each namespace encoded up to 64 MiB of logs at once, which raised a queue of 983 MB to 1,418 MB.
-4. A namespace refused writes behind its backlog only while its own commits were less than `write_timeout` apart. Flow control meanwhile slowed pipelines, whose replies then came over 10 s late.
+4. Hundreds of namespaces that had not attached to a stream each sent a manifest with a copy of a log of up to 1 MiB, which no window limited, and downloaded it again after each timeout.
+5. A namespace refused writes behind its backlog only while its own commits were less than `write_timeout` apart. Flow control meanwhile slowed pipelines, whose replies then came over 10 s late.
 
 ## Fix
 
 1. A timeout reduces the bytes of such transfers in flight to one request for each class, or to 8 MiB of logs. Fast replies restore them (`traffic/transfer_limit.rs`). Table uploads above 8 MiB get the [longer timeouts of large logs](large-upload-never-finishes.md).
 2. A bulk upload keeps its position in the queue while others finish, and its deadline starts with its permit.
 3. A node holds at most 96 MiB of large encoded logs, unless their uploads take over 20 s.
-4. Once a node has been committing timed-out writes for `write_timeout`, it answers `OOM` to a write behind such a backlog, and to one that flow control would delay. An outage ends that state, so writes queue up to the limit again.
+4. A log above 16 KiB is not embedded while over 16 MiB are queued. Limiting the manifests in flight instead still needed over two minutes. Logs below 256 KiB remain unlimited.
+5. Once a node has been committing timed-out writes for `write_timeout`, it answers `OOM` to a write behind such a backlog, and to one that flow control would delay. An outage ends that state, so writes queue up to the limit again.
 
 | Two nodes with 983 MB queued, 200 Mbit/s; one run each, before the change to flow control | Before | After |
 |---|---|---|
@@ -37,4 +39,4 @@ Letting the memtables take the whole queue was rejected: a successor would have 
 ## Cost
 
 After a timeout, flushes and compactions regain their parallelism over a few round trips. They run one request at a time on a store that gives each connection less than about 3 MB/s.
-A hung table upload can take four times as long to be repeated. During a drain, a backfill is refused instead of slowed.
+A hung table upload can take four times as long to be repeated. While over 16 MiB are queued, a commit of over 16 KiB takes one more PUT latency. During a drain, a backfill is refused instead of slowed.

@@ -12,6 +12,11 @@ use tokio::time::{Instant, sleep_until};
 use super::sequencer::{Action, Demand, LogPlan, Sequencer};
 use crate::engine::Engine;
 
+/// While the write queue exceeds this, only short logs are embedded. After an outage, hundreds of
+/// namespaces would each upload a large manifest, and download it again after a timeout.
+const BACKLOG_BYTES: usize = 16 << 20;
+const MAX_BACKLOG_EMBEDDED_BYTES: usize = 16 << 10;
+
 /// Batches that are stored as one object.
 pub(crate) trait Log: Send + 'static {
     fn encode(&mut self) -> impl Future<Output = ()> + Send;
@@ -87,7 +92,11 @@ impl<S: LogSource> Driver<S> {
                 Action::SwapWithCopy(plan) => {
                     let mut log = self.take_log(plan).await;
                     log.encode().await;
-                    if self.sequencer.confirm_embedding(log.get_encoded_length()) {
+                    let is_backlogged = log.get_encoded_length() > MAX_BACKLOG_EMBEDDED_BYTES
+                        && self.source.get_engine().queue_memory.get_used_bytes() > BACKLOG_BYTES;
+                    let log_bytes =
+                        if is_backlogged { usize::MAX } else { log.get_encoded_length() };
+                    if self.sequencer.confirm_embedding(log_bytes) {
                         return Some(SwapInput { logs: vec![log], is_embedded: true });
                     }
                     self.start_upload(std::future::ready(log));

@@ -127,6 +127,24 @@ async fn encoded_logs_do_not_double_the_queue_after_an_outage() {
     }
 }
 
+/// The node has no stream yet, so each namespace commits its share of the queue directly.
+#[tokio::test(start_paused = true)]
+async fn direct_commits_of_many_namespaces_finish_on_a_slow_link_after_an_outage() {
+    for queued_write_count in [3000, 10_000] {
+        let deployment = Deployment { namespace_count: 160, ..Deployment::default() };
+        let [node] = deployment.start_nodes().await;
+        node.cut_off_store();
+        collect_write_errors(&node, queued_write_count, 1).await;
+        node.backend.set_transfer_rate(4e6);
+        node.backend.set_client_faults([]);
+        let last_error = collect_write_errors(&node, 10, 90).await.pop();
+        assert!(
+            last_error.as_ref().is_none_or(|(send_time, _)| *send_time <= Duration::from_secs(60)),
+            "a write failed more than 60 s after the outage: {last_error:?}"
+        );
+    }
+}
+
 /// Known issue: journal/bugs/planned-moves-fail-writes.md
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "writes failed during the planned moves")]
