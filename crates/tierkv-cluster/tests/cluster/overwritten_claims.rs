@@ -1,7 +1,7 @@
 //! A former owner's swap succeeds although a successor has claimed its namespace (M4).
 
 use tierkv_format::id::{STREAM_MANIFEST_PREFIX, get_manifest_key};
-use tierkv_store::Fault;
+use tierkv_store::{Fault, Latency};
 use tokio::time::sleep;
 
 use crate::client::{Reply, Request};
@@ -55,6 +55,8 @@ async fn delete_through_former_owner(scenario: Scenario) -> Reply {
     } else {
         old_objects.into_iter().for_each(|(key, bytes)| cluster.backend.write_object(&key, bytes));
     }
+    // The log must be stored together with the swap. While it is not, any round can fence the owner.
+    cluster.backend.set_latency(Latency::Fixed(SECOND / 50));
     let get_swap_count = || former_owner.engine.get_statistics().swaps_total;
     let (swap_count, delete) =
         (get_swap_count(), cluster.send_request(0, namespace, Request::Delete));
@@ -78,40 +80,39 @@ async fn delete_through_former_owner(scenario: Scenario) -> Reply {
     reply
 }
 
-async fn check_scenarios(is_condition_ignored: bool) {
+async fn check_scenarios(is_condition_ignored: bool, expected: Reply) {
     for has_streams in [false, true] {
         for has_witnesses in [false, true] {
             let scenario = Scenario { has_streams, has_witnesses, is_condition_ignored };
             let reply = delete_through_former_owner(scenario).await;
-            assert_eq!(reply, Reply::Indeterminate, "{scenario:?}");
+            assert_eq!(reply, expected, "{scenario:?}");
         }
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn former_owner_acknowledges_nothing_if_the_store_ignores_a_condition() {
-    check_scenarios(true).await;
+    check_scenarios(true, Reply::Indeterminate).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn former_owner_acknowledges_nothing_if_an_old_manifest_replaces_the_claim() {
-    check_scenarios(false).await;
+    check_scenarios(false, Reply::Indeterminate).await;
 }
 
 #[cfg(debug_assertions)]
 #[tokio::test(start_paused = true)]
 async fn delete_is_acknowledged_without_the_confirmation_of_commits() {
     tierkv_runtime::instrument::plant_bug(Some("no_commit_confirmation"));
-    for has_streams in [false, true] {
-        let scenario = Scenario { has_streams, has_witnesses: false, is_condition_ignored: true };
-        assert_eq!(delete_through_former_owner(scenario).await, Reply::Value(None));
+    for is_condition_ignored in [false, true] {
+        check_scenarios(is_condition_ignored, Reply::Value(None)).await;
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn owner_commits_while_its_witness_is_silent() {
     let cluster = TestCluster::start(1, 2).await;
-    cluster.backend.set_latency(tierkv_store::Latency::Fixed(SECOND / 50));
+    cluster.backend.set_latency(Latency::Fixed(SECOND / 50));
     for counter in 1..=3 {
         cluster.execute_everywhere(0, Request::Increment, Some(counter)).await;
     }
