@@ -16,7 +16,7 @@ A URL does not identify a server across networks.
 ## Fix
 
 An export names each namespace's last batch, and every later delete applies to it, whatever its time.
-A copy at the same URL that has taken writes of its own has other batch numbers, and is not covered.
+A copy at the same URL that has taken writes of its own has other batch numbers, and [is not covered](export-of-diverged-copy.md).
 
 ## Cost
 

@@ -19,4 +19,4 @@ Every field gets its entry. The entries count towards the limit on the bytes of 
 
 ## Cost
 
-Such a delete needs more of the write queue and of its thread's time.
+Such a delete needs more of the write queue and of its thread's time. In a tester's run, an `HDEL` of a million fields raised the node's peak memory to 936 MB, against 336 MB before.
