@@ -27,9 +27,9 @@ def check_result(actual: object, expected: object) -> None:
         raise WrongResultError(f"got {actual!r}, expected {expected!r}")
 
 
-def mark_known_issue(name: str, *values: object) -> object:
+def mark_known_issue(name: str, *values: object, is_strict: bool = False) -> object:
     reason = f"journal/bugs/{name}.md"
-    mark = pytest.mark.xfail(reason=reason, raises=WrongResultError, strict=False)
+    mark = pytest.mark.xfail(reason=reason, raises=WrongResultError, strict=is_strict)
     return pytest.param(*values, marks=mark)
 
 

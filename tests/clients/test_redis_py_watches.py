@@ -49,7 +49,8 @@ def test_health_check_keeps_the_watch(tmp_path: Path, stop_signal: signal.Signal
 
 
 @pytest.mark.parametrize(
-    "stop_signal", [signal.SIGKILL, mark_known_issue("repeated-read-loses-watch", signal.SIGTERM)]
+    "stop_signal",
+    [signal.SIGKILL, mark_known_issue("repeated-read-loses-watch", signal.SIGTERM, is_strict=True)],
 )
 def test_cluster_client_keeps_the_watch(tmp_path: Path, stop_signal: signal.Signals) -> None:
     with run_cluster(tmp_path) as cluster, redis.RedisCluster(HOST, cluster.ports[0]) as client:
@@ -60,7 +61,9 @@ def test_cluster_client_keeps_the_watch(tmp_path: Path, stop_signal: signal.Sign
         )
 
 
-@pytest.mark.parametrize("has_reset", [False, mark_known_issue("health-check-loses-watch", True)])
+@pytest.mark.parametrize(
+    "has_reset", [False, mark_known_issue("health-check-loses-watch", True, is_strict=True)]
+)
 def test_health_check_keeps_the_watch_through_a_reset(tmp_path: Path, has_reset: bool) -> None:
     with run_cluster(tmp_path) as cluster:
         port = cluster.proxy_ports[0]
