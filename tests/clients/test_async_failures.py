@@ -248,6 +248,9 @@ async def test_a_refused_replay_stops_no_other_consumer(
     await (await client.submit(second, request_id=second_id))
     # The refused write was never sent, so it precedes only those of its own consumer.
     await (await client.submit(("SET", "common", "fourth"), request_id="fourth"))
+    # Its replay would undo a delete.
+    with pytest.raises(tierkv.IndeterminateError, match="was not sent"):
+        await (await client.submit(("ERASE", "common")))
     has_replayed.set()
     await consumer
 

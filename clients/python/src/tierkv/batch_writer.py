@@ -129,6 +129,7 @@ class BatchWriter:
         request = self._pool.pack_commands(frames)
         commutation_class = _get_commutation_class(commands, names)
         await self._acquire_capacity(request_id, _CapacityWaiter(keys, submission is not None))
+        is_delete = not _DELETES.isdisjoint(names)
         is_replayed = submission is not None and submission.has_stored_id
         future = asyncio.get_running_loop().create_future()
         self._queue.append(
@@ -139,12 +140,13 @@ class BatchWriter:
                 commutation_class,
                 is_replayed,
                 submission.task if submission else None,
+                is_delete,
                 request_id,
                 request,
                 len(frames),
                 future,
                 submission,
-                submission is None or is_replayed or not _DELETES.isdisjoint(names),
+                submission is None or is_replayed or is_delete,
             )
         )
         self._start_sender()

@@ -34,21 +34,32 @@ class Position:
     is_replayed: bool
     # The task that submitted the write. For a failed write, it is None unless that was withheld.
     task: Task | None
+    is_delete: bool
 
     def copy_position(self, *, is_withheld: bool) -> "Position":
         """Return a copy without the fields of a subclass, such as the write's values."""
         task = self.task if is_withheld else None
         return Position(
-            self.sequence, self.identity, self.keys, self.commutation_class, self.is_replayed, task
+            self.sequence,
+            self.identity,
+            self.keys,
+            self.commutation_class,
+            self.is_replayed,
+            task,
+            self.is_delete,
         )
 
     def conflicts_with(self, write: "Position") -> bool:
         """Return whether this failed write must precede a later `write` of its key.
 
         A withheld write does not block other consumers, whose refusals would block further writes.
+        A delete keeps its order all the same.
         """
         is_independent = self.task and write.task not in (None, self.task) and not self.task.done()
-        return self.commutation_class != write.commutation_class and not is_independent
+        has_delete = self.is_delete or write.is_delete
+        return self.commutation_class != write.commutation_class and (
+            has_delete or not is_independent
+        )
 
 
 def create_probe(identity: Identity, *, is_cancelling: bool) -> Command:
