@@ -196,7 +196,7 @@ impl WriteGate {
         is_continuation: bool,
     ) {
         self.request_close_check(arrival);
-        self.needs_proof |= !is_continuation;
+        self.needs_proof |= !is_continuation && !is_bug_planted("no_client_proof");
     }
 
     pub(super) fn needs_proof(&self) -> bool {

@@ -196,11 +196,29 @@ async fn retransmitted_write_waits_for_the_fin_behind_a_partial_request() {
 
 #[tokio::test]
 async fn write_whose_fin_is_lost_does_not_undo_a_delete_with_tls() {
-    for delayed_write in ["SET {} old", "INCR {}", "DEL {};SET {} old"] {
+    for delayed_write in
+        ["SET {} old", "INCR {}", "DEL {};SET {} old", "DEL {};HSET {} field old;EXPIRE {} 100"]
+    {
         let case =
             Case { delayed_write, close: Close::Lost, later_write: "DEL {}", expected: "$null" };
         check_case_with_tls_modes(case, &[true]).await;
     }
+}
+
+#[tokio::test]
+async fn write_whose_fin_is_lost_does_not_undo_a_later_store_with_tls() {
+    for delayed_write in ["DEL {}", "SET {} old EX 100"] {
+        let case =
+            Case { delayed_write, close: Close::Lost, later_write: "SET {} new", expected: "$new" };
+        check_case_with_tls_modes(case, &[true]).await;
+    }
+}
+
+#[tokio::test]
+async fn row_with_an_expiry_whose_fin_is_lost_does_not_undo_a_delete_with_tls() {
+    let delayed_write = "HSET {} field old;EXPIRE {} 100";
+    let case = Case { delayed_write, close: Close::Lost, later_write: "DEL {}", expected: "$null" };
+    check_case_with_tls_modes(case, &[true]).await;
 }
 
 #[tokio::test]

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tierkv_runtime::instrument::plant_bug;
 use tierkv_server::{Port, ServerConfig};
 use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, sleep};
@@ -30,6 +31,22 @@ async fn connect_before_delete(node: &Node, port: Port, key: &str) -> Client {
     sleep(IDLE_TIME).await;
     node.connect().call(&format!("DEL {key}")).await;
     client
+}
+
+/// The closed socket answers the reply to `MULTI` with a reset, which arrives 10 ms later.
+#[tokio::test(start_paused = true)]
+async fn transaction_waits_for_the_acknowledgement_of_its_earlier_replies() {
+    for (bug, expected) in [(None, "$null"), (Some("no_client_proof"), "$old")] {
+        plant_bug(bug);
+        for port in PORTS {
+            let node = start_single_node(ServerConfig::default()).await;
+            let mut client = connect_before_delete(&node, port, "key").await;
+            client.send(&["MULTI", "SET key old", "EXEC"]).await;
+            sleep(Duration::from_millis(10)).await;
+            drop(client);
+            assert_eq!(read_final_value(&node, "key").await, expected, "{bug:?}, {port:?}");
+        }
+    }
 }
 
 /// Known issue: journal/bugs/abandoned-write-with-hidden-close.md

@@ -275,6 +275,8 @@ async fn redis_py_pipeline_that_is_split_in_a_planned_move_fails_unless_it_only_
         (format!("SET {key}1 1"), format!("DEL {key}1"), "-UNAVAILABLE"),
         (format!("INCR {key}2"), format!("INCRBY {key}2 2"), ":3"),
         (format!("SET {key}3 1"), format!("DEL {key}4"), "+OK"),
+        (format!("SET {key}5 1"), format!("EXPIRE {key}5 0"), "-UNAVAILABLE"),
+        (format!("INCR {key}6"), format!("EXPIRE {key}6 0"), "-UNAVAILABLE"),
     ] {
         connect_as(&former, "redis-py").await.check_pipeline(&[(&first, "-MOVED")]).await;
         let mut client = connect_as(&owner, "redis-py").await;
