@@ -1,9 +1,9 @@
 # In an outage, a node closed a connection inside a long pipeline, and redis-py doubled its increments
 
-- ID: t-clients-11
+- ID: t-clients-11, g-server-1
 - State: fixed
 - Found by: an independent model tester of the clients
-- Test: `expired_write_does_not_close_the_connection_inside_its_pipeline` in `crates/tierkv-server/tests/server/abandoned_writes.rs`
+- Test: `expired_write_does_not_close_the_connection_inside_its_pipeline` and `expired_write_closes_a_connection_whose_client_keeps_sending` in `crates/tierkv-server/tests/server/abandoned_writes.rs`
 
 ## Symptom
 
@@ -17,6 +17,9 @@ Once a write had expired, the connection closed as soon as its socket was empty.
 
 As in a drain, the last reply to a large pipeline waits for 1 s without input, and the connection then closes. It stays open while the client has not taken its replies. Every write is refused meanwhile.
 
+The first version had no limit on that wait, so the connection of a multiplexed client that kept sending got no reply and never closed (g-server-1, found by an independent model tester of the fix).
+The wait now ends `write_timeout` after the first refusal.
+
 ## Cost
 
-The last error of such a pipeline comes 1 s later. A client that pauses for longer inside a pipeline can still be interrupted.
+The last error of such a pipeline comes 1 s later, and those of a multiplexed client up to 3 s. A pipeline can still be interrupted if it pauses for 1 s, or continues for over 3 s while its errors fit in the socket buffers.

@@ -334,3 +334,26 @@ async fn expired_write_does_not_close_the_connection_inside_its_pipeline() {
         assert_eq!(client.receive().await, CLOSED);
     }
 }
+
+/// A multiplexed client never pauses for long enough to end its pipeline.
+#[tokio::test(start_paused = true)]
+async fn expired_write_closes_a_connection_whose_client_keeps_sending() {
+    for port in [Port::Cluster, Port::Proxy] {
+        let [node] = Deployment::default().start_nodes().await;
+        let (mut reader, mut writer) = tokio::io::split(node.connect_to_port(port).0);
+        node.cut_off_store();
+        let send = async {
+            // Each `WAIT` holds back the writes behind it, which then expire.
+            let mut input =
+                encode_commands(&["SET a 1", "WAIT 1 0", "SET a 2", "WAIT 1 0", "SET a 3"]);
+            while writer.write_all(&input).await.is_ok() {
+                input = encode_commands(&[format!("SET b {:05000}", 0)]);
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        let mut sink = tokio::io::sink();
+        let receive = tokio::io::copy(&mut reader, &mut sink);
+        let run = async { tokio::join!(biased; send, receive) };
+        assert!(tokio::time::timeout(Duration::from_secs(12), run).await.is_ok(), "{port:?}");
+    }
+}

@@ -294,8 +294,15 @@ impl<T: Transport> Connection<T> {
         // until it has sent all of it.
         let may_interrupt =
             self.timers.has_pipeline_write && self.session.write_gate.has_timed_out();
+        // A multiplexed client never pauses. It takes these replies, so the next check closes.
+        if may_interrupt
+            && schedule.check_deadline(deadline)
+            && std::mem::take(&mut self.timers.is_output_withheld)
+        {
+            return true;
+        }
         self.session.is_closing = match may_interrupt {
-            true if is_idle => schedule.check_deadline(idle_time),
+            true if is_idle && schedule.now < deadline => schedule.check_deadline(idle_time),
             true if self.output.has_unsent_bytes() => false,
             _ => {
                 is_idle
@@ -333,7 +340,8 @@ impl<T: Transport> Connection<T> {
             timers.has_pipeline_write &= offset - timers.answered_offset >= MIN_PIPELINE_PART_BYTES;
             timers.answered_offset = offset;
             timers.is_output_withheld = timers.has_pipeline_write
-                && (has_timed_out
+                && ((has_timed_out
+                    && timers.close_deadline.is_none_or(|deadline| Instant::now() < deadline))
                     || timers.drain_deadline.is_some_and(|deadline| Instant::now() >= deadline));
         }
         timers.is_output_withheld && !self.session.is_closing
