@@ -25,7 +25,7 @@ On a link that carries the queue in 40 s, no flush finished in 120 s, and the qu
 2. A bulk upload keeps its position in the queue while others finish, and its deadline starts with its permit.
 3. A node holds at most 96 MiB of large encoded logs, unless their uploads take over 20 s.
 4. A log above 16 KiB is not embedded while over 16 MiB are queued. Limiting the manifests in flight instead still needed over two minutes. Logs below 256 KiB remain unlimited.
-5. Once a node has been committing timed-out writes for `write_timeout`, it answers `OOM` to a write behind such a backlog, and to one that flow control would delay. An outage ends that state, so writes queue up to the limit again.
+5. Once a node has been committing timed-out writes for `write_timeout` after an outage, it answers `OOM` to a write behind such a backlog, and to one that flow control would delay. An outage ends that state, so writes queue up to the limit again.
 
 | Two nodes with 983 MB queued, 200 Mbit/s; one run each, before the change to flow control | Before | After |
 |---|---|---|

@@ -12,17 +12,25 @@ use tokio::time::Instant;
 /// A drain continues for this multiple of `write_timeout` without a commit, unless the store is down.
 const MAX_GAP_FACTOR: u32 = 5;
 
+/// A drain starts at most this long after an outage.
+const MAX_START_DELAY: Duration = Duration::from_secs(60);
+
 #[derive(Default)]
 pub(crate) struct DrainDetector {
     /// The first and the last of the recent commits, of any namespace, that left a timed-out write in its queue.
     late_commits: Mutex<Option<Range<Instant>>>,
+    /// When a write last found the store down. Without an outage, a few slow namespaces must not fail the others.
+    outage_time: Mutex<Option<Instant>>,
 }
 
 impl DrainDetector {
     pub fn record_late_commit(&self, write_timeout: Duration, now: Instant) {
         let mut commits = self.late_commits.lock();
         commits.take_if(|commits| now - commits.end > write_timeout * MAX_GAP_FACTOR);
-        commits.get_or_insert(now..now).end = now;
+        let outage_time = self.outage_time.lock().take();
+        if commits.is_some() || outage_time.is_some_and(|time| now - time <= MAX_START_DELAY) {
+            commits.get_or_insert(now..now).end = now;
+        }
     }
 
     /// Returns the time of the last late commit during a drain. `unanswered_since` is the store's value for
@@ -34,10 +42,10 @@ impl DrainDetector {
         now: Instant,
     ) -> Option<Instant> {
         let mut commits = self.late_commits.lock();
-        commits.take_if(|commits| {
-            now - commits.end > write_timeout * MAX_GAP_FACTOR
-                || unanswered_since.is_some_and(|time| now - time > write_timeout * 2 / 3)
-        });
+        if unanswered_since.is_some_and(|time| now - time > write_timeout * 2 / 3) {
+            (*commits, *self.outage_time.lock()) = (None, Some(now));
+        }
+        commits.take_if(|commits| now - commits.end > write_timeout * MAX_GAP_FACTOR);
         commits
             .as_ref()
             .filter(|commits| commits.end - commits.start >= write_timeout)
@@ -60,8 +68,11 @@ mod tests {
                 .get_progress_time(timeout, unanswered_second.map(get_time), get_time(second))
                 .is_some()
         };
-        [0, 2].into_iter().for_each(commit);
-        assert!(!is_draining(5, None), "a backlog that commits within write_timeout");
+        [0, 2, 4].into_iter().for_each(commit);
+        assert!(!is_draining(4, None), "late commits without an outage");
+        assert!(!is_draining(4, Some(0)));
+        [4, 5].into_iter().for_each(commit);
+        assert!(!is_draining(7, None), "a backlog that commits within write_timeout");
         commit(8);
         assert!(is_draining(20, Some(19)));
         assert!(!is_draining(20, Some(17)) && !is_draining(21, None), "an outage");
