@@ -4,46 +4,46 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 
 | State | ID | Bug |
 |---|---|---|
-| open | K9 | [A manifest that is lost with its log, or an old one put back over a claim, undoes writes](restored-manifest-undoes-writes.md) |
-| open | K13 | [Writes time out for over a minute after an outage that filled the queues](writes-time-out-after-outage.md) |
-| open | K14 | [Writes keep failing on an HTTP store that accepts connections slowly](slow-accepts-stop-writes.md) |
-| open | K15 | [A cold start under request caps has late reads and stalled takeovers](cold-start-under-request-caps.md) |
+| open | erasure-9 | [An export of a diverged copy of the bucket, at the cluster's own URL, restores deleted keys](export-of-diverged-copy.md) |
 | open | K18 | [A node that lacks CPU time fails pipelined writes instead of slowing them](writes-fail-without-cpu-time.md) |
 | open | K19 | [A failover takes over 2 s with 480 namespaces on three nodes and a link of 1 Gbit/s](slow-failover-with-many-namespaces.md) |
 | open | K20 | [A rolling restart and growth fail a few writes](planned-moves-fail-writes.md) |
 | open | K21 | [A cluster of 1,000 nodes never became stable](thousand-nodes-are-unstable.md) |
-| open | K26 | [Password guesses are not limited across connections, and the default ledger key is in the bucket](unlimited-guesses-of-passwords-and-deleted-keys.md) |
-| open | operator-8, tiers-2 | [A restore test with a node's usual cache directory later blocked the live cluster](rollback-guard-shared-with-copy.md) |
 | open | simulation-1599 | [Lost segments in dozens of runs stop the writes of their namespace](many-damaged-runs-stop-writes.md) |
+| open | t-clients-4 | [A read of a shared redis-py client can miss the delete before it in its pipeline](shared-redis-py-reads-before-its-write.md) |
 | open | test-clients-5 | [With `scaleReads: "slave"`, an ioredis pipeline that starts with a read gets `UNAVAILABLE` for its writes](ioredis-pipeline-on-replica-port.md) |
 | open | test-cluster-5 | [During an upgrade, a pause of only the witnesses ends an old owner's cached reads for the rest of an outage](old-owner-with-paused-witnesses.md) |
 | open | test-core-8 | [An outage during the commit of a bulk import ends the reads of rows that only RAM cached](outage-during-ingest-commit.md) |
-| open | test-damage-3 | [An export of a backup older than `ledger_retention`, at the cluster's own URL, restores deleted keys](export-of-backup-outlasts-ledger.md) |
 | open | test-endpoint-3 | [In a graceful restart, a redirected redis-py write gets `UNAVAILABLE` if another client has just written its key](order-check-refuses-independent-writes.md) |
-| open | test-endpoint-6 | [`migrate --resume` restores followed deletes if the source has returned to an older state](migration-copies-rolled-back-source.md) |
-| open | test-last-1, test-last-2 | [`migrate` records no delete if the key's copy has expired or expires within a second](migration-misses-deletes-near-expiry.md) |
-| open | test-upgrade-3 | [During an upgrade from 0.1.0, one crash with a lost disk blocks the next failover, although `status` reports convergence](replaced-witness-blocks-failover-in-upgrade.md) |
 | open | tiers-5 | [On a cold node, one lost small segment makes most of its namespace `CORRUPT`](lost-segment-hides-older-keys.md) |
-| partly fixed | bulk-3 | [A bulk import replaced writes that were acknowledged after it started](bulk-import-replaces-early-writes.md) |
+| open | tools-2 | [An import without `--bulk` replaces writes that are acknowledged while it runs](plain-import-replaces-concurrent-writes.md) |
+| partly fixed | clients-3, test-python-1, test-python-2, test-python-5, test-python-6 | [One task's flush took the failure of another task's write](flush-takes-other-error.md) |
 | partly fixed | cluster-2 | [After a machine was suspended, acknowledged writes with a TTL expired at once](ttl-after-suspension.md) |
 | partly fixed | cluster-7 | [Nodes that were cut off took namespaces from healthy ones](cut-off-nodes-take-namespaces.md) |
-| partly fixed | commit-2 | [MinIO 2025-01-20 can ignore the condition of a PUT](minio-ignores-conditional-put.md) |
-| partly fixed | K2 | [An abandoned write can restore a deleted key or replace a later write if its close is hidden](abandoned-write-with-hidden-close.md) |
+| partly fixed | K2, f-server-1, f-server-2, f-server-3, f-server-4 | [An abandoned write can restore a deleted key or replace a later write if its close is hidden](abandoned-write-with-hidden-close.md) |
 | partly fixed | K7 | [A paused or cut-off node served deleted values after `node forget` or `repair --apply`](forgotten-node-serves-stale-reads.md) |
-| partly fixed | K10, test-damage-1, test-damage-2 | [After a crash, GLIDE and ioredis send a transaction without its `WATCH`](clients-lose-watch-after-crash.md) |
+| partly fixed | K9 | [A manifest that is lost with its log, or an old one put back over a claim, undoes writes](restored-manifest-undoes-writes.md) |
+| partly fixed | K10, test-damage-1, test-damage-2, t-clients-13 | [After a crash, GLIDE and ioredis send a transaction without its `WATCH`](clients-lose-watch-after-crash.md) |
 | partly fixed | K11 | [Real damage keeps the damage from wrong 404s from being withdrawn](real-damage-blocks-withdrawal.md) |
-| partly fixed | K22 | [With a short erasure deadline, a late PUT outlives `complete`](late-upload-outlives-erasure.md) |
-| partly fixed | operator-6 | [After a restore, `ERASURE` said `complete` while the bytes existed](erasure-complete-after-restore.md) |
+| partly fixed | K15 | [A cold start under request caps has late reads and stalled takeovers](cold-start-under-request-caps.md) |
+| partly fixed | K22 | [With an erasure deadline below one hour, a late PUT outlives `complete`](late-upload-outlives-erasure.md) |
+| partly fixed | K26 | [Password guesses were not limited across connections, and the default ledger key is in the bucket](unlimited-guesses-of-passwords-and-deleted-keys.md) |
+| partly fixed | operator-8, tiers-2 | [A restore test with a node's usual cache directory later blocked the live cluster](rollback-guard-shared-with-copy.md) |
+| partly fixed | t-clients-5 | [The health check of redis-py lost its `WATCH`](health-check-loses-watch.md) |
 | partly fixed | test-cluster-4 | [A restart with wiped disks on the same machines needed an operator](proof-of-exit-is-lost.md) |
-| partly fixed | test-endpoint-2 | [`migrate` recorded expired and unsupported keys as deleted](migration-records-false-deletes.md) |
+| partly fixed | test-endpoint-2, t-operator-9, f-tools-1, f-tools-2 | [`migrate` recorded expired and unsupported keys as deleted](migration-records-false-deletes.md) |
+| partly fixed | test-last-1, test-last-2, t-operator-10 | [`migrate` records no delete if the key's copy has expired or expires within a second](migration-misses-deletes-near-expiry.md) |
 | partly fixed | test-scan-4 | [redis-py 7 lost its `WATCH` in a graceful stop if the application repeated a refused read](repeated-read-loses-watch.md) |
-| partly fixed | test-scan-5, test-scan-6, test-scan-7 | [AsyncClient resends a failed submit that its application never replays](abandoned-submit-is-resent.md) |
 | partly fixed | test-tools-3, test-core-4 | [`ERASURE` said `complete` while a later value of the key was stored](erasure-complete-with-later-value.md) |
+| partly fixed | test-upgrade-3 | [During an upgrade from 0.1.0, one crash with a lost disk blocks the next failover, although `status` reports convergence](replaced-witness-blocks-failover-in-upgrade.md) |
 | no fix exists | commit-7 | [On MinIO, a death during a manifest upload delays failover by 30 s](minio-locks-manifest-during-upload.md) |
 | no fix exists | K10 | [A stock client resends a write whose reply was lost, and it applies twice](clients-resend-writes.md) |
 | no fix exists | K10 | [The cluster client of node-redis sends a `DEL` after a later concurrent `GET`](node-redis-reorders-calls.md) |
+| no fix exists | t-clients-9 | [The asyncio cluster client of redis-py 7 repeats answered writes](asyncio-cluster-repeats-writes.md) |
+| no fix exists | tools-1 | [A request ID that is reused after its reply is erased gets `APPLIED`](reused-request-id-after-erasure.md) |
 | fixed | bulk-1 | [After `FLUSHALL` and a bulk import, rows read as nil, writes destroyed them, and deletes did not stick](ingested-rows-vanish-after-flushall.md) |
 | fixed | bulk-2 | [An export of a bucket backup restored erased keys](export-of-backup-restores-erased-keys.md) |
+| fixed | bulk-3, f-tools-7 | [A bulk import replaced writes that were acknowledged after it started](bulk-import-replaces-early-writes.md) |
 | fixed | bulk-4 | [Two imports in one directory lost or exchanged rows](concurrent-imports-share-sources.md) |
 | fixed | bulk-5 | [`migrate --resume` removed most keys without `--accept-removals`](migration-resume-removes-most-keys.md) |
 | fixed | bulk-6 | [`migrate` missed a failover or a moved slot](migration-misses-topology-change.md) |
@@ -63,7 +63,6 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | bulk-20 | [A wide hash stopped a restore on small nodes](wide-hash-stalls-restore.md) |
 | fixed | clients-1 | [Forked Python workers created equal request IDs, so acknowledged writes were dropped](forked-request-ids.md) |
 | fixed | clients-2 | [After a Python transaction with HINCRBYFLOAT, calls got other commands' replies](float-transaction-replies.md) |
-| fixed | clients-3, test-python-1, test-python-2, test-python-5, test-python-6 | [One task's flush took the failure of another task's write](flush-takes-other-error.md) |
 | fixed | clients-4 | [The replay after a failed flush restored an erased key](replay-after-user-reload.md) |
 | fixed | clients-6 | [A graceful stop of the entry node interrupted pipelines, and redis-py doubled increments](drain-interrupts-pipeline.md) |
 | fixed | clients-8 | [Client on redis-py 8 and the GLIDE example stopped retrying, and lost the request ID](unreachable-cluster-ends-retries.md) |
@@ -77,15 +76,36 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | cluster-5 | [A sole survivor never declared two dead nodes failed](sole-survivor-never-takes-over.md) |
 | fixed | cluster-6 | [A store outage during a planned move ended cached reads until the store returned](outage-during-planned-move.md) |
 | fixed | cluster-9 | [If two of three nodes lost the store together, neither failed over](two-of-three-lose-the-store.md) |
+| fixed | cold-start-1 | [After a crash of all nodes, one node's namespaces sometimes returned 4 s late](full-restart-waits-for-unknown-time.md) |
 | fixed | commit-1, leads-7 | [Unreadable stream logs gave deleted and older values instead of `CORRUPT`](unlocated-batch-gets-another-filter.md) |
+| fixed | commit-2 | [MinIO 2025-01-20 can ignore the condition of a PUT](minio-ignores-conditional-put.md) |
 | fixed | commit-3 | [One `DEL` of 20,000 cold keys stalled a thread for up to 46 s](delete-of-many-cold-keys-stalls.md) |
 | fixed | commit-4 | [A large log that no manifest named blocked every takeover on a slow link](large-following-log-blocks-takeover.md) |
 | fixed | commit-5 | [An `INDETERMINATE` write applied after a later `FLUSHALL`](waiting-write-applies-after-flushall.md) |
 | fixed | commit-6 | [`IMPORT` dropped a row for a `FLUSHALL` that never committed](import-reports-uncommitted-flushall.md) |
 | fixed | commit-8 | [Failover time grew with `gc_grace`](failover-lists-retained-logs.md) |
+| fixed | endpoint-outage-1 | [In an outage, two writes to one slot closed an endpoint connection](outage-closes-endpoint-connections.md) |
+| fixed | endpoint-outage-2 | [In an outage, the endpoint answered writes after up to 6 s](endpoint-answers-writes-late.md) |
+| fixed | engine-1 | [Beside a backfill, every redirected redis-py write got `UNAVAILABLE`](backfill-fails-order-check.md) |
+| fixed | engine-2 | [One endpoint pipeline of `GETEX` made other clients get `OOM`](endpoint-pipeline-exhausts-client-buffers.md) |
+| fixed | engine-3 | [`EXPIRE` commands took a full write queue to 2.5 times its limit](expire-overfills-write-queue.md) |
+| fixed | engine-4 | [One hexadecimal request ID of 26 digits in 700 always got `EXPIREDID`](hexadecimal-request-id-expires.md) |
+| fixed | engine-5 | [A read took 1.2 s with a `CLIENT READTIMEOUT` of 20 ms](background-load-delays-later-read.md) |
+| fixed | erasure-1 | [A plain repair made a slightly outdated copy of the bucket pass the rollback guard](repair-passes-rollback-guard.md) |
+| fixed | erasure-2 | [`repair --drop-damaged` dropped intact logs while only long downloads were damaged](repair-probe-too-short.md) |
+| fixed | erasure-3 | [On a slow link, `repair --trust-logs` could not read a large stream log](repair-times-out-on-large-log.md) |
+| fixed | erasure-4 | [The cache file of a failed ingest held an erased key after `complete`](unpublished-cache-file-outlives-erasure.md) |
+| fixed | erasure-5 | [The scrubber skipped the segments of a briefly unreadable run index for a day](scrubber-skips-segments-of-unreadable-index.md) |
+| fixed | erasure-6 | [After `--reset-clock`, a restore dropped keys that were deleted and written again](clock-reset-keeps-future-delete-times.md) |
+| fixed | erasure-7 | [`verify` reported damage that an owner had just withdrawn](verify-reports-withdrawn-damage.md) |
+| fixed | erasure-8 | [One SIGTERM after `node drain` made the node exit with status 1](signal-interrupts-requested-drain.md) |
 | fixed | expiry-1, history-1, server-2 | [`EXEC` committed although its watched key had expired](exec-misses-expiry-of-watched-key.md) |
 | fixed | expiry-2, history-6 | [A pipeline's second read returned an older state than its first](pipelined-read-returns-older-state.md) |
 | fixed | expiry-3, history-7 | [Two clients saw a write and an expiry in opposite orders](write-and-expiry-in-opposite-orders.md) |
+| fixed | f-cluster-1 | [A former owner served a deleted key after its last manifest was put back](restored-manifest-confirms-stale-read.md) |
+| fixed | f-cluster-2 | [A failover took 11 s while only the store's HEAD requests hung](takeover-waits-for-head-requests.md) |
+| fixed | f-server-7 | [In an outage, the endpoint refused an `EXPIRE` together with the second of two writes](second-write-separates-expire.md) |
+| fixed | f-tools-5 | [An export below one namespace's floor batch was refused after other namespaces had its rows](import-refused-after-first-commits.md) |
 | fixed | history-3 | [An abandoned `DEL` deleted a later `SET` after a failover, or after many other writes](abandoned-delete-after-failover.md) |
 | fixed | history-4, clients-5, test-core-5 | [In an outage the endpoint took an `HSET` and refused its `EXPIRE`](endpoint-separates-expire.md) |
 | fixed | history-5, server-3, clients-7 | [The exact repeat of an applied `ONCE` transaction was refused as a reused ID](reset-connection-shortens-transaction.md) |
@@ -98,6 +118,8 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | K6 | [A replaced owner that still ran without the store served deleted values](replaced-owner-serves-stale-reads.md) |
 | fixed | K8 | [An expired key returned when its owner and witnesses restarted with slower clocks](expired-key-returns-after-full-restart.md) |
 | fixed | K12 | [`CORRUPT` outlasted wrong 404s by seconds](corrupt-outlasts-wrong-replies.md) |
+| fixed | K13 | [Writes timed out for minutes after an outage that filled the queues](writes-time-out-after-outage.md) |
+| fixed | K14 | [Writes kept failing on an HTTP store that accepts connections slowly](slow-accepts-stop-writes.md) |
 | fixed | K16 | [`APPEND` and `SETRANGE` of cold large rows passed `memory_limit` and the queue limit](cold-large-rows-exceed-memory-limit.md) |
 | fixed | K17 | [A node that could not lock its cache directory saved no rollback guard, and blocked erasure and moves](unlockable-cache-directory.md) |
 | fixed | K23 | [An import restored fields that `MULTI`, `DEL`, `HSET`, `EXEC` had removed](import-restores-fields-of-replaced-row.md) |
@@ -135,6 +157,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | operator-3 | [For a truncated table, `verify` and the plan listed a fraction of what was dropped](verify-understates-truncated-table.md) |
 | fixed | operator-4 | [A repeated `repair --trust-logs` revived a deleted key](repeated-repair-revives-deleted-key.md) |
 | fixed | operator-5 | [`export`, `verify` and the plan of `repair` failed beside a cluster that took writes](tools-fail-beside-writes.md) |
+| fixed | operator-6, f-tools-8 | [After a restore, `ERASURE` said `complete` while the bytes existed](erasure-complete-after-restore.md) |
 | fixed | operator-7 | [A torn newest manifest blocked a namespace while `verify` passed and `repair` did nothing](torn-manifest-is-not-repaired.md) |
 | fixed | operator-9 | [One node's flags relaxed the cluster's default erasure deadline and retention](node-relaxes-default-settings.md) |
 | fixed | operator-10 | [Beside a 0.1.0 node, `FLUSHALL` replied `OK` and cleared one node](flushall-in-mixed-cluster.md) |
@@ -151,6 +174,27 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | server-11 | [`DBSIZE` and `SCAN` got `OOM` on an idle node of 256 MiB](scan-needs-all-client-buffers.md) |
 | fixed | server-12 | [An existing cache directory kept mode 0755](cache-directory-mode.md) |
 | fixed | server-13 | [An error text could hold a key](error-repeats-misplaced-key.md) |
+| fixed | simulation-replay | [Some simulation seeds did not replay identically](simulation-replays-differ.md) |
+| fixed | t-clients-1, t-clients-3, f-server-5 | [A redis-py write undid its `DEL` if it was resent after 5 s, or two minutes after a move](late-resend-passes-order-check.md) |
+| fixed | t-clients-2 | [The endpoint reported an owner's `OOM` as `EXECABORT`](endpoint-hides-error-behind-execabort.md) |
+| fixed | t-clients-6 | [A transaction that was refused as too large applied in a replay, after an erasure](refused-transaction-applies-in-replay.md) |
+| fixed | t-clients-7 | [Idle watches on the endpoint took an owner past its memory limit](forwarded-watches-hold-client-buffers.md) |
+| fixed | t-clients-8 | [Refused writes of a connection's last written key bypassed its limits](refused-writes-bypass-connection-limits.md) |
+| fixed | t-clients-10 | [A healthy endpoint refused the writes of a pipeline whose reads each wait for a commit](endpoint-fails-waiting-pipeline.md) |
+| fixed | t-clients-11, g-server-1 | [In an outage, a node closed a connection inside a long pipeline, and redis-py doubled its increments](expired-write-closes-inside-pipeline.md) |
+| fixed | t-clients-12 | [A drain cut a pipeline whose sending paused for 100 ms](drain-cuts-paused-pipeline.md) |
+| fixed | t-history-1 | [One failed load failed all later transactions on its key](failed-load-fails-later-writes.md) |
+| fixed | t-history-2, t-history-3, f-cluster-3 | [Two clients saw a write and an expiry in opposite orders](expiry-passes-multi-key-request.md) |
+| fixed | t-history-4 | [On the endpoint, an outage separated a write from its `EXPIRE` if that had a request ID](request-id-separates-expiry.md) |
+| fixed | t-history-5 | [Under CPU overload, the endpoint took an `HSET` and refused its `EXPIRE`](stalled-endpoint-separates-expire.md) |
+| fixed | t-operator-1 | [The uploads of a failed repair held erased values after `complete`](failed-repair-outlives-erasure.md) |
+| fixed | t-operator-2 | [`import` accepted keys such as `1.2345678E7`](import-accepts-java-float-keys.md) |
+| fixed | t-operator-3, f-tools-6 | [After a repair, a restore dropped keys that were deleted and written again](repair-makes-old-deletes-recent.md) |
+| fixed | t-operator-4 | [After `configure` shortened the erasure deadline, a paused bulk importer uploaded erased rows](shortened-deadline-outruns-importer.md) |
+| fixed | t-operator-5 | [A restore silently undid later `configure` commands](restore-reverts-settings.md) |
+| fixed | t-operator-6 | [After a delete of over 65,536 fields, an import dropped the whole row](many-field-deletes-drop-row.md) |
+| fixed | t-operator-7 | [A backup on which a restore had been tested passed the rollback guard, so erased keys returned](tested-backup-passes-rollback-guard.md) |
+| fixed | t-operator-11 | [After a clock dispute, a restore dropped keys that were deleted and written again](dispute-makes-old-deletes-recent.md) |
 | fixed | test-clients-1 | [redis-py 7 lost its `WATCH` in a graceful stop, and `EXEC` restored a deleted key](redis-py-loses-watch.md) |
 | fixed | test-clients-3, test-python-3, test-python-4, test-scan-1 | [AsyncClient.write overtook a failed submit, so the replay restored an erased key](write-overtakes-failed-submit.md) |
 | fixed | test-clients-4 | [With TLS or `QUIT`, an abandoned write destroyed a later acknowledged one](trailing-bytes-hide-close-time.md) |
@@ -167,10 +211,12 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | test-core-3 | [Cluster-port `SCAN` omitted a key whose TTL renewal was queued](scan-omits-renewed-key.md) |
 | fixed | test-core-6 | [A pipelined `ERASURE` saw the write behind it](erasure-query-sees-later-write.md) |
 | fixed | test-core-7 | [An ingest step applied after it got `UNAVAILABLE`](refused-ingest-step-applies.md) |
+| fixed | test-damage-3 | [An export of a backup older than `ledger_retention`, at the cluster's own URL, restored deleted keys](export-of-backup-outlasts-ledger.md) |
 | fixed | test-damage-4 | [`repair --drop-damaged` always failed if a restored segment's damage filter was lost](repair-fails-on-filter-of-restored-segment.md) |
 | fixed | test-endpoint-1 | [After a short outage, an endpoint connection's pipelined cold reads kept failing](shedding-outlasts-outage.md) |
 | fixed | test-endpoint-4 | [The endpoint refused the writes of a pipeline whose large replies were read late](slow-reader-loses-small-writes.md) |
 | fixed | test-endpoint-5 | [`migrate` skipped all keys of a node of an earlier release](migration-skips-keys-of-earlier-node.md) |
+| fixed | test-endpoint-6, f-tools-4 | [`migrate --resume` restored followed deletes if the source had returned to an older state](migration-copies-rolled-back-source.md) |
 | fixed | test-endpoint-7 | [An endpoint pipeline with large replies ran one write per commit](endpoint-serializes-writes.md) |
 | fixed | test-final-1 | [A read could see half of a multi-key `DEL` that followed a `PERSIST`](read-sees-part-of-multi-key-delete.md) |
 | fixed | test-final-2 | [A resumed import repeated a split transaction over an acknowledged write](resumed-import-repeats-split-transaction.md) |
@@ -200,6 +246,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | test-restore-8 | [`export` wrote deleted values from a bucket that an earlier release had repaired](export-ignores-wrong-filter.md) |
 | fixed | test-restore-9 | [`repair --drop-damaged` emptied an intact namespace, and then failed](repair-trusts-damaged-downloads.md) |
 | fixed | test-scan-2, test-scan-3 | [After a second move, GLIDE's order check missed split pipelines and refused single writes](glide-order-after-second-move.md) |
+| fixed | test-scan-5, test-scan-6, test-scan-7, f-server-6, f-server-8, g-tools-1 | [AsyncClient resent a failed submit that its application never replayed](abandoned-submit-is-resent.md) |
 | fixed | test-scan-8 | [`migrate --compare` counted each extra key once for each node](migration-counts-keys-per-node.md) |
 | fixed | test-scan-9 | [`DBSIZE` stayed `UNAVAILABLE` in a cluster that had shrunk to one node](dbsize-after-shrinking.md) |
 | fixed | test-tools-1 | [Plain `repair --apply` gave up a lost stream, and erased keys returned](plain-repair-gives-up-lost-stream.md) |
@@ -223,3 +270,4 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | tiers-1 | [Failed downloads during a warm-up marked a partial cache file as complete](warm-up-marks-partial-cache-file-complete.md) |
 | fixed | tiers-3 | [A slow cache disk during a warm-up stopped compaction, and then all writes](slow-disk-stops-compaction.md) |
 | fixed | tiers-4 | [A damaged segment was not republished although the SSD held its lost rows](segment-not-republished-from-cached-rows.md) |
+| fixed | tools-3 | [The `ONCE` examples reported a refused repeat as the outcome of the write](once-examples-hide-unknown-outcome.md) |
