@@ -234,6 +234,8 @@ impl Writer {
             dependencies.add_multi_key_request(get_position_slot(position), batch, None);
         }
         let Some(expiry_ms) = transaction.time.get_used_expiry_ms() else { return };
+        // A queued write may have set that time. In its very millisecond, the write would delete instead.
+        let expiry_ms = expiry_ms.saturating_sub(1);
         for position in transaction.list_data_positions() {
             dependencies.add_dependency(position, batch, expiry_ms);
             // So far the index has only the expiry time of each input, under its own key.

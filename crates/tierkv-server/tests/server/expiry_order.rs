@@ -464,3 +464,20 @@ async fn queued_multi_key_write_delays_no_request_on_another_key_without_a_ttl()
     );
     assert_eq!(replies[3..], ["*[$1]", "$1", ":0", "$1"]);
 }
+
+/// In the millisecond after `a` has expired, the queued `HSETEX` would already delete its field.
+#[tokio::test(start_paused = true)]
+async fn write_that_sets_an_expiry_time_precedes_the_millisecond_of_that_time() {
+    let fixture = Fixture::start(1 << 20).await;
+    let expiry_ms = fixture.env.get_unix_ms() + 2 * STEP_MS;
+    let setup = ["HSET @ c old", &format!("HSETEX @ PXAT {expiry_ms} FIELDS 1 a 1")];
+    fixture.run_pipeline(Duration::ZERO, &setup).await;
+    fixture.pause_commits(5 * STEP);
+    let write = format!("HSETEX @ PXAT {} FIELDS 1 b 1", expiry_ms + 1);
+    let writes = ["HSET @ c new", &write, "HGET @ b"];
+    let (write_replies, read_replies) = tokio::join!(
+        fixture.run_pipeline(Duration::ZERO, &writes),
+        fixture.run_pipeline(3 * STEP, &["HMGET @ a c"]),
+    );
+    assert_eq!([&write_replies[2], &read_replies[0]], ["$1", "*[$null $new]"]);
+}
