@@ -1,6 +1,6 @@
 """Writes that fail, instead of being slowed, when a node lacks store connections or CPU time.
 
-Only timing shows the known issue, so its test may also pass.
+Only timing shows these known issues, so a run may also pass.
 """
 
 import asyncio
@@ -88,6 +88,7 @@ async def relay_connections(listener: socket.socket, port: int, accepts_per_seco
             await asyncio.sleep(1 / accepts_per_second)
 
 
+@expect_failed_writes("slow-accepts-stop-writes")
 async def test_writes_recover_on_a_store_that_accepts_connections_slowly(tmp_path: Path) -> None:
     with (
         Cluster(tmp_path, ["--threads=1"]) as cluster,

@@ -5,12 +5,12 @@ use std::time::Duration;
 use futures::future::join_all;
 use tierkv_engine::EngineConfig;
 use tierkv_server::Port;
-use tierkv_store::Latency;
+use tierkv_store::{Fault, FaultRule, Latency, Method};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::client::encode_commands;
-use crate::harness::{Deployment, Node};
+use crate::harness::{Deployment, Node, get_namespace};
 
 const WRITES_PER_SECOND: u32 = 30;
 
@@ -143,6 +143,41 @@ async fn direct_commits_of_many_namespaces_finish_on_a_slow_link_after_an_outage
             "a write failed more than 60 s after the outage: {last_error:?}"
         );
     }
+}
+
+/// Known issue: journal/bugs/slow-namespace-delays-stream.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a write to a healthy namespace failed")]
+async fn slow_log_uploads_of_two_namespaces_fail_no_write_to_another() {
+    let [node] = Deployment::default().start_nodes().await;
+    assert_eq!(collect_write_errors(&node, WRITES_PER_SECOND, 5).await, []);
+    let find_tag = |namespace| {
+        (0..)
+            .map(|index| format!("{{{index}}}"))
+            .find(|tag| get_namespace(tag) == namespace)
+            .unwrap()
+    };
+    let env = &node.engine.get_tree_context().env;
+    let write_row = async |key: String, byte_count: usize| {
+        let value: String =
+            (0..byte_count / 16).map(|_| format!("{:016x}", env.next_u64())).collect();
+        node.connect().call(&format!("SET {key} {value}")).await
+    };
+    let rule = FaultRule::new(Fault::Latency(Duration::from_millis(3500))).with_method(Method::Put);
+    node.backend
+        .set_client_faults(["00000/log/", "00002/log/"].map(|key| rule.clone().with_key(key)));
+    let slow_writes =
+        (0..40).map(|row| write_row(format!("{}{row}", find_tag(row % 2 * 2)), 4 << 20));
+    let healthy_writes = async {
+        let mut replies = Vec::new();
+        for _ in 0..10 {
+            sleep(Duration::from_millis(500)).await;
+            replies.push(write_row(find_tag(1), 1 << 20).await);
+        }
+        replies
+    };
+    let (_, replies) = tokio::join!(biased; join_all(slow_writes), healthy_writes);
+    assert_eq!(replies, ["+OK"; 10], "a write to a healthy namespace failed");
 }
 
 /// Known issue: journal/bugs/planned-moves-fail-writes.md
