@@ -22,4 +22,4 @@ The resent transaction is identical to one without a watch, so a refusal would f
 
 ## Cost
 
-After a crash, some transactions of redis-py 7 fail that never had a watch. `tierkv.Client` repeats them.
+After a crash, some transactions of redis-py 7 fail that never had a watch. `tierkv.Client` repeats them. A program with a new cluster client for each job fails for two minutes.

@@ -39,7 +39,10 @@ def check_watched_transaction(
         check_result(other_client.delete(key), False)
 
 
-@pytest.mark.parametrize("stop_signal", [signal.SIGTERM, signal.SIGKILL])
+@pytest.mark.parametrize(
+    "stop_signal",
+    [signal.SIGTERM, mark_known_issue("health-check-loses-watch", signal.SIGKILL, is_strict=True)],
+)
 def test_health_check_keeps_the_watch(tmp_path: Path, stop_signal: signal.Signals) -> None:
     with run_cluster(tmp_path) as cluster:
         port = cluster.proxy_ports[0]

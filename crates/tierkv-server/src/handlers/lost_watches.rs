@@ -1,9 +1,6 @@
 //! Refuses a transaction whose client may have lost its `WATCH` with a crashed node.
 //!
 //! This node has not seen that `WATCH`. Any `EXEC` ends a watch, so one refusal suffices.
-//!
-//! The health check of redis-py also reconnects inside a watch. It sends its `PING` after the handshake
-//! then, and before the handshake on every other connection.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -45,7 +42,6 @@ impl LostWatches {
     }
 
     pub fn record_ping(&mut self) {
-        self.is_enabled |= self.is_redis_py && !self.has_pinged;
         self.has_pinged = true;
     }
 }

@@ -377,6 +377,8 @@ async fn node_that_was_declared_failed_refuses_the_first_transaction() {
     sleep(Duration::from_secs(60)).await;
     wait_until(|| is_owner(&node, &key) && !others.iter().any(|other| is_owner(other, &key))).await;
     let (mut client, write) = (connect_as(&node, "ioredis").await, format!("SET {key} 1"));
+    let steps = [("PING", "+PONG"), ("MULTI", "+OK"), (&write, "+QUEUED"), ("EXEC", "*[+OK]")];
+    connect_as(&node, "redis-py").await.check_pipeline(&steps).await;
     for expected in ["-UNAVAILABLE", "*[+OK]"] {
         client.check_pipeline(&[("MULTI", "+OK"), (&write, "+QUEUED"), ("EXEC", expected)]).await;
     }
