@@ -1,6 +1,6 @@
 # Review of changed tests and promises
 
-An independent model reviewer, who wrote none of these changes, compared each with the version before it. A second one reviewed the changes after 5ee787a, and a third those after 8c62348. The last commit reviewed is 5674b6f.
+An independent model reviewer, who wrote none of these changes, compared each with the version before it. A second one reviewed the changes after 5ee787a, and a third those after 8c62348. The last commit reviewed is 116224e.
 The verdicts on Rust tests come from reading. The first reviewer restored a6c708e in 68c10f5, which the second checked.
 
 ## Changes up to 0d1a70d
@@ -85,9 +85,9 @@ All verdicts come from reading. Moved helpers, new signatures and added cases ar
 |---|---|---|
 | Cluster, `rollback.rs` (14a388f) | A node that has served a copy need not serve the original again | **Weaker**, with the rule: the assertion is an expected failure, because [its fix restored deleted keys](bugs/rollback-guard-shared-with-copy.md). A running original is tested and passes |
 | The same | The test of a backup at a new location was deleted | As strict: the guard no longer knows a location, and two tests refuse an outdated copy |
-| `tierkv check`, outage (0de82c6) | Through the endpoint, writes may also get `UNAVAILABLE` | **Weaker**, with the promise: any number of them passes, whatever their cause. The cluster port's condition, the required `OOM` and the 5 s are unchanged |
-| Cluster, `overwritten_claims.rs` (909ed12) | The planted bug runs without reachable witnesses instead of with them | **Weaker**: nothing shows that the scenarios with witnesses can fail, and the commit gives no reason. All scenarios still run on the correct code |
-| Server, `hidden_closes.rs`, `delayed_writes.rs` (cd958f0) | Without TLS, a `SET` whose FIN is lost is an expected failure; the planted bug `no_client_proof` and the tests of reply probes were deleted | **Weaker** than 38da1e9, whose [fix was undone](bugs/abandoned-write-with-hidden-close.md), and stricter than before it. With TLS, no case has a later `SET`, or an `HSET` with its `EXPIRE`. Only the model still removes the proof |
+| `tierkv check`, outage (0de82c6) | Through the endpoint, writes may also get `UNAVAILABLE` | **Weaker**, with the promise: since eb92bf5 at most one for 50 `INDETERMINATE` replies, whatever its cause. The cluster port's condition, the required `OOM` and the 5 s are unchanged |
+| Cluster, `overwritten_claims.rs` (909ed12) | The planted bug runs without reachable witnesses instead of with them | Restored by 406059e, and stricter: all eight scenarios must detect it. They now have a store latency of 20 ms, so that no round fences the owner before its swap |
+| Server, `hidden_closes.rs`, `delayed_writes.rs` (cd958f0) | Without TLS, a `SET` whose FIN is lost is an expected failure; the tests of reply probes were deleted | **Weaker** than 38da1e9, whose [fix was undone](bugs/abandoned-write-with-hidden-close.md), and stricter than before it. 4fe7b30 restored the planted bug `no_client_proof`, and with TLS the cases of a later `SET` and of an `HSET` with its `EXPIRE` |
 | Process, `bulk/resuming.rs` (87e0b4f) | An expected failure must now pass, but its write waits 10 ms | Stricter than the expected failure. A write within the kernel's tick of the import's start is not checked, and [can be replaced](bugs/bulk-import-replaces-early-writes.md) |
 | Engine, `edits.rs` (f5956cb, 20ab43d) | Any of 12 seeds must detect each planted bug, instead of seed 0 | As strict: the correct code must pass the same 12 seeds, instead of 3, so either bug would fail the test |
 | Engine, `store_assumptions.rs` (f5956cb) | Two expected failures moved to the cluster tests | Stricter: they must pass, with and without streams and witnesses. An engine without witnesses has no such protection |
@@ -100,7 +100,9 @@ All verdicts come from reading. Moved helpers, new signatures and added cases ar
 | Admin, `void_manifest.rs` (c0c1d69) | The repaired sequence must equal the lost one, instead of exceeding it | As strict: it is exact, and a rollback guard refuses only a lower one |
 | Admin, `ledger_times.rs` (3bbe41e) | The export starts at the end of the repair, instead of 10 s later | Stricter |
 | S3, `connection_limit.rs` (5643013) | The 100 hung connections open after the limit at the start has ended | As strict: the same assertions, and one on that limit |
-| `security.rs`, `throttling.rs`, `slow_stores.rs`, `test_overload.py`; engine, `ledger.rs` | Six expected failures must now pass | Stricter: no workload or limit of the first four changed, and the ledger's two check more |
+| `security.rs`, `throttling.rs`, `slow_stores.rs`; engine, `ledger.rs` | Five expected failures must now pass | Stricter: the test of an old export checks more, and the others are unchanged |
+| `test_overload.py` (116224e) | The test of slow accepts, which had to pass since 5643013, is an expected failure again | **Weaker** than 5643013, and the same as before it: it passes with either outcome. It failed one run of six, and [that was not diagnosed](bugs/slow-accepts-stop-writes.md) |
+| Engine, `drain.rs` (650fd68) | A drain follows an outage | As strict: the same bounds after an outage, and no drain without one |
 | Ledger, ingest and receipts models | Backups, writes before the barrier, and an expiry at any time; four more defects | Stricter. The ingest may now abort after an early takeover, which is the fix's cost |
 | Model of abandoned writes | One more covered case, and its defect | Stricter |
 | `tierkv check`, failover | It also checks `FLUSHALL` in four cases on both ports | Stricter |
@@ -109,6 +111,6 @@ Every new test has a check that can fail, except where an expected failure is no
 
 | Test | Defect |
 |---|---|
-| `test_client_limits.py`, `test_redis_py_watches.py` | The five expected failures of `mark_known_issue`, three of them new, also pass if their bug does not show. They cannot fail CI at random, but a fix or a lost trigger goes unnoticed |
-| `test_overload.py` | The same for its one expected failure, which depends on timing |
+| `test_client_limits.py` | Three expected failures of `mark_known_issue`, one of them new, also pass if their bug does not show. They cannot fail CI at random, but a fix or a lost trigger goes unnoticed. 5a4f68d made the two in `test_redis_py_watches.py` strict |
+| `test_overload.py` | The same for its two expected failures, which depend on timing |
 | `bulk_import_fails_if_a_former_owner_took_writes_since_its_start` | It can fail on an overloaded machine: if the import is stopped before `main` and the restart takes over 10 s, the import counts from `main` and succeeds |
