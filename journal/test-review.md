@@ -1,6 +1,6 @@
 # Review of changed tests and promises
 
-An independent model reviewer, who wrote none of these changes, compared each with the version before it. A second one reviewed the changes after 5ee787a, and a third those after 8c62348. The last commit reviewed is 116224e.
+An independent model reviewer, who wrote none of these changes, compared each with the version before it. A second one reviewed the changes after 5ee787a, and a third those after 8c62348. The last commit reviewed is f52cf7e.
 The verdicts on Rust tests come from reading. The first reviewer restored a6c708e in 68c10f5, which the second checked.
 
 ## Changes up to 0d1a70d
@@ -103,6 +103,7 @@ All verdicts come from reading. Moved helpers, new signatures and added cases ar
 | `security.rs`, `throttling.rs`, `slow_stores.rs`; engine, `ledger.rs` | Five expected failures must now pass | Stricter: the test of an old export checks more, and the others are unchanged |
 | `test_overload.py` (116224e) | The test of slow accepts, which had to pass since 5643013, is an expected failure again | **Weaker** than 5643013, and the same as before it: it passes with either outcome. It failed one run of six, and [that was not diagnosed](bugs/slow-accepts-stop-writes.md) |
 | Engine, `drain.rs` (650fd68) | A drain follows an outage | As strict: the same bounds after an outage, and no drain without one |
+| `test_redis_py_watches.py` (f52cf7e) | The health check after a crash is a strict expected failure | **Weaker** than 1a38abf, whose [fix for a crash was undone](bugs/health-check-loses-watch.md) because it refused ordinary transactions. The graceful stop must still pass |
 | Ledger, ingest and receipts models | Backups, writes before the barrier, and an expiry at any time; four more defects | Stricter. The ingest may now abort after an early takeover, which is the fix's cost |
 | Model of abandoned writes | One more covered case, and its defect | Stricter |
 | `tierkv check`, failover | It also checks `FLUSHALL` in four cases on both ports | Stricter |
