@@ -1,6 +1,6 @@
 # `migrate` recorded expired and unsupported keys as deleted
 
-- ID: test-endpoint-2, t-operator-9, f-tools-1, f-tools-2
+- ID: test-endpoint-2, t-operator-9, f-tools-1, f-tools-2, g-tools-3
 - State: partly fixed
 - Found by: an independent model tester of the first fixes
 - Test: `delete_counts_whatever_the_state_of_its_copy`, `removal_during_the_read_of_its_key_counts_exactly`, `expiry_eviction_and_changes_of_another_database_are_no_deletes` and `removal_without_an_event_counts_as_a_delete` in `crates/tierkv/tests/process/bulk/migration_deletes.rs`; `mirror_records_no_deletion_of_an_absent_or_expiring_key` in `crates/tierkv-server/tests/server/import.rs`. The expected failure is `past_expiry_of_a_field_counts_if_the_field_is_written_again`
@@ -18,6 +18,8 @@ The node decided from the state of the copy whether a removal was a delete. At f
 `migrate` subscribes to the source's `del`, `rename_from`, `move_from`, `hdel`, `expired`, `hexpired` and `evicted` events, and sends the cause with the row.
 It receives them again after each read, so it has the event of every removal that the read shows. A key with a removal since the start of its round is read again in the next one, up to 8 times.
 Without that, about 1% of the `HDEL`s soon after a write counted for the whole key, and as many expiry times in the past did not count.
+After the eighth time, an `hdel` during the read counts only for the fields that the copy loses; counting it for the key dropped the rows of all busy hashes.
+Such an `hdel` of a field that was never copied is therefore missed.
 
 Where the cause is unknown, the removal counts as a delete, because an import reports the rows that it drops and cannot report those that it restores:
 

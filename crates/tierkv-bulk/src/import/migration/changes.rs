@@ -18,7 +18,7 @@ const EVENT_NAMES: [&str; 7] =
 const EVENT_SETTING: &str = "notify-keyspace-events";
 /// The flags of [`EVENT_SETTING`] that enable [`EVENT_NAMES`].
 const EVENT_FLAGS: &str = "Eghxe";
-/// A key with a removal during each read is copied after this many rounds. An `hdel` then counts for the key.
+/// A key with a removal during each read is copied after this many rounds.
 const MAX_DEFERRAL_COUNT: usize = 8;
 const LOST: &str = "the connection that reports changes was lost; if the source is healthy, \
     raise its client-output-buffer-limit for pubsub";
@@ -206,10 +206,14 @@ impl ChangeFeed {
         let is_changed = taken.is_some() || later.is_some();
         let mut events = taken.copied().unwrap_or_default();
         if let Some(later) = later.filter(|later| **later != Events::default()) {
+            let earlier_delete_count = events.field_delete_count;
             events = events.merge_with(std::mem::take(later));
             if events.deferral_count < MAX_DEFERRAL_COUNT && !self.is_last_round {
                 *later = Events { deferral_count: events.deferral_count + 1, ..events };
                 return Ok(None);
+            } else if !self.is_last_round {
+                // The row may still have the later fields. This copy or the next one records them.
+                events.field_delete_count = earlier_delete_count;
             }
         }
         // Tracking also reports the keys of other databases, and can follow the event of its change.

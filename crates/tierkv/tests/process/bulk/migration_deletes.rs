@@ -233,8 +233,18 @@ fn removal_during_the_read_of_its_key_counts_exactly() {
         run_commands(&source, &[&format!("HSET {key} b 3")]);
         wait_until(removal, || read_hash(&mut connect(&fixture.cluster), key) == expected_copy);
     }
+    // More consecutive reads overlap an HDEL than the key can be deferred.
+    let fields = String::from_iter((0..12).map(|index| format!(" f{index} 1")));
+    run_commands(&source, &[&format!("HSET busy a 1{fields}")]);
+    wait_until("the copy", || !read_hash(&mut connect(&fixture.cluster), "busy").is_empty());
+    for index in 0..12 {
+        injected_commands.send(format!("HDEL busy f{index}").leak()).unwrap();
+    }
+    run_commands(&source, &["HSET busy a 2"]);
+    wait_until("the HDELs", || read_hash(&mut connect(&fixture.cluster), "busy") == "a=2");
     finish_migration(&fixture, migration, || {});
     assert_older_import(&fixture, &cases.map(|(key, _, _, expected)| (key, expected)));
+    assert_older_import(&fixture, &[("busy", "a=old b=old")]);
 }
 
 /// Known issue: journal/bugs/migration-misses-deletes-near-expiry.md
