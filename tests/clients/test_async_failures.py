@@ -226,6 +226,22 @@ async def test_a_replay_can_start_with_an_invalid_write(
     assert await client.write(command, request_id=request_id) == 1
 
 
+@pytest.mark.xfail(
+    reason="journal/bugs/delete-without-id-blocks-replay.md",
+    strict=True,
+    raises=tierkv.IndeterminateError,
+)
+async def test_a_replay_can_start_with_a_delete_without_an_id(
+    client: tierkv.AsyncClient, batch_errors: list[Exception]
+) -> None:
+    delete, command = ("DEL", "unidentified"), ("HSET", "unidentified", "name", "value")
+    await (await client.submit(delete))
+    [request_id] = await fail_submits(client, batch_errors, [command])
+    await (await client.submit(delete))
+    await client.write(command, request_id=request_id)
+    assert await client.fetch([("HGET", "unidentified", "name")], timeout=30) == [b"value"]
+
+
 async def test_a_refused_replay_stops_no_other_consumer(
     client: tierkv.AsyncClient, batch_errors: list[Exception]
 ) -> None:

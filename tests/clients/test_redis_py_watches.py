@@ -82,3 +82,17 @@ def test_health_check_keeps_the_watch_through_a_reset(tmp_path: Path, has_reset:
             with suppress(redis.RedisError):
                 pipeline.set("key", "secret").execute()
             check_result(client.exists("key"), 0)
+
+
+@pytest.mark.parametrize(
+    "stop_signal", [mark_known_issue("health-check-loses-watch", signal.SIGTERM)]
+)
+def test_health_check_keeps_the_watch_of_a_reopened_connection(
+    tmp_path: Path, stop_signal: signal.Signals
+) -> None:
+    with run_cluster(tmp_path) as cluster:
+        port = cluster.proxy_ports[0]
+        with redis.Redis(HOST, port, health_check_interval=HEALTH_CHECK_INTERVAL) as client:
+            client.get("key")
+            client.connection_pool.disconnect()
+            check_watched_transaction(cluster, client, "key", 0, stop_signal)

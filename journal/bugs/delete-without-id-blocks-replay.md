@@ -1,0 +1,23 @@
+# A delete without a stored request ID blocks the replay of `AsyncClient`
+
+- ID: g-tools-4
+- State: open
+- Found by: an independent model tester of the fixes
+- Test: the expected failure `test_a_replay_can_start_with_a_delete_without_an_id` in `tests/clients/test_async_failures.py`
+
+## Symptom
+
+A stream submits `DEL` without a request ID, and later a write of that key with one, which fails. All 30 replays then failed at the `DEL`, on a healthy cluster.
+
+## Cause
+
+The replayed `DEL` has a new ID, so it counts as a new write and is [withheld behind the failed one](abandoned-submit-is-resent.md).
+
+## Fix
+
+None was built. The client sees the same calls as for a new delete that follows the failed write. Admitting it would let that write restore the key.
+Running the failed write first, as the earlier package did, lets the replayed `DEL` remove it without an error. Store an ID with each delete, or replay with a new client.
+
+## Cost
+
+None
