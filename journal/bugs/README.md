@@ -5,11 +5,13 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | State | ID | Bug |
 |---|---|---|
 | open | erasure-9 | [An export of a diverged copy of the bucket, at the cluster's own URL, restores deleted keys](export-of-diverged-copy.md) |
+| open | g-tools-2 | [A complete receipt becomes `pending` again if a later value's TTL outlasts `ledger_retention`](receipt-pending-after-retention.md) |
 | open | K18 | [A node that lacks CPU time fails pipelined writes instead of slowing them](writes-fail-without-cpu-time.md) |
 | open | K19 | [A failover takes over 2 s with 480 namespaces on three nodes and a link of 1 Gbit/s](slow-failover-with-many-namespaces.md) |
 | open | K20 | [A rolling restart and growth fail a few writes](planned-moves-fail-writes.md) |
 | open | K21 | [A cluster of 1,000 nodes never became stable](thousand-nodes-are-unstable.md) |
 | open | simulation-1599 | [Lost segments in dozens of runs stop the writes of their namespace](many-damaged-runs-stop-writes.md) |
+| open | slow-prefix | [Slow log uploads of some namespaces fail writes to the node's other namespaces](slow-namespace-delays-stream.md) |
 | open | t-clients-4 | [A read of a shared redis-py client can miss the delete before it in its pipeline](shared-redis-py-reads-before-its-write.md) |
 | open | test-clients-5 | [With `scaleReads: "slave"`, an ioredis pipeline that starts with a read gets `UNAVAILABLE` for its writes](ioredis-pipeline-on-replica-port.md) |
 | open | test-cluster-5 | [During an upgrade, a pause of only the witnesses ends an old owner's cached reads for the rest of an outage](old-owner-with-paused-witnesses.md) |
@@ -25,11 +27,12 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | partly fixed | K9 | [A manifest that is lost with its log, or an old one put back over a claim, undoes writes](restored-manifest-undoes-writes.md) |
 | partly fixed | K10, test-damage-1, test-damage-2, t-clients-13 | [After a crash, GLIDE and ioredis send a transaction without its `WATCH`](clients-lose-watch-after-crash.md) |
 | partly fixed | K11 | [Real damage keeps the damage from wrong 404s from being withdrawn](real-damage-blocks-withdrawal.md) |
+| partly fixed | K14 | [Writes kept failing on an HTTP store that accepts connections slowly](slow-accepts-stop-writes.md) |
 | partly fixed | K15 | [A cold start under request caps has late reads and stalled takeovers](cold-start-under-request-caps.md) |
 | partly fixed | K22 | [With an erasure deadline below one hour, a late PUT outlives `complete`](late-upload-outlives-erasure.md) |
 | partly fixed | K26 | [Password guesses were not limited across connections, and the default ledger key is in the bucket](unlimited-guesses-of-passwords-and-deleted-keys.md) |
 | partly fixed | operator-8, tiers-2 | [A restore test with a node's usual cache directory later blocked the live cluster](rollback-guard-shared-with-copy.md) |
-| partly fixed | t-clients-5 | [The health check of redis-py lost its `WATCH`](health-check-loses-watch.md) |
+| partly fixed | t-clients-5, g-server-2 | [The health check of redis-py lost its `WATCH`](health-check-loses-watch.md) |
 | partly fixed | test-cluster-4 | [A restart with wiped disks on the same machines needed an operator](proof-of-exit-is-lost.md) |
 | partly fixed | test-endpoint-2, t-operator-9, f-tools-1, f-tools-2 | [`migrate` recorded expired and unsupported keys as deleted](migration-records-false-deletes.md) |
 | partly fixed | test-last-1, test-last-2, t-operator-10 | [`migrate` records no delete if the key's copy has expired or expires within a second](migration-misses-deletes-near-expiry.md) |
@@ -91,6 +94,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | engine-3 | [`EXPIRE` commands took a full write queue to 2.5 times its limit](expire-overfills-write-queue.md) |
 | fixed | engine-4 | [One hexadecimal request ID of 26 digits in 700 always got `EXPIREDID`](hexadecimal-request-id-expires.md) |
 | fixed | engine-5 | [A read took 1.2 s with a `CLIENT READTIMEOUT` of 20 ms](background-load-delays-later-read.md) |
+| fixed | engine-6 | [A read showed an expiry 1 ms before a queued TTL, and then the old row](expiry-one-millisecond-before-queued-ttl.md) |
 | fixed | erasure-1 | [A plain repair made a slightly outdated copy of the bucket pass the rollback guard](repair-passes-rollback-guard.md) |
 | fixed | erasure-2 | [`repair --drop-damaged` dropped intact logs while only long downloads were damaged](repair-probe-too-short.md) |
 | fixed | erasure-3 | [On a slow link, `repair --trust-logs` could not read a large stream log](repair-times-out-on-large-log.md) |
@@ -119,7 +123,6 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | K8 | [An expired key returned when its owner and witnesses restarted with slower clocks](expired-key-returns-after-full-restart.md) |
 | fixed | K12 | [`CORRUPT` outlasted wrong 404s by seconds](corrupt-outlasts-wrong-replies.md) |
 | fixed | K13 | [Writes timed out for minutes after an outage that filled the queues](writes-time-out-after-outage.md) |
-| fixed | K14 | [Writes kept failing on an HTTP store that accepts connections slowly](slow-accepts-stop-writes.md) |
 | fixed | K16 | [`APPEND` and `SETRANGE` of cold large rows passed `memory_limit` and the queue limit](cold-large-rows-exceed-memory-limit.md) |
 | fixed | K17 | [A node that could not lock its cache directory saved no rollback guard, and blocked erasure and moves](unlockable-cache-directory.md) |
 | fixed | K23 | [An import restored fields that `MULTI`, `DEL`, `HSET`, `EXEC` had removed](import-restores-fields-of-replaced-row.md) |

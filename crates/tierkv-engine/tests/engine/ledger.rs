@@ -265,6 +265,24 @@ async fn expiry_time_of_a_later_value_delays_no_receipt_once_that_value_is_remov
     }
 }
 
+/// Known issue: journal/bugs/receipt-pending-after-retention.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "after the retention")]
+async fn receipt_stays_complete_once_the_delete_of_a_later_value_has_passed_the_retention() {
+    let mut cluster = create_cluster(FeatureSet::STABLE).await;
+    cluster.config.default_settings.ledger_retention = Duration::from_secs(300);
+    let node = cluster.take_over().await;
+    let receipt = erase_key(&node, "key").await;
+    let key_ms = node.namespace.get_time_ms() + 10_000_000;
+    get_reply(node.submit_write("key", Some("value"), Some(key_ms))).await.unwrap();
+    node.namespace.flush_memtable().await.unwrap();
+    node.delete("key").await;
+    for (seconds, phase) in [(100, "within the retention"), (600, "after the retention")] {
+        sleep_seconds(seconds).await;
+        assert_eq!(check_erasure(&node, "key", &receipt).await, ErasureState::Complete, "{phase}");
+    }
+}
+
 /// Known issue: journal/bugs/erasure-complete-with-later-value.md
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the later value is stored")]
