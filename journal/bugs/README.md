@@ -6,6 +6,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 |---|---|---|
 | open | erasure-9 | [An export of a diverged copy of the bucket, at the cluster's own URL, restores deleted keys](export-of-diverged-copy.md) |
 | open | g-tools-2 | [A complete receipt becomes `pending` again if a later value's TTL outlasts `ledger_retention`](receipt-pending-after-retention.md) |
+| open | g-tools-4 | [A delete without a stored request ID blocks the replay of `AsyncClient`](delete-without-id-blocks-replay.md) |
 | open | K18 | [A node that lacks CPU time fails pipelined writes instead of slowing them](writes-fail-without-cpu-time.md) |
 | open | K19 | [A failover takes over 2 s with 480 namespaces on three nodes and a link of 1 Gbit/s](slow-failover-with-many-namespaces.md) |
 | open | K20 | [A rolling restart and growth fail a few writes](planned-moves-fail-writes.md) |
@@ -32,9 +33,10 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | partly fixed | K22 | [With an erasure deadline below one hour, a late PUT outlives `complete`](late-upload-outlives-erasure.md) |
 | partly fixed | K26 | [Password guesses were not limited across connections, and the default ledger key is in the bucket](unlimited-guesses-of-passwords-and-deleted-keys.md) |
 | partly fixed | operator-8, tiers-2 | [A restore test with a node's usual cache directory later blocked the live cluster](rollback-guard-shared-with-copy.md) |
-| partly fixed | t-clients-5, g-server-2 | [The health check of redis-py lost its `WATCH`](health-check-loses-watch.md) |
+| partly fixed | t-clients-5, g-server-2, g-server-3 | [The health check of redis-py lost its `WATCH`](health-check-loses-watch.md) |
+| partly fixed | t-clients-11, g-server-1 | [In an outage, a node closed a connection inside a long pipeline, and redis-py doubled its increments](expired-write-closes-inside-pipeline.md) |
 | partly fixed | test-cluster-4 | [A restart with wiped disks on the same machines needed an operator](proof-of-exit-is-lost.md) |
-| partly fixed | test-endpoint-2, t-operator-9, f-tools-1, f-tools-2 | [`migrate` recorded expired and unsupported keys as deleted](migration-records-false-deletes.md) |
+| partly fixed | test-endpoint-2, t-operator-9, f-tools-1, f-tools-2, g-tools-3 | [`migrate` recorded expired and unsupported keys as deleted](migration-records-false-deletes.md) |
 | partly fixed | test-last-1, test-last-2, t-operator-10 | [`migrate` records no delete if the key's copy has expired or expires within a second](migration-misses-deletes-near-expiry.md) |
 | partly fixed | test-scan-4 | [redis-py 7 lost its `WATCH` in a graceful stop if the application repeated a refused read](repeated-read-loses-watch.md) |
 | partly fixed | test-tools-3, test-core-4 | [`ERASURE` said `complete` while a later value of the key was stored](erasure-complete-with-later-value.md) |
@@ -184,7 +186,6 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | t-clients-7 | [Idle watches on the endpoint took an owner past its memory limit](forwarded-watches-hold-client-buffers.md) |
 | fixed | t-clients-8 | [Refused writes of a connection's last written key bypassed its limits](refused-writes-bypass-connection-limits.md) |
 | fixed | t-clients-10 | [A healthy endpoint refused the writes of a pipeline whose reads each wait for a commit](endpoint-fails-waiting-pipeline.md) |
-| fixed | t-clients-11, g-server-1 | [In an outage, a node closed a connection inside a long pipeline, and redis-py doubled its increments](expired-write-closes-inside-pipeline.md) |
 | fixed | t-clients-12 | [A drain cut a pipeline whose sending paused for 100 ms](drain-cuts-paused-pipeline.md) |
 | fixed | t-history-1 | [One failed load failed all later transactions on its key](failed-load-fails-later-writes.md) |
 | fixed | t-history-2, t-history-3, f-cluster-3 | [Two clients saw a write and an expiry in opposite orders](expiry-passes-multi-key-request.md) |

@@ -1,7 +1,7 @@
 # In an outage, a node closed a connection inside a long pipeline, and redis-py doubled its increments
 
 - ID: t-clients-11, g-server-1
-- State: fixed
+- State: partly fixed
 - Found by: an independent model tester of the clients
 - Test: `expired_write_does_not_close_the_connection_inside_its_pipeline` and `expired_write_closes_a_connection_whose_client_keeps_sending` in `crates/tierkv-server/tests/server/abandoned_writes.rs`
 
@@ -19,6 +19,8 @@ As in a drain, the last reply to a large pipeline waits for 1 s without input, a
 
 The first version had no limit on that wait, so the connection of a multiplexed client that kept sending got no reply and never closed (g-server-1, found by an independent model tester of the fix).
 The wait now ends `write_timeout` after the first refusal.
+
+Still open: with scarce client buffers, the eviction closes the connection while redis-py reads the errors. No test shows that.
 
 ## Cost
 
