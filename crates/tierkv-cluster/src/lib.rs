@@ -40,7 +40,9 @@ mod statistics;
 mod status;
 mod transport;
 
-pub use clients::{ClearGuard, ClientSupport, FlushError, ScanScope, SlotHealth, SlotMapVersion};
+pub use clients::{
+    ClearGuard, ClientSupport, FlushError, ScanScope, SlotHealth, SlotMapVersion, WriteArrival,
+};
 pub use cluster::{Cluster, ClusterContext};
 pub use config::ClusterConfig;
 pub use confirmation::{

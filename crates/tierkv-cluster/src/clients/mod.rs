@@ -24,6 +24,7 @@ pub use self::history::SlotMapVersion;
 pub(crate) use self::history::record_slot_map;
 pub use self::scan::ScanScope;
 pub use self::slot_health::SlotHealth;
+pub use self::write_order::WriteArrival;
 use crate::local_node::LocalNode;
 use crate::membership::Membership;
 use crate::ownership::Ownership;

@@ -4,7 +4,8 @@
 //! node, and resends the redirected ones in any order. So a node tells the owner of each such write
 //! before it redirects it. The owner refuses the resent write if another write of its key came
 //! through a different node. The redirect has corrected the client's map, so a retry is in order.
-//! Threads that share a redis-py client split a pipeline in the same way, in any move.
+//! Threads that share a redis-py client split a pipeline in the same way, in any move. redis-py
+//! resends in the pipeline's order, so only a direct write that ran can overtake one of its writes.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -38,11 +39,23 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// The node that redirected a write, or `None` for one that came directly.
 type Source = Option<NodeKey>;
 
+/// How a write arrived from a client.
+#[derive(Clone, Copy)]
+pub struct WriteArrival {
+    pub is_increment: bool,
+    /// This node does not run the write.
+    pub is_refused: bool,
+    /// The client resends redirected writes one at a time, in the pipeline's order.
+    pub has_ordered_resends: bool,
+}
+
 struct RedirectedWrite {
     digest: u64,
     /// The sender and the number of its request, which a duplicated datagram repeats.
     report_id: (NodeKey, u64),
     is_unordered: bool,
+    /// A direct write is among the causes of `is_unordered`.
+    has_direct_write: bool,
     time: Instant,
 }
 
@@ -51,6 +64,7 @@ struct KeyWrites {
     time: Instant,
     /// The time of the latest write whose source was not `source`.
     other_source_time: Option<Instant>,
+    direct_write_time: Option<Instant>,
     /// When a write arrived that is no increment. Increments alone can run in any order.
     replacement_time: Option<Instant>,
     /// The writes that have not been resent yet.
@@ -108,6 +122,7 @@ impl RecentWrites {
             source,
             time: now,
             other_source_time: None,
+            direct_write_time: None,
             replacement_time: None,
             redirected: Vec::new(),
         };
@@ -115,6 +130,10 @@ impl RecentWrites {
         if key.source != source {
             key.other_source_time = Some(key.time);
             key.redirected.iter_mut().for_each(|write| write.is_unordered = true);
+        }
+        if source.is_none() {
+            key.direct_write_time = Some(now);
+            key.redirected.iter_mut().for_each(|write| write.has_direct_write = true);
         }
         (key.source, key.time) = (source, now);
         key
@@ -143,16 +162,27 @@ impl RecentWrites {
             let key = self.record_write(*position, Some(report_id.0), now);
             if has_overflow_write {
                 (key.other_source_time, key.replacement_time) = (Some(now), Some(now));
+                key.direct_write_time = Some(now);
             }
-            let is_unordered = key.other_source_time.is_some_and(|time| is_recent(time, now));
-            let digest = write.digest;
-            key.redirected.push(RedirectedWrite { digest, report_id, is_unordered, time: now });
+            key.redirected.push(RedirectedWrite {
+                digest: write.digest,
+                report_id,
+                is_unordered: key.other_source_time.is_some_and(|time| is_recent(time, now)),
+                has_direct_write: key.direct_write_time.is_some_and(|time| is_recent(time, now)),
+                time: now,
+            });
             true
         })
     }
 
     /// Returns whether a write that arrived from a client is in order.
-    fn record_arrival(&mut self, write: &WriteSummary, is_increment: bool, now: Instant) -> bool {
+    fn record_arrival(
+        &mut self,
+        write: &WriteSummary,
+        arrival: WriteArrival,
+        now: Instant,
+    ) -> bool {
+        let WriteArrival { is_increment, is_refused, has_ordered_resends } = arrival;
         self.remove_old_writes(now);
         let mut is_unordered = false;
         for position in &write.positions {
@@ -165,7 +195,11 @@ impl RecentWrites {
                 let replacement_time = self.keys[position].replacement_time;
                 let has_replacement =
                     replacement_time.is_some_and(|time| is_recent(time, resent.time));
-                is_unordered |= resent.is_unordered && (!is_increment || has_replacement);
+                let has_conflict =
+                    if has_ordered_resends { resent.has_direct_write } else { resent.is_unordered };
+                is_unordered |= has_conflict && (!is_increment || has_replacement);
+            } else if is_refused && has_ordered_resends {
+                continue;
             } else if self.keys.len() < MAX_TRACKED_KEY_COUNT || self.keys.contains_key(position) {
                 self.record_write(*position, None, now);
             } else {
@@ -249,9 +283,9 @@ impl ClientSupport<'_> {
     }
 
     /// Records a write that arrived from a client. Returns false if it must be refused.
-    pub fn is_write_in_order(self, write: &WriteSummary, is_increment: bool) -> bool {
+    pub fn is_write_in_order(self, write: &WriteSummary, arrival: WriteArrival) -> bool {
         let is_in_order =
-            self.0.write_order.writes.lock().record_arrival(write, is_increment, Instant::now());
+            self.0.write_order.writes.lock().record_arrival(write, arrival, Instant::now());
         if !is_in_order {
             record_probe("cluster.unordered_write_refused");
         }
@@ -263,6 +297,10 @@ impl ClientSupport<'_> {
 mod tests {
     use super::*;
 
+    const REPLACEMENT: WriteArrival =
+        WriteArrival { is_increment: false, is_refused: false, has_ordered_resends: false };
+    const INCREMENT: WriteArrival = WriteArrival { is_increment: true, ..REPLACEMENT };
+
     fn create_write(position: Position, digest: u64) -> WriteSummary {
         WriteSummary { positions: vec![position], digest }
     }
@@ -271,10 +309,14 @@ mod tests {
     fn duplicated_report_and_old_write_refuse_nothing() {
         let (mut writes, start_time) = (RecentWrites::default(), Instant::now());
         let (set, delete) = (create_write(0, 1), create_write(0, 2));
-        assert!(writes.record_arrival(&delete, false, start_time));
+        assert!(writes.record_arrival(&delete, REPLACEMENT, start_time));
         let now = start_time + PIPELINE_DURATION;
         assert!((0..2).all(|_| writes.record_redirect((7, 1), &set, now)));
-        assert!([&set, &delete, &set].iter().all(|write| writes.record_arrival(write, false, now)));
+        assert!([&set, &delete, &set].iter().all(|write| writes.record_arrival(
+            write,
+            REPLACEMENT,
+            now
+        )));
     }
 
     #[test]
@@ -283,15 +325,15 @@ mod tests {
             let (mut writes, start_time) = (RecentWrites::default(), Instant::now());
             let (increment, delete) = (create_write(0, 1), create_write(0, 2));
             assert!(writes.record_redirect((7, 1), &increment, start_time));
-            assert!(writes.record_arrival(&delete, false, start_time));
-            assert_eq!(writes.record_arrival(&increment, true, start_time + delay), expected);
+            assert!(writes.record_arrival(&delete, REPLACEMENT, start_time));
+            assert_eq!(writes.record_arrival(&increment, INCREMENT, start_time + delay), expected);
         }
     }
 
     #[test]
     fn redirects_that_fill_the_table_give_way_unless_they_are_unordered() {
         let (mut writes, start_time) = (RecentWrites::default(), Instant::now());
-        assert!(writes.record_arrival(&create_write(0, 2), false, start_time));
+        assert!(writes.record_arrival(&create_write(0, 2), REPLACEMENT, start_time));
         let last_position = MAX_TRACKED_REDIRECT_COUNT as Position;
         for position in 0..last_position {
             assert!(writes.record_redirect((7, position), &create_write(position, 1), start_time));
@@ -299,7 +341,7 @@ mod tests {
         let (write, now) = (create_write(last_position, 1), start_time + PIPELINE_DURATION);
         assert!(!writes.record_redirect((8, 0), &write, start_time));
         assert!(writes.record_redirect((8, 1), &write, now));
-        assert!(!writes.record_arrival(&create_write(0, 1), false, now));
+        assert!(!writes.record_arrival(&create_write(0, 1), REPLACEMENT, now));
     }
 
     #[test]
@@ -307,13 +349,13 @@ mod tests {
         let (mut writes, start_time) = (RecentWrites::default(), Instant::now());
         let last_position = MAX_TRACKED_KEY_COUNT as Position;
         for position in 0..=last_position {
-            assert!(writes.record_arrival(&create_write(position, 1), false, start_time));
+            assert!(writes.record_arrival(&create_write(position, 1), REPLACEMENT, start_time));
         }
         assert_eq!(writes.keys.len(), MAX_TRACKED_KEY_COUNT);
         let write = create_write(last_position, 2);
         for (now, expected) in [(start_time, false), (start_time + PIPELINE_DURATION, true)] {
             assert!(writes.record_redirect((7, 1), &write, now));
-            assert_eq!(writes.record_arrival(&write, false, now), expected);
+            assert_eq!(writes.record_arrival(&write, REPLACEMENT, now), expected);
         }
         assert_eq!(writes.keys.len(), 1);
     }

@@ -47,6 +47,11 @@ impl Library {
         self == Self::RedisPy
     }
 
+    /// Returns whether it resends a pipeline's redirected commands one at a time, in their order.
+    pub fn resends_in_order(self) -> bool {
+        self == Self::RedisPy
+    }
+
     /// Returns whether it sends a transaction without its watch after a reconnect.
     pub fn loses_watches(self, version: &str, is_proxied: bool) -> bool {
         let major_version = version.split('.').next().and_then(|text| text.parse::<u32>().ok());

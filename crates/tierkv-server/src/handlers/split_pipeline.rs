@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tierkv_cluster::WriteSummary;
+use tierkv_cluster::{WriteArrival, WriteSummary};
 
 use super::{Flow, HandlerResult, Session, get_common_slot};
 use crate::connection::{Cost, OperationResult, ReleaseCondition, Request, Routing, WriteKind};
@@ -34,13 +34,17 @@ impl Session {
         };
         let write = summarize_write(&worker.server, request);
         let label = CommandLabel::new(request, Some(slot));
-        let is_increment = WriteKind::from_command(request.command.id) == WriteKind::Increment;
+        let arrival = WriteArrival {
+            is_increment: WriteKind::from_command(request.command.id) == WriteKind::Increment,
+            is_refused: failure.is_some(),
+            has_ordered_resends: self.library.resends_in_order(),
+        };
         let sequence = self.replies.get_next_sequence();
         match failure {
             None if self.order_checked_sequence == Some(sequence) => {
                 return self.start_other_command(request);
             }
-            _ if !support.is_write_in_order(&write, is_increment) => {
+            _ if !support.is_write_in_order(&write, arrival) => {
                 self.replies.push_failure(label, Failure::unavailable(UNORDERED_WRITE_ERROR));
             }
             None => {

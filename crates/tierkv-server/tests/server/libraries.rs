@@ -484,3 +484,35 @@ async fn redis_py_pipeline_that_is_split_long_after_a_move_fails() {
     connect_as(&former, "redis-py").await.check_pipeline(&[(&write, "-MOVED")]).await;
     client.check_pipeline(&[(&write, "-UNAVAILABLE")]).await;
 }
+
+/// The key moves to the node that redirected the pipeline, while redis-py resends it.
+#[tokio::test(start_paused = true)]
+async fn redis_py_pipeline_succeeds_at_the_node_that_first_redirected_it() {
+    let [former, successor] = Deployment::default().start_nodes().await;
+    let key = former.find_owned_key();
+    let (write, delete) = (format!("SET {key} 1"), format!("DEL {key}"));
+    let mut client = connect_as(&successor, "redis-py").await;
+    client.check_pipeline(&[(&write, "-MOVED"), (&delete, "-MOVED")]).await;
+    former.cluster.drain().await.unwrap();
+    connect_as(&former, "redis-py").await.check_pipeline(&[(&write, "-MOVED")]).await;
+    let mut client = connect_as(&successor, "redis-py").await;
+    client.check_steps(false, &[(&write, "+OK"), (&delete, ":1")]).await;
+}
+
+/// A reload of the slot map, from a node with an old view, makes the resend take a second redirect.
+#[tokio::test(start_paused = true)]
+async fn redis_py_write_that_two_nodes_redirect_fails_only_after_a_direct_write() {
+    let [owner, first, second] = Deployment::default().start_nodes().await;
+    for (suffix, has_direct_write, expected) in [(1, false, "+OK"), (2, true, "-UNAVAILABLE")] {
+        let key = format!("{}{suffix}", owner.find_owned_key());
+        let write = format!("SET {key} 1");
+        let mut client = connect_as(&owner, "redis-py").await;
+        if has_direct_write {
+            client.call(&format!("DEL {key}")).await;
+        }
+        for node in [&first, &second] {
+            connect_as(node, "redis-py").await.check_pipeline(&[(&write, "-MOVED")]).await;
+        }
+        client.check_pipeline(&[(&write, expected)]).await;
+    }
+}
