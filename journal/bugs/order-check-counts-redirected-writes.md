@@ -7,7 +7,7 @@
 
 ## Symptom
 
-The second `SET` of a resent pipeline got "writes to this key were sent to different nodes". Nobody else wrote its key. 18 further rolling restarts with 18 such clients each did not show it again.
+The second `SET` of a resent pipeline got "writes to this key were sent to different nodes". Nobody else wrote its key. 15 further rolling restarts with 18 such clients each did not show it again.
 
 ## Cause
 
