@@ -126,8 +126,9 @@ async fn full_file_system_lowers_the_capacity() {
     );
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn deleted_directory_costs_only_misses() {
+    let _frozen_clock = freeze_clock();
     let (root, id) = (tempfile::tempdir().unwrap(), create_id(1));
     let disk = LocalDisk::new(root.path().join("cache"), ReadMethod::IoUring);
     let cache = open_with_config(disk, DiskCacheConfig::new(8 << 20, CLUSTER_ID)).await;

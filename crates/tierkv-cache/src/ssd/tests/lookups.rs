@@ -1,8 +1,9 @@
 use super::*;
 use crate::disk::{LocalDisk, PAGE_BYTES, ReadMethod};
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn complete_extract_answers_every_lookup_with_one_read() {
+    let _frozen_clock = freeze_clock();
     let directory = tempfile::tempdir().unwrap();
     let disk = LocalDisk::new(directory.path(), ReadMethod::IoUring);
     let cache = open_with_config(disk, DiskCacheConfig::new(64 << 20, CLUSTER_ID)).await;

@@ -38,6 +38,14 @@ fn create_rows(id: SegmentId, key_numbers: Range<u64>, value_length: usize) -> V
     key_numbers.map(|key_number| create_row(id, key_number, value_length)).collect()
 }
 
+/// Keeps paused time from advancing until the result is dropped, as any running blocking task does.
+/// A test on a real disk needs that, because a read that takes over 50 ms is a miss.
+fn freeze_clock() -> std::sync::mpsc::Sender<()> {
+    let (sender, receiver) = std::sync::mpsc::channel();
+    tokio::task::spawn_blocking(move || receiver.recv());
+    sender
+}
+
 async fn open_with_config(disk: Arc<dyn Disk>, config: DiskCacheConfig) -> Arc<DiskCache> {
     let env = Env::for_current_runtime();
     DiskCache::open(&env, CacheDirectory::open(&env, disk).await.unwrap(), config)
