@@ -15,7 +15,10 @@ The replayed `DEL` has a new ID, so it counts as a new write and is [withheld be
 
 ## Fix
 
-None was built. The client sees the same calls as for a new delete that follows the failed write. Admitting it would let that write restore the key.
+One was built and rejected: after `flush` had raised, an equal delete of the same task kept the position of its first attempt. The replay then ended, but lost an acknowledged write.
+In the stream `DEL`, `HSET a`, `HSET b`, where only the last had failed, the `DEL` ran again, `HSET a` was skipped by its ID, and `flush` succeeded with only `b` stored.
+
+The client also sees the same calls as for a new delete that follows the failed write. Admitting that would let the write restore the key, and giving it the first attempt's ID would acknowledge a delete that never runs.
 Running the failed write first, as the earlier package did, lets the replayed `DEL` remove it without an error. Store an ID with each delete, or replay with a new client.
 
 ## Cost

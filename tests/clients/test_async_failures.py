@@ -3,12 +3,14 @@
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import suppress
+from types import NoneType
 from typing import Any
 
 import pytest
 import redis
 
 import tierkv
+from tierkv.errors import NotSentError
 from tierkv.pipeline_pool import PipelinePool
 
 pytestmark = pytest.mark.anyio
@@ -240,6 +242,38 @@ async def test_a_replay_can_start_with_a_delete_without_an_id(
     await (await client.submit(delete))
     await client.write(command, request_id=request_id)
     assert await client.fetch([("HGET", "unidentified", "name")], timeout=30) == [b"value"]
+
+
+@pytest.mark.parametrize(
+    ("name", "arguments", "is_delete"),
+    [
+        ("EXPIRE", [0], True),
+        ("pexpire", [b"-1"], True),
+        ("EXPIREAT", [1_000_000_000], True),
+        ("PEXPIREAT", [1_000_000_000_000], True),
+        ("HEXPIRE", [0, "FIELDS", 1, "name"], True),
+        ("HPEXPIREAT", [1, "FIELDS", 1, "name"], True),
+        ("HSETEX", ["FXX", "EX", 0, "FIELDS", 1, "name", "value"], True),
+        ("SET", ["value", b"pxat", 1], True),
+        ("IMPORT", [0, "REPLACE"], True),
+        ("EXPIRE", [600], False),
+        ("PEXPIREAT", [4_000_000_000_000], False),
+        ("HSETEX", ["EX", 600, "FIELDS", 1, "EX", 0], False),
+        ("SET", ["EXAT", "EX", 600], False),
+    ],
+)
+async def test_no_kind_of_delete_overtakes_a_failed_submit(
+    client: tierkv.AsyncClient,
+    batch_errors: list[Exception],
+    name: str,
+    arguments: list[Any],
+    is_delete: bool,
+) -> None:
+    key = f"{name} {arguments}"
+    await fail_submits(client, batch_errors, [("HSET", key, "name", "value")])
+    reply = await client.submit((name, key, *arguments))
+    await asyncio.wait([reply])
+    assert isinstance(reply.exception(), NotSentError if is_delete else NoneType)
 
 
 async def test_a_refused_replay_stops_no_other_consumer(

@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from itertools import count, islice
 from typing import Any
 
+from tierkv.deletes import may_delete
 from tierkv.errors import (
     AlreadyAppliedError,
     IndeterminateError,
@@ -30,7 +31,6 @@ _MAX_BATCH_BYTES = 4 << 20
 _MIN_FAILED_WRITE_LIMIT = 20_000
 _INCREMENTS = {"INCR", "INCRBY", "DECR", "DECRBY", "HINCRBY"}
 _EXPIRATIONS = {"EXPIRE", "PEXPIRE", "HEXPIRE", "HPEXPIRE"}
-_DELETES = {"DEL", "UNLINK", "ERASE", "HDEL", "DELIFEQ"}
 _KEY_RANGES = {
     **dict.fromkeys(["DEL", "UNLINK", "ERASE"], slice(1, None)),
     **dict.fromkeys(["MSET", "MSETNX"], slice(1, None, 2)),
@@ -129,7 +129,7 @@ class BatchWriter:
         request = self._pool.pack_commands(frames)
         commutation_class = _get_commutation_class(commands, names)
         await self._acquire_capacity(request_id, _CapacityWaiter(keys, submission is not None))
-        is_delete = not _DELETES.isdisjoint(names)
+        is_delete = any(map(may_delete, commands))
         is_replayed = submission is not None and submission.has_stored_id
         future = asyncio.get_running_loop().create_future()
         self._queue.append(
