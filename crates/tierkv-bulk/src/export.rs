@@ -18,7 +18,7 @@ use tierkv_runtime::{Env, MemoryPool, TaskClass};
 use tierkv_store::{Priority, Store};
 use tierkv_tree::{TreeConfig, TreeContext};
 
-use crate::export_manifest::{ExportManifest, ExportedFile, ExportedSnapshot, INCOMPLETE_MARKER};
+use crate::export_manifest::{ExportManifest, ExportedFile, INCOMPLETE_MARKER};
 use crate::export_scan::NamespaceScan;
 use crate::snapshot_file::{VERSION, VERSION_KEY, encode_records};
 
@@ -115,7 +115,7 @@ async fn export_namespace(
         key_count += records.len() as u64;
         Ok(())
     };
-    let last_batch = NamespaceScan { context, reader, namespace, directory }
+    let snapshot = NamespaceScan { context, reader, namespace, directory }
         .visit_records(write_records)
         .await?;
     let HashingWriter { file, hasher } = writer.into_inner()?;
@@ -125,7 +125,7 @@ async fn export_namespace(
         length,
         blake3: hasher.finalize().to_string(),
         row_count: key_count,
-        snapshot: Some(ExportedSnapshot { namespace, last_batch }),
+        snapshot: Some(snapshot),
     })
 }
 

@@ -28,6 +28,8 @@ pub struct ExportedFile {
 pub struct ExportedSnapshot {
     pub namespace: u16,
     pub last_batch: u64,
+    /// The branch of `last_batch`. An export of an earlier release lacks it.
+    pub branch_id: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -17,6 +17,7 @@ use tierkv_store::{ClockError, StoreError};
 use tierkv_tree::TreeContext;
 use tokio::time::{Instant, sleep};
 
+use crate::export_manifest::ExportedSnapshot;
 use crate::ingest::parse_records;
 
 const PAGE_BYTES: usize = 8 << 20;
@@ -67,17 +68,19 @@ async fn retry_read<T, F: Future<Output = Result<T, EngineError>>>(
 }
 
 impl NamespaceScan<'_> {
-    /// Passes each live record to `visit` once, in record order. Returns the last batch of the first snapshot.
+    /// Passes each live record to `visit` once, in record order. Returns the oldest snapshot.
     pub async fn visit_records(
         &self,
         mut visit: impl FnMut(&[Record]) -> Result<()>,
-    ) -> Result<u64> {
-        let (mut slot_start, mut snapshot_count, mut last_batch) = (0, 0, u64::MAX);
+    ) -> Result<ExportedSnapshot> {
+        let (mut slot_start, mut snapshot_count) = (0, 0);
+        let mut oldest =
+            ExportedSnapshot { namespace: self.namespace, last_batch: u64::MAX, branch_id: None };
         loop {
             let previous_start = slot_start;
-            let Err(error) = self.scan_snapshot(&mut slot_start, &mut last_batch, &mut visit).await
+            let Err(error) = self.scan_snapshot(&mut slot_start, &mut oldest, &mut visit).await
             else {
-                return Ok(last_batch);
+                return Ok(oldest);
             };
             snapshot_count = if slot_start > previous_start { 0 } else { snapshot_count + 1 };
             if error.downcast_ref().is_none_or(is_transient) {
@@ -95,13 +98,16 @@ impl NamespaceScan<'_> {
     async fn scan_snapshot(
         &self,
         slot_start: &mut Position,
-        last_batch: &mut u64,
+        oldest: &mut ExportedSnapshot,
         visit: &mut impl FnMut(&[Record]) -> Result<()>,
     ) -> Result<()> {
         let open =
             || StoredSnapshot::open_with_reader(self.context.clone(), self.namespace, self.reader);
         let snapshot = &retry_read(open).await?;
-        *last_batch = snapshot.get_last_batch().min(*last_batch);
+        if snapshot.get_last_batch() < oldest.last_batch {
+            oldest.last_batch = snapshot.get_last_batch();
+            oldest.branch_id = Some(snapshot.get_branch_id());
+        }
         let (mut cursor, mut unfinished) = (Some(*slot_start), SpooledPages::new(self.directory));
         while let Some(position) = cursor {
             let read_page =

@@ -74,6 +74,7 @@ pub struct StoredSnapshot {
     logged_records: Vec<Record>,
     now_ms: u64,
     last_batch: u64,
+    branch_id: u64,
 }
 
 impl StoredSnapshot {
@@ -147,11 +148,17 @@ impl StoredSnapshot {
             logged_records,
             now_ms,
             last_batch: manifest.last_batch,
+            branch_id: manifest.find_branch_id(manifest.last_batch),
         })
     }
 
     pub fn get_last_batch(&self) -> u64 {
         self.last_batch
+    }
+
+    /// Returns [`Manifest::find_branch_id`] of the last batch.
+    pub fn get_branch_id(&self) -> u64 {
+        self.branch_id
     }
 
     /// Returns the live records from `cursor` on, and the cursor of the next page.

@@ -165,6 +165,7 @@ impl Claim {
         let (replaced_logs, adopted) =
             try_join(run_step("the adoption of logs", upload_copies), adoption).await?;
         adopted.append_to(&mut proposal);
+        proposal.start_branch(claim.manifest.nonce);
         let publish = async {
             if is_bug_planted("serve_before_activation") {
                 return Ok(claim.clone());

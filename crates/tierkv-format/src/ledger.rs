@@ -8,6 +8,7 @@ use bytes::Buf;
 use serde::Serialize;
 
 use crate::error::FormatError;
+use crate::history::Branch;
 use crate::key::{Key, Position, make_position};
 use crate::record::{Expiry, Record, RecordKind, RecordRef, Retention};
 use crate::request::compute_short_digest;
@@ -205,6 +206,9 @@ pub struct LedgerInfo {
     /// absent, a successor gives them its own time.
     #[prost(message, optional, tag = "8")]
     pub covering_commit: Option<CommitTime>,
+    /// Oldest first. An owner of an earlier release drops them.
+    #[prost(message, repeated, tag = "9")]
+    pub branches: Vec<Branch>,
 }
 
 /// Every batch through `last_batch` was visible at `visible_ms`.

@@ -10,6 +10,7 @@ pub mod error;
 pub mod features;
 pub mod hash;
 pub mod heat_summary;
+pub mod history;
 pub mod id;
 pub mod ingest;
 pub mod key;

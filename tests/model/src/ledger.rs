@@ -21,6 +21,7 @@ pub enum Defect {
     RepairKeepsFloor,
     IgnoreFloor,
     IgnoreFloorBatch,
+    IgnoreBranch,
 }
 
 pub const DEFECTS: &[Defect] = {
@@ -39,6 +40,7 @@ pub const DEFECTS: &[Defect] = {
         RepairKeepsFloor,
         IgnoreFloor,
         IgnoreFloorBatch,
+        IgnoreBranch,
     ]
 };
 
@@ -77,6 +79,8 @@ pub struct State {
     /// The source is an export of a backup: it names its last batch, and its time follows its read.
     has_source_batch: bool,
     is_source_below_floor_batch: bool,
+    /// The backup has taken writes of its own, so its last batch can have any number.
+    is_source_diverged: bool,
     has_published_delete: bool,
     has_import_after_delete: bool,
     has_restored_deleted_row: bool,
@@ -104,6 +108,7 @@ impl Ledger {
             || state.is_source_below_floor_batch && !self.has_defect(Defect::IgnoreFloorBatch);
         (state.floor.is_some_and(|floor| floor <= cutoff) || self.has_defect(Defect::IgnoreFloor))
             && !(state.has_source_batch && lacks_batch)
+            && (!state.is_source_diverged || self.has_defect(Defect::IgnoreBranch))
             && !has_queued_entry
             && state.entry.is_none_or(|entry| entry.visible_time < first_time)
     }
@@ -168,6 +173,9 @@ impl Ledger {
         if state.source_time.is_none() && !state.has_source_row {
             steps.add(ENVIRONMENT, "a backup copies the row", |state| {
                 (state.has_source_row, state.has_source_batch) = (true, true)
+            });
+            steps.add(ENVIRONMENT, "a backup copies the row, and takes writes", |state| {
+                (state.has_source_row, state.is_source_diverged) = (true, true)
             });
         }
         if state.source_time.is_some() || self.has_defect(Defect::SourceTimeAfterRead) {

@@ -203,6 +203,7 @@ impl Admin {
             tree = tree.apply(&tree.flush_logs(allocator.clone(), logs).await?)?;
         }
         if !plan.uncertain.is_empty() {
+            manifest.start_branch(self.env.next_u64());
             manifest.last_batch += 1;
             let (first_batch, last_batch) = (manifest.last_batch, manifest.last_batch);
             let input = FlushInput {

@@ -4,6 +4,7 @@
 //! transaction with a request ID. A retry or a resumed import sends the same IDs, so no row is
 //! written twice. The cluster drops each row that was deleted since its source time.
 
+mod branches;
 mod cell;
 mod chunk;
 mod columns;
@@ -120,6 +121,7 @@ pub fn import_files(
             source_time_ms,
             &source_time::list_source_batches(&files),
         )?;
+        branches::check_branches(&sender.owners, state.get_namespace_count(), &files)?;
     }
     let progress = ProgressBar::new(files.iter().map(|file| file.content_length).sum())
         .with_style(ProgressStyle::with_template("{wide_bar} {percent}% {msg} ETA {eta}")?);

@@ -239,6 +239,11 @@ impl Namespace {
         [cleared_batch.map_or(0, |batch| batch + 1), self.ledger.timeline.lock().get_start_ms()]
     }
 
+    /// See [`Manifest::find_branch_id`].
+    pub fn find_branch_id(&self, batch: u64) -> u64 {
+        self.get_published().find_branch_id(batch)
+    }
+
     /// Starts recording deletions once the format allows it, and sets the floor if there is none.
     pub(crate) async fn start_ledger(self: Arc<Self>) -> Result<(), EngineError> {
         self.wait_until_published(|_| self.has_feature(Feature::DeletionLedger)).await?;

@@ -370,26 +370,6 @@ async fn recent_export_of_a_batch_before_a_new_floor_restores_nothing() {
     assert_floor_batch(&node, 1).await;
 }
 
-/// Known issue: journal/bugs/export-of-diverged-copy.md
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the deleted row is kept")]
-async fn export_of_a_copy_with_writes_of_its_own_restores_nothing_deleted() {
-    let cluster = create_cluster(FeatureSet::STABLE).await;
-    cluster.take_over().await.set("key", "value").await;
-    let copy = create_cluster(FeatureSet::STABLE).await;
-    for key in cluster.list_objects("") {
-        copy.backend.write_object(&key, cluster.backend.read_object(&key).unwrap().bytes);
-    }
-    let (node, copy_node) = (cluster.take_over().await, copy.take_over().await);
-    node.delete("key").await;
-    copy_node.set("other", "value").await;
-    node.set("other", "value").await;
-    sleep_seconds(10).await;
-    let head = tierkv_engine::read_head(copy_node.engine.get_store(), 0).await.unwrap();
-    let result = try_filter_row(&node, "key", create_export(&node, head.manifest.last_batch)).await;
-    assert_ne!(result.as_deref(), Ok(KEEP), "the deleted row is kept");
-}
-
 #[tokio::test(start_paused = true)]
 async fn any_batch_may_have_lost_its_entry_after_an_owner_of_an_earlier_release() {
     let (cluster, _) = start_with_dropped_entry().await;

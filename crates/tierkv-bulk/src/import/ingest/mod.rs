@@ -26,6 +26,7 @@ pub use self::options::BulkOptions;
 use super::inputs::{InputFile, open_inputs};
 use super::options::ImportOptions;
 use super::sender::Sender;
+use super::branches::check_branches;
 use super::source_time::list_source_batches;
 use super::staging::StagedSources;
 use super::state::ImportState;
@@ -115,6 +116,9 @@ pub fn ingest_files(
         state.check_inputs(&files)?;
         let source_batches = list_source_batches(&files);
         job.check_source_batches(&ingests, source, &source_batches)?;
+        if !options.accept_lost_deletes {
+            check_branches(&sender.owners, job.cluster.namespace_count, &files)?;
+        }
         let is_cleared = source_batches
             .iter()
             .any(|(namespace, batch)| state.get_cleared_batch(*namespace) > *batch);

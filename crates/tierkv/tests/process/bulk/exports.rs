@@ -95,6 +95,34 @@ fn export_of_a_backup_is_refused() {
     fixture.assert_hash("erased", "");
 }
 
+#[test]
+fn export_of_a_copy_with_writes_of_its_own_is_refused() {
+    let mut fixture = Fixture::start();
+    fixture.run_command("HSET {a}deleted a 1");
+    fixture.cluster.kill_all_nodes();
+    let copy = fixture.cluster.store.read_all_objects();
+    fixture.cluster.start_all_nodes();
+    fixture.run_command("DEL {a}deleted");
+    fixture.cluster.kill_all_nodes();
+    let original = fixture.cluster.store.read_all_objects();
+
+    let serve_objects = |fixture: &mut Fixture, objects| {
+        fixture.cluster.store.restore_objects(objects);
+        fixture.cluster.remove_cache_directories();
+        fixture.cluster.start_all_nodes();
+    };
+    serve_objects(&mut fixture, &copy);
+    for index in 0..3 {
+        fixture.run_command(&format!("HSET {{a}}other a {index}"));
+    }
+    fixture.run_export();
+    fixture.cluster.kill_all_nodes();
+    serve_objects(&mut fixture, &original);
+    fixture.assert_import_fails("export", "is not the cluster's batch");
+    fixture.assert_bulk_import_fails("export", "is not the cluster's batch");
+    fixture.assert_hash("{a}deleted", "");
+}
+
 /// Earlier importers refuse every version but 1.
 #[test]
 fn export_has_a_version_that_importers_without_the_ledger_refuse() {
