@@ -64,7 +64,9 @@ pub use ingest::{
     BuildSummary, CommitProgress, CommitRequest, IngestBuilder, IngestError, IngestState,
     IngestTarget,
 };
-pub use ledger::{ErasureState, Source, SourceError, set_published_entry_times};
+pub use ledger::{
+    ErasureState, Source, SourceError, add_log_expiry_entries, set_published_entry_times,
+};
 pub use log_reader::LogReader;
 pub use log_replay::{LogReread, read_logs, reread_source_logs};
 pub use maintenance::PeerPurger;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use tierkv_format::ledger::LedgerKey;
 use tierkv_format::{LogEntry, Manifest, NamespaceId, SegmentId, SegmentKind};
 use tierkv_runtime::Env;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
@@ -14,7 +15,7 @@ use tokio::time::timeout;
 use crate::engine::Engine;
 use crate::error::EngineError;
 use crate::following_logs::FollowingLogs;
-use crate::ledger::set_published_entry_times;
+use crate::ledger::{add_log_expiry_entries, set_published_entry_times};
 use crate::log::LogSegment;
 use crate::log_reader::LogReader;
 use crate::log_replay::{LogReread, reread_source_logs};
@@ -152,6 +153,7 @@ async fn upload_copy(
 pub async fn rebuild_provisional_runs(
     store: &Store,
     manifest: &Manifest,
+    ledger_key: &LedgerKey,
     allocator: Arc<EpochAllocator>,
     mut tree: Arc<Tree>,
 ) -> Result<Arc<Tree>, EngineError> {
@@ -160,6 +162,7 @@ pub async fn rebuild_provisional_runs(
             reread_source_logs(store, manifest.namespace as NamespaceId, &run).await?
         {
             set_published_entry_times(manifest, &mut logs);
+            add_log_expiry_entries(ledger_key, manifest, &tree, &mut logs).await;
             tree =
                 tree.apply(&tree.rebuild_provisional_run(allocator.clone(), &run, logs).await?)?;
         }
@@ -176,7 +179,14 @@ pub(crate) async fn retry_inherited_logs(engine: &Engine, head: Head) -> Result<
     let namespace = proposal.namespace as NamespaceId;
     let tree = Tree::open(engine.tree_context.clone(), namespace, proposal.tree.clone());
     let allocator = Arc::new(EpochAllocator { env: engine.env.clone(), epoch: proposal.epoch });
-    let rebuild = rebuild_provisional_runs(&engine.store, &head.manifest, allocator, tree.clone());
+    let ledger_key = engine.get_ledger_key();
+    let rebuild = rebuild_provisional_runs(
+        &engine.store,
+        &head.manifest,
+        &ledger_key,
+        allocator,
+        tree.clone(),
+    );
     let rebuilt = match tree.list_provisional_runs().iter().any(|run| run.has_ambiguous_filter()) {
         true => Some(rebuild.await?),
         false => timeout(REBUILD_TIMEOUT, rebuild).await.ok().and_then(Result::ok),
@@ -205,7 +215,7 @@ pub(crate) async fn flush_unreadable_logs(
     let namespace = proposal.namespace as NamespaceId;
     set_published_entry_times(&proposal, logs);
     // The activation has renamed the log that the claim embedded.
-    let flushed: Vec<_> = (logs.drain(..).zip(proposal.logs.drain(..)))
+    let mut flushed: Vec<_> = (logs.drain(..).zip(proposal.logs.drain(..)))
         .map(|(log, mut entry)| {
             entry.digest = log.entry.digest;
             LogContent { entry, records: log.records, damaged: log.damaged }
@@ -218,6 +228,7 @@ pub(crate) async fn flush_unreadable_logs(
 
     let tree = Tree::open(engine.tree_context.clone(), namespace, proposal.tree.clone());
     let allocator = Arc::new(EpochAllocator { env: engine.env.clone(), epoch: proposal.epoch });
+    add_log_expiry_entries(&engine.get_ledger_key(), &proposal, &tree, &mut flushed).await;
     proposal.tree = tree.apply(&tree.flush_logs(allocator, flushed).await?)?.get_manifest();
     let head = swap_manifest(engine, &head, proposal).await?;
     engine.counters.unreadable_logs_total.inc_by(objects.len() as u64);

@@ -120,7 +120,18 @@ pub struct LedgerEntry {
     pub mirror_id: Option<u64>,
 }
 
+/// Returns the time at which all of `record` has expired. A malformed one cannot expire.
+pub fn find_end_ms(record: RecordRef<'_>) -> Option<u64> {
+    let (remainder, end_ms) = record.apply_expiry(u64::MAX).ok()??;
+    (remainder.get_kind() == RecordKind::Tombstone).then_some(end_ms)
+}
+
 impl LedgerEntry {
+    /// Returns the value of a [`Deletion::Expiry`] entry.
+    pub fn for_expiry(batch: u64, end_ms: u64) -> Self {
+        Self { batch, visible_ms: Some(end_ms), receipt_ms: None, mirror_id: None }
+    }
+
     /// Returns `None` for a record of another kind.
     #[inline]
     pub fn from_record(record: RecordRef<'_>) -> Result<Option<Self>, FormatError> {
@@ -158,8 +169,14 @@ impl LedgerEntry {
 
     pub(crate) fn apply_retention(self, key: Key<'_>, retention: Retention) -> Option<Record> {
         if Deletion::Expiry.is_kind_of(key) {
-            return (self.visible_ms? < retention.erased_before_ms)
-                .then(|| Record::new_tombstone(key));
+            let end_ms = self.visible_ms?;
+            return match retention.max_ledger_ms {
+                // The version has ended by a clock that is being lowered.
+                Some(max_ms) if max_ms < end_ms && end_ms <= retention.now_ms => {
+                    Some(Self::for_expiry(self.batch, max_ms).to_record(key))
+                }
+                _ => (end_ms < retention.erased_before_ms).then(|| Record::new_tombstone(key)),
+            };
         } else if let Some(max_ms) = retention.max_ledger_ms
             && self.visible_ms.is_none_or(|visible_ms| visible_ms > max_ms)
         {

@@ -9,10 +9,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use tierkv_cache::{DiskCache, MetadataCache};
 use tierkv_engine::{
-    EpochAllocator, MAX_CLOCK_LEAD_MS, read_logs, rebuild_provisional_runs,
+    EpochAllocator, MAX_CLOCK_LEAD_MS, add_log_expiry_entries, read_logs, rebuild_provisional_runs,
     set_published_entry_times,
 };
-use tierkv_format::ledger::{CommitTime, LedgerInfo};
+use tierkv_format::ledger::{CommitTime, LedgerInfo, LedgerKey};
 use tierkv_format::{Manifest, NamespaceId, SegmentId, StreamId};
 use tierkv_runtime::MemoryPool;
 use tierkv_store::{Priority, STORE_CLOCK_TOLERANCE_MS};
@@ -158,6 +158,26 @@ impl Admin {
         Tree::open(context, namespace, manifest.tree.clone())
     }
 
+    /// Returns the ledger key, unless the cluster keeps another one outside the bucket.
+    fn derive_ledger_key(&self) -> LedgerKey {
+        LedgerKey::from_secret(&self.cluster_record.secret)
+    }
+
+    /// Removes the logs from `manifest`, and returns the version of `tree` that has them as a run.
+    pub(super) async fn flush_logs(
+        &self,
+        manifest: &mut Manifest,
+        tree: &Arc<Tree>,
+        allocator: Arc<EpochAllocator>,
+    ) -> Result<Arc<Tree>> {
+        let (namespace, logs) =
+            (manifest.namespace as NamespaceId, std::mem::take(&mut manifest.logs));
+        let mut logs = read_logs(&self.store, namespace, &logs, Priority::Compaction).await?;
+        set_published_entry_times(manifest, &mut logs);
+        add_log_expiry_entries(&self.derive_ledger_key(), manifest, tree, &mut logs).await;
+        Ok(tree.apply(&tree.flush_logs(allocator, logs).await?)?)
+    }
+
     async fn repair_content(
         &self,
         plan: &NamespacePlan,
@@ -193,14 +213,13 @@ impl Admin {
                 "the run index of {object} is unreadable; {RETRY_ADVICE}"
             );
         }
-        tree = rebuild_provisional_runs(&self.store, manifest, allocator.clone(), tree).await?;
+        let ledger_key = self.derive_ledger_key();
+        tree =
+            rebuild_provisional_runs(&self.store, manifest, &ledger_key, allocator.clone(), tree)
+                .await?;
         // Only runs can record damage, and a run is older than every log.
         if has_finding(ObjectKind::LogSegment) || plan.is_salvaged || !plan.uncertain.is_empty() {
-            let logs = std::mem::take(&mut manifest.logs);
-            let mut logs =
-                read_logs(&self.store, plan.namespace, &logs, Priority::Compaction).await?;
-            set_published_entry_times(manifest, &mut logs);
-            tree = tree.apply(&tree.flush_logs(allocator.clone(), logs).await?)?;
+            tree = self.flush_logs(manifest, &tree, allocator.clone()).await?;
         }
         if !plan.uncertain.is_empty() {
             manifest.start_branch(self.env.next_u64());

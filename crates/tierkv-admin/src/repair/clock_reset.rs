@@ -3,9 +3,8 @@
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use tierkv_engine::{EpochAllocator, MAX_CLOCK_LEAD_MS, read_logs, set_published_entry_times};
+use tierkv_engine::{EpochAllocator, MAX_CLOCK_LEAD_MS};
 use tierkv_format::{Manifest, NamespaceId, Retention};
-use tierkv_store::Priority;
 use tierkv_tree::TreeEdit;
 
 use crate::Admin;
@@ -77,10 +76,7 @@ impl Admin {
             tree = tree.apply(&TreeEdit::abort_ingest(ingest.id))?;
         }
         if !manifest.logs.is_empty() {
-            let logs = std::mem::take(&mut manifest.logs);
-            let mut logs = read_logs(&self.store, namespace, &logs, Priority::Compaction).await?;
-            set_published_entry_times(manifest, &mut logs);
-            tree = tree.apply(&tree.flush_logs(allocator.clone(), logs).await?)?;
+            tree = self.flush_logs(manifest, &tree, allocator.clone()).await?;
         }
         ensure!(
             tree.get_damage().is_empty(),

@@ -43,6 +43,7 @@ pub struct Bucket {
     pub batch_bytes: usize,
     pub gc_grace: std::time::Duration,
     pub erasure_deadline: std::time::Duration,
+    pub ledger_key: Option<tierkv_format::ledger::LedgerKey>,
 }
 
 impl Bucket {
@@ -69,6 +70,7 @@ impl Bucket {
             batch_bytes,
             gc_grace: Default::default(),
             erasure_deadline: ClusterSettings::default().erasure_deadline,
+            ledger_key: None,
         }
     }
 
@@ -152,6 +154,7 @@ impl Bucket {
                 erasure_deadline: self.erasure_deadline,
                 ..Default::default()
             },
+            ledger_key: self.ledger_key,
             scrub_bytes_per_second: 0.into(),
             ..Default::default()
         };

@@ -5,6 +5,7 @@ mod clock;
 mod failed_reads;
 mod inspect;
 mod large_downloads;
+mod later_values;
 mod ledger_times;
 mod logs;
 mod lost_manifest;

@@ -34,18 +34,24 @@ pub fn check_branches(
         Some((snapshot.namespace, snapshot.last_batch, snapshot.branch_id?))
     }));
     let slot_map = SlotMap::new(namespace_count);
-    run_in_parallel(branches.iter(), CONCURRENT_REQUEST_COUNT, |&(namespace, batch, branch_id), _| {
-        let stored_id = fetch_branch_id(owners, *slot_map.get_slots(namespace).start(), batch)?;
-        let cause = match stored_id {
-            0 => "is older than the history that the cluster keeps, so the export may be of a copy",
-            _ => "is not the cluster's batch of that number, so the export is of a copy",
-        };
-        ensure!(
-            stored_id == branch_id,
-            "batch {batch} of namespace {namespace} in the export {cause}, and would restore the keys \
+    run_in_parallel(
+        branches.iter(),
+        CONCURRENT_REQUEST_COUNT,
+        |&(namespace, batch, branch_id), _| {
+            let stored_id = fetch_branch_id(owners, *slot_map.get_slots(namespace).start(), batch)?;
+            let cause = match stored_id {
+                0 => {
+                    "is older than the history that the cluster keeps, so the export may be of a copy"
+                }
+                _ => "is not the cluster's batch of that number, so the export is of a copy",
+            };
+            ensure!(
+                stored_id == branch_id,
+                "batch {batch} of namespace {namespace} in the export {cause}, and would restore the keys \
              that were deleted since the copy. Pass --accept-lost-deletes, and for a copy also a \
              --source-time before it was taken"
-        );
-        Ok(())
-    })
+            );
+            Ok(())
+        },
+    )
 }

@@ -131,7 +131,7 @@ impl Namespace {
             let mut backoff = Backoff::new(Duration::from_secs(5));
             for attempt_count in 1.. {
                 let permit = engine.compaction_permits.acquire().await;
-                match verifier.verify_next_segment(&*self.get_tree()?).await {
+                match verifier.verify_next_segment(&*self.get_tree()?, self.get_time_ms()).await {
                     Ok(()) => break,
                     Err(VerifyError::Read(TreeError::Unavailable(_)))
                         if attempt_count < MAX_ATTEMPT_COUNT =>

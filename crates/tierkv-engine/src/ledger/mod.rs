@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 pub use evidence::ErasureState;
+pub use expiry_entries::add_log_expiry_entries;
 use parking_lot::Mutex;
 use tierkv_format::ledger::{LedgerEntry, LedgerInfo, LedgerKey};
 use tierkv_format::{ClusterRecord, Feature, Manifest, Record};

@@ -12,6 +12,7 @@ use tierkv_tree::ProvisionalRun;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::error::EngineError;
+use crate::ledger::add_log_expiry_entries;
 use crate::log_replay::{LogReread, reread_source_logs};
 use crate::namespace::Namespace;
 
@@ -59,6 +60,8 @@ impl Namespace {
             LogReread::Unimproved(logs) => logs,
             LogReread::Improved(mut logs) => {
                 logs.iter_mut().for_each(|log| self.ledger.set_entry_times(&mut log.records));
+                let (manifest, tree) = (self.get_published(), self.get_tree()?);
+                add_log_expiry_entries(self.ledger.get_key(), &manifest, &tree, &mut logs).await;
                 let uploads = self.create_upload_scope();
                 let edit =
                     self.get_tree()?.rebuild_provisional_run(uploads.clone(), run, logs).await?;

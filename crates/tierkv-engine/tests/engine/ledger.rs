@@ -265,9 +265,7 @@ async fn expiry_time_of_a_later_value_delays_no_receipt_once_that_value_is_remov
     }
 }
 
-/// Known issue: journal/bugs/receipt-pending-after-retention.md
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "after the retention")]
 async fn receipt_stays_complete_once_the_delete_of_a_later_value_has_passed_the_retention() {
     let mut cluster = create_cluster(FeatureSet::STABLE).await;
     cluster.config.default_settings.ledger_retention = Duration::from_secs(300);
@@ -283,14 +281,24 @@ async fn receipt_stays_complete_once_the_delete_of_a_later_value_has_passed_the_
     }
 }
 
-/// Known issue: journal/bugs/erasure-complete-with-later-value.md
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the later value is stored")]
 async fn receipt_is_pending_until_a_later_value_that_a_bulk_import_removed_is_gone() {
     check_receipt_of_rewritten_key(async |node| {
         let source = Source { time_ms: node.namespace.get_time_ms(), ..Source::default() };
         let tombstone = Record::new_tombstone(node.hash_key("key"));
         let (request, _) = build_run(node, tombstone, source).await.unwrap();
+        node.namespace.commit_ingest(request, Duration::from_secs(60)).await.unwrap();
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn receipt_is_pending_until_a_later_expired_value_of_a_bulk_import_is_gone() {
+    check_receipt_of_rewritten_key(async |node| {
+        let source = Source { time_ms: node.namespace.get_time_ms(), ..Source::default() };
+        let expiry = Expiry { key_ms: Some(source.time_ms + 5000), ..Expiry::NEVER };
+        let row = Record::new(node.hash_key("key"), RecordKind::String, expiry, b"MARKER");
+        let (request, _) = build_run(node, row, source).await.unwrap();
         node.namespace.commit_ingest(request, Duration::from_secs(60)).await.unwrap();
     })
     .await;

@@ -18,7 +18,8 @@ impl Session {
             .filter(|slot| usize::from(*slot) < SLOT_COUNT)
             .ok_or(Refusal::Fixed("ERR expected a slot from 0 to 16383"))?;
         let parse_batch = || {
-            let batch = str::from_utf8(request.arguments.get(3)).ok().and_then(|text| text.parse().ok());
+            let batch =
+                str::from_utf8(request.arguments.get(3)).ok().and_then(|text| text.parse().ok());
             batch.ok_or(Refusal::Fixed("ERR expected a batch number"))
         };
         let batch = (request.arguments.len() > 3).then(parse_batch).transpose()?;
@@ -36,7 +37,9 @@ impl Session {
             worker.confirm_ownership(&guard, 0).await?;
             let mut writer = ReplyWriter::new(&mut reply, protocol);
             writer.write_array_header(3 + usize::from(branch_id.is_some()));
-            for number in [namespace_count.into(), cleared_batch, start_ms].into_iter().chain(branch_id) {
+            for number in
+                [namespace_count.into(), cleared_batch, start_ms].into_iter().chain(branch_id)
+            {
                 writer.write_integer(number as i64);
             }
             Ok(reply)

@@ -25,7 +25,7 @@ const CONCURRENT_SEGMENT_COUNT: usize = 4;
 const CONCURRENT_BLOCK_COUNT: usize = 8;
 /// The work of one digest, and of one filter probe, as byte counts for [`yield_if_due`].
 const DIGEST_COST_BYTES: usize = 512;
-const PROBE_COST_BYTES: usize = 16;
+pub(super) const PROBE_COST_BYTES: usize = 16;
 const PROBES_PER_YIELD: usize = 512;
 /// A bitmap with this many bits for each filter entry answers most probes without a search.
 const BITMAP_BITS_PER_CODE: usize = 32;
@@ -98,7 +98,7 @@ impl Tree {
     }
 
     /// Returns the keys of the entries from `cutoff_ms` on at `positions`, whose slots ascend.
-    async fn load_entries(
+    pub(super) async fn load_entries(
         &self,
         positions: &[Position],
         cutoff: Cutoff,
@@ -141,11 +141,15 @@ impl Tree {
 
 /// Selects the entries that apply. The builder and every owner take it from the manifest.
 #[derive(Clone, Copy)]
-struct Cutoff {
+pub(super) struct Cutoff {
     time_ms: u64,
     last_earlier_batch: u64,
     /// Only the builder knows it, and so may drop more than the owner requires.
     source_batch: Option<u64>,
+}
+
+impl Cutoff {
+    pub const ALL_ENTRIES: Self = Self { time_ms: 0, last_earlier_batch: 0, source_batch: None };
 }
 
 /// An entry above `last_earlier_batch` without a time counts as recent. So does a record that is

@@ -4,6 +4,7 @@
 //! runs above the barrier hold a record of every key that those batches wrote or deleted.
 
 mod deletions;
+mod expiry_entries;
 mod verifier;
 
 use std::sync::Arc;
@@ -24,8 +25,14 @@ const MAX_COMMITTED_JOB_COUNT: usize = 32;
 #[derive(Clone)]
 pub(crate) enum IngestChange {
     Begin(IngestInfo),
-    Commit { ingest_id: u64, run: Arc<Run> },
-    Abort { ingest_id: u64 },
+    /// `runs` are the ingested run, and possibly one of ledger entries.
+    Commit {
+        ingest_id: u64,
+        runs: Vec<Arc<Run>>,
+    },
+    Abort {
+        ingest_id: u64,
+    },
 }
 
 impl TreeEdit {
@@ -81,14 +88,12 @@ impl Tree {
                 self.remove_cleared_ingest();
                 self.ingest.ok_or(EditConflict)?;
             }
-            IngestChange::Commit { ingest_id, run } => {
+            IngestChange::Commit { ingest_id, runs } => {
                 let index = self.runs.len() - self.get_runs_below_barrier().len();
                 let ingest = self.ingest.take_if(|open| open.id == *ingest_id);
                 self.committed_job_ids.insert(0, ingest.ok_or(EditConflict)?.job_id);
                 self.committed_job_ids.truncate(MAX_COMMITTED_JOB_COUNT);
-                if !run.is_empty() {
-                    self.runs.insert(index, run.clone());
-                }
+                self.runs.splice(index..index, runs.iter().filter(|run| !run.is_empty()).cloned());
             }
             IngestChange::Abort { ingest_id } => {
                 self.ingest.take_if(|open| open.id == *ingest_id);

@@ -10,10 +10,10 @@ use tierkv_format::ledger::LedgerKey;
 use tierkv_format::record::MAX_VALUE_BYTES;
 use tierkv_format::segment::{BlockRecords, RecordSummary};
 use tierkv_format::{
-    ClusterRecord, FormatError, IngestInfo, Key, KeyHasher, ObjectInfo, Position, RecordKind,
-    RecordRef, RunIndex, SegmentId, SegmentInfo, SegmentKind,
+    ClusterRecord, FormatError, IngestInfo, Key, KeyHasher, ObjectInfo, Position, Record,
+    RecordKind, RecordRef, RunIndex, SegmentId, SegmentInfo, SegmentKind,
 };
-
+use tierkv_runtime::TaskClass;
 use tierkv_store::Priority;
 
 use super::IngestChange;
@@ -26,12 +26,14 @@ use crate::run::{Run, describe_object};
 use crate::scrub::has_checksum;
 use crate::source::Source;
 use crate::tree::Tree;
-use crate::writer::Uploader;
+use crate::writer::{FlushInput, Uploader, write_run};
 
 /// The limit of the list of segments, and of one segment before and after compression.
 const MAX_OBJECT_BYTES: u64 = 256 << 20;
 /// The memory of the checks for one record: two positions, and its entry in the cache file.
 const RECORD_OVERHEAD_BYTES: u64 = 96;
+/// The entries stay in memory until the commit.
+const MAX_EXPIRY_ENTRY_COUNT: usize = 1 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum VerifyError {
@@ -89,6 +91,7 @@ pub struct IngestVerifier {
     segments: Vec<Arc<SegmentInfo>>,
     verified_count: usize,
     replaced_rows: ReplacedRows,
+    expiry_entries: Vec<Record>,
 }
 
 /// A run that may be published.
@@ -136,6 +139,7 @@ impl IngestVerifier {
             segments: segments.into_iter().map(Arc::new).collect(),
             verified_count: 0,
             replaced_rows: ReplacedRows::default(),
+            expiry_entries: Vec::new(),
         })
     }
 
@@ -143,8 +147,13 @@ impl IngestVerifier {
         self.segments.len() - self.verified_count
     }
 
-    /// Verifies and caches the next segment. `tree` is the latest version. A failed call may be repeated.
-    pub async fn verify_next_segment(&mut self, tree: &Tree) -> Result<(), VerifyError> {
+    /// Verifies and caches the next segment. `tree` is the latest version, and `now_ms` the namespace
+    /// clock. A failed call may be repeated.
+    pub async fn verify_next_segment(
+        &mut self,
+        tree: &Tree,
+        now_ms: u64,
+    ) -> Result<(), VerifyError> {
         let (source, segment) = (&tree.source, self.segments[self.verified_count].clone());
         let RecordSummary { record_count, record_bytes, .. } = segment.summary;
         let memory_bytes = segment.length + record_bytes + record_count * RECORD_OVERHEAD_BYTES;
@@ -186,8 +195,22 @@ impl IngestVerifier {
             deleted.is_empty(),
             "a segment holds data that was deleted since the source time",
         )?;
+        let expiry_entries = tree
+            .list_ingest_expiry_entries(
+                &self.ledger_key,
+                &self.ingest,
+                now_ms,
+                BlockRecords::new(&blocks),
+                &entry_positions,
+            )
+            .await?;
+        ensure_valid(
+            self.expiry_entries.len() + expiry_entries.len() <= MAX_EXPIRY_ENTRY_COUNT,
+            "over 1,048,576 rows of erased keys in one namespace are empty or expire; import them without --bulk",
+        )?;
         let heats = tree.copy_heat(&positions, &mut self.replaced_rows).await;
         source.cache_segment(&segment, &bytes, &blocks, heats, Priority::Compaction).await?;
+        self.expiry_entries.extend(expiry_entries);
         self.verified_count += 1;
         Ok(())
     }
@@ -214,7 +237,7 @@ impl IngestVerifier {
         ensure_valid(record.get_value().len() <= MAX_VALUE_BYTES, "a value exceeds 16 MiB")
     }
 
-    /// Uploads the run indexes.
+    /// Uploads the run indexes, and the run of the ledger entries.
     ///
     /// # Panics
     /// If a segment is not verified.
@@ -225,14 +248,33 @@ impl IngestVerifier {
     ) -> Result<VerifiedRun, ReadError> {
         assert_eq!(self.count_remaining_segments(), 0, "an unverified segment would be published");
         let (ingest_id, batch) = (self.ingest.id, self.ingest.barrier_batch);
-        let mut run = Run::new(tree.source.context.env.next_u64(), batch..=batch);
-        run.parts =
-            Uploader::new(tree.source.clone(), allocator).create_parts(&self.segments).await?;
+        let context = &tree.source.context;
+        let mut run = Run::new(context.env.next_u64(), batch..=batch);
+        let uploader = Uploader::new(tree.source.clone(), allocator);
+        run.parts = uploader.create_parts(&self.segments).await?;
         let run = Arc::new(Run { is_ingested: true, ..run });
+        let mut added = Vec::from_iter(run.parts.iter().flat_map(|part| part.list_index_ids()));
+        let (mut runs, mut records) = (vec![run.clone()], self.expiry_entries);
+        if !records.is_empty() {
+            let tree = tree.clone();
+            let upload = async move {
+                records.sort_unstable_by(|left, right| left.get_key().cmp(&right.get_key()));
+                let input = FlushInput {
+                    records,
+                    damage: Vec::new(),
+                    first_batch: batch,
+                    last_batch: batch,
+                };
+                write_run(&tree, &uploader, input).await
+            };
+            let (entry_run, ids) = context.env.spawn(TaskClass::Background, upload).await?;
+            runs.insert(0, Arc::new(entry_run));
+            added.extend(ids);
+        }
         let edit = TreeEdit {
-            added: run.parts.iter().flat_map(|part| part.list_index_ids()).collect(),
+            added,
             removed: vec![self.index_id],
-            changes: vec![Change::Ingest(IngestChange::Commit { ingest_id, run: run.clone() })],
+            changes: vec![Change::Ingest(IngestChange::Commit { ingest_id, runs })],
             ..TreeEdit::default()
         };
         let tree = Tree { runs: vec![run], cleared_through_batch: None, ..tree.clone() };

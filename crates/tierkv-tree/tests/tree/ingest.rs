@@ -76,7 +76,7 @@ async fn verify_run(harness: &Harness, index: ObjectInfo) -> Result<VerifiedRun,
     let mut verifier =
         IngestVerifier::open(tree, &cluster, get_ledger_key(), ingest, index).await?;
     while verifier.count_remaining_segments() > 0 {
-        verifier.verify_next_segment(tree).await?;
+        verifier.verify_next_segment(tree, 1).await?;
     }
     Ok(verifier.finish(tree, harness.allocator.clone()).await?)
 }

@@ -23,10 +23,10 @@ use tokio::runtime::Handle;
 
 pub(super) use self::encoder::{EncodedRows, RowEncoder};
 pub use self::options::BulkOptions;
+use super::branches::check_branches;
 use super::inputs::{InputFile, open_inputs};
 use super::options::ImportOptions;
 use super::sender::Sender;
-use super::branches::check_branches;
 use super::source_time::list_source_batches;
 use super::staging::StagedSources;
 use super::state::ImportState;
