@@ -20,10 +20,10 @@ use crate::error::ClusterError;
 use crate::health::{challenge_peers_while_isolated, check_clock, watch_clock, watch_store_access};
 use crate::local_node::LocalNode;
 use crate::membership::{
-    GOSSIP_QUEUE_CAPACITY, Incarnation, LinkSupport, NodeState, StopHandler, load_known_nodes,
-    poll_registration, register_process, renew_registration, replace_lost_registrations,
-    rewrite_registration_on_request, run_gossip, save_exited_processes, save_known_nodes,
-    save_known_nodes_periodically, set_upload_gate, store_requested_settings,
+    GOSSIP_QUEUE_CAPACITY, Incarnation, LinkSupport, NodeState, SavedSettings, StopHandler,
+    load_known_nodes, poll_registration, register_process, renew_registration,
+    replace_lost_registrations, rewrite_registration_on_request, run_gossip, save_exited_processes,
+    save_known_nodes, save_known_nodes_periodically, set_upload_gate, store_requested_settings,
     wait_until_known_to_legacy_nodes, watch_cluster_record, watch_members,
 };
 use crate::ownership::{
@@ -91,8 +91,12 @@ impl Cluster {
         let (record, mut requested_settings) =
             (engine.get_cluster_record(), config.requested_settings);
         // Until this succeeds, the engine may use a requested value that is laxer than the cluster's.
-        let result = store_requested_settings(&engine, record, &mut requested_settings).await;
-        result.map_err(|error| StoreError::Unavailable {
+        let mut saved_settings = SavedSettings::load(&engine, directory.clone()).await;
+        let store_settings = async {
+            saved_settings.synchronize_with_record(&engine, record).await?;
+            store_requested_settings(&engine, record, &mut requested_settings).await
+        };
+        store_settings.await.map_err(|error| StoreError::Unavailable {
             key: CLUSTER_RECORD_KEY.into(),
             cause: error.to_string(),
         })?;
@@ -128,7 +132,7 @@ impl Cluster {
         set_upload_gate(membership);
         running.spawn_task(rewrite_registration_on_request(membership.clone()));
         membership.add_listed_members().await?;
-        let known_nodes = load_known_nodes(membership, &directory).await;
+        let known_nodes = load_known_nodes(&node.engine, &directory).await;
         replace_lost_registrations(membership, &known_nodes).await?;
         let saves =
             save_known_nodes_periodically(membership.clone(), directory.clone(), known_nodes);
@@ -148,6 +152,7 @@ impl Cluster {
         running.spawn_task(watch_cluster_record(
             membership.clone(),
             requested_settings,
+            saved_settings,
             running.create_stop_handler(),
             get_live_count.clone(),
         ));
@@ -247,7 +252,7 @@ impl Cluster {
             tracing::warn!("cannot record a clean shutdown in the object store");
         }
         save_sequences(&parts.ownership, &self.0.directory, &mut Vec::new()).await;
-        let mut known_nodes = load_known_nodes(&parts.membership, &self.0.directory).await;
+        let mut known_nodes = load_known_nodes(&parts.node.engine, &self.0.directory).await;
         save_known_nodes(&parts.membership, &self.0.directory, &mut known_nodes).await;
     }
 

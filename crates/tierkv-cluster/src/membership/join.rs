@@ -6,6 +6,7 @@ use tierkv_format::FeatureSet;
 use tokio::time::Instant;
 
 use super::exited_processes::{load_exited_processes, save_exited_processes};
+use super::known_nodes::is_only_known_cache;
 use super::member::{Member, NodeState};
 use super::operator_commands::ensure_no_ping_reply;
 use super::registration::Registration;
@@ -74,9 +75,19 @@ pub(crate) async fn register_process(
         ..Default::default()
     };
     let exited_process_ids = load_exited_processes(directory).await;
+    // A peer can replace a missing registration at any moment.
+    let has_no_former_cache = match previous {
+        Registration::Missing => true,
+        Registration::Damaged => is_only_known_cache(engine, directory, config).await?,
+        _ => false,
+    };
     let create_successor = |registration: &Registration| {
         registration
-            .create_successor(member.clone(), details.clone(), cache_location != 0)
+            .create_successor(
+                member.clone(),
+                details.clone(),
+                cache_location != 0 && !has_no_former_cache,
+            )
             .with_exited_predecessors(&exited_process_ids)
     };
     // A torn upload destroys `previous`, from which these exits follow.

@@ -6,36 +6,46 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tierkv_cache::CacheDirectory;
+use tierkv_engine::Engine;
+use tierkv_format::envelope::Envelope;
+use tierkv_store::{Condition, Download, Object, Priority};
 use tokio::time::sleep;
 
 use super::member::{Member, NodeState};
 use super::registration::Registration;
-use super::registry::update_registration;
+use super::registry::{get_registration_key, read_registration, update_registration};
 use super::state::Membership;
+use crate::config::ClusterConfig;
 use crate::error::ClusterError;
 use crate::hash::hash_node_id;
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// The latest generation of each node that is not forgotten.
-pub(crate) type KnownNodes = BTreeMap<String, u64>;
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct KnownNode {
+    generation: u64,
+    /// 0 if the node has used another directory too, or none.
+    cache_location: u64,
+}
 
-fn get_state_name(membership: &Membership) -> String {
-    format!("nodes-{:016x}", membership.node.engine.get_cluster_record().cluster_id)
+/// The latest state of each node that is not forgotten.
+pub(crate) type KnownNodes = BTreeMap<String, KnownNode>;
+
+fn get_state_name(engine: &Engine) -> String {
+    format!("nodes-{:016x}", engine.get_cluster_record().cluster_id)
 }
 
 /// As after the loss of the disk, the peers remember what an unreadable state lacks.
-pub(crate) async fn load_known_nodes(
-    membership: &Membership,
-    directory: &CacheDirectory,
-) -> KnownNodes {
-    let bytes = directory.read_state(&get_state_name(membership)).await.unwrap_or_else(|error| {
+pub(crate) async fn load_known_nodes(engine: &Engine, directory: &CacheDirectory) -> KnownNodes {
+    let bytes = directory.read_state(&get_state_name(engine)).await.unwrap_or_else(|error| {
         tracing::warn!(%error, "cannot read the IDs of the known nodes");
         None
     });
     let parse_line = |line: &str| {
-        let (generation, node_id) = line.split_once(' ')?;
-        Some((node_id.to_owned(), generation.parse().ok()?))
+        let mut words = line.split(' ');
+        let (generation, node_id) = (words.next()?.parse().ok()?, words.next()?.to_owned());
+        let cache_location = words.next().and_then(|word| word.parse().ok()).unwrap_or(0);
+        Some((node_id, KnownNode { generation, cache_location }))
     };
     String::from_utf8_lossy(&bytes.unwrap_or_default()).lines().filter_map(parse_line).collect()
 }
@@ -47,13 +57,20 @@ pub(crate) async fn replace_lost_registrations(
     known_nodes: &KnownNodes,
 ) -> Result<(), ClusterError> {
     let node = &membership.node;
-    for (node_id, generation) in known_nodes {
+    for (node_id, KnownNode { generation, cache_location }) in known_nodes {
         let is_outdated = |member: &Member| {
             member.state == NodeState::Forgotten && member.generation < *generation
         };
         if membership.get_member(hash_node_id(node_id)).is_some_and(|member| !is_outdated(&member))
         {
             continue;
+        }
+        if *cache_location != 0
+            && matches!(read_registration(&node.store, node_id).await, Ok(Registration::Missing))
+        {
+            // If this upload does not apply, the next one omits the location.
+            let bytes = Registration::encode_lost_cache_location(*cache_location);
+            node.store.put_once(&get_registration_key(node_id), bytes, Condition::IfAbsent).await;
         }
         let decide = |registration: &Registration| match registration {
             Registration::Missing => Ok(Registration::Damaged),
@@ -73,6 +90,24 @@ pub(crate) async fn replace_lost_registrations(
     Ok(())
 }
 
+/// Returns whether a peer has replaced this node's missing registration, and knew of no other cache
+/// directory than `directory`.
+pub(super) async fn is_only_known_cache(
+    engine: &Engine,
+    directory: &CacheDirectory,
+    config: &ClusterConfig,
+) -> Result<bool, ClusterError> {
+    // A directory that remembers no peer may have replaced another at the same location.
+    if config.cache_location == 0 || load_known_nodes(engine, directory).await.is_empty() {
+        return Ok(false);
+    }
+    let (store, key) = (engine.get_store(), get_registration_key(&config.node_id));
+    let is_intact = |object: &Object| Envelope::is_intact(&object.bytes);
+    let download = store.get_verified_object(&key, Priority::Commit, is_intact).await?;
+    let expected = Registration::encode_lost_cache_location(config.cache_location);
+    Ok(matches!(download, Download::Intact(object) if object.bytes == expected))
+}
+
 /// Adds the view to `saved_nodes`, which the disk holds, and saves the result if it differs.
 pub(crate) async fn save_known_nodes(
     membership: &Membership,
@@ -81,25 +116,32 @@ pub(crate) async fn save_known_nodes(
 ) {
     // Without the registration, `node forget` cannot exceed a generation from a fast clock.
     let now_ms = membership.node.env.get_unix_ms();
-    let get_generation =
-        |peer: &Member| (peer.state != NodeState::Forgotten).then_some(peer.generation.min(now_ms));
+    let describe_peer = |peer: &Member| {
+        (peer.state != NodeState::Forgotten).then_some(KnownNode {
+            generation: peer.generation.min(now_ms),
+            cache_location: if peer.has_abandoned_cache { 0 } else { peer.cache_location },
+        })
+    };
     let changed_peers = membership.list_peers(|peer| {
-        let saved_generation = saved_nodes.get(&peer.node_id).copied();
-        saved_generation != get_generation(peer) && saved_generation <= Some(peer.generation)
+        let saved = saved_nodes.get(&peer.node_id).copied();
+        saved != describe_peer(peer)
+            && saved.is_none_or(|saved| saved.generation <= peer.generation)
     });
     if changed_peers.is_empty() {
         return;
     }
     let mut known_nodes = saved_nodes.clone();
     for peer in changed_peers {
-        match get_generation(&peer) {
-            Some(generation) => known_nodes.insert(peer.node_id.clone(), generation),
+        match describe_peer(&peer) {
+            Some(known) => known_nodes.insert(peer.node_id.clone(), known),
             None => known_nodes.remove(&peer.node_id),
         };
     }
-    let lines = known_nodes.iter().map(|(node_id, generation)| format!("{generation} {node_id}\n"));
+    let lines = known_nodes.iter().map(|(node_id, known)| {
+        format!("{} {node_id} {}\n", known.generation, known.cache_location)
+    });
     let text = String::from_iter(lines);
-    match directory.write_state(&get_state_name(membership), text.as_bytes()).await {
+    match directory.write_state(&get_state_name(&membership.node.engine), text.as_bytes()).await {
         Ok(()) => *saved_nodes = known_nodes,
         Err(error) => tracing::debug!(%error, "cannot save the IDs of the known nodes"),
     }

@@ -111,6 +111,7 @@ impl Member {
             supported_feature_bits: self.supported_features.to_bits(),
             message_version: self.message_version.into(),
             details: None,
+            lost_cache_location: 0,
             replica_port: self.replica_port.map(u32::from),
         }
     }

@@ -19,6 +19,7 @@ mod registration;
 mod registration_lease;
 mod registration_watch;
 mod registry;
+mod saved_settings;
 mod state;
 mod upgrade;
 mod view;
@@ -48,6 +49,7 @@ pub(crate) use self::registration_watch::{
     set_upload_gate,
 };
 pub(crate) use self::registry::get_registration_key;
+pub(crate) use self::saved_settings::SavedSettings;
 pub(crate) use self::state::Membership;
 pub use self::upgrade::{UpgradeError, upgrade_cluster};
 pub(crate) use self::upgrade::{store_requested_settings, watch_cluster_record};

@@ -31,6 +31,7 @@ impl Registration {
         }
         let mut record: MemberRecord =
             REGISTRATION.decode(bytes).map_err(|error| error.to_string())?;
+        record.lost_cache_location = 0;
         if record == MemberRecord::default() {
             return Ok(Self::Damaged);
         }
@@ -47,6 +48,11 @@ impl Registration {
             }
             _ => MemberRecord::default(),
         })
+    }
+
+    /// Returns a record that decodes as `Damaged`, and names the node's only cache directory.
+    pub fn encode_lost_cache_location(lost_cache_location: u64) -> Bytes {
+        REGISTRATION.encode(&MemberRecord { lost_cache_location, ..MemberRecord::default() })
     }
 
     pub fn get_member(&self) -> Option<&Member> {
@@ -77,7 +83,7 @@ impl Registration {
     }
 
     /// Returns the registration with which the process `member` replaces this one. `details` has the IDs
-    /// of its cache directory and socket. `is_cache_tracked` says whether this node ID records its directories.
+    /// of its cache directory and socket. `is_cache_tracked` says whether a damaged record may have named another directory.
     pub fn create_successor(
         &self,
         mut member: Member,

@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 use super::registration::Registration;
 use super::registration_watch::StopHandler;
 use super::registry;
+use super::saved_settings::SavedSettings;
 use super::state::Membership;
 use crate::error::ClusterError;
 
@@ -189,6 +190,7 @@ pub(super) async fn is_own_cluster_stored(engine: &Engine) -> Option<bool> {
 pub(crate) async fn watch_cluster_record(
     membership: Arc<Membership>,
     mut requested: StoredSettings,
+    mut saved_settings: SavedSettings,
     stop_process: StopHandler,
     get_live_count: impl Fn() -> usize,
 ) {
@@ -205,6 +207,7 @@ pub(crate) async fn watch_cluster_record(
             let record = read_cluster_record(&membership.node.store).await?;
             membership.node.engine.adopt_cluster_record(&record)?;
             membership.transport.get_codec().adopt_peer_secret(&record);
+            saved_settings.synchronize_with_record(&membership.node.engine, &record).await?;
             store_requested_settings(&membership.node.engine, &record, &mut requested).await
         };
         match refresh.await {

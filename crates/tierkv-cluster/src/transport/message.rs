@@ -314,6 +314,10 @@ pub(crate) struct MemberRecord {
     pub details: Option<RegistrationDetails>,
     #[prost(uint32, optional, tag = "37")]
     pub replica_port: Option<u32>,
+    /// The only field of a record that a peer wrote for a missing registration: the `cache_location`
+    /// that it last saw. Earlier releases read that as an empty record.
+    #[prost(fixed64, tag = "45")]
+    pub lost_cache_location: u64,
 }
 
 /// The part of a registration that is not gossiped.

@@ -137,6 +137,7 @@ fn largest_messages_fit_one_datagram() {
         is_failed: true,
         cache_location: maximum,
         has_abandoned_cache: true,
+        lost_cache_location: 0,
         message_version: VERSION.into(),
         details: None,
         replica_port: Some(u16::MAX.into()),

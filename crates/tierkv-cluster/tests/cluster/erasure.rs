@@ -127,6 +127,40 @@ async fn erasure_waits_for_a_stopped_node_whose_registration_a_restore_deleted()
 }
 
 #[tokio::test(start_paused = true)]
+async fn node_whose_registration_a_restore_deleted_has_a_former_cache_only_if_it_moved() {
+    // The cache locations of the node before and after the restore, and whether its disk is replaced.
+    for (locations, is_replaced) in
+        [([1, 1], false), ([1, 2], false), ([2, 2], false), ([1, 1], true)]
+    {
+        let mut cluster = TestCluster::create(1, 2).await;
+        cluster.configure_node = |_, config| config.cache_location = 1;
+        cluster.start_nodes(0..2).await;
+        let start_node = async |cache_location| {
+            let config = ClusterConfig { cache_location, ..cluster.create_config(1) };
+            cluster.try_start_node(1, config, 0).await.unwrap();
+            sleep(5 * SECOND).await;
+        };
+        cluster.shut_down_node(1).await;
+        start_node(locations[0]).await;
+        for index in [1, 0] {
+            cluster.shut_down_node(index).await;
+            cluster.backend.remove_object(&format!("nodes/node{index}"));
+        }
+        if is_replaced {
+            cluster.remove_disk(1);
+        }
+        cluster.start_nodes([0]).await;
+        start_node(locations[1]).await;
+        let nodes = cluster.get_node(1).cluster.get_topology().nodes;
+        assert_eq!(
+            nodes.iter().any(|node| node.has_abandoned_cache),
+            is_replaced || locations != [1, 1],
+            "locations: {locations:?}, is_replaced: {is_replaced}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn node_that_started_with_a_fast_clock_stays_forgotten_after_a_restore() {
     let cluster = TestCluster::create(1, 2).await;
     cluster.start_nodes([0]).await;

@@ -152,6 +152,34 @@ async fn setting_of_a_node_does_not_relax_a_default() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn restore_of_an_older_record_relaxes_no_setting() {
+    let cluster = TestCluster::start(1, 2).await;
+    let store = cluster.backend.create_store(&cluster.env);
+    let set_deadline = async |seconds: u64| {
+        let change =
+            |record: &mut ClusterRecord| record.settings.erasure_deadline_ms = Some(seconds * 1000);
+        update_cluster_record(&cluster.env, &store, change).await.unwrap();
+        sleep(10 * SECOND).await;
+    };
+    let copy = cluster.read_current_record().to_bytes();
+    for seconds in [9000, 8000, 7000] {
+        set_deadline(seconds).await;
+    }
+    for index in 0..2 {
+        cluster.shut_down_node(index).await;
+    }
+    for key in ["cluster", "cluster-copy"] {
+        cluster.backend.write_object(key, copy.clone());
+    }
+    cluster.start_nodes([0]).await;
+    assert_eq!(list_deadlines(&cluster), [7000]);
+    // The node that returns later does not undo a change that follows the restore.
+    set_deadline(9000).await;
+    cluster.start_nodes([1]).await;
+    assert_eq!(list_deadlines(&cluster), [9000, 9000]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn corrected_clock_skew_ends_the_wait_of_a_takeover() {
     let mut cluster = TestCluster::create(1, 2).await;
     cluster.configure_node =
