@@ -15,8 +15,9 @@ const STATE_FILE: &str = "tierkv-import-state.json";
 const CLOCK_TICK: Duration = Duration::from_millis(10);
 
 impl Fixture {
-    /// Returns an import of `rows.csv` that is stopped before it has opened an ingest.
-    fn start_paused_bulk_import(&self) -> Process {
+    /// Returns an import of `rows.csv` that is stopped before it has opened an ingest. It may not
+    /// have reached `main` unless `waits_for_main`.
+    fn start_paused_bulk_import(&self, waits_for_main: bool) -> Process {
         let store = &self.cluster.store;
         store.set_faults(
             json!([{"fault": "unavailable", "methods": ["GET"], "key_contains": "/cluster"}]),
@@ -25,6 +26,8 @@ impl Fixture {
         let import =
             Process::spawn(create_import(&self.cluster, self.directory.path(), &arguments));
         let mut import = import.unwrap();
+        let lock_file = self.directory.path().join(format!(".{STATE_FILE}.lock"));
+        wait_until("the import locks its state file", || !waits_for_main || lock_file.exists());
         import.send_signal(Signal::STOP);
         store.set_faults(json!([]));
         std::thread::sleep(CLOCK_TICK);
@@ -136,10 +139,14 @@ fn import_resumes_only_if_no_flushall_followed_its_start() {
 fn state_file_of_an_earlier_release_is_refused() {
     let fixture = Fixture::start();
     fixture.write_numbered_rows(1);
-    let state = json!({"id": {"start_ms": 1, "random": 2}, "chunk_count": 1, "summary": {}, "fingerprint": "00"});
-    fixture.write_file(STATE_FILE, state.to_string());
-    fixture.assert_import_fails("rows.csv", "of another release");
-    fixture.assert_bulk_import_fails("rows.csv --replace", "of another release");
+    let mut state = json!({"id": {"start_ms": 1, "random": 2}, "chunk_count": 1, "summary": {}, "fingerprint": "00"});
+    for _ in 0..2 {
+        fixture.write_file(STATE_FILE, state.to_string());
+        fixture.assert_import_fails("rows.csv", "of another release");
+        fixture.assert_bulk_import_fails("rows.csv --replace", "of another release");
+        // An earlier build with other chunks has this version too.
+        state["release"] = json!("0.2.0");
+    }
     fixture.assert_hash("k0", "");
 }
 
@@ -164,7 +171,7 @@ fn write_before_the_ingests_are_open_wins() {
     let fixture = Fixture::start();
     fixture.write_file("rows.csv", "key,v\nearly,imported\nearlier,imported\n");
     fixture.run_command("HSET earlier v written");
-    let mut import = fixture.start_paused_bulk_import();
+    let mut import = fixture.start_paused_bulk_import(false);
     fixture.run_command("HSET early v written");
     import.send_signal(Signal::CONT);
     assert!(import.wait_for_exit(WAIT_TIMEOUT).unwrap().success());
@@ -176,7 +183,8 @@ fn write_before_the_ingests_are_open_wins() {
 fn bulk_import_fails_if_a_former_owner_took_writes_since_its_start() {
     let mut fixture = Fixture::start();
     fixture.write_file("rows.csv", "key,v\nearly,imported\n");
-    let mut import = fixture.start_paused_bulk_import();
+    // The restart can take over 10 s, and a process that reaches `main` so late starts only then.
+    let mut import = fixture.start_paused_bulk_import(true);
     fixture.run_command("HSET early v written");
     fixture.cluster.kill_all_nodes();
     fixture.cluster.start_all_nodes();
