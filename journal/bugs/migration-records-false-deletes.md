@@ -16,10 +16,9 @@ The node decided from the state of the copy whether a removal was a delete. At f
 ## Fix
 
 `migrate` subscribes to the source's `del`, `rename_from`, `move_from`, `hdel`, `expired`, `hexpired` and `evicted` events, and sends the cause with the row.
-It receives them again after each read, so it has the event of every removal that the read shows. A key with a removal since the start of its round is read again in the next one, up to 8 times.
+It receives them again after each read, so it has the event of every removal that the read shows. A key with a removal during its read is read again in the next round.
 Without that, about 1% of the `HDEL`s soon after a write counted for the whole key, and as many expiry times in the past did not count.
-After the eighth time, an `hdel` during the read counts only for the fields that the copy loses; counting it for the key dropped the rows of all busy hashes.
-Such an `hdel` of a field that was never copied is therefore missed.
+A limit of 8 such rounds first dropped the rows of all busy hashes, and then [missed their deletes](migration-misses-hdel-of-busy-hash.md).
 
 Where the cause is unknown, the removal counts as a delete, because an import reports the rows that it drops and cannot report those that it restores:
 
@@ -31,6 +30,6 @@ Where the cause is unknown, the removal counts as a delete, because an import re
 ## Cost
 
 `migrate` sets an empty `notify-keyspace-events` on the source while it runs, refuses one that lacks its events, and needs the right to subscribe to them. All nodes must be upgraded first.
-The copy of a key with constant removals lags by up to 8 rounds. Each pipeline of 500 keys takes one more round trip.
+The copy of a key with constant removals can lag until the cutover. Each pipeline of 500 keys takes two more round trips.
 
 Still open: the events cannot show three deletes. On Valkey, an expiry time in the past looks like an expiry if its key has no lasting copy, or if its field is written again before the next read. The third is a field that one `HDEL` removes beside another and that is written again before the next read.

@@ -21,10 +21,8 @@ fn get_source(row: &ImportRow<'_>) -> Source {
         accepts_lost_deletes: row.accepts_lost_deletes,
         ignores_flushall: row.ignores_flushall,
         mirror_id: row.mirror_id,
-        // A source that lacks the key, or has deleted it itself, has not lost its deletion.
-        ignores_all_mirrors: row.trusts_source
-            || row.mirrored_deletes == MirroredDeletes::Key
-            || (row.mirror_id.is_some() && row.is_removal()),
+        // A removal restores nothing.
+        ignores_all_mirrors: row.trusts_source || (row.mirror_id.is_some() && row.is_removal()),
         last_batch: row.source_batch,
     }
 }
@@ -108,6 +106,11 @@ fn mirror_row(
     dropped_indexes: &[usize],
 ) -> Result<ImportOutcome, CommandError> {
     let (key, old) = (keyspace.hasher.hash_key(row.key), keyspace.get(row.key));
+    // A removal must not lift the entry of another source: the old value can return, as by RENAME.
+    let source = Source { ignores_all_mirrors: row.trusts_source, ..get_source(row) };
+    let has_other_entry = row.is_removal()
+        && keyspace.transaction.filter_row(key, source, std::iter::empty()) == RowFilter::Deleted;
+    let mirror_id = if has_other_entry { MIRROR_IDS.start } else { mirror_id };
     let outcome = row.write_row(keyspace, dropped_indexes)?;
     if outcome == ImportOutcome::Expired {
         keyspace.put(row.key, RecordKind::Tombstone, Expiry::NEVER, &[]);

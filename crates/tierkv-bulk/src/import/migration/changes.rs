@@ -4,13 +4,13 @@
 //! needs no right to replicate. The causes come from keyspace notifications.
 
 use std::collections::BTreeMap;
-use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
 use redis::{Connection, ConnectionLike, Value, from_redis_value};
 use tierkv_commands::MirroredDeletes;
 
-use super::server::Keys;
+use super::reusable_connection::ReusableConnection;
+use super::server::{Content, Keys, Row, RowReader};
 
 const INVALIDATION_CHANNEL: &str = "__redis__:invalidate";
 const EVENT_NAMES: [&str; 7] =
@@ -18,8 +18,6 @@ const EVENT_NAMES: [&str; 7] =
 const EVENT_SETTING: &str = "notify-keyspace-events";
 /// The flags of [`EVENT_SETTING`] that enable [`EVENT_NAMES`].
 const EVENT_FLAGS: &str = "Eghxe";
-/// A key with a removal during each read is copied after this many rounds.
-const MAX_DEFERRAL_COUNT: usize = 8;
 const LOST: &str = "the connection that reports changes was lost; if the source is healthy, \
     raise its client-output-buffer-limit for pubsub";
 
@@ -31,8 +29,6 @@ struct Events {
     is_expired: bool,
     has_expired_field: bool,
     is_evicted: bool,
-    /// The number of rounds that have not copied the key since its first event.
-    deferral_count: usize,
 }
 
 impl Events {
@@ -43,7 +39,6 @@ impl Events {
             is_expired: self.is_expired || other.is_expired,
             has_expired_field: self.has_expired_field || other.has_expired_field,
             is_evicted: self.is_evicted || other.is_evicted,
-            deferral_count: self.deferral_count + other.deferral_count,
         }
     }
 }
@@ -57,25 +52,23 @@ pub struct Removals {
     pub is_recreated: bool,
 }
 
-pub struct ChangeFeed {
+pub struct ChangeFeed<'a> {
     connection: Connection,
     prefix: Vec<u8>,
-    /// The changes that the last [`Self::take_changed_keys`] returned.
+    /// The changes that precede the next read of their keys.
     taken_changes: BTreeMap<Vec<u8>, Events>,
     later_changes: BTreeMap<Vec<u8>, Events>,
     /// No further round follows, so no key is deferred.
     pub is_last_round: bool,
-    /// Every event before this time has been received.
-    ping_time: Instant,
     /// The key of the last message, if that was `hexpired`.
     field_expiry_key: Option<Vec<u8>>,
     /// Is present once the setting is known to enable the events.
-    setting: Option<EventSetting>,
+    setting: Option<EventSetting<'a>>,
     has_received_delete: bool,
 }
 
-struct EventSetting {
-    connection: Connection,
+struct EventSetting<'a> {
+    connection: ReusableConnection<'a>,
     /// It was empty before this feed.
     is_changed: bool,
 }
@@ -94,10 +87,10 @@ fn restore_event_setting(connection: &mut Connection) -> Result<()> {
     Ok(())
 }
 
-impl Drop for ChangeFeed {
+impl Drop for ChangeFeed<'_> {
     fn drop(&mut self) {
         if let Some(EventSetting { connection, is_changed: true }) = &mut self.setting
-            && let Err(error) = restore_event_setting(connection)
+            && let Err(error) = connection.get_connection().and_then(restore_event_setting)
         {
             eprintln!("warning: a source node's {EVENT_SETTING} was not emptied again: {error:#}");
         }
@@ -117,7 +110,7 @@ fn has_required_flags(flags: &str) -> bool {
     EVENT_FLAGS.chars().all(|flag| flags.contains(flag) || (flag != 'E' && flags.contains('A')))
 }
 
-impl ChangeFeed {
+impl<'a> ChangeFeed<'a> {
     pub fn subscribe(mut connection: Connection, prefix: &str) -> Result<Self> {
         let id: u64 = redis::cmd("CLIENT").arg("ID").query(&mut connection)?;
         redis::cmd("CLIENT")
@@ -135,7 +128,6 @@ impl ChangeFeed {
             taken_changes: BTreeMap::new(),
             later_changes: BTreeMap::new(),
             is_last_round: false,
-            ping_time: Instant::now(),
             field_expiry_key: None,
             setting: None,
             has_received_delete: false,
@@ -145,8 +137,12 @@ impl ChangeFeed {
     }
 
     /// Enables the events of `node`, unless that would send more of them to other subscribers.
-    pub fn enable_events(&mut self, node: &str, mut connection: Connection) -> Result<()> {
-        let Some(flags) = fetch_event_flags(&mut connection)? else {
+    pub fn enable_events(
+        &mut self,
+        node: &str,
+        mut connection: ReusableConnection<'a>,
+    ) -> Result<()> {
+        let Some(flags) = fetch_event_flags(connection.get_connection()?)? else {
             eprintln!(
                 "{node} refused CONFIG GET. Unless its {EVENT_SETTING} includes {EVENT_FLAGS}, \
                  expired and evicted keys count as deleted."
@@ -162,7 +158,7 @@ impl ChangeFeed {
             let mut command = redis::cmd("CONFIG");
             command
                 .arg(("SET", EVENT_SETTING, EVENT_FLAGS))
-                .exec(&mut connection)
+                .exec(connection.get_connection()?)
                 .context(advice)?;
             eprintln!("Set {EVENT_SETTING} to {EVENT_FLAGS} on {node} until the copy ends.");
         }
@@ -174,7 +170,7 @@ impl ChangeFeed {
     pub fn check_events(&mut self) -> Result<()> {
         let Some(setting) = &mut self.setting else { return Ok(()) };
         ensure!(
-            fetch_event_flags(&mut setting.connection)?
+            fetch_event_flags(setting.connection.get_connection()?)?
                 .is_some_and(|flags| has_required_flags(&flags)),
             "its {EVENT_SETTING} no longer includes {EVENT_FLAGS}"
         );
@@ -190,30 +186,44 @@ impl ChangeFeed {
         Ok(self.taken_changes.keys().cloned().collect())
     }
 
-    /// Classifies the removals that the state of `key` shows. It was read after the last
-    /// [`Self::take_changed_keys`] and before `reply_time`. Returns `None` if the read may precede
-    /// one of them; the next round then has the key and its events again.
-    pub fn take_removals(
+    /// Reads `keys`, which belong to the last [`Self::take_changed_keys`], and classifies the removals
+    /// that each row shows. It omits a row whose read may precede one of its removals, because that
+    /// could be neither confirmed nor counted later; the next round has the key and its events again.
+    pub fn read_rows(
         &mut self,
-        key: &[u8],
-        is_absent: bool,
-        reply_time: Instant,
-    ) -> Result<Option<Removals>> {
-        if self.ping_time <= reply_time {
-            self.receive_changes()?;
+        keys: &Keys,
+        reader: &mut RowReader<'_>,
+    ) -> Result<Vec<(Vec<u8>, Row, Removals)>> {
+        self.receive_changes()?;
+        for key in keys {
+            if let Some(later) = self.later_changes.remove(key) {
+                let taken = self.taken_changes.entry(key.clone()).or_default();
+                *taken = taken.merge_with(later);
+            }
         }
+        let mut rows = Vec::with_capacity(keys.len());
+        reader.read_rows(keys, |key, row| {
+            rows.push((key.to_vec(), row));
+            Ok(())
+        })?;
+        self.receive_changes()?;
+        let add_removals = |(key, row): (Vec<u8>, Row)| {
+            let removals = self.take_removals(&key, row.content == Content::Absent)?;
+            Some((key, row, removals))
+        };
+        Ok(rows.into_iter().filter_map(add_removals).collect())
+    }
+
+    /// Returns `None` if it defers `key` to the next round.
+    fn take_removals(&mut self, key: &[u8], is_absent: bool) -> Option<Removals> {
         let (taken, later) = (self.taken_changes.get(key), self.later_changes.get_mut(key));
         let is_changed = taken.is_some() || later.is_some();
         let mut events = taken.copied().unwrap_or_default();
         if let Some(later) = later.filter(|later| **later != Events::default()) {
-            let earlier_delete_count = events.field_delete_count;
-            events = events.merge_with(std::mem::take(later));
-            if events.deferral_count < MAX_DEFERRAL_COUNT && !self.is_last_round {
-                *later = Events { deferral_count: events.deferral_count + 1, ..events };
-                return Ok(None);
-            } else if !self.is_last_round {
-                // The row may still have the later fields. This copy or the next one records them.
-                events.field_delete_count = earlier_delete_count;
+            events = events.merge_with(*later);
+            if !self.is_last_round {
+                *later = events;
+                return None;
             }
         }
         // Tracking also reports the keys of other databases, and can follow the event of its change.
@@ -231,11 +241,10 @@ impl ChangeFeed {
             _ => MirroredDeletes::AllData { min_field_count: events.field_delete_count },
         };
         let is_recreated = events.is_expired && !is_absent;
-        Ok(Some(Removals { deletes, is_evicted: events.is_evicted, is_recreated }))
+        Some(Removals { deletes, is_evicted: events.is_evicted, is_recreated })
     }
 
     fn receive_changes(&mut self) -> Result<()> {
-        self.ping_time = Instant::now();
         let ping = redis::cmd("PING").get_packed_command();
         self.connection.send_packed_command(&ping).context(LOST)?;
         loop {

@@ -94,7 +94,8 @@ pub fn compare_servers(
     let progress = ProgressBar::no_length()
         .with_style(ProgressStyle::with_template("{human_pos} keys compared")?);
     let compare_node = |(node, is_source): (&str, bool)| {
-        let connection = if is_source { source.connect(node) } else { target.connect(node) };
+        let connection =
+            if is_source { source.connect_reusable(node) } else { target.connect_reusable(node) };
         let mut scan = KeyScan::new(connection?, prefix);
         let (mut source_reader, mut target_reader) =
             (RowReader::new(source), RowReader::new(target));

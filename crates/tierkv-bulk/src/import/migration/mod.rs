@@ -6,6 +6,7 @@
 
 mod changes;
 mod comparison;
+mod reusable_connection;
 mod server;
 mod topology;
 
@@ -20,9 +21,9 @@ use indicatif::{ProgressBar, ProgressStyle};
 use tierkv_commands::{CommandError, MirroredDeletes};
 use tierkv_format::hash::HashEntry;
 
-use self::changes::ChangeFeed;
+use self::changes::{ChangeFeed, Removals};
 pub use self::comparison::Comparison;
-use self::server::{Content, KeyScan, Keys, Row, RowReader, Server};
+use self::server::{Content, KeyScan, Keys, PIPELINE_KEY_COUNT, Row, RowReader, Server};
 use self::topology::Topology;
 use super::chunk::{ChunkBuilder, WriteMode};
 use super::options::parse_unix_ms;
@@ -106,23 +107,25 @@ impl<'a> Migration<'a> {
         }
         self.topology.check_all_nodes(&self.source)?;
         for (node, feed, _) in &mut inputs {
-            feed.enable_events(node, self.source.connect(node)?)?;
+            feed.enable_events(node, self.source.connect_reusable(node)?)?;
         }
         let progress = ProgressBar::no_length()
             .with_style(ProgressStyle::with_template("{human_pos} keys and changes copied")?);
         let incomplete_count = AtomicUsize::new(inputs.len());
         let copy_node =
-            |node: &str, mut feed: ChangeFeed, stale_keys: Receiver<Keys>| -> Result<()> {
-                let mut scan = KeyScan::new(self.source.connect(node)?, prefix);
+            |node: &str, mut feed: ChangeFeed<'_>, stale_keys: Receiver<Keys>| -> Result<()> {
+                let mut scan = KeyScan::new(self.source.connect_reusable(node)?, prefix);
                 let (mut reader, mut sender) =
                     (RowReader::new(&self.source), self.target.create_sender()?);
-                let (mut connection, mut check_time) = (self.source.connect(node)?, Instant::now());
+                let (mut connection, mut check_time) =
+                    (self.source.connect_reusable(node)?, Instant::now());
                 let mut is_complete = false;
                 loop {
+                    let start_time = Instant::now();
                     let is_last_round = is_stopping.load(Ordering::SeqCst);
                     ensure!(!is_last_round || is_complete, StoppedEarly);
                     if is_last_round || check_time.elapsed() >= TOPOLOGY_CHECK_INTERVAL {
-                        self.topology.check_node(node, &mut connection)?;
+                        self.topology.check_node(node, connection.get_connection()?)?;
                         feed.check_events()?;
                         check_time = Instant::now();
                     }
@@ -145,9 +148,9 @@ impl<'a> Migration<'a> {
                     }
                     if is_last_round {
                         return Ok(());
-                    } else if keys.is_empty() {
-                        std::thread::sleep(POLL_INTERVAL);
                     }
+                    // A round that defers all of its keys waits for no commit either.
+                    std::thread::sleep(POLL_INTERVAL.saturating_sub(start_time.elapsed()));
                 }
             };
         let stop_threads = |_: &anyhow::Error| is_stopping.store(true, Ordering::SeqCst);
@@ -225,7 +228,7 @@ impl<'a> Migration<'a> {
 
     /// Protects the cluster's keys from a wrong source, and from a source node that has restarted empty.
     /// `feeds` report a flush meanwhile. Their keys are discarded, because the copy starts later.
-    fn check_target_keys(&self, feeds: Vec<&mut ChangeFeed>) -> Result<()> {
+    fn check_target_keys(&self, feeds: Vec<&mut ChangeFeed<'_>>) -> Result<()> {
         let feeds = Mutex::new(feeds);
         // The cluster's keys in the slots of each source node, and those of them that it lacks.
         let counts = Mutex::new(BTreeMap::<&str, [usize; 2]>::new());
@@ -264,7 +267,7 @@ impl<'a> Migration<'a> {
     /// Calls `visit` with each page of the cluster's keys, and those of them that the source lacks.
     fn visit_target_keys(&self, visit: impl Fn(&Keys, &Keys) -> Result<()> + Sync) -> Result<()> {
         let visit_node = |node: &str| {
-            let mut scan = KeyScan::new(self.target.connect(node)?, &self.options.prefix);
+            let mut scan = KeyScan::new(self.target.connect_reusable(node)?, &self.options.prefix);
             let mut reader = RowReader::new(&self.source);
             while !scan.is_finished() {
                 let keys = self.target.select_owned_keys(node, scan.take_keys(ROUND_KEY_COUNT)?);
@@ -296,7 +299,7 @@ impl<'a> Migration<'a> {
         &self,
         node: &str,
         keys: &Keys,
-        feed: &mut ChangeFeed,
+        feed: &mut ChangeFeed<'_>,
         reader: &mut RowReader<'_>,
         sender: &mut Sender<'_>,
     ) -> Result<()> {
@@ -312,11 +315,7 @@ impl<'a> Migration<'a> {
             (self.topology.get_mirror_id(node), self.options.trust_source);
         std::thread::scope(|scope| {
             let reading = scope.spawn(move || {
-                reader.read_rows(keys, |key, row| {
-                    let is_absent = row.content == Content::Absent;
-                    let Some(removals) = feed.take_removals(key, is_absent, row.reply_time)? else {
-                        return Ok(());
-                    };
+                let mut add_row = |key: &[u8], row: Row, removals: Removals| {
                     if let Content::Unsupported(_) = row.content {
                         builder.add_bad_row(0, "its type is not supported")?;
                     }
@@ -330,7 +329,13 @@ impl<'a> Migration<'a> {
                     }
                     builder.set_mirror(mirror_id, trusts_source, removals.deletes);
                     builder.add_row(0, &convert_row(key, &row, clock), WriteMode::Replace)
-                })?;
+                };
+                for keys in Vec::from_iter(keys).chunks(PIPELINE_KEY_COUNT) {
+                    let keys = Keys::from_iter(keys.iter().copied().cloned());
+                    for (key, row, removals) in feed.read_rows(&keys, reader)? {
+                        add_row(&key, row, removals)?;
+                    }
+                }
                 builder.finish_chunk()
             });
             for chunk in chunks {

@@ -8,10 +8,10 @@ use anyhow::{Context, Result, bail};
 use redis::{Connection, InfoDict, Value, from_redis_value};
 use tierkv_format::get_slot;
 
+use super::reusable_connection::{REPLY_TIMEOUT, ReusableConnection};
 use crate::import::sender::Sender;
 use crate::slot_owners::{Connect, fetch_owners};
 
-const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
 pub const PIPELINE_KEY_COUNT: usize = 500;
 
 pub type Keys = BTreeSet<Vec<u8>>;
@@ -73,6 +73,11 @@ impl<'a> Server<'a> {
         (self.connect)(node, REPLY_TIMEOUT)
     }
 
+    /// Use it for a connection that can be idle, as it is while an import waits for its commit.
+    pub fn connect_reusable(&self, node: &str) -> Result<ReusableConnection<'a>> {
+        ReusableConnection::open(self.connect, node)
+    }
+
     pub fn create_sender(&self) -> Result<Sender<'a>> {
         Sender::new(&self.owners[&0], self.connect)
             .context("--address must be a cluster port of tierkv")
@@ -80,15 +85,15 @@ impl<'a> Server<'a> {
 }
 
 /// A SCAN of one node. It can repeat keys.
-pub struct KeyScan {
-    connection: Connection,
+pub struct KeyScan<'a> {
+    connection: ReusableConnection<'a>,
     pattern: Vec<u8>,
     /// `None` once the scan has finished.
     cursor: Option<u64>,
 }
 
-impl KeyScan {
-    pub fn new(connection: Connection, prefix: &str) -> Self {
+impl<'a> KeyScan<'a> {
+    pub fn new(connection: ReusableConnection<'a>, prefix: &str) -> Self {
         let pattern = prefix.bytes().flat_map(|byte| [b'\\', byte]).chain([b'*']).collect();
         Self { connection, pattern, cursor: Some(0) }
     }
@@ -104,7 +109,7 @@ impl KeyScan {
             let Some(cursor) = self.cursor.filter(|_| keys.len() < count) else { break };
             let (cursor, page): (u64, Vec<Vec<u8>>) = redis::cmd("SCAN")
                 .arg((cursor, "MATCH", &self.pattern, "COUNT", PIPELINE_KEY_COUNT))
-                .query(&mut self.connection)?;
+                .query(self.connection.get_connection()?)?;
             self.cursor = (cursor != 0).then_some(cursor);
             keys.extend(page);
         }
@@ -130,7 +135,8 @@ pub struct Row {
     pub field_ttls_ms: Vec<Option<u64>>,
     /// The TTLs were read after this time.
     pub request_time: Instant,
-    /// When `ttl_ms` and `field_ttls_ms` arrived. They count from then, however late the import is.
+    /// When the server created the replies with `ttl_ms` and `field_ttls_ms`. They count from then,
+    /// however late their arrival and the import are.
     pub reply_time: Instant,
     pub field_reply_time: Instant,
 }
@@ -139,9 +145,37 @@ fn parse_ttl(reply: Value) -> Result<Option<u64>> {
     Ok(from_redis_value::<i64>(reply)?.try_into().ok())
 }
 
+/// Dates the replies of a pipeline, each of which arrives only after all earlier ones.
+struct ServerClock {
+    /// `None` if the server refuses TIME.
+    server_time: Option<Duration>,
+    arrival_time: Instant,
+}
+
+fn receive_server_time(connection: &mut Connection) -> Result<Option<Duration>> {
+    let time = from_redis_value::<(u64, u64)>(connection.recv_response()?).ok();
+    Ok(time.map(|(seconds, microseconds)| {
+        Duration::from_secs(seconds) + Duration::from_micros(microseconds)
+    }))
+}
+
+impl ServerClock {
+    fn fetch(connection: &mut Connection) -> Result<Self> {
+        connection.send_packed_command(&redis::cmd("TIME").get_packed_command())?;
+        Ok(Self { server_time: receive_server_time(connection)?, arrival_time: Instant::now() })
+    }
+
+    /// Receives the reply to TIME, and returns an upper bound on the time at which that command ran.
+    fn receive_time(&self, connection: &mut Connection) -> Result<Instant> {
+        let times = receive_server_time(connection)?.zip(self.server_time);
+        let elapsed = times.and_then(|(later, earlier)| later.checked_sub(earlier));
+        Ok(self.arrival_time + elapsed.unwrap_or(Duration::MAX).min(self.arrival_time.elapsed()))
+    }
+}
+
 pub struct RowReader<'a> {
     server: &'a Server<'a>,
-    connections: BTreeMap<&'a str, Connection>,
+    connections: BTreeMap<&'a str, ReusableConnection<'a>>,
 }
 
 impl<'a> RowReader<'a> {
@@ -157,9 +191,10 @@ impl<'a> RowReader<'a> {
         for (node, keys) in self.server.group_by_node(keys) {
             let connection = match self.connections.entry(node) {
                 Entry::Occupied(entry) => entry.into_mut(),
-                Entry::Vacant(entry) => entry.insert(self.server.connect(node)?),
+                Entry::Vacant(entry) => entry.insert(self.server.connect_reusable(node)?),
             };
-            keys.chunks(PIPELINE_KEY_COUNT).try_for_each(|keys| run(connection, keys))?;
+            keys.chunks(PIPELINE_KEY_COUNT)
+                .try_for_each(|keys| run(connection.get_connection()?, keys))?;
         }
         Ok(())
     }
@@ -186,16 +221,21 @@ impl<'a> RowReader<'a> {
     ) -> Result<()> {
         let has_field_expiry = self.server.has_field_expiry;
         self.run_pipelines(keys, |connection, keys| {
-            let mut rows = read_contents(connection, keys)?;
+            let clock = ServerClock::fetch(connection)?;
+            let mut rows = read_contents(connection, keys, &clock)?;
             if has_field_expiry {
-                read_field_ttls(connection, keys, &mut rows)?;
+                read_field_ttls(connection, keys, &clock, &mut rows)?;
             }
             keys.iter().zip(rows).try_for_each(|(key, row)| visit(key, row))
         })
     }
 }
 
-fn read_contents(connection: &mut Connection, keys: &[&[u8]]) -> Result<Vec<Row>> {
+fn read_contents(
+    connection: &mut Connection,
+    keys: &[&[u8]],
+    clock: &ServerClock,
+) -> Result<Vec<Row>> {
     const COMMANDS: [&str; 4] = ["TYPE", "GET", "HGETALL", "PTTL"];
     let (mut pipeline, request_time) = (redis::pipe(), Instant::now());
     for key in keys {
@@ -203,7 +243,7 @@ fn read_contents(connection: &mut Connection, keys: &[&[u8]]) -> Result<Vec<Row>
         for command in COMMANDS {
             pipeline.cmd(command).arg(key);
         }
-        pipeline.cmd("EXEC");
+        pipeline.cmd("EXEC").cmd("TIME");
     }
     connection.send_packed_command(&pipeline.get_packed_pipeline())?;
     let receive_row = |_| {
@@ -230,14 +270,19 @@ fn read_contents(connection: &mut Connection, keys: &[&[u8]]) -> Result<Vec<Row>
             ttl_ms: parse_ttl(ttl)?,
             field_ttls_ms: vec![None; field_count],
             request_time,
-            reply_time: Instant::now(),
+            reply_time: clock.receive_time(connection)?,
             field_reply_time: request_time,
         })
     };
     keys.iter().map(receive_row).collect()
 }
 
-fn read_field_ttls(connection: &mut Connection, keys: &[&[u8]], rows: &mut [Row]) -> Result<()> {
+fn read_field_ttls(
+    connection: &mut Connection,
+    keys: &[&[u8]],
+    clock: &ServerClock,
+    rows: &mut [Row],
+) -> Result<()> {
     let mut pipeline = redis::pipe();
     for (key, row) in keys.iter().zip(&*rows) {
         if let Content::Hash(fields) = &row.content
@@ -249,6 +294,7 @@ fn read_field_ttls(connection: &mut Connection, keys: &[&[u8]], rows: &mut [Row]
                 fields.len(),
                 Vec::from_iter(fields.iter().map(|(field, _)| field)),
             ));
+            pipeline.cmd("TIME");
         }
     }
     if !pipeline.is_empty() {
@@ -256,7 +302,7 @@ fn read_field_ttls(connection: &mut Connection, keys: &[&[u8]], rows: &mut [Row]
     }
     for row in rows.iter_mut().filter(|row| !row.field_ttls_ms.is_empty()) {
         row.field_ttls_ms = parse_field_ttls(connection.recv_response()?, row.field_ttls_ms.len())?;
-        row.field_reply_time = Instant::now();
+        row.field_reply_time = clock.receive_time(connection)?;
     }
     Ok(())
 }

@@ -4,6 +4,7 @@ use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::mpsc::{Sender, channel};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use rustix::process::Signal;
 use tierkv_testkit::client::Reply;
@@ -179,7 +180,7 @@ fn trusted_source_restores_its_own_keys_but_no_erased_one() {
 }
 
 /// Returns the address of a proxy, and a channel of commands. Each runs in the source just before
-/// the next HPTTL, which follows the read of a hash's fields.
+/// the next HPTTL, which follows the read of a hash's fields. A reply with the text `delayed` takes 3 s.
 fn start_injecting_proxy(source_address: SocketAddr) -> (SocketAddr, Sender<&'static str>) {
     let listener = TcpListener::bind((source_address.ip(), 0)).unwrap();
     let (address, (sender, commands)) = (listener.local_addr().unwrap(), channel::<&str>());
@@ -189,7 +190,16 @@ fn start_injecting_proxy(source_address: SocketAddr) -> (SocketAddr, Sender<&'st
             let mut server = TcpStream::connect(source_address).unwrap();
             let (mut input, mut output) =
                 (server.try_clone().unwrap(), client.try_clone().unwrap());
-            std::thread::spawn(move || std::io::copy(&mut input, &mut output));
+            std::thread::spawn(move || {
+                let mut buffer = vec![0; 1 << 16];
+                while let length @ 1.. = input.read(&mut buffer)? {
+                    if String::from_utf8_lossy(&buffer[..length]).contains("\r\ndelayed\r\n") {
+                        std::thread::sleep(Duration::from_secs(3));
+                    }
+                    output.write_all(&buffer[..length])?;
+                }
+                std::io::Result::Ok(())
+            });
             let commands = commands.clone();
             std::thread::spawn(move || {
                 let mut buffer = vec![0; 1 << 16];
@@ -213,6 +223,25 @@ fn start_injecting_proxy(source_address: SocketAddr) -> (SocketAddr, Sender<&'st
     (address, sender)
 }
 
+fn start_proxied_migration(fixture: &Fixture, source: &Valkey) -> (Process, Sender<&'static str>) {
+    let (proxy_address, injected_commands) = start_injecting_proxy(source.address);
+    let mut command = create_command();
+    command.args(["migrate", "--from", &format!("redis://{proxy_address}")]);
+    command.args(["--address", &fixture.cluster.get_address(0)]);
+    (start_migration(command, &fixture.directory.path().join("log")), injected_commands)
+}
+
+#[test]
+#[ignore = "needs valkey-server on PATH"]
+fn slow_reply_lengthens_no_ttl() {
+    const EXPIRY_MS: i64 = 4_000_000_000_000;
+    let (source, fixture) = (Valkey::start(&[]), Fixture::start());
+    source.execute(&format!("SET key delayed PXAT {EXPIRY_MS}"));
+    let _migration = start_proxied_migration(&fixture, &source);
+    let expiry_ms: i64 = redis::from_redis_value(fixture.run_command("PEXPIRETIME key")).unwrap();
+    assert!(expiry_ms.abs_diff(EXPIRY_MS) < 1000, "{expiry_ms}");
+}
+
 #[test]
 #[ignore = "needs valkey-server on PATH"]
 fn removal_during_the_read_of_its_key_counts_exactly() {
@@ -223,17 +252,13 @@ fn removal_during_the_read_of_its_key_counts_exactly() {
         ("key", "PEXPIRE key 0", "", ""),
     ];
     cases.iter().for_each(|(key, ..)| run_commands(&source, &[&format!("HSET {key} a 1 b 2")]));
-    let (proxy_address, injected_commands) = start_injecting_proxy(source.address);
-    let mut command = create_command();
-    command.args(["migrate", "--from", &format!("redis://{proxy_address}")]);
-    command.args(["--address", &fixture.cluster.get_address(0)]);
-    let migration = start_migration(command, &fixture.directory.path().join("log"));
+    let (migration, injected_commands) = start_proxied_migration(&fixture, &source);
     for (key, removal, expected_copy, _) in cases {
         injected_commands.send(removal).unwrap();
         run_commands(&source, &[&format!("HSET {key} b 3")]);
         wait_until(removal, || read_hash(&mut connect(&fixture.cluster), key) == expected_copy);
     }
-    // More consecutive reads overlap an HDEL than the key can be deferred.
+    // Twelve consecutive reads overlap an HDEL.
     let fields = String::from_iter((0..12).map(|index| format!(" f{index} 1")));
     run_commands(&source, &[&format!("HSET busy a 1{fields}")]);
     wait_until("the copy", || !read_hash(&mut connect(&fixture.cluster), "busy").is_empty());
@@ -244,6 +269,7 @@ fn removal_during_the_read_of_its_key_counts_exactly() {
     wait_until("the HDELs", || read_hash(&mut connect(&fixture.cluster), "busy") == "a=2");
     finish_migration(&fixture, migration, || {});
     assert_older_import(&fixture, &cases.map(|(key, _, _, expected)| (key, expected)));
+    fixture.run_command(&format!("IMPORT busy 0 MERGE{fields}"));
     assert_older_import(&fixture, &[("busy", "a=old b=old")]);
 }
 

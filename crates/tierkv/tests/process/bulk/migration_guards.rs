@@ -239,3 +239,54 @@ fn resume_from_an_older_copy_of_the_source_restores_no_followed_delete() {
     fixture.assert_hash("deleted", "");
     fixture.assert_cutover_fails(migration, "If the source has lost no write");
 }
+
+#[test]
+#[ignore = "needs valkey-server on PATH"]
+fn rename_in_an_older_copy_of_the_source_restores_no_followed_delete() {
+    let (source, older_copy, fixture) = (Valkey::start(&[]), Valkey::start(&[]), Fixture::start());
+    for server in [&source, &older_copy] {
+        for key in ["key", "field", "slow"] {
+            server.execute(&format!("HSET {key} a 1 b 2"));
+        }
+    }
+    let migration = fixture.start_migration(&source, &[]);
+    source.execute("DEL key slow");
+    source.execute("HDEL field a");
+    assert!(migration.terminate(WAIT_TIMEOUT));
+    fixture.take_migration_log();
+    let migration = fixture.start_migration(&older_copy, &["--resume"]);
+    let mut renames = redis::pipe();
+    for key in ["key", "field"] {
+        renames.rename(key, "temporary").rename("temporary", key);
+    }
+    let mut connection = redis::Client::open(format!("redis://{}", older_copy.address)).unwrap();
+    renames.rename("slow", "temporary").atomic().exec(&mut connection).unwrap();
+    wait_until("the rename is copied", || {
+        !read_hash(&mut connect(&fixture.cluster), "temporary").is_empty()
+    });
+    older_copy.execute("RENAME temporary slow");
+    fixture.assert_cutover_fails(migration, "the two sides differ");
+    let rows = ["key", "field", "slow"].map(|key| read_hash(&mut connect(&fixture.cluster), key));
+    assert_eq!(rows, ["", "b=2", ""]);
+}
+
+#[test]
+#[ignore = "needs valkey-server on PATH"]
+fn source_may_close_idle_connections() {
+    let (source, fixture) = (Valkey::start(&[]), Fixture::start());
+    source.execute("SET key 1");
+    let mut migration = fixture.start_migration(&source, &[]);
+    source.execute("CONFIG SET timeout 1");
+    // The round waits for its commit, so every connection but the subscriber's becomes idle.
+    fixture.cluster.store.set_faults(json!([{"fault": "unavailable", "methods": ["PUT"]}]));
+    source.execute("SET key 2");
+    wait_until("the source closes the idle connections", || {
+        source.execute("CLIENT LIST TYPE normal").as_text().unwrap().lines().count() == 1
+    });
+    source.execute("CONFIG SET timeout 0");
+    fixture.cluster.store.set_faults(json!([]));
+    source.execute("SET key 3");
+    migration.check_running().unwrap();
+    let (is_successful, log) = (migration.terminate(WAIT_TIMEOUT), fixture.take_migration_log());
+    assert!(is_successful && !log.contains("warning"), "{log}");
+}
