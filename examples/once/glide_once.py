@@ -11,8 +11,12 @@ from tierkv import IndeterminateError, create_request_id
 RETRY_TIMEOUT_SECONDS = 30
 # GLIDE raises `RequestError` for its own failures too, so only these replies end the attempts.
 FINAL_REPLY = re.compile(r"\b(ResponseError|WRONGTYPE|CrossSlot|APPLIED|LOSTDELETES)\b")
-# A denial says nothing about an earlier attempt, but a retry does not help.
-DENIAL = re.compile(r"\b(NOPERM|PermissionDenied)\b")
+# A denial depends on the user or the node, so it says nothing about an earlier attempt.
+DENIAL = re.compile(
+    r"\b(NOPERM|PermissionDenied)\b"
+    r"|\bResponseError\W+(Protocol error|internal error|unknown command|a write of)"
+)
+CONNECTION_LIMIT_REPLY = "max number of clients reached"
 
 
 def connect(host: str, port: int) -> glide.GlideClusterClient:
@@ -39,8 +43,10 @@ def execute_once(
         try:
             return client.custom_command(["ONCE", command[1], request_id, *command])
         except glide.RequestError as error:
-            if FINAL_REPLY.search(str(error)):
+            if DENIAL.search(str(error)):
+                raise IndeterminateError(request_id) from error
+            if FINAL_REPLY.search(str(error)) and CONNECTION_LIMIT_REPLY not in str(error):
                 raise
-            if DENIAL.search(str(error)) or time.monotonic() > deadline:
+            if time.monotonic() > deadline:
                 raise IndeterminateError(request_id) from error
         time.sleep(random.uniform(0.05, 0.25))

@@ -3,13 +3,29 @@
 use std::time::{Duration, Instant};
 
 use redis::cluster_async::ClusterConnection;
-use redis::{ErrorKind, RedisResult, Value};
+use redis::{ErrorKind, RedisError, RedisResult, Value};
 
 const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const TRANSIENT_CODES: [&str; 5] = ["INDETERMINATE", "UNAVAILABLE", "OOM", "TRYAGAIN", "MOVED"];
 /// Any other refusal, such as NOAUTH or CORRUPT, says nothing about an earlier attempt.
 const FINAL_CODES: [&str; 5] = ["ERR", "WRONGTYPE", "CROSSSLOT", "APPLIED", "LOSTDELETES"];
+/// Nor does an `ERR` with one of these prefixes, which depends on the node.
+const NODE_REFUSALS: [&str; 5] =
+    [CONNECTION_LIMIT, "Protocol error", "internal error", "unknown command", "a write of"];
+const CONNECTION_LIMIT: &str = "max number of clients reached";
+
+fn is_transient(error: &RedisError) -> bool {
+    // An error without a code comes from the connection, not from the server.
+    error.code().is_none_or(|code| TRANSIENT_CODES.contains(&code))
+        || error.detail() == Some(CONNECTION_LIMIT)
+}
+
+fn is_final(error: &RedisError) -> bool {
+    let detail = error.detail().unwrap_or_default();
+    error.code().is_some_and(|code| FINAL_CODES.contains(&code))
+        && !NODE_REFUSALS.iter().any(|prefix| detail.starts_with(prefix))
+}
 
 /// Runs a write whose second element is its key. `request_id` is a new UUIDv7. After an error of
 /// [`ErrorKind::Client`] the outcome is unknown: repeat the call with the same `request_id`.
@@ -23,14 +39,10 @@ pub async fn execute_once(
     let deadline = Instant::now() + RETRY_TIMEOUT;
     loop {
         match request.query_async(connection).await {
-            // An error without a code comes from the connection, not from the server.
-            Err(error)
-                if error.code().is_none_or(|code| TRANSIENT_CODES.contains(&code))
-                    && Instant::now() < deadline =>
-            {
+            Err(error) if is_transient(&error) && Instant::now() < deadline => {
                 tokio::time::sleep(RETRY_INTERVAL).await;
             }
-            Err(error) if error.code().is_none_or(|code| !FINAL_CODES.contains(&code)) => {
+            Err(error) if !is_final(&error) => {
                 let description = "the outcome of the write is unknown";
                 return Err((ErrorKind::Client, description, error.to_string()).into());
             }

@@ -19,7 +19,7 @@ The [fix for the order of a replay](write-overtakes-failed-submit.md) resent suc
 
 The client resends nothing, and refuses the writes that would overtake a failed one. It first asks the cluster whether either request ID has run,
 which admits the start of a replay, and unblocks a key whose stream another process has replayed. The question is an `IMPORT` with a future source time under that ID:
-every node with an endpoint answers it, and records nothing. At the limit the client refuses new writes of all keys, and forgets none.
+every node with an endpoint answers it, and records nothing. At [the limit](unsent-submit-is-forgotten.md) the client refuses all writes, and forgets none.
 
 An invalid write leaves no record of its ID, so at first it was refused in every replay, which never ended. The client now also admits its latest 20,000 submits that got an error.
 

@@ -3,7 +3,7 @@
 - ID: clients-3, test-python-1, test-python-2, test-python-5, test-python-6
 - State: partly fixed
 - Found by: an independent model tester of the clients and connectors
-- Test: `test_a_flush_does_not_take_the_failure_of_another_consumer`, and the expected failure `test_every_flush_raises_until_a_write_with_a_stored_id_has_run`, in `tests/clients/test_async_failures.py`
+- Test: `test_a_flush_does_not_take_the_failure_of_another_consumer`, `test_every_flush_raises_until_a_write_with_a_stored_id_has_run` and `test_a_flush_in_another_task_raises_after_that_of_another_consumer`, whose case `sibling` is an expected failure, in `tests/clients/test_async_failures.py`; `tests/clients/test_async_replays.py`
 
 ## Symptom
 
@@ -23,9 +23,17 @@ A second model tester broke it in four ways. A child consumer took its parent's 
 `flush` runs in another task was refused for good, and an idle consumer blocked all others. Now the methods note the calling task before they
 return their coroutine, and no refusal depends on a task.
 
-Also rejected: raising until each failed ID is repeated never ends for a consumer that replays with new IDs.
-So only the first `flush` of a task raises. A consumer that shares a client, and calls `flush` both in its own task and in others, can miss a failure.
+A consumer that also flushed in other tasks could still miss a failure. Three rules now add errors, and remove none:
+
+- Every running task that has never submitted gets the error.
+- A task inherits a copy of the error of the submitter that created it.
+- The first `flush` of a task that has not submitted raises until each failed write with a stored ID has run, unless its submitter has been told. A `flush` that is repeated without a replay raises until all have run.
+
+Two cases remain on a shared client. A consumer stores no IDs, and uses new tasks for both `submit` and `flush`: after another consumer's `flush`, its calls equal those of a single consumer
+that was told. Raising until each failed ID is repeated was rejected, because it never ends for a replay with new IDs, whose increments apply in every round.
+And, by reading: a consumer flushes in new tasks and has created the task of another consumer, which takes the inherited copy if it flushes without having submitted in that task.
 
 ## Cost
 
 A `flush` can raise for another task's write, which causes a needless replay. `submit` and `flush` are plain functions that return coroutines.
+A consumer that uses new tasks for both calls must replay all failed writes before one `flush`. After an abandoned submit with a stored ID, such a `flush` raises until the client is replaced.

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import suppress
+from pathlib import Path
 from types import NoneType
 from typing import Any
 
@@ -10,8 +11,11 @@ import pytest
 import redis
 
 import tierkv
+from cluster import run_cluster
+from tierkv import batch_writer, pipeline_pool
 from tierkv.errors import NotSentError
 from tierkv.pipeline_pool import PipelinePool
+from tools.launcher import HOST
 
 pytestmark = pytest.mark.anyio
 
@@ -468,9 +472,6 @@ async def test_writes_that_fail_at_different_times_are_replayed_in_their_first_o
         assert await client.fetch([("EXISTS", "{order}a", "{order}b")], timeout=30) == [0]
 
 
-@pytest.mark.xfail(
-    reason="journal/bugs/flush-takes-other-error.md", strict=True, raises=pytest.fail.Exception
-)
 async def test_every_flush_raises_until_a_write_with_a_stored_id_has_run(
     client: tierkv.AsyncClient, batch_errors: list[Exception]
 ) -> None:
@@ -479,3 +480,173 @@ async def test_every_flush_raises_until_a_write_with_a_stored_id_has_run(
     for _ in range(3):
         with pytest.raises(tierkv.IndeterminateError):
             await client.flush()
+
+
+@pytest.mark.parametrize(
+    "flush_task",
+    [
+        "child",
+        "older",
+        "sibling, stored ID",
+        pytest.param(
+            "sibling",
+            marks=pytest.mark.xfail(
+                reason="journal/bugs/flush-takes-other-error.md",
+                strict=True,
+                raises=pytest.fail.Exception,
+            ),
+        ),
+    ],
+)
+async def test_a_flush_in_another_task_raises_after_that_of_another_consumer(
+    client: tierkv.AsyncClient, batch_errors: list[Exception], flush_task: str
+) -> None:
+    has_failed, has_other_flushed = asyncio.Event(), asyncio.Event()
+
+    async def flush_after(event: asyncio.Event) -> None:
+        await event.wait()
+        await client.flush()
+
+    async def fail_submit() -> None:
+        request_id = tierkv.create_request_id() if "stored ID" in flush_task else None
+        batch_errors.append(redis.ConnectionError())
+        await asyncio.wait([await client.submit(("ERASE", "delegated"), request_id=request_id)])
+
+    other_consumer = asyncio.create_task(flush_after(has_failed))
+    older = asyncio.create_task(flush_after(has_other_flushed)) if flush_task == "older" else None
+    await client.flush()
+    await (asyncio.create_task(fail_submit()) if "sibling" in flush_task else fail_submit())
+    has_failed.set()
+    await asyncio.gather(other_consumer, return_exceptions=True)
+    has_other_flushed.set()
+    with pytest.raises(tierkv.IndeterminateError):
+        await (older or asyncio.create_task(flush_after(has_other_flushed)))
+
+
+async def test_a_flush_returns_after_a_replay_by_another_client(
+    url: str, client: tierkv.AsyncClient, batch_errors: list[Exception]
+) -> None:
+    commands = [("INCR", f"reassigned:{index}") for index in range(3)]
+    request_ids = await fail_submits(client, batch_errors, commands)
+    async with tierkv.AsyncClient(url) as other_client:
+        for command, request_id in zip(commands, request_ids, strict=True):
+            with pytest.raises(tierkv.IndeterminateError):
+                await client.flush()
+            assert await other_client.write(command, request_id=request_id) == 1
+    await client.flush()
+
+
+async def test_a_submit_that_fails_unsent_at_the_limit_is_remembered(
+    url: str, batch_errors: list[Exception], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(batch_writer, "_MIN_FAILED_WRITE_LIMIT", 4)
+    commands = [("HSET", "unsent", "name", index) for index in range(5)]
+    request_ids = [tierkv.create_request_id() for _ in commands]
+    batch_errors.append(redis.ConnectionError())
+    async with tierkv.AsyncClient(url, retry_timeout=0, max_pending_writes=2) as client:
+        for command, request_id in zip(commands, request_ids, strict=True):
+            await client.submit(command, request_id=request_id)
+            with pytest.raises(tierkv.IndeterminateError):
+                await client.flush()
+        for command, request_id in zip(commands, request_ids, strict=True):
+            with pytest.raises(tierkv.IndeterminateError, match="was not sent"):
+                await client.write(("ERASE", "unsent"))
+            await client.write(command, request_id=request_id)
+        await client.write(("ERASE", "unsent"))
+
+
+async def test_no_delete_overtakes_a_refused_submit(
+    client: tierkv.AsyncClient, batch_errors: list[Exception]
+) -> None:
+    batch_errors.append(redis.ConnectionError())
+    await asyncio.wait([await client.submit(("INCR", "stopping"))])
+    with pytest.raises(tierkv.IndeterminateError):
+        await client.submit(("SET", "stopped", 1), request_id=tierkv.create_request_id())
+    with pytest.raises(tierkv.IndeterminateError, match="was not sent"):
+        await client.write(("ERASE", "stopped"))
+
+
+async def test_a_client_with_too_many_failed_submits_refuses_all_writes(
+    url: str, batch_errors: list[Exception], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(batch_writer, "_MIN_FAILED_WRITE_LIMIT", 2)
+    client = tierkv.AsyncClient(url, retry_timeout=0, max_pending_writes=1)
+    batch_errors.append(redis.ConnectionError())
+    for index in range(10):
+        with suppress(tierkv.IndeterminateError):
+            await client.submit(("SET", "overflow", index), request_id=tierkv.create_request_id())
+    command = ("ERASE", "overflow:other")
+    for call in (client.write(command), client.submit(command), client.flush()):
+        with pytest.raises(RuntimeError, match="new client"):
+            await call
+    with pytest.raises(tierkv.IndeterminateError):
+        await client.aclose()
+
+
+@pytest.mark.parametrize(
+    "message",
+    [
+        "Protocol error: invalid bulk length (the limit is 16384 bytes per request)",
+        "internal error: the result was already taken",
+        "unknown command after ONCE key request-id",
+        "a write of 9 keys exceeds the limit of 8; split it, or raise write_queue_limit",
+    ],
+)
+async def test_a_refusal_by_one_node_is_no_outcome_of_a_repeat(
+    url: str, batch_errors: list[Exception], message: str
+) -> None:
+    batch_errors += [redis.TimeoutError(), redis.ResponseError(message)]
+    async with tierkv.AsyncClient(url) as client:
+        with pytest.raises(tierkv.IndeterminateError):
+            await client.write(("INCR", "node refusal"))
+
+
+async def test_a_refused_handshake_is_no_result_of_a_submit(
+    url: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    errors = [redis.ResponseError("NOPROTO unsupported protocol version")]
+
+    async def refuse_first_handshake(connection: Any) -> None:
+        if errors:
+            raise errors.pop()
+        await connection.on_connect()
+
+    monkeypatch.setattr(pipeline_pool, "_initialize_connection", refuse_first_handshake)
+    async with tierkv.AsyncClient(url) as client:
+        for _ in range(2):
+            await client.submit(("SET", "handshake", 1), request_id="set")
+            await client.submit(("ERASE", "handshake"), request_id="erase")
+            with suppress(redis.ResponseError):
+                await client.flush()
+        assert await client.fetch([("EXISTS", "handshake")], timeout=30) == [0]
+
+
+async def test_a_cancelled_write_is_not_reported_as_applied(
+    tmp_path: Path, batch_errors: list[Exception]
+) -> None:
+    command, erase = ("HSET", "card", "name", "value"), ("ERASE", "card")
+    with run_cluster(tmp_path, flags=["--erasure-deadline=10s", "--gc-grace=1s"]) as cluster:
+        async with tierkv.AsyncClient(f"redis://{HOST}:{cluster.proxy_ports[0]}") as client:
+            batch_errors.append(OSError())
+            await asyncio.gather(
+                client.write(command, request_id="write"),
+                client.submit(erase, request_id="erase"),
+                client.flush(),
+                return_exceptions=True,
+            )
+
+            async def repeat_until_erased(command: tierkv.Command, request_id: str) -> None:
+                while True:
+                    with suppress(redis.ResponseError):
+                        await client.write(command, request_id=request_id)
+                    await asyncio.sleep(0.2)
+
+            with pytest.raises(tierkv.AlreadyAppliedError):
+                await repeat_until_erased(erase, "erase")
+            with pytest.raises(tierkv.IndeterminateError) as error:
+                await repeat_until_erased(command, "write")
+            assert str(error.value.__cause__).startswith("CANCELLED")
+        with tierkv.Client.from_url(cluster.url) as other_client:
+            with pytest.raises(tierkv.IndeterminateError):
+                other_client.execute_once(*command, request_id="write")
+            assert not other_client.redis.exists("card")

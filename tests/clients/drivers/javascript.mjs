@@ -3,11 +3,12 @@
 import { createInterface } from "node:readline";
 import { Cluster, Redis } from "ioredis";
 import { createClient, createCluster } from "redis";
-import { executeOnce } from "../../../examples/once/javascript.mjs";
+import { executeOnce, sendWithIoRedis } from "../../../examples/once/javascript.mjs";
 
 /**
  * @typedef {object} Adapter
  * @property {(command: string[]) => Promise<unknown>} sendCommand
+ * @property {(request: string[], signal: AbortSignal) => Promise<unknown>} sendOnce
  * @property {(commands: string[][], isAtomic: boolean) => Promise<unknown[]>} sendBatch
  * @property {(pattern: string) => AsyncIterable<string[]>} scanKeys
  */
@@ -17,6 +18,7 @@ function adaptIoRedis(client) {
   client.on("error", console.error);
   return {
     sendCommand: ([name, ...rest]) => client.call(name.toLowerCase(), ...rest),
+    sendOnce: (request, signal) => sendWithIoRedis(client, request, signal),
     async *scanKeys(match) {
       // A cluster client lists no nodes until it is ready.
       if (client.status !== "ready") await client.ping();
@@ -43,6 +45,8 @@ async function connectNodeRedisCluster(port, useReplicas) {
   return {
     sendCommand: (command) =>
       cluster.sendCommand(command[1], useReplicas && command[0] === "GET", command),
+    sendOnce: (request, abortSignal) =>
+      cluster.sendCommand(request[1], false, request, { abortSignal }),
     sendBatch(commands, isAtomic) {
       const batch = cluster.multi();
       for (const command of commands) batch.addCommand(command[1], false, command);
@@ -68,6 +72,7 @@ const CONNECT_FUNCTIONS = {
     await client.connect();
     return {
       sendCommand: (command) => client.sendCommand(command),
+      sendOnce: (request, abortSignal) => client.sendCommand(request, { abortSignal }),
       // Concurrent calls form a pipeline.
       sendBatch: (commands) => Promise.all(commands.map((command) => client.sendCommand(command))),
       scanKeys: (pattern) => client.scanIterator({ MATCH: pattern }),
@@ -78,7 +83,9 @@ const CONNECT_FUNCTIONS = {
 };
 
 const [library, port] = process.argv.slice(2);
-const { sendCommand, sendBatch, scanKeys } = await CONNECT_FUNCTIONS[library](Number(port));
+const { sendCommand, sendOnce, sendBatch, scanKeys } = await CONNECT_FUNCTIONS[library](
+  Number(port),
+);
 /** @type {Record<string, (commands: string[][]) => Promise<unknown>>} */
 const modes = {
   command: ([command]) => sendCommand(command),
@@ -94,7 +101,7 @@ const modes = {
   },
   pipeline: (commands) => sendBatch(commands, false),
   multi: (commands) => sendBatch(commands, true),
-  once: ([command]) => executeOnce(sendCommand, command),
+  once: ([command]) => executeOnce(sendOnce, command),
 };
 for await (const line of createInterface({ input: process.stdin })) {
   const [mode, commands] = JSON.parse(line);

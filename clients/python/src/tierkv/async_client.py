@@ -97,14 +97,15 @@ class AsyncClient:
         must be repeated, this method queues nothing and raises `IndeterminateError` until `flush`.
         If that write has a `request_id`, later writes of its key fail until it has been repeated.
         """
-        submission = Submission(get_calling_task(), has_stored_id=request_id is not None)
+        submission = self._writer.create_submission(has_stored_id=request_id is not None)
         return self._add_write(commands, request_id, submission)
 
     def flush(self) -> Coroutine[Any, Any, None]:
         """Wait for the submitted writes, and raise an error if any failed since the previous call.
 
         A failed command inside a transaction counts. `AlreadyAppliedError` does not. The error can
-        be that of another task's write, whose own `flush` raises too.
+        be that of another task's write, whose own `flush` raises too. A further call before
+        the replay raises again if the write has a `request_id`.
         """
         return self._writer.flush(get_calling_task())
 

@@ -6,7 +6,7 @@ of one key share a batch only if their order does not matter.
 
 import asyncio
 import time
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from itertools import count, islice
 from typing import Any
@@ -21,7 +21,15 @@ from tierkv.errors import (
     is_transient,
     is_write_result,
 )
-from tierkv.failed_writes import FailedWrites, Identity, Position, create_probe, parse_probe_reply
+from tierkv.failed_writes import (
+    FailedWrites,
+    Identity,
+    Position,
+    create_probe,
+    get_cancellation_marker,
+    parse_probe_reply,
+    resolve_applied_reply,
+)
 from tierkv.failure_reports import FailureReports, Task, get_calling_task
 from tierkv.pipeline_pool import PipelinePool, yield_if_due
 from tierkv.requests import BACKOFF, Command, get_name
@@ -109,6 +117,15 @@ class BatchWriter:
         self._capacity_waiters: dict[_CapacityWaiter, None] = {}
         self._is_restart_requested = False
         self._is_closed = False
+        self._has_overflowed = False
+        # The pool has one connection, and `flush` sends probes beside the sender.
+        self._pipeline_lock = asyncio.Lock()
+
+    def create_submission(self, *, has_stored_id: bool) -> Submission:
+        """Must be called in the task and the context of the caller of `submit`."""
+        task = get_calling_task()
+        self._reports.register_submit(task)
+        return Submission(task, has_stored_id)
 
     async def add_write(
         self, commands: Sequence[Command], request_id: str, submission: Submission | None
@@ -128,36 +145,66 @@ class BatchWriter:
             frames = [("MULTI",), once, *commands, ("EXEC",)]
         request = self._pool.pack_commands(frames)
         commutation_class = _get_commutation_class(commands, names)
-        await self._acquire_capacity(request_id, _CapacityWaiter(keys, submission is not None))
+        is_admitted = await self._acquire_capacity(_CapacityWaiter(keys, submission is not None))
         is_delete = any(map(may_delete, commands))
         is_replayed = submission is not None and submission.has_stored_id
-        future = asyncio.get_running_loop().create_future()
-        self._queue.append(
-            _Write(
-                next(self._sequences),
-                (bytes(self._pool.encoder.encode(commands[0][1])), request_id),
-                keys,
-                commutation_class,
-                is_replayed,
-                submission.task if submission else None,
-                is_delete,
-                request_id,
-                request,
-                len(frames),
-                future,
-                submission,
-                submission is None or is_replayed or is_delete,
-            )
+        write = _Write(
+            next(self._sequences),
+            (bytes(self._pool.encoder.encode(commands[0][1])), request_id),
+            keys,
+            commutation_class,
+            is_replayed,
+            submission.task if submission else None,
+            is_delete,
+            request_id,
+            request,
+            len(frames),
+            asyncio.get_running_loop().create_future(),
+            submission,
+            submission is None or is_replayed or is_delete,
         )
+        if not is_admitted:
+            # The stream's replay repeats a refused submit too.
+            if is_replayed:
+                self._failed_writes.append_write(write.copy_position(is_withheld=True))
+            raise NotSentError(request_id)
+        self._queue.append(write)
         self._start_sender()
         await yield_if_due(len(self._queue))
-        return future
+        return write.future
 
     async def flush(self, task: Task | None) -> None:
         """Wait for the outcome of each write that is queued now, and raise any unreported error."""
         self._reports.register_flush(task)
         await self._wait_for_queued_writes()
+        self._check_overflow()
         self._reports.raise_for_flush(task)
+        if is_covered := self._reports.get_submitter_filter(task):
+            failed_writes = self._failed_writes.list_replayed_writes()
+            await self._check_writes_have_run(
+                task, [write.identity for write in failed_writes if is_covered(write.task)]
+            )
+        self._reports.record_flush_result(task, has_raised=False)
+
+    async def _check_writes_have_run(self, task: Task | None, identities: list[Identity]) -> None:
+        """Raise for the `flush` of `task`, unless some process has replayed all of `identities`."""
+        remaining = iter(identities)
+        # The first probe usually decides.
+        chunk_size = 1
+        while chunk := list(islice(remaining, chunk_size)):
+            results = {} if self._is_closed else await self._run_probes(chunk, is_cancelling=False)
+            for identity in chunk:
+                if results.get(identity) is not True:
+                    self._reports.record_flush_result(task, has_raised=True)
+                    raise IndeterminateError(identity[1])
+                self._failed_writes.remove_write(identity)
+            chunk_size = _MAX_BATCH_WRITES
+
+    def _check_overflow(self) -> None:
+        """A write that is not remembered could be overtaken, so an overflow is permanent."""
+        self._has_overflowed |= self._failed_writes.is_overflowing()
+        if self._has_overflowed:
+            raise RuntimeError("too many failed submits await a replay; replay with a new client")
 
     async def close(self) -> None:
         """Finish the writes that are queued or wait for capacity, and raise any unreported error.
@@ -180,22 +227,25 @@ class BatchWriter:
             await self._pool.close()
         self._reports.raise_for_close(get_calling_task())
 
-    async def _acquire_capacity(self, request_id: str, waiter: _CapacityWaiter) -> None:
-        """Wait for capacity, and raise if the write would overtake one that must be repeated."""
+    async def _acquire_capacity(self, waiter: _CapacityWaiter) -> bool:
+        """Wait for capacity. Return False if the write would overtake one that must be repeated."""
         self._capacity_waiters[waiter] = None
         try:
             await self._capacity.acquire()
         finally:
             del self._capacity_waiters[waiter]
-        # A `flush` can have reported a failure during the wait.
-        is_withheld = waiter.is_submit and self._reports.is_replay_pending()
-        if self._is_closed or waiter.follows_failure or is_withheld:
-            self._capacity.release()
-            raise (
-                RuntimeError("the client is closed")
-                if self._is_closed
-                else NotSentError(request_id)
-            )
+        is_admitted = False
+        try:
+            if self._is_closed:
+                raise RuntimeError("the client is closed")
+            self._check_overflow()
+            # A `flush` can have reported a failure during the wait.
+            is_withheld = waiter.is_submit and self._reports.is_replay_pending()
+            is_admitted = not (waiter.follows_failure or is_withheld)
+            return is_admitted
+        finally:
+            if not is_admitted:
+                self._capacity.release()
 
     async def _wait_for_queued_writes(self) -> None:
         for write in list(self._queue):
@@ -235,21 +285,43 @@ class BatchWriter:
         """Return the replies. The pipeline's error stands for each one that has not arrived."""
         replies: list[Any] = []
         try:
-            await self._pool.run_pipeline(request, reply_count, replies)
+            async with self._pipeline_lock:
+                await self._pool.run_pipeline(request, reply_count, replies)
         except Exception as error:
             replies += [error] * (reply_count - len(replies))
         return replies
+
+    async def _run_probes(
+        self, identities: Iterable[Identity], *, is_cancelling: bool
+    ) -> dict[Identity, bool | Exception]:
+        probes = {item: create_probe(item, is_cancelling=is_cancelling) for item in identities}
+        if not probes:
+            return {}
+        replies = await self._run_pipeline(self._pool.pack_commands(probes.values()), len(probes))
+        return dict(zip(probes, map(parse_probe_reply, replies), strict=True))
+
+    async def _cancel_writes(self, identities: set[Identity]) -> dict[Identity, bool | Exception]:
+        """Record the marker of each identity, and then the identity itself."""
+        markers = {identity: get_cancellation_marker(identity) for identity in identities}
+        marker_results = await self._run_probes(markers.values(), is_cancelling=True)
+        results = {identity: marker_results[marker] for identity, marker in markers.items()}
+        marked = [identity for identity, result in results.items() if result is True]
+        return results | await self._run_probes(marked, is_cancelling=True)
 
     async def _probe_writes(
         self, blockers: dict[Position, list[Position]]
     ) -> dict[Identity, bool | Exception]:
         """Return whether each write and each of its blockers has run, and forget such blockers."""
-        is_cancelling = {write.identity: False for write in blockers}
-        for blocker in set().union(*blockers.values()):
-            is_cancelling.setdefault(blocker.identity, not blocker.is_replayed)
-        probes = [create_probe(key, is_cancelling=value) for key, value in is_cancelling.items()]
-        replies = await self._run_pipeline(self._pool.pack_commands(probes), len(probes))
-        results = dict(zip(is_cancelling, map(parse_probe_reply, replies), strict=True))
+        identities = (write.identity for write in set(blockers).union(*blockers.values()))
+        results = await self._run_probes(identities, is_cancelling=False)
+        unrepeated = {
+            blocker.identity
+            for write, own_blockers in blockers.items()
+            if results[write.identity] is False
+            for blocker in own_blockers
+            if not blocker.is_replayed and results[blocker.identity] is False
+        }
+        results |= await self._cancel_writes(unrepeated - {write.identity for write in blockers})
         for identity, result in results.items():
             if result is True:
                 self._failed_writes.remove_write(identity)
@@ -289,18 +361,22 @@ class BatchWriter:
         request = b"".join(write.request for write in batch)
         replies = await self._run_pipeline(request, sum(write.reply_count for write in batch))
         remaining_replies = iter(replies)
-        failures: list[tuple[_Write, Exception]] = []
+        results: dict[_Write, Any] = {}
         for write_count, write in enumerate(batch, 1):
             await yield_if_due(write_count)
             own_replies = list(islice(remaining_replies, write.reply_count))
             errors = (reply for reply in own_replies if isinstance(reply, Exception))
-            result = next(errors, own_replies[-1])
+            results[write] = next(errors, own_replies[-1])
+        await self._resolve_applied_replies(results)
+        failures: list[tuple[_Write, Exception]] = []
+        for write_count, (write, result) in enumerate(results.items(), 1):
+            await yield_if_due(write_count)
             if isinstance(result, Exception):
                 if is_transient(result) and self._record_failure(write) < self._retry_timeout:
                     continue
                 is_repeat = write.attempt_count > 1
                 result = get_outcome_error(result, write.request_id, is_repeat=is_repeat) or result
-                if write.is_replayed and str(result).endswith("; split it"):
+                if write.is_replayed and "; split it" in str(result):
                     result = await self._record_refusal(write, result)
                 if not is_write_result(result):
                     failures.append((write, result))
@@ -312,8 +388,17 @@ class BatchWriter:
         if failures:
             self._fail_writes(failures)
 
+    async def _resolve_applied_replies(self, results: dict[_Write, Any]) -> None:
+        """Replace each `APPLIED` in `results` that can stem from a cancellation."""
+        if writes := [write for write in results if has_error_code(results[write], ["APPLIED"])]:
+            markers = (get_cancellation_marker(write.identity) for write in writes)
+            probes = [create_probe(marker, is_cancelling=False) for marker in markers]
+            replies = await self._run_pipeline(self._pool.pack_commands(probes), len(probes))
+            for write, reply in zip(writes, replies, strict=True):
+                results[write] = resolve_applied_reply(results[write], reply)
+
     async def _record_refusal(self, write: _Write, refusal: Exception) -> Exception:
-        """Keep a replay from applying `write`. A node of an earlier release has not recorded its ID."""
+        """Keep a replay from applying `write`. The node may not have recorded its ID."""
         probe = self._pool.pack_commands([create_probe(write.identity, is_cancelling=True)])
         [reply] = await self._run_pipeline(probe, 1)
         return refusal if parse_probe_reply(reply) is True else IndeterminateError(write.request_id)
@@ -324,13 +409,13 @@ class BatchWriter:
         """Finish writes that have no result, and all queued writes of their keys.
 
         `is_withheld` says that they would overtake a failed write. Such failures stop no `submit`
-        if they are remembered, because another consumer must reach that write in its replay.
+        below the limit, because another consumer must reach that write in its replay.
         """
-        is_remembered = is_withheld and not self._failed_writes.is_full()
+        allows_submits = is_withheld and not self._failed_writes.is_full()
         uncertain_keys: set[bytes] = set()
         for write, error in failures:
             uncertain_keys |= write.keys
-            self._finish_write(write, error, is_remembered=is_remembered)
+            self._finish_write(write, error, allows_submits=allows_submits)
         # The caller repeats such a write, so later writes of its keys must not run first.
         first_sequence = min(self._failed_writes.get_sequence(write) for write, _ in failures)
         for write in self._queue:
@@ -338,7 +423,7 @@ class BatchWriter:
             if not write.is_finished and is_later and write.keys & uncertain_keys:
                 uncertain_keys |= write.keys
                 failures.append((write, IndeterminateError(write.request_id)))
-                self._finish_write(*failures[-1], is_remembered=is_remembered)
+                self._finish_write(*failures[-1], allows_submits=allows_submits)
         is_replay_pending = self._reports.is_replay_pending()
         for waiter in self._capacity_waiters:
             if waiter.keys & uncertain_keys or (waiter.is_submit and is_replay_pending):
@@ -350,12 +435,11 @@ class BatchWriter:
         self, failures: Sequence[tuple[_Write, Exception]], is_withheld: bool
     ) -> None:
         positions: list[Position] = []
-        is_full = self._failed_writes.is_full()
         for write, error in failures:
             # No repeat can apply a write whose ID has expired.
             if has_error_code(error.__cause__ or error, ["EXPIREDID"]):
                 self._failed_writes.remove_write(write.identity)
-            elif write.attempt_count > 0 or not is_full:
+            else:
                 is_unsent = is_withheld and write.attempt_count == 0
                 positions.append(write.copy_position(is_withheld=is_unsent))
         self._failed_writes.add_writes(positions)
@@ -367,12 +451,12 @@ class BatchWriter:
             write.first_failure_time = now
         return now - write.first_failure_time
 
-    def _finish_write(self, write: _Write, result: Any, *, is_remembered: bool = False) -> None:
+    def _finish_write(self, write: _Write, result: Any, *, allows_submits: bool = False) -> None:
         if write.is_finished:
             return
         write.is_finished = True
         if write.submission is not None:
-            stops_submits = not (is_remembered and write.is_replayed)
+            stops_submits = not (allows_submits and write.is_replayed)
             for reply in result if isinstance(result, list) else [result]:
                 if isinstance(reply, Exception) and not isinstance(reply, AlreadyAppliedError):
                     self._reports.record_failure(write.submission.task, reply, stops_submits)

@@ -19,6 +19,7 @@ from tierkv.errors import (
     has_error_code,
     is_transient,
 )
+from tierkv.failed_writes import create_probe, get_cancellation_marker, resolve_applied_reply
 from tierkv.node_pipelines import reload_slot_map, run_pipelines
 from tierkv.requests import BACKOFF, Command, check_retry_timeout, create_request_id, get_key
 
@@ -64,6 +65,7 @@ class Client:
         return self._run_once(
             request_id,
             lambda once_id, _: self._send_command("ONCE", arguments[1], once_id, *arguments),
+            key=arguments[1],
         )
 
     def execute_transaction(
@@ -78,7 +80,9 @@ class Client:
         if len({self.redis.keyslot(key) for key in keys}) != 1:
             raise ValueError("commands must be one or more commands whose keys share a slot")
         return self._run_once(
-            request_id, lambda once_id, _: self._send_transaction(keys[0], once_id, encoded)
+            request_id,
+            lambda once_id, _: self._send_transaction(keys[0], once_id, encoded),
+            key=keys[0],
         )
 
     def execute_batch(
@@ -203,8 +207,17 @@ class Client:
             time.sleep(min(BACKOFF.compute(failure_count), remaining_seconds))
             failure_count = min(failure_count + 1, 16)
 
-    def _run_once(self, request_id: str | None, send: Callable[[str, bool], _Reply]) -> _Reply:
-        """Call `send` with the request ID, and with whether the call is a repeat."""
+    def _run_once(
+        self,
+        request_id: str | None,
+        send: Callable[[str, bool], _Reply],
+        *,
+        key: bytes | None = None,
+    ) -> _Reply:
+        """Call `send` with the request ID, and with whether the call is a repeat.
+
+        `key` is the write's first key. It is None for a batch, whose IDs are never cancelled.
+        """
         once_id = create_request_id() if request_id is None else request_id
         self._encode_command(("ONCE", once_id))
         attempt_count = 0
@@ -212,7 +225,14 @@ class Client:
         def send_attempt() -> _Reply:
             nonlocal attempt_count
             attempt_count += 1
-            return send(once_id, attempt_count > 1)
+            try:
+                return send(once_id, attempt_count > 1)
+            except CLIENT_ERRORS as error:
+                if key is None or not has_error_code(error, ["APPLIED"]):
+                    raise
+                probe = create_probe(get_cancellation_marker((key, once_id)), is_cancelling=False)
+                [reply] = run_pipelines(self.redis, [(key, probe)])
+                raise resolve_applied_reply(error, reply) from None
 
         try:
             return self._retry(send_attempt)

@@ -33,6 +33,10 @@ class NotSentError(IndeterminateError):
         )
 
 
+class HandshakeError(exceptions.ResponseError):
+    """A node refused the setup of a connection, so it has not seen the request."""
+
+
 class AlreadyAppliedError(exceptions.RedisError):
     """The request ID ran once, earlier, and the cluster no longer keeps its reply."""
 
@@ -50,7 +54,12 @@ _ACCESS_ERRORS = (
     exceptions.AuthenticationError,
     exceptions.AuthorizationError,
     exceptions.NoPermissionError,
+    HandshakeError,
 )
+# Prefixes of `ERR` replies that depend on the state of a connection or node, not on the write.
+_NODE_FAULTS = ("Protocol error", "internal error")
+# Prefixes of `ERR` replies that depend on a node's release or settings.
+_NODE_LIMITS = ("unknown command", "a write of")
 
 
 def has_error_code(error: BaseException, codes: Sequence[str]) -> bool:
@@ -85,8 +94,10 @@ def is_transient(error: BaseException) -> bool:
 
 
 def is_unknown(error: BaseException) -> bool:
-    """Return whether `error` says that the record of an earlier attempt may be unreadable."""
-    return has_error_code(error, ["CORRUPT", "EXPIREDID"])
+    """Return whether `error` says that the record of an earlier attempt gave no answer."""
+    return has_error_code(error, ["CORRUPT", "EXPIREDID", "CANCELLED"]) or str(error).startswith(
+        _NODE_FAULTS
+    )
 
 
 def is_write_result(error: BaseException) -> bool:
@@ -103,9 +114,10 @@ def get_outcome_error(error: Exception, request_id: str, *, is_repeat: bool) -> 
     """
     outcome: Exception
     is_denied = isinstance(error, _ACCESS_ERRORS) and not is_transient(error)
+    is_denied |= str(error).startswith(_NODE_LIMITS)
     if has_error_code(error, ["APPLIED"]):
         outcome = AlreadyAppliedError(str(error))
-    elif is_write_result(error) or (is_denied and not is_repeat):
+    elif not is_repeat if is_denied else is_write_result(error):
         return None
     else:
         # Even a refusal such as OOM says nothing about earlier attempts.

@@ -6,11 +6,14 @@ such a write by itself: the application may have given up on it, and its key may
 """
 
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from hashlib import sha256
 from itertools import islice
 from typing import Any
 
-from tierkv.errors import has_error_code
+from redis.exceptions import ResponseError
+
+from tierkv.errors import has_error_code, is_write_result
 from tierkv.failure_reports import Task
 from tierkv.requests import Command
 
@@ -19,6 +22,7 @@ Identity = tuple[bytes, str]
 
 _MAX_BLOCKERS_PER_KEY = 256
 _FUTURE_TIME_MS = 2**62
+_OVERFLOW_FACTOR = 5
 
 
 @dataclass(eq=False, slots=True)
@@ -32,21 +36,23 @@ class Position:
     commutation_class: object
     # The write was submitted with the caller's request ID.
     is_replayed: bool
-    # The task that submitted the write. For a failed write, it is None unless that was withheld.
+    # The task that submitted the write.
     task: Task | None
     is_delete: bool
+    # The write failed, and no attempt of it has been sent.
+    is_withheld: bool = field(default=False, kw_only=True)
 
     def copy_position(self, *, is_withheld: bool) -> "Position":
         """Return a copy without the fields of a subclass, such as the write's values."""
-        task = self.task if is_withheld else None
         return Position(
             self.sequence,
             self.identity,
             self.keys,
             self.commutation_class,
             self.is_replayed,
-            task,
+            self.task,
             self.is_delete,
+            is_withheld=is_withheld,
         )
 
     def conflicts_with(self, write: "Position") -> bool:
@@ -55,7 +61,8 @@ class Position:
         A withheld write does not block other consumers, whose refusals would block further writes.
         A delete keeps its order all the same.
         """
-        is_independent = self.task and write.task not in (None, self.task) and not self.task.done()
+        task = self.task if self.is_withheld else None
+        is_independent = task and write.task not in (None, task) and not task.done()
         has_delete = self.is_delete or write.is_delete
         return self.commutation_class != write.commutation_class and (
             has_delete or not is_independent
@@ -85,6 +92,25 @@ def parse_probe_reply(reply: Any) -> bool | Exception:
     return results.get(str(reply), reply)
 
 
+def get_cancellation_marker(identity: Identity) -> Identity:
+    """Return the identity that is recorded, for good, before a probe cancels a failed `write`."""
+    key, request_id = identity
+    return key, f"cancelled:{sha256(str(request_id).encode()).hexdigest()}"
+
+
+def resolve_applied_reply(error: Exception, marker_reply: Any) -> Exception:
+    """Return the error of a write that got `APPLIED`, given the reply to the probe of its marker.
+
+    Once its reply is erased, the record of a cancelling probe equals that of the write.
+    """
+    is_marked = parse_probe_reply(marker_reply)
+    if isinstance(is_marked, Exception):
+        # A release that rejects the probe has cancelled nothing.
+        return error if is_write_result(is_marked) else is_marked
+    message = "CANCELLED a replay has cancelled this request ID, unless its write ran first"
+    return ResponseError(message) if is_marked else error
+
+
 class FailedWrites:
     def __init__(self, max_count: int) -> None:
         self._max_count = max_count
@@ -97,27 +123,39 @@ class FailedWrites:
     def is_full(self) -> bool:
         return len(self._positions) >= self._max_count
 
+    def is_overflowing(self) -> bool:
+        return len(self._positions) >= _OVERFLOW_FACTOR * self._max_count
+
     def get_sequence(self, position: Position) -> int:
         """Return the `sequence` of the write's first attempt, which a replay keeps."""
-        return self._positions.get(position.identity, position).sequence
+        return min(position.sequence, self._positions.get(position.identity, position).sequence)
+
+    def list_replayed_writes(self) -> list[Position]:
+        return [position for position in self._positions.values() if position.is_replayed]
+
+    def append_write(self, position: Position) -> None:
+        """Add `position`, whose `sequence` must be the highest, unless it is a repeat."""
+        if position.identity not in self._positions:
+            self._positions[position.identity] = position
+            for key in position.keys:
+                self._positions_by_key.setdefault(key, {})[position.identity] = position
 
     def add_writes(self, positions: Iterable[Position]) -> None:
         """Add the replayed writes among `positions`, and the others that precede such a write."""
         candidates = dict(self._positions)
         for position in positions:
             first_attempt = candidates.setdefault(position.identity, position)
-            first_attempt.task = first_attempt.task and position.task
+            first_attempt.is_withheld &= position.is_withheld
+            first_attempt.sequence = min(first_attempt.sequence, position.sequence)
         kept: list[Position] = []
         kept_keys: set[bytes] = set()
         for position in sorted(candidates.values(), key=lambda position: -position.sequence):
             if position.is_replayed or position.keys & kept_keys:
                 kept_keys |= position.keys
                 kept.append(position)
-        self._positions = {position.identity: position for position in reversed(kept)}
-        self._positions_by_key = {}
-        for identity, position in self._positions.items():
-            for key in position.keys:
-                self._positions_by_key.setdefault(key, {})[identity] = position
+        self._positions, self._positions_by_key = {}, {}
+        for position in reversed(kept):
+            self.append_write(position)
 
     def record_rejection(self, identity: Identity) -> None:
         """Admit the replay of a write that got an error. An invalid one leaves no record to probe."""
@@ -135,20 +173,16 @@ class FailedWrites:
     def find_blockers(self, batch: Sequence[Position]) -> dict[Position, list[Position]]:
         """Return the first failed writes that must have run before each write of `batch`.
 
-        Writes of one key in `batch` must commute. At `max_count`, a new write cannot be remembered,
-        so it follows every failed one.
+        Writes of one key in `batch` must commute.
         """
         if not self._positions:
             return {}
-        oldest = list(
-            islice(self._positions.values(), _MAX_BLOCKERS_PER_KEY if self.is_full() else 0)
-        )
         conflicts: dict[tuple[bytes, Task | None], list[Position]] = {}
         blockers: dict[Position, list[Position]] = {}
         for write in batch:
             if write.identity in self._rejected_identities:
                 continue
-            sequence, is_repeat = self.get_sequence(write), write.identity in self._positions
+            sequence = self.get_sequence(write)
             earlier: list[Position] = []
             for key in write.keys:
                 if (key, write.task) not in conflicts:
@@ -160,6 +194,6 @@ class FailedWrites:
                 )
             # A write that has no replay may never be repeated, so it is cancelled instead.
             replayed = [other for other in earlier if other.is_replayed]
-            if selected := replayed or (earlier if is_repeat else oldest):
+            if selected := replayed or earlier:
                 blockers[write] = selected
         return blockers

@@ -8,6 +8,7 @@ from redis.asyncio import ConnectionPool
 from redis.asyncio.connection import AbstractConnection
 from redis.exceptions import ResponseError, TimeoutError
 
+from tierkv.errors import HandshakeError, is_write_result
 from tierkv.requests import Command
 
 _ITEMS_PER_YIELD = 64
@@ -62,7 +63,12 @@ class PipelinePool:
         await self._pool.disconnect()
 
     async def _exchange(self, request: bytes, reply_count: int, replies: list[Any]) -> None:
-        connection = await self._pool.get_connection()
+        try:
+            connection = await self._pool.get_connection()
+        except ResponseError as error:
+            if is_write_result(error):
+                raise HandshakeError(str(error)) from error
+            raise
         try:
             await connection.send_packed_command(request)
             for _ in range(reply_count):
