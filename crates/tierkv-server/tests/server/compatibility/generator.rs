@@ -103,11 +103,28 @@ impl Plan {
         self.expect_replies(read, &reply, late_reply);
     }
 
+    /// Adds the ledger entries of a client's and of a mirror's deletion. A mirror ignores only the latter.
+    fn add_ledger_entries(&mut self, stage: usize) {
+        let (deleted, mirrored) = (format!("deleted:{stage}"), format!("mirrored:{stage}"));
+        self.stages[0].push(format!("SET {mirrored} old"));
+        self.stages[stage].push(format!("DEL {deleted}"));
+        self.stages[stage].push(format!("IMPORT {mirrored} 0 IGNOREFLUSH MIRROR REPLACE"));
+        self.expect_reply(format!("GET {mirrored}"), "$null");
+        // The row has expired, so one that passes the ledger gets -3 and creates no key.
+        for (key, option, reply) in
+            [(&deleted, " MIRROR", ":-1"), (&mirrored, "", ":-1"), (&mirrored, " MIRROR", ":-3")]
+        {
+            let command = format!("IMPORT {key} 0 IGNOREFLUSH{option} PXAT 1 STRING old");
+            self.expect_replies(command, reply, &format!("{reply}|-LOSTDELETES"));
+        }
+    }
+
     fn create(now_ms: u64) -> Self {
         let mut plan = Self::default();
         plan.stages[0] = vec!["SET cleared 1".into(), "FLUSHALL".into()];
         plan.expect_reply("GET cleared".into(), "$null");
         (0..KEY_COUNT).for_each(|index| plan.add_key(index, now_ms));
+        (1..plan.stages.len()).for_each(|stage| plan.add_ledger_entries(stage));
 
         // These make the second run large enough to be compressed.
         for index in 0..KEY_COUNT / 2 {
@@ -143,6 +160,7 @@ async fn check_structure(deployment: &Deployment, env: &Env) {
         assert!(parts().any(|part| !part.index_copies.is_empty()));
         assert!(parts().any(|part| !part.inline_segments.is_empty()));
         assert!(manifest.logs.iter().any(|log| log.embedded_copy.is_none()));
+        assert!(namespace > 0 || manifest.tree.ingest.unwrap().last_batch_before_cutoff > 0);
         let stream = manifest.get_open_attachment().unwrap().stream;
         let head = read_pair_head::<StreamManifest>(&backend.create_store(env), stream).await;
         let stream = head.unwrap().manifest;
@@ -179,6 +197,8 @@ async fn write_release(directory: &Path) {
         node.cluster.shut_down().await;
     }
     let [node] = deployment.start_nodes().await;
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    run_commands(&node, &[format!("TIERKV INGEST BEGIN 0 1 {}", env.get_unix_ms())]).await;
     // The first commit creates the stream, the second attaches to it, and the others are in it.
     for commands in plan.stages[3..].iter().flat_map(|stage| stage.chunks(stage.len().div_ceil(2)))
     {
