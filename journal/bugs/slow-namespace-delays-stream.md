@@ -1,9 +1,9 @@
 # Slow log uploads of some namespaces fail writes to the node's other namespaces
 
 - ID: slow-prefix
-- State: open
+- State: partly fixed
 - Found by: an independent model tester of the cluster's fixes
-- Test: `slow_log_uploads_of_two_namespaces_fail_no_write_to_another` in `crates/tierkv-server/tests/server/slow_stores.rs` (expected to fail)
+- Test: `slow_log_uploads_of_two_namespaces_fail_no_write_to_another`, and the expected failure `slow_log_uploads_of_two_namespaces_fail_no_direct_commit_of_another`, in `crates/tierkv-server/tests/server/slow_stores.rs`
 
 ## Symptom
 
@@ -19,8 +19,10 @@ Why they do so more often since [the changes for slow links](writes-time-out-aft
 ## Fix
 
 Those changes at first also answered `OOM` to the small writes, because slow commits counted as the backlog of an outage. That now needs an outage.
-For the timeouts no fix was tried. A window of its own for the stream would separate it from direct commits.
+A stream's log that has waited for 250 ms may now exceed the window, one at a time. If that upload takes over 1 s, the link is probably saturated, and none exceeds the window for 30 s.
+
+Still open: a namespace with a batch of several MiB commits directly, and its log still waits behind the slow ones. A window for each namespace would remove the bound that slow links need.
 
 ## Cost
 
-None.
+On a saturated link, one log beyond the window every 30 s.

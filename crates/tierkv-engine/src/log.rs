@@ -11,7 +11,7 @@ use tierkv_format::{
 };
 use tierkv_runtime::instrument::record_probe;
 use tierkv_runtime::yield_if_due;
-use tierkv_store::{HedgePolicy, Priority, StoreError};
+use tierkv_store::{HedgePolicy, Priority, Store, StoreError};
 
 use crate::backoff::Backoff;
 use crate::engine::Engine;
@@ -78,7 +78,7 @@ impl LogSegment {
         let mut backoff = Backoff::new(MAX_UPLOAD_RETRY_DELAY);
         loop {
             let key = self.info.id.get_object_key(namespace, SegmentKind::Log);
-            if upload_log(engine, &key, &self.bytes, &mut backoff).await {
+            if upload_log(engine, &engine.store, &key, &self.bytes, &mut backoff).await {
                 return;
             }
             *self =
@@ -90,6 +90,7 @@ impl LogSegment {
 /// Retries until the object `key` exists. Returns false if it does not hold `bytes`.
 pub(crate) async fn upload_log(
     engine: &Engine,
+    store: &Store,
     key: &str,
     bytes: &Bytes,
     backoff: &mut Backoff,
@@ -99,15 +100,15 @@ pub(crate) async fn upload_log(
         let policy = match engine.get_commit_copy_count() as u32 - 1 {
             _ if bytes.len() > MAX_HEDGED_BYTES => {
                 let (min_delay, max_delay) = LARGE_HEDGE_DELAYS;
-                let delay = engine.store.get_put_hedge_delay() * LARGE_HEDGE_FACTOR;
+                let delay = store.get_put_hedge_delay() * LARGE_HEDGE_FACTOR;
                 Some(HedgePolicy { delay: delay.clamp(min_delay, max_delay), max_count: 1 })
             }
             0 => None,
             max_count => Some(HedgePolicy { delay: Duration::ZERO, max_count }),
         };
         let result = match policy {
-            None => engine.store.create(key, bytes.clone(), Priority::Commit).await,
-            Some(policy) => engine.store.create_with_hedges(key, bytes.clone(), policy).await,
+            None => store.create(key, bytes.clone(), Priority::Commit).await,
+            Some(policy) => store.create_with_hedges(key, bytes.clone(), policy).await,
         };
         match result {
             Ok(()) => return true,

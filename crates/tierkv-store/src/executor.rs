@@ -26,6 +26,8 @@ const MAX_READ_QUEUE_TIME: Duration = Duration::from_secs(1);
 /// A call outlasts its one large request by this much, so that it sees that request's result.
 const LARGE_CALL_MARGIN: Duration = Duration::from_secs(1);
 const MIN_BULK_COMMIT_BYTES: u64 = 256 << 10;
+/// A shared log that has waited this long for the upload window may exceed it.
+const MAX_SHARED_LOG_QUEUE_TIME: Duration = Duration::from_millis(250);
 
 #[derive(Clone)]
 pub(crate) struct Call<'a> {
@@ -38,6 +40,8 @@ pub(crate) struct Call<'a> {
     pub is_repeatable: bool,
     /// Replaces the adaptive, budgeted hedges.
     pub hedge_policy: Option<HedgePolicy>,
+    /// See [`crate::Store::for_shared_logs`].
+    pub is_shared_log: bool,
 }
 
 impl Call<'_> {
@@ -60,6 +64,7 @@ impl Call<'_> {
                 && self.method == Method::Put
                 && self.is_repeatable
                 && self.byte_count >= MIN_BULK_COMMIT_BYTES,
+            exceeds_window: false,
         }
     }
 }
@@ -89,6 +94,7 @@ impl Executor {
             byte_count: 0,
             is_repeatable: true,
             hedge_policy: None,
+            is_shared_log: false,
         }
     }
 
@@ -160,7 +166,23 @@ impl Executor {
     }
 
     async fn acquire_permit(&self, call: &Call<'_>) -> Result<Permit, StoreError> {
-        self.wait_for_permit(call, self.enqueue_call(call)?).await
+        let permit = self.wait_for_permit(call, self.enqueue_call(call)?);
+        if !call.is_shared_log || !call.is_bulk_upload() {
+            return permit.await;
+        }
+        tokio::select! {
+            biased;
+            permit = permit => permit,
+            Some(permit) = Box::pin(self.acquire_excess_permit(call)) => Ok(permit),
+        }
+    }
+
+    async fn acquire_excess_permit(&self, call: &Call<'_>) -> Option<Permit> {
+        sleep(MAX_SHARED_LOG_QUEUE_TIME).await;
+        let request = RequestInfo { exceeds_window: true, ..call.describe_request() };
+        let permit = self.traffic.enqueue_request(request, call.deadline).ok()?.await.ok()?;
+        record_probe("store.upload_window_exceeded");
+        Some(permit)
     }
 
     /// Runs `call`, whose first request uses `permit`.

@@ -29,6 +29,8 @@ pub struct Store {
     pub(crate) hides_fences: bool,
     /// See [`Self::with_object_length`]. Zero if it is unknown.
     pub(crate) object_length: u64,
+    /// See [`Self::for_shared_logs`].
+    pub(crate) uploads_shared_logs: bool,
     /// How many more ETags that differ from an upload's MD5 overrule its read-back.
     pub(crate) md5_mismatch_budget: Arc<AtomicU8>,
 }
@@ -43,6 +45,7 @@ impl Store {
             unresolved_uploads: Arc::default(),
             hides_fences: false,
             object_length: 0,
+            uploads_shared_logs: false,
             md5_mismatch_budget: Arc::default(),
         }
     }
@@ -50,6 +53,12 @@ impl Store {
     /// Returns a handle whose reads of whole objects have the timeouts for `object_length` bytes.
     pub fn with_object_length(&self, object_length: u64) -> Self {
         Self { object_length, ..self.clone() }
+    }
+
+    /// Returns a handle for logs that many namespaces wait for. One of them at a time may exceed the upload window,
+    /// which the slow uploads of a few namespaces can fill.
+    pub fn for_shared_logs(&self) -> Self {
+        Self { uploads_shared_logs: true, ..self.clone() }
     }
 
     /// Reads a whole object with a request that starts after this call. Never merged with another.

@@ -59,6 +59,7 @@ impl Store {
     }
 
     async fn create_object(&self, call: Call<'_>, bytes: Bytes) -> Result<(), StoreError> {
+        let call = Call { is_shared_log: self.uploads_shared_logs, ..call };
         let call = self.executor.extend_deadline(call, bytes.len() as u64);
         let Call { key, priority, deadline, .. } = call;
         let is_bulk_upload =

@@ -113,9 +113,10 @@ impl Log for SharedLog {
 
     async fn upload(&mut self) {
         let mut backoff = Backoff::new(MAX_UPLOAD_RETRY_DELAY);
+        let store = self.engine.store.for_shared_logs();
         loop {
             let key = self.stream.get_log_key(self.footer.directory.log);
-            if upload_log(&self.engine, &key, &self.bytes, &mut backoff).await {
+            if upload_log(&self.engine, &store, &key, &self.bytes, &mut backoff).await {
                 return;
             }
             self.info.attempt += 1;

@@ -145,10 +145,19 @@ async fn direct_commits_of_many_namespaces_finish_on_a_slow_link_after_an_outage
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn slow_log_uploads_of_two_namespaces_fail_no_write_to_another() {
+    check_writes_beside_slow_namespaces(1 << 20).await;
+}
+
 /// Known issue: journal/bugs/slow-namespace-delays-stream.md
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "a write to a healthy namespace failed")]
-async fn slow_log_uploads_of_two_namespaces_fail_no_write_to_another() {
+async fn slow_log_uploads_of_two_namespaces_fail_no_direct_commit_of_another() {
+    check_writes_beside_slow_namespaces(4 << 20).await;
+}
+
+async fn check_writes_beside_slow_namespaces(row_bytes: usize) {
     let [node] = Deployment::default().start_nodes().await;
     assert_eq!(collect_write_errors(&node, WRITES_PER_SECOND, 5).await, []);
     let find_tag = |namespace| {
@@ -172,7 +181,7 @@ async fn slow_log_uploads_of_two_namespaces_fail_no_write_to_another() {
         let mut replies = Vec::new();
         for _ in 0..10 {
             sleep(Duration::from_millis(500)).await;
-            replies.push(write_row(find_tag(1), 1 << 20).await);
+            replies.push(write_row(find_tag(1), row_bytes).await);
         }
         replies
     };

@@ -1,5 +1,7 @@
 //! Bounds on the requests and bytes in flight.
 
+use std::time::Duration;
+
 use tokio::time::Instant;
 
 use super::RequestInfo;
@@ -19,6 +21,11 @@ const MIN_UPLOAD_WINDOW_BYTES: u64 = 8 << 20;
 const MIN_DOWNLOAD_WINDOW_BYTES: u64 = 128 << 10;
 /// The index of bulk commits in `usages` and `limits`, after the priorities.
 const BULK_COMMIT_INDEX: usize = 5;
+const EXCESS_UPLOAD_INDEX: usize = 6;
+const CLASS_COUNT: usize = 7;
+/// A longer upload beside the window suggests a saturated link, on which further ones would cause timeouts.
+const MAX_EXCESS_UPLOAD_DURATION: Duration = Duration::from_secs(1);
+const EXCESS_UPLOAD_PAUSE: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Usage {
@@ -37,24 +44,30 @@ impl Usage {
 
 pub(super) struct InFlight {
     /// Indexed by [`get_class_index`].
-    usages: [Usage; 6],
+    usages: [Usage; CLASS_COUNT],
     /// Each class has its own share, so none can starve another.
-    limits: [Usage; 6],
+    limits: [Usage; CLASS_COUNT],
     /// Limits the download bytes of each priority.
     download_window: CongestionWindow,
     /// Limits the bytes of bulk commits.
     upload_window: CongestionWindow,
     /// The part of each of `usages` that belongs to bulk uploads.
-    upload_bytes: [u64; 6],
+    upload_bytes: [u64; CLASS_COUNT],
     pub upload_limit: TransferLimit,
     /// Applies to background downloads.
     download_limit: TransferLimit,
     /// When the next background download may start, after one that exceeded the window.
     background_ready_time: Instant,
+    /// When an upload may next exceed the window.
+    excess_ready_time: Instant,
 }
 
 fn get_class_index(request: &RequestInfo) -> usize {
-    if request.is_bulk_commit { BULK_COMMIT_INDEX } else { request.priority as usize }
+    match request.is_bulk_commit {
+        true if request.exceeds_window => EXCESS_UPLOAD_INDEX,
+        true => BULK_COMMIT_INDEX,
+        false => request.priority as usize,
+    }
 }
 
 impl InFlight {
@@ -71,6 +84,7 @@ impl InFlight {
             get_share(1, 6),
             get_share(1, 6),
             commit_limit,
+            Usage { request_count: 1, ..commit_limit },
         ];
         Self {
             usages: Default::default(),
@@ -80,14 +94,18 @@ impl InFlight {
                 config.max_in_flight_bytes,
             ),
             upload_window: CongestionWindow::new(MIN_UPLOAD_WINDOW_BYTES, MAX_UPLOAD_WINDOW_BYTES),
-            upload_bytes: [0; 6],
+            upload_bytes: [0; CLASS_COUNT],
             upload_limit: TransferLimit::new(),
             download_limit: TransferLimit::new(),
             background_ready_time: Instant::now(),
+            excess_ready_time: Instant::now(),
         }
     }
 
     pub fn has_room(&self, request: &RequestInfo) -> bool {
+        if request.exceeds_window && Instant::now() < self.excess_ready_time {
+            return false;
+        }
         let index = get_class_index(request);
         let mut limit = self.limits[index];
         if request.method.is_read() && request.is_paced() {
@@ -155,6 +173,12 @@ impl InFlight {
         } else if upload_limit.record_transfer(transfer, now) {
             // Both directions may share the bottleneck. Otherwise a few round trips undo this.
             download_limit.byte_count = download_limit.byte_count.min(upload_limit.byte_count);
+        }
+    }
+
+    pub fn record_excess_upload(&mut self, sent_at: Instant, now: Instant) {
+        if now - sent_at > MAX_EXCESS_UPLOAD_DURATION {
+            self.excess_ready_time = now + EXCESS_UPLOAD_PAUSE;
         }
     }
 

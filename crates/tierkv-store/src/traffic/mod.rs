@@ -35,6 +35,8 @@ pub(crate) struct RequestInfo {
     pub byte_count: u64,
     /// The upload of a large log segment. These share the upload window; manifests never wait for it.
     pub is_bulk_commit: bool,
+    /// A bulk commit that runs beside the upload window, one at a time.
+    pub exceeds_window: bool,
 }
 
 impl RequestInfo {

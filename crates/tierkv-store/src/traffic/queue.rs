@@ -24,6 +24,7 @@ pub(super) struct LaneKey {
     pub is_read: bool,
     pub is_paced: bool,
     pub is_bulk_commit: bool,
+    pub exceeds_window: bool,
     /// `None` for all prefixes without a limit.
     pub limited_prefix: Option<String>,
 }

@@ -141,6 +141,7 @@ impl TrafficState {
             is_read,
             is_paced: request.is_paced(),
             is_bulk_commit: request.is_bulk_commit,
+            exceeds_window: request.exceeds_window,
             limited_prefix: prefix_rate.map(|_| request.prefix.clone()),
         };
         let queue_length = self.queue.get_length(request.priority);
@@ -232,6 +233,9 @@ impl TrafficState {
         outcome: Outcome,
         now: Instant,
     ) {
+        if request.exceeds_window {
+            self.in_flight.record_excess_upload(sent_at, now);
+        }
         if (request.is_bulk_commit || request.method.is_read() && request.byte_count > 0)
             && matches!(outcome, Outcome::Answered | Outcome::TimedOut)
         {
