@@ -3,7 +3,7 @@
 - ID: K14
 - State: partly fixed
 - Found by: a load test behind a saturated relay
-- Test: `requests_use_the_accepted_connections_of_a_store_that_accepts_no_more` in `crates/tierkv-s3/tests/s3/replies.rs`, and `test_writes_recover_on_a_store_that_accepts_connections_slowly` in `tests/clients/test_overload.py` (expected to fail; it usually passes)
+- Test: `requests_use_the_accepted_connections_of_a_store_that_accepts_no_more` in `crates/tierkv-s3/tests/s3/replies.rs`, and `test_writes_recover_on_a_store_that_accepts_connections_slowly` in `tests/clients/test_overload.py`
 
 ## Symptom
 
@@ -18,8 +18,10 @@ A node opened up to 512 connections at once. A queued connection looks establish
 After 16 new connections have timed out without a reply on any later one, a node allows only four that may still be queued. Other requests take the next idle connection.
 Each prompt reply on a new connection raises the limit, and a probe every 100 ms to 1 s replaces connections that hang (`connection_limit.rs`). A hang on a connection that the store has accepted removes the limit.
 
-With that alone, the first burst still filled the queue, and the cluster converged after 28 s. So a process also starts with a limit of 32, until that has delayed nothing for 10 s. In one run, every write then succeeded from the sixth second on. The Python test, which allows 12 s, passed five runs and failed one on a saturated machine; that failure was not diagnosed.
-A permanent limit was rejected, because it would add round trips to every wide cold fetch.
+With that alone, the first burst still filled the queue, and the cluster converged after 28 s. So a process also starts with a limit of 32, until that has delayed nothing for 10 s. In one run, every write then succeeded from the sixth second on. Beside a compiler on the same four cores, that took 5 to 11 s.
+A permanent limit was rejected, because it would add round trips to every wide cold fetch. Lowering the limit after each slow first reply was tried and dropped: with it, 20 such runs took 6 to 11 s.
+
+The Python test's clients did not reconnect when a node closed their connections in the first seconds. Most runs then measured only one or two nodes, and a run that lost all three would fail. They now reconnect.
 
 ## Cost
 

@@ -1,7 +1,4 @@
-"""Writes that fail, instead of being slowed, when a node lacks store connections or CPU time.
-
-Only timing shows these known issues, so a run may also pass.
-"""
+"""Writes on a node that lacks store connections or CPU time."""
 
 import asyncio
 import itertools
@@ -23,11 +20,6 @@ SUCCESS = b"+OK"
 
 class FailedWritesError(AssertionError):
     """Separates a known issue from a failure of the test's setup."""
-
-
-def expect_failed_writes(name: str) -> pytest.MarkDecorator:
-    reason = f"journal/bugs/{name}.md"
-    return pytest.mark.xfail(reason=reason, raises=FailedWritesError, strict=False)
 
 
 def encode_writes(row_count: int, value_bytes: int) -> bytes:
@@ -88,7 +80,6 @@ async def relay_connections(listener: socket.socket, port: int, accepts_per_seco
             await asyncio.sleep(1 / accepts_per_second)
 
 
-@expect_failed_writes("slow-accepts-stop-writes")
 async def test_writes_recover_on_a_store_that_accepts_connections_slowly(tmp_path: Path) -> None:
     with (
         Cluster(tmp_path, ["--threads=1"]) as cluster,
@@ -104,7 +95,9 @@ async def test_writes_recover_on_a_store_that_accepts_connections_slowly(tmp_pat
         async def run_client(port: int) -> None:
             while not is_listening(port):
                 await asyncio.sleep(0.1)
-            await send_writes(port, itertools.repeat(encode_writes(200, 100)), 0.1, codes)
+            # A node closes the connection of a write that did not start within write_timeout.
+            while True:
+                await send_writes(port, itertools.repeat(encode_writes(200, 100)), 0.1, codes)
 
         async def discard_early_replies() -> None:
             await asyncio.sleep(12)
@@ -114,11 +107,13 @@ async def test_writes_recover_on_a_store_that_accepts_connections_slowly(tmp_pat
         await run_for_duration(20, relay, discard_early_replies(), *map(run_client, cluster.ports))
     # Every node gets every write, and only the owner's reply counts.
     del codes[b"-MOVED"]
-    if codes[SUCCESS] <= 0.9 * codes.total():
-        raise FailedWritesError(codes)
+    assert codes[SUCCESS] > 0.9 * codes.total(), codes
 
 
-@expect_failed_writes("writes-fail-without-cpu-time")
+# Only timing shows this known issue, so a run may also pass.
+@pytest.mark.xfail(
+    reason="journal/bugs/writes-fail-without-cpu-time.md", raises=FailedWritesError, strict=False
+)
 async def test_backfill_is_slowed_on_a_node_that_lacks_cpu_time(tmp_path: Path) -> None:
     """Pauses leave the node 3% of the time. Busy processes would also slow the other tests."""
     with Cluster(tmp_path, ["--threads=1"], node_count=1) as cluster:
