@@ -18,6 +18,7 @@ Two witnesses suffice to declare a failure and to revoke.
 Before a failover, the claimant pings the registered nodes. If its side has fewer than half, it claims only from an owner that does not answer a challenge through the store.
 
 Still open: an even split, as with two zones. Until the challenge ends after 3 s, it looks like the loss of a zone, which must fail over within 2 s. No answer is wrong.
+Challenging in an even split too was tried. No namespace is then taken, but `lost_zone_fails_over_within_two_seconds` takes 4.4 s, so it was not kept.
 
 ## Cost
 

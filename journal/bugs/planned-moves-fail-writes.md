@@ -17,7 +17,15 @@ A write is held for at most 2.8 s, and a move needs several store requests in se
 
 ## Fix
 
-No new fix was tried. A longer hold would pass the `write_timeout` of 3 s, so a fix needs fewer store requests in a move. [Earlier work](../planned-moves.md) ended the failed reads, and raised the hold from 0.7 s.
+A longer hold would pass the `write_timeout` of 3 s, so a fix needs fewer store requests in a move. [Earlier work](../planned-moves.md) ended the failed reads, and raised the hold from 0.7 s.
+
+Two attempts to remove requests failed, and neither was kept:
+
+| Variant | Failed writes in the test | Rule that it weakens |
+|---|---|---|
+| Unchanged | 21 | |
+| The head is read with two concurrent requests, instead of three in sequence | 10 | H2 |
+| Also no check for a later head after the activation | 2 | M4 |
 
 ## Cost
 

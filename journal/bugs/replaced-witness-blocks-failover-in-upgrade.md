@@ -20,6 +20,7 @@ That rule [prevents stale reads](replaced-old-release-serves-stale-reads.md). `s
 Until every 0.1.0 node has stopped, a node with such a predecessor reports no convergence, and `status` names the command.
 
 The failover still needs it. Release 0.1.0 [leaves no proof of an exit](proof-of-exit-is-lost.md) outside its disk, so the predecessor may be cut off and still vote.
+Counting the replacement's report was tried: the failover then works, but `replacement_does_not_revoke_a_witness_that_is_named_only_by_its_node_id` fails. The claimant receives the same messages whether the owner and the predecessor are dead, or cut off together and still confirm reads.
 
 ## Cost
 

@@ -15,7 +15,8 @@ Each successor downloads the failed node's whole stream, up to 256 MiB, which ta
 
 ## Fix
 
-Not attempted. A shorter flush cycle would shrink the stream, at the price of smaller flushes and more compaction; an [earlier trial](../slow-stores.md) did not reach 2 s. Standbys that follow the stream would remove the download.
+A flush cycle of at most 20 s was tried. The test, which takes 3.9 s without it, then passes, but it simulates no CPU time. Interpolating the measurements above gives about 2 s on real nodes, for at least three times as many flushes, so it was not kept.
+An [earlier trial](../slow-stores.md) on real nodes also did not reach 2 s. Standbys that follow the stream would remove the download.
 
 ## Cost
 
