@@ -15,7 +15,7 @@ The second write expired behind the first, and the `EXPIRE` inherited only its r
 
 ## Fix
 
-If its write is refused, an `EXPIRE` continues the unanswered write to that key before it, if that one has started.
+An `EXPIRE` inherits a refusal only if [no earlier write of its key may apply](indirect-expire-waits-too-long.md).
 
 ## Cost
 

@@ -120,13 +120,14 @@ async fn stalled_entry_thread_does_not_separate_a_write_from_its_expiry() {
 
 #[tokio::test(start_paused = true)]
 async fn refusal_of_a_second_write_does_not_separate_the_first_from_its_expiry() {
-    for port in PORTS {
+    let cases = PORTS.into_iter().flat_map(|port| [(port, "HSET 0 c 1"), (port, "HDEL 0 b")]);
+    for (port, last_write) in cases {
         let [node] = Deployment::default().start_nodes().await;
         let mut client = node.connect_to_port(port);
         node.cut_off_store();
         client.send(&["HSET 0 a 1"]).await;
         sleep(Duration::from_millis(2)).await;
-        client.send(&["HSET 0 b 1", "HSET 0 c 1", "EXPIRE 0 900"]).await;
+        client.send(&["HSET 0 b 1", last_write, "EXPIRE 0 900"]).await;
         let replies = client.receive_replies(4).await;
         let ttls = read_final_ttls(&node, 1).await;
         assert!(ttls[0].starts_with(":8"), "{ttls:?} after {replies:?} on {port:?}");
@@ -150,4 +151,87 @@ async fn full_queue_takes_each_expiry_that_directly_follows_its_write() {
     }
     let ttls = read_final_ttls(&node, ROW_COUNT).await;
     assert!(ttls.iter().all(|ttl| ttl.starts_with(":8")), "{ttls:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn outage_does_not_separate_an_mset_from_the_expiry_of_each_key() {
+    let [node] = Deployment::default().start_nodes().await;
+    let mut client = node.connect_to_port(Port::Proxy);
+    node.cut_off_store();
+    client.send(&["MSET {0}first 1 0 1"]).await;
+    sleep(Duration::from_millis(2)).await;
+    let commands =
+        ["SET {0}refused 1", "EXPIRE {0}first 900", "EXPIRE 0 900", "EXPIRE {0}refused 900"];
+    client.send(&commands).await;
+    let replies = client.receive_replies(5).await;
+    let refusals = Vec::from_iter(replies.iter().map(|reply| reply.starts_with("-UNAVAILABLE")));
+    assert_eq!(refusals, [false, true, false, false, true], "{replies:?}");
+    let ttls = read_final_ttls(&node, 1).await;
+    assert!(ttls[0].starts_with(":8"), "{ttls:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn refusal_of_a_write_does_not_separate_an_acknowledged_one_from_its_expiry() {
+    for port in PORTS {
+        let mut deployment = Deployment::default();
+        deployment.engine_config.write_queue_bytes = 64 << 10;
+        let [node] = deployment.start_nodes().await;
+        let mut client = node.connect_to_port(port);
+        client.call("HSET 0 a 1").await;
+        node.cut_off_store();
+        let mut other_client = node.connect();
+        other_client
+            .send(&Vec::from_iter((1..40).map(|row| format!("SET {row} {:04000}", 0))))
+            .await;
+        sleep(Duration::from_millis(1500)).await;
+        client.check_pipeline(&[(&*format!("HSET 0 b {:08000}", 0), "-OOM")]).await;
+        let reply = client.call("EXPIRE 0 900").await;
+        let ttls = read_final_ttls(&node, 1).await;
+        assert!(ttls[0].starts_with(":8"), "{ttls:?} after {reply} on {port:?}");
+    }
+}
+
+/// Each pipeline is sent whole, and in two parts that are split at each of its commands.
+#[tokio::test(start_paused = true)]
+async fn outage_leaves_no_row_of_a_pipeline_without_its_expiry() {
+    const MIDDLE_COMMANDS: [&[&str]; 9] = [
+        &["HSET # b 1", "HSET # c 1", "HSET # d 1", "HSET # e 1"],
+        &["HDEL # b", "HDEL # c"],
+        &["HSET other# a 1"],
+        &["HSET {#}other a 1"],
+        &["HSET {#}other a 1", "EXPIRE {#}other 900"],
+        &["HGET # a"],
+        &["HGET # a", "HSET # b 1"],
+        &["HEXPIRE # 950 FIELDS 1 a"; 4],
+        &["MULTI", "HSET {#}other a 1", "HSET # b 1", "EXEC"],
+    ];
+    let mut failures = Vec::new();
+    for port in PORTS {
+        let [node] = Deployment::default().start_nodes().await;
+        node.cut_off_store();
+        let mut cases = Vec::new();
+        for middle in MIDDLE_COMMANDS {
+            let commands = [&["HSET # a 1"], middle, &["EXPIRE # 900"]].concat();
+            for split_index in 1..=commands.len() {
+                let row = cases.len().to_string();
+                let commands = Vec::from_iter(commands.iter().map(|text| text.replace('#', &row)));
+                let mut client = node.connect_to_port(port);
+                client.send(&commands[..split_index]).await;
+                sleep(Duration::from_millis(2)).await;
+                client.send(&commands[split_index..]).await;
+                cases.push((client, commands, split_index));
+            }
+        }
+        let mut replies = Vec::new();
+        for (client, commands, _) in &mut cases {
+            replies.push(client.receive_replies(commands.len()).await);
+        }
+        let ttls = read_final_ttls(&node, cases.len()).await;
+        for (((_, commands, split_index), replies), ttl) in cases.iter().zip(replies).zip(ttls) {
+            if !ttl.starts_with(":8") {
+                failures.push(format!("{port:?} {commands:?} at {split_index}: {ttl} {replies:?}"));
+            }
+        }
+    }
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
 }

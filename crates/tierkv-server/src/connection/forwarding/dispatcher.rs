@@ -12,11 +12,11 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use smallvec::SmallVec;
 use tierkv_commands::{CommandError, CommandId, CommandKind, Protocol};
-use tierkv_format::Position;
+use tierkv_format::{Position, get_position_slot};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::continuations::{ChainMember, Continuations};
+use super::continuations::{ChainMember, Continuations, may_apply};
 use super::encode_arrival;
 use super::entry_round::send_reads;
 use super::lost_writes::wait_until_settled;
@@ -51,6 +51,8 @@ pub(crate) struct Forward {
     pub is_write: bool,
     /// The first written key and the kind of a write to one slot.
     pub write_target: Option<(Position, WriteKind)>,
+    /// The keys in which a write may store data.
+    pub stored_positions: SmallVec<[Position; 1]>,
     /// With the number of its earlier `WATCH` commands.
     pub watch: Option<(Arc<RemoteWatch>, u32)>,
 }
@@ -60,6 +62,8 @@ struct WriteState {
     was_overtaken: bool,
     may_return_value: bool,
     chain: ChainMember,
+    /// The part's share of [`Forward::stored_positions`].
+    stored_positions: SmallVec<[Position; 1]>,
 }
 
 /// The request for one slot.
@@ -85,7 +89,7 @@ struct Part {
 }
 
 impl Part {
-    /// Gives a continuation whose first write has started half of `write_timeout` from the reply to that,
+    /// Gives an expiry command behind a started write of its key half of `write_timeout` from the reply to that,
     /// so that both are answered within a client timeout of 5 s. Returns whether this is one.
     fn renew_timeouts(&mut self, write_timeout: Duration) -> bool {
         let Some(write) = &mut self.write else { return false };
@@ -252,7 +256,7 @@ impl Dispatcher {
         gate: &WriteGate,
         request: &Request<'_>,
         (protocol, read_timeout): (Protocol, Option<Duration>),
-        Forward { parts, merge, is_write, write_target, watch }: Forward,
+        Forward { parts, merge, is_write, write_target, mut stored_positions, watch }: Forward,
     ) {
         let (batch, part_count) = (request.batch, parts.len());
         let request_bytes = parts.iter().map(|(_, request)| request.len()).sum();
@@ -284,12 +288,18 @@ impl Dispatcher {
             };
         let mut backlog = batch.backlog;
         backlog.record_stall(batch.start_time, false);
+        stored_positions.sort_unstable_by_key(|position| get_position_slot(*position));
+        let count_positions = |end_slot: u16| {
+            stored_positions.partition_point(|position| get_position_slot(*position) < end_slot)
+        };
         for (index, (slot, request)) in parts.into_iter().enumerate() {
             let mut create_write_state = || WriteState {
                 arrival: batch.arrival,
                 was_overtaken: false,
                 may_return_value,
                 chain: self.continuations.add_write(write_target, batch),
+                stored_positions: stored_positions[count_positions(slot)..count_positions(slot + 1)]
+                    .into(),
             };
             let part = Part {
                 sequence,
@@ -499,6 +509,10 @@ impl Dispatcher {
             {
                 Decision::RetryNow
             }
+            // An older write of the message may have expired. `find_refusal` applies its own deadline.
+            (Outcome::Expired, Some(write)) if write.chain.get_renewal_time().is_some() => {
+                Decision::Delay
+            }
             (Outcome::Expired, Some(_)) => {
                 // This also refuses the connection's later writes.
                 let failure = gate.check_age(send_time, send_time).err();
@@ -516,12 +530,15 @@ impl Dispatcher {
     }
 
     /// Ends the flight of each slot in `decisions`, which lists a slot's parts consecutively.
-    fn apply_decisions(&mut self, decisions: Vec<(Part, Decision)>, replies: &mut ReplyQueue) {
+    fn apply_decisions(&mut self, mut decisions: Vec<(Part, Decision)>, replies: &mut ReplyQueue) {
         let (mut held_slots, mut is_held) = (Vec::new(), false);
         for (part, decision) in &decisions {
             if let Decision::Finish(result) = decision {
                 part.record_result(result);
             }
+        }
+        for group in decisions.chunk_by_mut(|(left, _), (right, _)| left.slot == right.slot) {
+            self.renew_waiting_expiries(group);
         }
         let mut decisions = decisions.into_iter().rev().peekable();
         while let Some((mut part, decision)) = decisions.next() {
@@ -550,6 +567,27 @@ impl Dispatcher {
         if !held_slots.is_empty() {
             record_probe("server.forwarded_command_held");
             self.schedule_retry(held_slots);
+        }
+    }
+
+    /// Tells the unfinished expiry commands of one slot which writes of its `group` may apply.
+    fn renew_waiting_expiries(&mut self, group: &mut [(Part, Decision)]) {
+        let mut positions = SmallVec::<[Position; 4]>::new();
+        for (part, decision) in &*group {
+            if let (Some(write), Decision::Finish(result)) = (&part.write, decision)
+                && may_apply(result)
+            {
+                positions.extend_from_slice(&write.stored_positions);
+            }
+        }
+        if positions.is_empty() {
+            return;
+        }
+        positions.sort_unstable();
+        let waiting_parts = self.queues.list_waiting_commands(group[0].0.slot);
+        let parts = group.iter_mut().map(|(part, _)| part).chain(waiting_parts);
+        for write in parts.filter_map(|part| part.write.as_mut()) {
+            write.chain.record_earlier_writes(&positions);
         }
     }
 

@@ -66,6 +66,11 @@ impl<C: QueuedCommand> SlotQueues<C> {
         }
     }
 
+    /// Returns the commands that wait behind the group of `slot`.
+    pub fn list_waiting_commands(&mut self, slot: u16) -> impl Iterator<Item = &mut C> {
+        self.queues.get_mut(&slot).expect("the slot is in flight").iter_mut()
+    }
+
     pub fn release_slot(&mut self, slot: u16) {
         match self.queues.entry(slot) {
             Entry::Occupied(queue) if queue.get().is_empty() => drop(queue.remove()),

@@ -4,6 +4,7 @@ mod split;
 
 use std::sync::Arc;
 
+use smallvec::SmallVec;
 use tierkv_commands::{CommandError, CommandId, CommandKind, KeyRange, Role};
 use tierkv_format::key::get_position_slot;
 
@@ -92,11 +93,18 @@ impl Session {
             },
         };
         let is_write = command.role == Role::Write;
-        let write_target =
-            (request.first_key.filter(|_| is_write && parts.len() == 1)).map(|key| {
-                (key.position, WriteKind::from_request(request.command.id, request.arguments))
-            });
-        let forward = Forward { parts, merge, is_write, write_target, watch: None };
+        let kind = is_write.then(|| WriteKind::from_request(command.id, arguments));
+        let first_position = request.first_key.map(|key| key.position);
+        let write_target = first_position.filter(|_| parts.len() == 1).zip(kind);
+        let stored_positions = match (kind.is_some_and(WriteKind::stores_data), request.key_count) {
+            (false, _) => SmallVec::new(),
+            (true, 1) => first_position.into_iter().collect(),
+            (true, _) => {
+                request.hash_keys(self.worker.server.key_hasher).map(|key| key.position).collect()
+            }
+        };
+        let forward =
+            Forward { parts, merge, is_write, write_target, stored_positions, watch: None };
         if is_write
             && self.is_write_window_full(request)
             && !self.is_continuation(request, &forward)
@@ -181,6 +189,7 @@ impl Session {
             merge: Merge::First,
             is_write: false,
             write_target: None,
+            stored_positions: SmallVec::new(),
             watch: Some((watch.remote.clone(), watch.command_count)),
         };
         (watch.command_count, watch.size_bytes) = (watch.command_count + 1, size_bytes);
@@ -209,11 +218,13 @@ impl Session {
             (false, None) => return Ok(None),
         };
         let watch = watch.map(|watch| (watch.remote, watch.command_count));
-        let mut positions = script.get_positions().iter().filter(|_| parts.len() == 1);
-        let position = positions.find_map(|(position, is_written)| is_written.then_some(*position));
-        let write_target = position.zip(script.get_write_kind());
-        let forward =
-            Forward { parts, merge, is_write: !script.is_read_only(), write_target, watch };
+        let (kind, is_write) = (script.get_write_kind(), !script.is_read_only());
+        let positions = (script.get_positions().iter())
+            .filter_map(|(position, is_written)| is_written.then_some(*position));
+        let write_target = positions.clone().next().filter(|_| parts.len() == 1).zip(kind);
+        let stored_positions =
+            positions.filter(|_| kind.is_some_and(WriteKind::stores_data)).collect();
+        let forward = Forward { parts, merge, is_write, write_target, stored_positions, watch };
         Ok(Some(self.forward_command(request, forward)))
     }
 }
