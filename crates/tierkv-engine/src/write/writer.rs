@@ -213,14 +213,16 @@ impl Writer {
             true => Arc::new(AtomicBool::new(true)),
             false => state.watches.register(key.position),
         };
+        // An expiry that must follow a queued request is not visible yet, so it follows the watch too.
+        let get_start_ms = || {
+            let now_ms = self.context.clock.get_time().now_ms;
+            let dependency = state.expiry_dependencies.find_elapsed(key.position, now_ms);
+            dependency.map_or(now_ms, |dependency| dependency.expiry_ms)
+        };
         Watch {
             key: key.to_owned_key(),
             epoch: self.context.epoch,
-            pin: Arc::new(
-                self.context
-                    .expiry_index
-                    .pin_watch(key.position, || self.context.clock.get_time().now_ms),
-            ),
+            pin: Arc::new(self.context.expiry_index.pin_watch(key.position, get_start_ms)),
             is_changed,
             clear: state.watches.watch_clear(),
         }

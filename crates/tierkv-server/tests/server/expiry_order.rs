@@ -481,3 +481,21 @@ async fn write_that_sets_an_expiry_time_precedes_the_millisecond_of_that_time() 
     );
     assert_eq!([&write_replies[2], &read_replies[0]], ["$1", "*[$null $new]"]);
 }
+
+/// The `WATCH` precedes the read of `balance`, and that the transaction which saw `lease` alive.
+#[tokio::test(start_paused = true)]
+async fn watch_fails_on_an_expiry_that_follows_a_queued_transaction() {
+    for (pause_steps, expected_balance, is_aborted) in [(5, "$old", true), (0, "$new", false)] {
+        let fixture = Fixture::start(64 << 20).await;
+        fixture.run_pipeline(Duration::ZERO, &["SET @lease held PX 400", "SET @balance old"]).await;
+        fixture.pause_commits(pause_steps * STEP);
+        let transaction = ["MULTI", "GET @lease", "SET @balance new", "EXEC"];
+        let watched_transaction = ["WATCH @lease", "GET @balance", "MULTI", "SET @log old", "EXEC"];
+        let (_, replies) = tokio::join!(
+            fixture.run_pipeline(Duration::ZERO, &transaction),
+            fixture.run_pipeline(3 * STEP, &watched_transaction),
+        );
+        assert_eq!(replies[1], expected_balance);
+        assert_eq!(replies[4].contains("null"), is_aborted, "{replies:?}");
+    }
+}
