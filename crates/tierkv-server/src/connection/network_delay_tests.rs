@@ -1,6 +1,7 @@
 use super::*;
 
 const HEALTHY_PATH: PathState = PathState {
+    last_send_time: None,
     min_round_trip_time: Duration::from_millis(1),
     round_trip_time: Duration::from_millis(40),
     retransmission_timeout: Duration::from_millis(250),

@@ -31,6 +31,8 @@ pub(crate) struct PathState {
     /// It is smoothed, and includes the client's delay of acknowledgements.
     pub round_trip_time: Duration,
     pub retransmission_timeout: Duration,
+    /// When the kernel last transmitted output, for which the client's window must have had room.
+    pub last_send_time: Option<Instant>,
     /// The segments that this end has sent again.
     pub retransmission_count: u32,
     /// The segments that have arrived before an earlier one.

@@ -95,6 +95,7 @@ pub(super) fn read_socket_state(stream: &TcpStream) -> Option<SocketState> {
         min_round_trip_time: Duration::from_micros(info.tcpi_min_rtt.min(info.tcpi_rtt).into()),
         round_trip_time: Duration::from_micros(info.tcpi_rtt.into()),
         retransmission_timeout: Duration::from_micros(info.tcpi_rto.into()),
+        last_send_time: Some(subtract_from_now(info.tcpi_last_data_sent)),
         retransmission_count: info.tcpi_total_retrans,
         out_of_order_count: info.tcpi_rcv_ooopack,
         has_missing_segment: info.tcpi_rcv_ooopack > 0

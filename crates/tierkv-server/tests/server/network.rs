@@ -28,13 +28,18 @@ pub struct ListeningNode {
 }
 
 pub async fn start_listening_node(network_config: NetworkConfig) -> ListeningNode {
+    start_configured_node(network_config, ServerConfig::default()).await
+}
+
+pub async fn start_configured_node(
+    network_config: NetworkConfig,
+    server_config: ServerConfig,
+) -> ListeningNode {
     // These tests run in real time, possibly on a loaded machine.
     let write_timeout = std::time::Duration::from_secs(60);
-    let node = start_single_node(ServerConfig {
-        write_timeout: write_timeout.into(),
-        ..ServerConfig::default()
-    })
-    .await;
+    let node =
+        start_single_node(ServerConfig { write_timeout: write_timeout.into(), ..server_config })
+            .await;
     let loops = tierkv_runtime::EventLoops::start(network_config.thread_count).unwrap();
     let listeners = Listeners::bind(network_config, &Users::default()).unwrap();
     let (client_address, http_address) =

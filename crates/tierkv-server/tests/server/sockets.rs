@@ -1,17 +1,18 @@
 //! Clients on real sockets that stop acknowledging, read late, or send many small packets.
 
+use std::io::{Read, Write};
 use std::time::Duration;
 
 use futures::future::join_all;
-use socket2::{SockFilter, SockRef};
-use tierkv_server::{IoBackend, NetworkConfig};
+use socket2::{Domain, SockFilter, SockRef, Type};
+use tierkv_server::{IoBackend, NetworkConfig, ServerConfig};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::sleep;
 
 use crate::client::{CLOSED, Client, encode_commands};
 use crate::harness::wait_until;
-use crate::network::{IO_BACKENDS, ListeningNode, start_listening_node};
+use crate::network::{IO_BACKENDS, ListeningNode, start_configured_node, start_listening_node};
 
 async fn start_node(io_backend: IoBackend) -> ListeningNode {
     start_listening_node(NetworkConfig { io_backend, ..NetworkConfig::default() }).await
@@ -62,6 +63,48 @@ async fn late_reader_gets_the_last_replies_of_a_closing_connection() {
             assert_eq!(byte_count, read_count * reply_bytes + "+OK\r\n".len(), "{io_backend:?}");
         }))
         .await;
+    }))
+    .await;
+}
+
+/// The node's send buffer becomes writable only once a third of it is free, which takes this client
+/// longer than `client_timeout`.
+#[tokio::test]
+async fn client_that_reads_slowly_is_not_closed_as_stalled() {
+    const VALUE_BYTES: usize = 100_000;
+    const READ_COUNT: usize = 200;
+    const CLIENT_TIMEOUT: Duration = Duration::from_secs(5);
+    join_all(IO_BACKENDS.map(async |io_backend| {
+        let listening = start_configured_node(
+            NetworkConfig { io_backend, ..NetworkConfig::default() },
+            ServerConfig { client_timeout: CLIENT_TIMEOUT, ..ServerConfig::default() },
+        )
+        .await;
+        let write = format!("SET key {}", "x".repeat(VALUE_BYTES));
+        assert_eq!(listening.node.connect().call(&write).await, "+OK");
+        let [mut slow, _stalled] = [(); 2].map(|()| {
+            let socket = socket2::Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+            socket.set_recv_buffer_size(16 * 1024).unwrap();
+            socket.connect(&listening.client_address.into()).unwrap();
+            let mut stream = std::net::TcpStream::from(socket);
+            stream.write_all(&encode_commands(&["GET key"; READ_COUNT])).unwrap();
+            stream
+        });
+        let count_timeouts =
+            || listening.node.server.get_statistics().counters.client_timeouts_total;
+        let reader = tokio::task::spawn_blocking(move || {
+            let reply_bytes = format!("${VALUE_BYTES}\r\n\r\n").len() + VALUE_BYTES;
+            let mut replies = vec![0; READ_COUNT * reply_bytes];
+            let (first_bytes, other_bytes) = replies.split_at_mut(70 * 8192);
+            for chunk in first_bytes.chunks_mut(8192) {
+                slow.read_exact(chunk)?;
+                std::thread::sleep(CLIENT_TIMEOUT / 50);
+            }
+            slow.read_exact(other_bytes)
+        });
+        reader.await.unwrap().expect("the slow client gets every reply");
+        wait_until(|| count_timeouts() > 0).await;
+        assert_eq!(count_timeouts(), 1, "{io_backend:?}");
     }))
     .await;
 }

@@ -228,6 +228,14 @@ impl<T: Transport> Connection<T> {
             // The buffers can become scarce later.
             schedule.check_deadline(now + EVICTION_TIMEOUT);
         }
+        // A client can read for seconds before a large send buffer takes further bytes.
+        if let Some((timeout, stalled_since)) = timeout.zip(self.timers.stalled_since.as_mut())
+            && now >= *stalled_since + timeout
+            && let Some(time) =
+                self.transport.probe_socket().and_then(|state| state.path.last_send_time)
+        {
+            *stalled_since = time.max(*stalled_since);
+        }
         let stall_deadline =
             timeout.map(|timeout| *self.timers.stalled_since.get_or_insert(now) + timeout);
         let authentication_deadline =
