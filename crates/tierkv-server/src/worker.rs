@@ -125,8 +125,17 @@ impl Worker {
 
     /// Holds a request that this node could not finish until it knows where to send the client.
     pub(crate) async fn find_redirect(&self, namespace: NamespaceId) -> Redirect {
+        self.find_redirect_since(namespace, Instant::now()).await
+    }
+
+    /// Is [`Self::find_redirect`] for a request whose wait since `start_time` counts against `hold_timeout`.
+    pub(crate) async fn find_redirect_since(
+        &self,
+        namespace: NamespaceId,
+        start_time: Instant,
+    ) -> Redirect {
         record_probe("server.ownership_lost_during_request");
-        let deadline = Instant::now() + self.server.config.hold_timeout.get();
+        let deadline = start_time + self.server.config.hold_timeout.get();
         // Boxed, so that this rare path does not enlarge the future of every request.
         match Box::pin(self.wait_for_route(namespace, deadline)).await {
             Route::Moved(address) => Redirect::Moved(address),
@@ -134,16 +143,18 @@ impl Worker {
         }
     }
 
-    /// Waits for `confirmation` (R1) and for the namespace clock to be safe (R4).
+    /// Waits for `confirmation` (R1) and for the namespace clock to be safe (R4). The request has
+    /// waited since `start_time`.
     pub(crate) async fn wait_for_confirmation(
         &self,
         namespace: NamespaceId,
         confirmation: Confirmation,
         required_clock_ms: u64,
+        start_time: Instant,
     ) -> Result<(), Failure> {
         match confirmation.wait(required_clock_ms).await {
             Ok(()) => Ok(()),
-            Err(error) => Err(self.convert_confirm_error(namespace, error).await),
+            Err(error) => Err(self.convert_confirm_error(namespace, error, start_time).await),
         }
     }
 
@@ -151,9 +162,12 @@ impl Worker {
         &self,
         namespace: NamespaceId,
         error: ConfirmError,
+        start_time: Instant,
     ) -> Failure {
         match error {
-            ConfirmError::NotOwner => Failure::Redirect(self.find_redirect(namespace).await),
+            ConfirmError::NotOwner => {
+                Failure::Redirect(self.find_redirect_since(namespace, start_time).await)
+            }
             ConfirmError::Unavailable => Failure::unavailable(&error.to_string()),
         }
     }
@@ -165,7 +179,13 @@ impl Worker {
         required_clock_ms: u64,
     ) -> Result<(), Failure> {
         let namespace = guard.get_namespace().get_id();
-        self.wait_for_confirmation(namespace, guard.start_confirmation(), required_clock_ms).await
+        self.wait_for_confirmation(
+            namespace,
+            guard.start_confirmation(),
+            required_clock_ms,
+            Instant::now(),
+        )
+        .await
     }
 
     pub(crate) async fn wait_for_commit(

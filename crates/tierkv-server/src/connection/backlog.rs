@@ -7,12 +7,30 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+/// A pipeline that has run for this long since its last hold gets whole timeouts again.
+const HOLD_RETENTION: Duration = Duration::from_secs(2);
+
+/// A failed load sheds the backlog for this many times `read_timeout`.
+const SHEDDING_FACTOR: u32 = 2;
+
+/// Returns whether a read that was overdue at `time` may have been shed, and so must not prolong the shedding.
+pub(super) fn is_shed_read(
+    time: Instant,
+    read_timeout: Duration,
+    last_load_failure: Option<Instant>,
+) -> bool {
+    last_load_failure.is_some_and(|failure_time| {
+        time < failure_time + SHEDDING_FACTOR * read_timeout + read_timeout / 10
+    })
+}
+
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Backlog {
     pub(super) start_time: Option<Instant>,
     /// Since when the first request waits for an owner or for the SSD.
     held_since: Option<Instant>,
     held_duration: Duration,
+    hold_end_time: Option<Instant>,
     pub(super) is_store_overloaded: bool,
     /// The deadline that the backlog of an entry node imposes on a forwarded read.
     pub(super) forwarded_deadline: Option<Instant>,
@@ -28,6 +46,9 @@ impl Backlog {
     pub(super) fn record_resumption(&mut self, now: Instant) {
         if let Some(held_since) = self.held_since.take() {
             self.held_duration += now - held_since;
+            self.hold_end_time = Some(now);
+        } else if self.hold_end_time.take_if(|time| now > *time + HOLD_RETENTION).is_some() {
+            self.held_duration = Duration::ZERO;
         }
     }
 
@@ -45,7 +66,7 @@ impl Backlog {
             return self.forwarded_deadline;
         }
         let (start_time, now) = (self.start_time?, Instant::now());
-        if last_load_failure.is_some_and(|failure_time| now < failure_time + 2 * read_timeout) {
+        if last_load_failure.is_some_and(|time| now < time + SHEDDING_FACTOR * read_timeout) {
             return Some(start_time + read_timeout);
         }
         let waited = if self.is_store_overloaded { now - start_time } else { self.held_duration };

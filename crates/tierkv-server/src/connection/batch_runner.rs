@@ -8,7 +8,7 @@ use tierkv_commands::CommandKind;
 use tokio::time::Instant;
 
 use super::COMMANDS_PER_STEP;
-use super::backlog::Backlog;
+use super::backlog::{Backlog, is_shed_read};
 use super::cpu_prefetch::CpuPrefetcher;
 use super::flow_control::FlowControl;
 use super::input::Next;
@@ -137,7 +137,16 @@ impl BatchRunner {
         }
         let (start_time, old_stall) = (Instant::now(), self.stall);
         let (old_length, old_sequence) = (reader.get_length(), session.replies.get_next_sequence());
-        let (backlog, replies) = (&mut self.backlog, &session.replies);
+        let (backlog, replies) = (&mut self.backlog, &mut session.replies);
+        if let Some(time) = replies.last_overdue_time.take()
+            && !is_shed_read(
+                time,
+                self.worker.server.config.read_timeout.get(),
+                replies.last_load_failure,
+            )
+        {
+            replies.last_load_failure = Some(time);
+        }
         backlog.record_resumption(start_time);
         // A backlog that is shed empties the socket before the input behind a full window arrives.
         let burst_time = reader.get_arrivals().get_burst_time();
@@ -163,7 +172,12 @@ impl BatchRunner {
         self.expected_reply_bytes = reply_bytes.max(self.expected_reply_bytes * 7 / 8);
         session.router.finish_batch();
         if self.stall == Stall::Commands {
-            let is_held = session.router.is_blocked() || session.load_gate.is_waiting();
+            let is_held = session.router.is_blocked()
+                || session.load_gate.is_waiting()
+                || session
+                    .proxy
+                    .as_ref()
+                    .is_some_and(|proxy| proxy.dispatcher.is_holding(start_time));
             self.backlog.record_stall(start_time, is_held);
         }
         let has_entries = session.replies.get_next_sequence() > old_sequence;

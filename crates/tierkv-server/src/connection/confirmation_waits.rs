@@ -10,6 +10,7 @@ use std::task::{Context, Poll};
 use futures::future::join_all;
 use tierkv_cluster::{Coverage, NamespaceGuard, RoundTicket};
 use tierkv_format::NamespaceId;
+use tokio::time::Instant;
 
 use super::router::Router;
 use crate::failure::Failure;
@@ -47,11 +48,14 @@ impl ConfirmationWait {
             |namespace| (namespace, router.get_guard(namespace).join_confirmation(self.ticket));
         let confirmations: Vec<_> = namespaces.into_iter().map(join).collect();
         async move {
-            let worker = &worker;
+            let (worker, start_time) = (&worker, Instant::now());
             let failures = confirmations.into_iter().map(|(namespace, confirmation)| async move {
                 Some((
                     namespace,
-                    worker.wait_for_confirmation(namespace, confirmation, 0).await.err()?,
+                    worker
+                        .wait_for_confirmation(namespace, confirmation, 0, start_time)
+                        .await
+                        .err()?,
                 ))
             });
             join_all(failures).await.into_iter().flatten().collect()

@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 use tierkv_cache::Guard;
 use tierkv_cluster::{Confirmation, NamespaceGuard};
 use tierkv_commands::{Arguments, Command, OwnedArguments, Protocol, ReplyWriter, execute_read};
-use tierkv_engine::{DirectRead, Read, Snapshot};
+use tierkv_engine::{DirectRead, Read, ReadError, Snapshot};
 use tierkv_format::{Key, Record, RecordRef};
 use tierkv_runtime::MemoryPool;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
@@ -41,6 +41,8 @@ pub(crate) struct StartedRead {
 /// The times at which a read fails that still lacks its rows, if they precede `read_timeout`.
 #[derive(Clone, Copy)]
 pub(crate) struct ReadDeadlines {
+    /// The wait for a next owner, if this node loses the namespace, is counted from this time.
+    pub start_time: Instant,
     /// From the read timeout of the connection or its user.
     pub client: Option<Instant>,
     /// From the time that the request has waited to start.
@@ -52,6 +54,7 @@ impl Session {
     fn get_read_deadlines(&self, batch: &RequestBatch) -> ReadDeadlines {
         let read_timeout = self.worker.server.config.read_timeout.get();
         ReadDeadlines {
+            start_time: batch.start_time,
             client: self.router.get_read_deadline(batch),
             backlog: batch.backlog.get_load_deadline(read_timeout, self.replies.last_load_failure),
         }
@@ -267,14 +270,23 @@ pub(crate) async fn finish_read(
         }
         (read, _) => read.wait_for_reply(is_same_reply).await,
     };
+    let (namespace, start_time) = (guard.get_namespace().get_id(), deadlines.start_time);
     let snapshot = match result {
         Ok(snapshot) => snapshot,
+        Err(ReadError::NotOwner) => {
+            return Err(Failure::Redirect(worker.find_redirect_since(namespace, start_time).await));
+        }
         Err(error) => return Err(Box::pin(worker.convert_read_error(&guard, error)).await),
     };
-    let namespace = guard.get_namespace().get_id();
     let required_clock_ms = snapshot.required_clock_ms;
     if confirmation.try_finish(required_clock_ms) != Some(Ok(())) {
-        Box::pin(worker.wait_for_confirmation(namespace, confirmation, required_clock_ms)).await?;
+        Box::pin(worker.wait_for_confirmation(
+            namespace,
+            confirmation,
+            required_clock_ms,
+            start_time,
+        ))
+        .await?;
     }
     if count_value_bytes(&snapshot) > LARGE_READ_BYTES && worker.server.is_client_memory_exhausted()
     {

@@ -275,6 +275,137 @@ async fn time_without_an_owner_counts_against_the_read_timeout() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn time_without_an_owner_counts_against_the_read_timeout_on_the_endpoint() {
+    for key_count in [1, 2000] {
+        for outage_ms in [300, 700, 1100, 1500, 3000] {
+            let (node, reads) = start_node_with_cold_keys(key_count).await;
+            let (mut client, start_time) = (node.connect_to_port(Port::Proxy), Instant::now());
+            start_takeovers(&node, Duration::from_millis(outage_ms), Fault::Timeout);
+            let replies = client.run_pipeline(&reads).await;
+            assert!(replies.iter().all(|reply| get_code(reply) == "-UNAVAILABLE"));
+            let duration = start_time.elapsed();
+            assert!(duration < Duration::from_secs(2), "{duration:?}: {key_count}, {outage_ms}");
+        }
+    }
+}
+
+/// Leaves all namespaces without an owner for about `duration`, and applies `table_fault` to loads.
+fn start_takeovers(node: &Node, duration: Duration, table_fault: Fault) {
+    node.cut_off_store();
+    node.cluster.list_owned_namespaces().iter().for_each(|namespace| namespace.fence());
+    let backend = node.backend.clone();
+    tokio::spawn(async move {
+        sleep(duration / 2).await;
+        let latency = FaultRule::new(Fault::Latency(duration / 16));
+        backend.set_client_faults([FaultRule::new(table_fault).with_key("/table/"), latency]);
+    });
+}
+
+/// The reads arrive 100 ms apart, on one slot or on many, so old and new ones wait together.
+#[tokio::test(start_paused = true)]
+async fn each_read_of_a_busy_endpoint_connection_ends_within_two_seconds() {
+    const READ_COUNT: u32 = 40;
+    const INTERVAL: Duration = Duration::from_millis(100);
+    for (key_count, outage_ms) in [(1, 0), (40, 0), (1, 1200), (40, 1200), (40, 3000)] {
+        for table_fault in [Fault::Timeout, Fault::Latency(Duration::from_millis(1200))] {
+            let case = format!("{key_count} keys, {outage_ms} ms, {table_fault:?}");
+            let (node, reads) = start_node_with_cold_keys(key_count).await;
+            let (client_stream, server_stream) = tokio::io::duplex(1 << 20);
+            node.serve_stream(Port::Proxy, server_stream);
+            let (reader, mut writer) = tokio::io::split(client_stream);
+            let mut client = Client::new(tokio::io::join(reader, tokio::io::sink()));
+            start_takeovers(&node, Duration::from_millis(outage_ms), table_fault);
+            let start_time = Instant::now();
+            let send_reads = async {
+                for read in reads.iter().cycle().take(READ_COUNT as usize) {
+                    writer.write_all(&encode_commands(&[read])).await.unwrap();
+                    sleep(INTERVAL).await;
+                }
+            };
+            tokio::join!(send_reads, async {
+                for index in 0..READ_COUNT {
+                    client.receive().await;
+                    let duration = start_time.elapsed() - index * INTERVAL;
+                    assert!(
+                        duration < Duration::from_secs(2),
+                        "{case}: read {index}, {duration:?}"
+                    );
+                }
+            });
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn time_of_a_load_counts_against_the_wait_for_the_next_owner() {
+    let (node, reads) = start_node_with_cold_keys(1).await;
+    let slow_tables =
+        FaultRule::new(Fault::Latency(Duration::from_millis(1200))).with_key("/table/");
+    node.backend.set_client_faults([slow_tables]);
+    let (mut client, start_time) = (node.connect(), Instant::now());
+    client.send(&reads).await;
+    sleep(Duration::from_millis(1000)).await;
+    node.cut_off_store();
+    node.cluster.list_owned_namespaces().iter().for_each(|namespace| namespace.fence());
+    let reply = client.receive().await;
+    assert!(["-TRYAGAIN", "-UNAVAILABLE"].contains(&get_code(&reply)), "{reply}");
+    assert!(start_time.elapsed() < Duration::from_secs(2), "{:?}", start_time.elapsed());
+}
+
+/// One owner is missing for 2.5 s at the start of the pipeline, and for 0.5 s again 15 s later.
+#[tokio::test(start_paused = true)]
+async fn long_endpoint_pipeline_is_held_again_after_an_earlier_hold_has_timed_out() {
+    const STEP_COUNT: usize = 600;
+    let node = start_single_node(ServerConfig::default()).await;
+    let find_key = |namespace| {
+        (0..).map(|index| index.to_string()).find(|key| get_namespace(key) == namespace).unwrap()
+    };
+    node.connect().call(&format!("SET {} {}", find_key(1), "x".repeat(100_000))).await;
+    let step = [format!("GET {}", find_key(0)), format!("GET {}", find_key(1)), "WAIT 0 0".into()];
+    let commands = Vec::from_iter(step.into_iter().cycle().take(3 * STEP_COUNT));
+    let interrupt_namespace = async |duration_ms| {
+        node.backend
+            .set_client_faults([FaultRule::new(Fault::Unavailable).with_key("00000/manifest")]);
+        let namespaces = node.cluster.list_owned_namespaces();
+        namespaces.iter().find(|namespace| namespace.get_id() == 0).unwrap().fence();
+        sleep(Duration::from_millis(duration_ms)).await;
+        node.backend.set_client_faults([]);
+    };
+    let mut client = node.connect_to_port(Port::Proxy);
+    let read_slowly = async {
+        client.send(&commands).await;
+        let mut replies = Vec::new();
+        for _ in 0..STEP_COUNT {
+            replies.push(client.receive_replies(3).await.remove(0));
+            sleep(Duration::from_millis(50)).await;
+        }
+        replies
+    };
+    let (replies, ()) = tokio::join!(read_slowly, async {
+        interrupt_namespace(2500).await;
+        sleep(Duration::from_secs(15)).await;
+        interrupt_namespace(500).await;
+    });
+    let last_error_index = replies.iter().rposition(|reply| reply.starts_with('-')).unwrap();
+    assert!(last_error_index < 200, "{last_error_index}: {}", replies[last_error_index]);
+}
+
+/// Known issue: journal/bugs/reads-wait-in-sequence.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the pipeline took")]
+async fn isolated_node_fails_a_pipeline_in_time_in_an_outage() {
+    let deployment = Deployment::default();
+    let [node, other, third] = deployment.start_nodes().await;
+    let reads = [&other, &node].map(|owner| format!("GET {}", owner.find_owned_key()));
+    deployment.backend.set_faults([FaultRule::new(Fault::Timeout)]);
+    deployment.network.partition(&[node.peer_address], &[other.peer_address, third.peer_address]);
+    let start_time = Instant::now();
+    let replies = node.connect().run_pipeline(&reads).await;
+    let duration = start_time.elapsed();
+    assert!(duration < Duration::from_secs(2), "the pipeline took {duration:?}: {replies:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn slot_without_an_owner_is_unavailable_while_the_store_throttles() {
     let (node, reads) = start_node_with_cold_keys(100).await;
     let throttle = Fault::Throttle { requests_per_second: 0, prefix_depth: Some(0) };

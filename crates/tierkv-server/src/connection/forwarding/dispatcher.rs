@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::continuations::{ChainMember, Continuations, may_apply};
 use super::encode_arrival;
-use super::entry_round::send_reads;
+use super::entry_round::{is_answered, send_reads};
 use super::lost_writes::wait_until_settled;
 use super::merge::Merge;
 use super::remote_watch::RemoteWatch;
@@ -36,6 +36,12 @@ use crate::worker::Worker;
 
 /// How long a command waits for a reachable owner.
 const HOLD_TIMEOUT: Duration = Duration::from_secs(2);
+/// Replaces [`HOLD_TIMEOUT`] for a plain read, whose error must reach the client within 2 s.
+const READ_HOLD_TIMEOUT: Duration = Duration::from_millis(1800);
+/// A wait of this length, as in a planned move, does not count against `read_timeout`.
+const UNCOUNTED_WAIT: Duration = Duration::from_millis(300);
+/// The time that an owner has to answer a delayed read from its cache, even past the read's deadline.
+const MIN_RESPONSE_TIMEOUT: Duration = Duration::from_millis(120);
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 /// While an owner slows its writers, a connection has at most this size of unanswered requests.
 const BACKLOG_WINDOW_BYTES: usize = 128 * 1024;
@@ -80,6 +86,8 @@ struct Part {
     epoch: u64,
     /// It is a plain read, and no entry round has failed for it.
     allows_entry_round: bool,
+    /// Since when a plain read has waited for an owner or for other reads of its slot.
+    wait_start_time: Option<Instant>,
     hold_deadline: Instant,
     read_deadline: Option<Instant>,
     /// The connection's backlog, extended by the part's own wait.
@@ -145,6 +153,16 @@ impl Part {
             && (unsent_bytes >= DEFAULT_LIMITS.unsent_bytes || is_behind_slow_command)
     }
 
+    /// Returns the part of a plain read's wait until `now` that counts against `read_timeout`.
+    fn get_counted_wait(&self, now: Instant) -> Option<Duration> {
+        (now - self.wait_start_time?).checked_sub(UNCOUNTED_WAIT)
+    }
+
+    /// Discounts the wait so far, which the connection's own writes or large replies have caused.
+    fn restart_wait(&mut self) {
+        self.wait_start_time = self.wait_start_time.map(|_| Instant::now());
+    }
+
     fn record_result(&self, result: &OperationResult) {
         self.write.iter().for_each(|write| write.chain.record_result(result));
     }
@@ -203,8 +221,11 @@ pub(crate) struct Dispatcher {
     size_bytes: usize,
     /// Until when writes are limited to [`BACKLOG_WINDOW_BYTES`].
     backlog_end_time: Option<Instant>,
-    /// A command of the current pipeline found no owner, so its later ones are not held again.
-    has_hold_timed_out: bool,
+    /// When a command of the current pipeline last found no owner. For [`HOLD_TIMEOUT`], its later ones
+    /// are not held again.
+    hold_failure_time: Option<Instant>,
+    /// When a read last began a [`RETRY_INTERVAL`] that counts against `read_timeout`.
+    last_hold_time: Option<Instant>,
     /// When an owner last answered `INDETERMINATE`.
     commit_timeout_time: Option<Instant>,
 }
@@ -222,7 +243,8 @@ impl Dispatcher {
             events: FuturesUnordered::new(),
             size_bytes: 0,
             backlog_end_time: None,
-            has_hold_timed_out: false,
+            hold_failure_time: None,
+            last_hold_time: None,
             commit_timeout_time: None,
         }
     }
@@ -232,7 +254,12 @@ impl Dispatcher {
     }
 
     pub fn has_hold_timed_out(&self) -> bool {
-        self.has_hold_timed_out
+        self.hold_failure_time.is_some()
+    }
+
+    /// Returns whether a read has waited for an owner for over [`UNCOUNTED_WAIT`], and still does at `now`.
+    pub fn is_holding(&self, now: Instant) -> bool {
+        self.last_hold_time.is_some_and(|time| now <= time + 2 * RETRY_INTERVAL)
     }
 
     pub fn get_size_bytes(&self) -> usize {
@@ -276,10 +303,20 @@ impl Dispatcher {
             };
             self.split_commands.insert(sequence, command);
         }
-        let backlog_start_time = batch.backlog.start_time.filter(|_| self.has_hold_timed_out);
-        self.has_hold_timed_out = backlog_start_time.is_some();
-        let hold_deadline = backlog_start_time.unwrap_or(batch.start_time) + HOLD_TIMEOUT;
-        let allows_entry_round = request.command.kind == CommandKind::Read;
+        self.hold_failure_time.take_if(|time| {
+            batch.backlog.start_time.is_none() || batch.start_time > *time + HOLD_TIMEOUT
+        });
+        let backlog_start_time = batch.backlog.start_time.filter(|_| self.has_hold_timed_out());
+        let hold_start_time = backlog_start_time.unwrap_or(batch.start_time);
+        let is_plain_read = request.command.kind == CommandKind::Read;
+        let hold_deadline = match is_plain_read {
+            true => (batch
+                .backlog
+                .get_load_deadline(READ_HOLD_TIMEOUT - UNCOUNTED_WAIT, replies.last_load_failure))
+            .into_iter()
+            .fold(hold_start_time + READ_HOLD_TIMEOUT, Instant::min),
+            false => hold_start_time + HOLD_TIMEOUT,
+        };
         let read_deadline = read_timeout.map(|timeout| batch.start_time + timeout);
         let may_return_value = is_write
             && match request.command.kind {
@@ -298,7 +335,8 @@ impl Dispatcher {
                 was_overtaken: false,
                 may_return_value,
                 chain: self.continuations.add_write(write_target, batch),
-                stored_positions: stored_positions[count_positions(slot)..count_positions(slot + 1)]
+                stored_positions: stored_positions
+                    [count_positions(slot)..count_positions(slot + 1)]
                     .into(),
             };
             let part = Part {
@@ -309,7 +347,8 @@ impl Dispatcher {
                 request: request.into(),
                 protocol,
                 epoch: 0,
-                allows_entry_round,
+                allows_entry_round: is_plain_read,
+                wait_start_time: is_plain_read.then_some(batch.start_time),
                 hold_deadline: read_deadline.map_or(hold_deadline, |time| time.min(hold_deadline)),
                 read_deadline,
                 backlog,
@@ -350,7 +389,12 @@ impl Dispatcher {
                     {
                         self.commit_timeout_time = Some(Instant::now());
                     }
-                    let decide = |(mut part, result)| {
+                    // A response that defers commands for its size has answered others.
+                    let has_answer = response.results.iter().any(is_answered);
+                    let decide = |(mut part, result): (Part, CommandResult)| {
+                        if has_answer && result.outcome() == Outcome::Deferred {
+                            part.restart_wait();
+                        }
                         let decision = self.decide_result(&mut part, result, send_time, gate);
                         (part, decision)
                     };
@@ -358,6 +402,9 @@ impl Dispatcher {
                 }
                 Event::Loss(parts) => decide_loss(parts),
                 Event::ReadTimeout(parts) => {
+                    if parts.iter().any(|part| part.read_deadline.is_none()) {
+                        self.hold_failure_time = Some(Instant::now());
+                    }
                     let fail = |part| (part, Decision::Finish(Err(Failure::Overdue)));
                     parts.into_iter().map(fail).collect()
                 }
@@ -385,7 +432,8 @@ impl Dispatcher {
         let (worker, now) = (self.worker.clone(), Instant::now());
         let write_timeout = worker.server.config.write_timeout.get();
         // Reads and writes are separate messages, so that no read waits for another slot's commit.
-        let mut messages = BTreeMap::<(u64, bool), (Arc<Link>, Vec<Part>)>::new();
+        // A response waits for its slowest read, so only reads with similar deadlines share a message.
+        let mut messages = BTreeMap::<(u64, bool, Option<u128>), (Arc<Link>, Vec<Part>)>::new();
         let (mut unsent, mut group, mut expired) = (Vec::new(), Vec::new(), Vec::new());
         for slot in self.queues.take_ready_slots() {
             let namespace = worker.server.slot_map.get_namespace(slot);
@@ -417,7 +465,8 @@ impl Dispatcher {
                 }
                 (None, _) => unsent.extend(group.drain(..).map(|part| (part, Decision::Hold))),
                 (Some(link), Some(first)) => {
-                    let message = messages.entry((link.id, first.is_write()));
+                    let wait_class = first.get_counted_wait(now).map(|wait| wait.as_millis() / 100);
+                    let message = messages.entry((link.id, first.is_write(), wait_class));
                     message.or_insert((link, Vec::new())).1.append(&mut group);
                 }
             }
@@ -427,7 +476,10 @@ impl Dispatcher {
         }
         self.apply_decisions(unsent, replies);
         for (link, parts) in messages.into_values() {
-            let encode = |part| self.encode_part(part, &link, replies, now);
+            let longest_wait = parts.iter().filter_map(|part| part.get_counted_wait(now)).max();
+            let deadline = (longest_wait.filter(|_| !parts[0].is_write()))
+                .map(|wait| now + worker.server.config.read_timeout.get().saturating_sub(wait));
+            let encode = |part| self.encode_part(part, &link, replies, now, deadline);
             let (client_id, commands) = (self.client_id, parts.iter().map(encode).collect());
             let message = Message { client_id, commands, ..Message::default() };
             let response = match link.process_id.is_some()
@@ -436,7 +488,8 @@ impl Dispatcher {
                 true => send_reads(worker.clone(), link.clone(), message).left_future(),
                 false => link.send_message(message).right_future(),
             };
-            self.events.push(wait_for_event(worker.clone(), link, parts, response, now).boxed());
+            let event = wait_for_event(worker.clone(), link, parts, response, now, deadline);
+            self.events.push(event.boxed());
         }
     }
 
@@ -446,6 +499,7 @@ impl Dispatcher {
         link: &Arc<Link>,
         replies: &ReplyQueue,
         now: Instant,
+        message_deadline: Option<Instant>,
     ) -> ForwardedCommand {
         let arrival = part.write.as_ref().map(|write| {
             let mut arrival = write.arrival;
@@ -458,7 +512,11 @@ impl Dispatcher {
             encode_arrival(self.worker.server.start_time, arrival)
         });
         let read_timeout = self.worker.server.config.read_timeout.get();
-        let load_deadline = part.backlog.get_load_deadline(read_timeout, replies.last_load_failure);
+        let load_deadline =
+            (part.backlog.get_load_deadline(read_timeout, replies.last_load_failure))
+                .into_iter()
+                .chain(message_deadline)
+                .min();
         let watch = part.watch.as_ref().inspect(|(watch, _)| watch.record_link(link));
         ForwardedCommand {
             slot: part.slot.into(),
@@ -539,6 +597,11 @@ impl Dispatcher {
         }
         for group in decisions.chunk_by_mut(|(left, _), (right, _)| left.slot == right.slot) {
             self.renew_waiting_expiries(group);
+            if let (first, Decision::Finish(_)) = &group[0]
+                && first.is_write()
+            {
+                self.queues.list_waiting_commands(first.slot).for_each(Part::restart_wait);
+            }
         }
         let mut decisions = decisions.into_iter().rev().peekable();
         while let Some((mut part, decision)) = decisions.next() {
@@ -547,13 +610,18 @@ impl Dispatcher {
             match decision {
                 Decision::Finish(result) => self.finish_part(part, result, replies),
                 Decision::Hold if Instant::now() + RETRY_INTERVAL > part.hold_deadline => {
-                    self.has_hold_timed_out = true;
+                    self.hold_failure_time = Some(Instant::now());
                     let result = Err(Failure::unavailable(NO_OWNER_ERROR));
                     part.record_result(&result);
                     self.finish_part(part, result, replies);
                 }
                 Decision::Hold | Decision::Delay | Decision::RetryNow => {
                     is_held |= !matches!(decision, Decision::RetryNow);
+                    if matches!(decision, Decision::Hold)
+                        && part.get_counted_wait(Instant::now()).is_some()
+                    {
+                        self.last_hold_time = Some(Instant::now());
+                    }
                     self.queues.restore_command(slot, part);
                 }
             }
@@ -668,11 +736,16 @@ async fn wait_for_event(
     parts: Vec<Part>,
     response: impl Future<Output = Result<Response, LinkError>>,
     send_time: Instant,
+    message_deadline: Option<Instant>,
 ) -> Event {
     // The owner enforces the client's read timeout too, and its response keeps the other replies.
     let read_deadline =
         parts.iter().try_fold(send_time, |latest, part| Some(latest.max(part.read_deadline?)));
-    let result = match read_deadline {
+    // The owner applies `message_deadline` only to loads, not to a confirmation or a silent link.
+    let response_deadline = message_deadline
+        .filter(|_| parts.iter().all(|part| part.wait_start_time.is_some()))
+        .map(|time| (time + MIN_RESPONSE_TIMEOUT / 3).max(send_time + MIN_RESPONSE_TIMEOUT));
+    let result = match read_deadline.into_iter().chain(response_deadline).min() {
         None => response.await,
         Some(deadline) => match timeout_at(deadline + RETRY_INTERVAL, response).await {
             Ok(result) => result,

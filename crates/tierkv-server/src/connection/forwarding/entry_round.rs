@@ -76,6 +76,6 @@ pub(super) fn send_reads(
     }
 }
 
-fn is_answered(result: &CommandResult) -> bool {
+pub(super) fn is_answered(result: &CommandResult) -> bool {
     result.outcome() == Outcome::Answered
 }

@@ -113,6 +113,7 @@ impl Executor {
             session,
             starts,
             is_overloaded,
+            start_time: now,
             write_end_time: now + write_timeout / MESSAGE_TIME_DIVISOR,
             response_deadline,
             backlog: Backlog::default(),
@@ -187,6 +188,7 @@ struct MessageRun<'a> {
     starts: &'a mut Vec<Start>,
     /// Only continuations start.
     is_overloaded: bool,
+    start_time: Instant,
     /// Later writes are deferred, because only a reply to the client renews their `write_timeout`.
     write_end_time: Instant,
     /// The response waits for every write, so none may outlast the timeout of the oldest one's client.
@@ -249,6 +251,7 @@ impl MessageRun<'_> {
         };
         let (is_link_open, cache_guard) =
             (self.executor.fence.lock(), server.engine.get_row_cache().pin());
+        self.backlog.record_resumption(now);
         let first_sequence = self.session.replies.get_next_sequence();
         self.session
             .reply_gate
@@ -260,8 +263,9 @@ impl MessageRun<'_> {
                 }
                 _ => Arrival::at(now),
             };
-            self.backlog.forwarded_deadline =
-                command.load_timeout_us.map(|timeout_us| now + Duration::from_micros(timeout_us));
+            self.backlog.forwarded_deadline = command
+                .load_timeout_us
+                .map(|timeout_us| self.start_time + Duration::from_micros(timeout_us));
             let mut batch = RequestBatch::new(&server.config, now, arrival, self.backlog, ticket);
             self.response_deadline.into_iter().for_each(|time| batch.limit_commit_waits(time));
             let refusal = match self.find_refusal(command, *is_link_open, now) {
@@ -281,7 +285,7 @@ impl MessageRun<'_> {
         if self.starts.len() == message.commands.len() && !is_bug_planted("no_slot_reservation") {
             self.update_slot_reservations();
         }
-        self.backlog.record_stall(now, false);
+        self.backlog.record_stall(now, self.session.load_gate.is_waiting());
         self.session.router.finish_batch();
         if self.session.replies.get_next_sequence() > first_sequence {
             self.session.replies.finish_batch(now, ticket);

@@ -63,6 +63,8 @@ pub(crate) struct ReplyQueue {
     pub redirect_filter: RedirectFilter,
     /// When a load from the SSD or the store last failed.
     pub last_load_failure: Option<Instant>,
+    /// When a read last failed because waiting had shortened its timeout.
+    pub(super) last_overdue_time: Option<Instant>,
     last_indeterminate_sequence: Option<u64>,
 }
 
@@ -455,6 +457,9 @@ impl ReplyQueue {
                 if cost.read_count > 0 && matches!(result, Err(Failure::Unavailable(_))) {
                     self.last_load_failure = Some(Instant::now());
                 }
+                if cost.read_count > 0 && is_overdue(&result) {
+                    self.last_overdue_time = Some(Instant::now());
+                }
                 let entry = self.entries.set_result(sequence, result);
                 if let (ReleaseCondition::Committed, Some(slot)) =
                     (entry.condition, entry.label.slot)
@@ -592,7 +597,22 @@ fn is_load_failure(reply: &[u8]) -> bool {
     reply.starts_with(b"-UNAVAILABLE")
         && ![Failure::Overdue, Failure::DiskOverloaded]
             .iter()
-            .any(|failure| reply[1..].starts_with(failure.describe(0).to_string().as_bytes()))
+            .any(|failure| is_reply_for(reply, failure))
+}
+
+#[inline]
+fn is_overdue(result: &OperationResult) -> bool {
+    match result {
+        Ok(reply) => is_reply_for(reply, &Failure::Overdue),
+        Err(failure) => matches!(failure, Failure::Overdue),
+    }
+}
+
+#[inline]
+fn is_reply_for(reply: &[u8], failure: &Failure) -> bool {
+    reply
+        .strip_prefix(b"-")
+        .is_some_and(|text| text.starts_with(failure.describe(0).to_string().as_bytes()))
 }
 
 fn is_loading_read(condition: ReleaseCondition, cost: Cost) -> bool {
