@@ -167,6 +167,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | operator-9 | [One node's flags relaxed the cluster's default erasure deadline and retention](node-relaxes-default-settings.md) |
 | fixed | operator-10 | [Beside a 0.1.0 node, `FLUSHALL` replied `OK` and cleared one node](flushall-in-mixed-cluster.md) |
 | fixed | operator-11 | [`tierkv dev` deleted unrelated directories named `node-NUMBER`](dev-deletes-unrelated-directory.md) |
+| fixed | order-check-1 | [In a rolling restart, the pipeline of a redis-py client with one thread got `UNAVAILABLE`](order-check-counts-redirected-writes.md) |
 | fixed | reading-1 | [A state file of an earlier release was refused with a misleading cause](import-state-of-earlier-release.md) |
 | fixed | reading-2 | [A takeover discarded the commit times of a stream](takeover-discards-commit-times.md) |
 | fixed | server-1 | [A key whose TTL was renewed twice read as expired, and then returned](twice-renewed-key-reads-as-expired.md) |
