@@ -118,8 +118,14 @@ impl PeerService {
             }
             Body::Handover(number) => {
                 let namespace = parts.node.parse_namespace(number)?;
-                let handover =
-                    hand_over_namespace(parts.ownership.clone(), namespace, origin.sender.key);
+                let (ownership, parts, successor) =
+                    (parts.ownership.clone(), parts.clone(), origin.sender.key);
+                let transfer = async move {
+                    crate::ClientSupport(&parts.clients)
+                        .transfer_overtaken_writes(namespace, successor)
+                        .await;
+                };
+                let handover = hand_over_namespace(ownership, namespace, successor, transfer);
                 self.start_task(origin, TaskClass::Control, handover);
             }
             Body::Purge(number) => {

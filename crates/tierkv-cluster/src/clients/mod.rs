@@ -139,5 +139,8 @@ pub(crate) fn handle_request(
         RequestKind::RedirectedWrite(write) => {
             Body::Outcome(clients.write_order.record_redirect(origin, &write))
         }
+        RequestKind::OvertakenWrites(list) => {
+            Body::Outcome(clients.write_order.record_overtaken_writes(origin, &list.writes))
+        }
     }))
 }

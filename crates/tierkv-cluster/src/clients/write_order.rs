@@ -8,6 +8,7 @@
 //! resends in the pipeline's order, so only a direct write that ran can overtake one of its writes.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -19,7 +20,9 @@ use tokio::time::{Instant, timeout};
 use super::key_filter::KeyFilter;
 use super::{ClientSupport, has_client_requests};
 use crate::hash::NodeKey;
-use crate::transport::{Attempts, Origin, RequestKind, WriteSummary};
+use crate::transport::{
+    Attempts, Origin, OvertakenWrite, OvertakenWrites, RequestKind, WriteSummary,
+};
 
 /// The longest time between the arrivals of two commands of one pipeline, before any is resent.
 const PIPELINE_DURATION: Duration = Duration::from_secs(5);
@@ -31,9 +34,11 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 const REPORT_CONCURRENCY: usize = 64;
 /// The number of positions that fit one datagram.
 const MAX_REPORT_KEY_COUNT: usize = 128;
+/// The number of overtaken writes that fit one datagram.
+const MAX_TRANSFER_WRITE_COUNT: usize = 44;
 const MAX_TRACKED_KEY_COUNT: usize = 64 * 1024;
 const MAX_TRACKED_REDIRECT_COUNT: usize = 64 * 1024;
-const MAX_KEY_REDIRECT_COUNT: usize = 1024;
+const MAX_KEY_REDIRECT_COUNT: usize = 8 * 1024;
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The node that redirected a write, or `None` for one that came directly.
@@ -56,6 +61,9 @@ struct RedirectedWrite {
     is_unordered: bool,
     /// A direct write is among the causes of `is_unordered`.
     has_direct_write: bool,
+    /// An equal write has been resent in order, so this may be a second redirect of that write.
+    /// Its pipeline has ended, and later direct writes do not overtake it.
+    is_duplicate: bool,
     time: Instant,
 }
 
@@ -69,6 +77,30 @@ struct KeyWrites {
     replacement_time: Option<Instant>,
     /// The writes that have not been resent yet.
     redirected: Vec<RedirectedWrite>,
+}
+
+impl KeyWrites {
+    fn has_replacement(&self, write: &RedirectedWrite) -> bool {
+        self.replacement_time.is_some_and(|time| is_recent(time, write.time))
+    }
+
+    /// Removes a redirected write with `digest`, and prefers one that is no duplicate.
+    fn take_resent_write(
+        &mut self,
+        digest: u64,
+        has_ordered_resends: bool,
+    ) -> Option<RedirectedWrite> {
+        let matches =
+            self.redirected.iter().enumerate().filter(|(_, write)| write.digest == digest);
+        let (index, _) = matches.min_by_key(|(_, write)| write.is_duplicate)?;
+        let resent = self.redirected.remove(index);
+        if has_ordered_resends && !resent.has_direct_write {
+            for write in self.redirected.iter_mut().filter(|write| write.digest == digest) {
+                write.is_duplicate = !write.has_direct_write;
+            }
+        }
+        Some(resent)
+    }
 }
 
 fn is_recent(time: Instant, now: Instant) -> bool {
@@ -133,10 +165,67 @@ impl RecentWrites {
         }
         if source.is_none() {
             key.direct_write_time = Some(now);
-            key.redirected.iter_mut().for_each(|write| write.has_direct_write = true);
+            key.redirected
+                .iter_mut()
+                .for_each(|write| write.has_direct_write = !write.is_duplicate);
         }
         (key.source, key.time) = (source, now);
         key
+    }
+
+    fn has_report(&self, position: Position, report_id: (NodeKey, u64)) -> bool {
+        (self.keys.get(&position))
+            .is_some_and(|key| key.redirected.iter().any(|write| write.report_id == report_id))
+    }
+
+    fn has_capacity(&self, position: Position) -> bool {
+        self.keys.get(&position).is_none_or(|key| key.redirected.len() < MAX_KEY_REDIRECT_COUNT)
+            && self.redirect_count < MAX_TRACKED_REDIRECT_COUNT
+            && self.keys.len() < MAX_TRACKED_KEY_COUNT + MAX_TRACKED_REDIRECT_COUNT
+    }
+
+    fn list_overtaken_writes(&self, positions: RangeInclusive<Position>) -> Vec<OvertakenWrite> {
+        let lists = self.keys.range(positions).map(|(&position, key)| {
+            key.redirected.iter().filter(|write| write.has_direct_write).map(move |write| {
+                let has_replacement = key.has_replacement(write);
+                OvertakenWrite { position, digest: write.digest, has_replacement }
+            })
+        });
+        lists.flatten().collect()
+    }
+
+    /// Returns whether there was room for all of `writes`.
+    fn record_overtaken_writes(
+        &mut self,
+        report_id: (NodeKey, u64),
+        writes: &[OvertakenWrite],
+        now: Instant,
+    ) -> bool {
+        self.remove_old_writes(now);
+        let is_repeated =
+            writes.first().is_some_and(|write| self.has_report(write.position, report_id));
+        is_repeated
+            || writes.iter().all(|write| {
+                if !self.has_capacity(write.position) {
+                    return false;
+                }
+                self.redirect_count += 1;
+                let key = self.record_write(write.position, Some(report_id.0), now);
+                if write.has_replacement {
+                    key.replacement_time = Some(now);
+                }
+                let overtaken = RedirectedWrite {
+                    digest: write.digest,
+                    report_id,
+                    is_unordered: true,
+                    has_direct_write: true,
+                    is_duplicate: false,
+                    time: now,
+                };
+                // A resend matches the first equal write.
+                key.redirected.insert(0, overtaken);
+                true
+            })
     }
 
     /// Returns whether there was room for the write.
@@ -148,13 +237,9 @@ impl RecentWrites {
     ) -> bool {
         self.remove_old_writes(now);
         write.positions.iter().all(|position| {
-            let redirected = self.keys.get(position).map_or(&[][..], |key| &key.redirected);
-            if redirected.iter().any(|other| other.report_id == report_id) {
+            if self.has_report(*position, report_id) {
                 return true;
-            } else if redirected.len() >= MAX_KEY_REDIRECT_COUNT
-                || self.redirect_count >= MAX_TRACKED_REDIRECT_COUNT
-                || self.keys.len() >= MAX_TRACKED_KEY_COUNT + MAX_TRACKED_REDIRECT_COUNT
-            {
+            } else if !self.has_capacity(*position) {
                 return false;
             }
             self.redirect_count += 1;
@@ -169,6 +254,7 @@ impl RecentWrites {
                 report_id,
                 is_unordered: key.other_source_time.is_some_and(|time| is_recent(time, now)),
                 has_direct_write: key.direct_write_time.is_some_and(|time| is_recent(time, now)),
+                is_duplicate: false,
                 time: now,
             });
             true
@@ -186,15 +272,13 @@ impl RecentWrites {
         self.remove_old_writes(now);
         let mut is_unordered = false;
         for position in &write.positions {
-            let resent = self.keys.get_mut(position).and_then(|key| {
-                let index = key.redirected.iter().position(|other| other.digest == write.digest)?;
-                Some(key.redirected.remove(index))
-            });
+            let resent = self
+                .keys
+                .get_mut(position)
+                .and_then(|key| key.take_resent_write(write.digest, has_ordered_resends));
             if let Some(resent) = resent {
                 self.resend_time = Some(now);
-                let replacement_time = self.keys[position].replacement_time;
-                let has_replacement =
-                    replacement_time.is_some_and(|time| is_recent(time, resent.time));
+                let has_replacement = self.keys[position].has_replacement(&resent);
                 let has_conflict =
                     if has_ordered_resends { resent.has_direct_write } else { resent.is_unordered };
                 is_unordered |= has_conflict && (!is_increment || has_replacement);
@@ -232,6 +316,11 @@ impl WriteOrder {
             write,
             Instant::now(),
         )
+    }
+
+    pub fn record_overtaken_writes(&self, origin: Origin, writes: &[OvertakenWrite]) -> bool {
+        let report_id = (origin.sender.key, origin.number);
+        self.writes.lock().record_overtaken_writes(report_id, writes, Instant::now())
     }
 }
 
@@ -280,6 +369,33 @@ impl ClientSupport<'_> {
             Some(())
         };
         timeout(REPORT_TIMEOUT, report).await == Ok(Some(()))
+    }
+
+    /// Tells `successor` which resent writes of `namespace` it must refuse.
+    pub(crate) async fn transfer_overtaken_writes(
+        self,
+        namespace: NamespaceId,
+        successor: NodeKey,
+    ) {
+        let clients = self.0;
+        let positions = clients.node.slot_map.get_positions(namespace);
+        let writes = {
+            let mut recent_writes = clients.write_order.writes.lock();
+            recent_writes.remove_old_writes(Instant::now());
+            recent_writes.list_overtaken_writes(positions)
+        };
+        let Some(peer) = clients.membership.get_member(successor) else { return };
+        let transfer = async {
+            for part in writes.chunks(MAX_TRANSFER_WRITE_COUNT) {
+                let body =
+                    RequestKind::OvertakenWrites(OvertakenWrites { writes: part.to_vec() }).into();
+                clients.transport.get_outcome(&peer, body, REPORT_ATTEMPTS).await?.then_some(())?;
+            }
+            Some(())
+        };
+        if timeout(REPORT_TIMEOUT, transfer).await != Ok(Some(())) {
+            tracing::warn!(namespace, "the successor did not record the overtaken writes");
+        }
     }
 
     /// Records a write that arrived from a client. Returns false if it must be refused.

@@ -4,7 +4,7 @@ use tierkv_format::Position;
 
 #[derive(Clone, PartialEq, prost::Message)]
 pub(crate) struct ClientRequest {
-    #[prost(oneof = "RequestKind", tags = "1, 2, 3, 4, 5")]
+    #[prost(oneof = "RequestKind", tags = "1, 2, 3, 4, 5, 6")]
     pub kind: Option<RequestKind>,
 }
 
@@ -26,6 +26,27 @@ pub(crate) enum RequestKind {
     /// The `Outcome` says whether the recipient's slot maps all gave slots to these nodes.
     #[prost(message, tag = "5")]
     CheckSlotMaps(SlotMapCheck),
+    /// The sender is handing over the namespace of these writes.
+    #[prost(message, tag = "6")]
+    OvertakenWrites(OvertakenWrites),
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub(crate) struct OvertakenWrites {
+    #[prost(message, repeated, tag = "1")]
+    pub writes: Vec<OvertakenWrite>,
+}
+
+/// A redirected write that is not resent yet, although a direct write of its key has run.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub(crate) struct OvertakenWrite {
+    #[prost(fixed64, tag = "1")]
+    pub position: Position,
+    #[prost(fixed64, tag = "2")]
+    pub digest: u64,
+    /// One of the key's other writes was no increment.
+    #[prost(bool, tag = "3")]
+    pub has_replacement: bool,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]

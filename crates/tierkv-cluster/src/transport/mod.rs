@@ -10,7 +10,9 @@ mod rpc;
 
 pub(crate) use self::admission::AdmissionDecision;
 pub use self::client_message::WriteSummary;
-pub(crate) use self::client_message::{ClearToken, ClientRequest, RequestKind, SlotMapCheck};
+pub(crate) use self::client_message::{
+    ClearToken, ClientRequest, OvertakenWrite, OvertakenWrites, RequestKind, SlotMapCheck,
+};
 pub(crate) use self::endpoint::{Endpoint, Origin, Peer, Received};
 pub use self::message::SlownessMetrics;
 pub(crate) use self::message::{

@@ -69,6 +69,8 @@ pub(crate) struct Router {
     is_blocked: bool,
     /// The client gets no `TRYAGAIN`, so its commands are held twice as long.
     pub has_extended_hold: bool,
+    /// The client sends no pipeline before it has all replies to the previous one.
+    pub has_awaited_pipelines: bool,
     /// Set by `CLIENT READTIMEOUT`, or for the user.
     pub read_timeout: Option<Duration>,
 }
@@ -91,6 +93,7 @@ impl Router {
             long_hold: None,
             is_blocked: false,
             has_extended_hold: false,
+            has_awaited_pipelines: false,
             read_timeout: None,
             late_namespaces: BTreeSet::new(),
         }

@@ -345,6 +345,7 @@ impl Session {
                 self.replies.redirect_filter.has_separate_read_port =
                     self.library.reorders_retries()
                         && self.worker.server.cluster.get_client_support().has_replica_port();
+                self.router.has_awaited_pipelines = self.library.awaits_pipelines();
                 self.router.has_extended_hold = self.library.reorders_retries();
                 self.replies.redirect_filter.refuses_try_again = self.library.reorders_retries();
                 self.get_writer().write_ok();

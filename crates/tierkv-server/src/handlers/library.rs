@@ -52,6 +52,11 @@ impl Library {
         self == Self::RedisPy
     }
 
+    /// Returns whether each call has a connection to itself until all of its replies have arrived.
+    pub fn awaits_pipelines(self) -> bool {
+        self == Self::RedisPy
+    }
+
     /// Returns whether it sends a transaction without its watch after a reconnect.
     pub fn loses_watches(self, version: &str, is_proxied: bool) -> bool {
         let major_version = version.split('.').next().and_then(|text| text.parse::<u32>().ok());

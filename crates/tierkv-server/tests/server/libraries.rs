@@ -516,3 +516,84 @@ async fn redis_py_write_that_two_nodes_redirect_fails_only_after_a_direct_write(
         client.check_pipeline(&[(&write, expected)]).await;
     }
 }
+
+/// In a rolling restart, a namespace moves again while redis-py still resends.
+#[tokio::test(start_paused = true)]
+async fn write_that_is_resent_after_a_second_move_does_not_undo_its_delete() {
+    let [interim, successor] = Deployment::default().start_nodes().await;
+    let key = interim.find_owned_key();
+    let cases = Vec::from_iter((0..200).map(|index| match index % 4 {
+        0 => (format!("SET {key}{index} 1"), format!("DEL {key}{index}"), "-UNAVAILABLE"),
+        1 => (format!("INCR {key}{index}"), format!("DEL {key}{index}"), "-UNAVAILABLE"),
+        2 => (format!("INCR {key}{index}"), format!("INCRBY {key}{index} 2"), ":3"),
+        _ => (format!("SET {key}{index} 1"), format!("DEL {key}other"), "+OK"),
+    }));
+    let redirects = Vec::from_iter(cases.iter().map(|case| (case.0.as_str(), "-MOVED")));
+    connect_as(&successor, "redis-py").await.check_pipeline(&redirects).await;
+    let direct_writes = Vec::from_iter(cases.iter().map(|case| case.1.clone()));
+    connect_as(&interim, "redis-py").await.run_pipeline(&direct_writes).await;
+    interim.cluster.drain().await.unwrap();
+    let resends = Vec::from_iter(cases.iter().map(|case| (case.0.as_str(), case.2)));
+    connect_as(&successor, "redis-py").await.check_steps(false, &resends).await;
+}
+
+/// Known issue: journal/bugs/shared-redis-py-splits-pipeline-in-failover.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "+OK, not -UNAVAILABLE")]
+async fn write_that_is_resent_after_a_failover_does_not_undo_its_delete() {
+    let deployment = Deployment::default();
+    let nodes: [Node; 3] = deployment.start_nodes().await;
+    let key = nodes[0].find_owned_key();
+    // The first attempt of the SET is lost with this node.
+    disconnect_node(&deployment, &nodes[0], &nodes[1..]);
+    sleep(Duration::from_secs(5)).await;
+    let owner = nodes[1..].iter().find(|node| is_owner(node, &key)).unwrap();
+    let mut client = connect_as(owner, "redis-py").await;
+    client.check_pipeline(&[(&format!("DEL {key}"), ":0")]).await;
+    client.check_pipeline(&[(&format!("SET {key} 1"), "-UNAVAILABLE")]).await;
+}
+
+/// redis-py 7 resends a pipeline's first command to the node that has redirected it.
+#[tokio::test(start_paused = true)]
+async fn second_redirect_of_a_redis_py_write_refuses_no_later_write() {
+    let [owner, other] = Deployment::default().start_nodes().await;
+    let key = owner.find_owned_key();
+    let (write, delete) = (format!("SET {key} 1"), format!("DEL {key}"));
+    let mut client = connect_as(&owner, "redis-py").await;
+    for is_next_pipeline_split in [false, true] {
+        sleep(Duration::from_secs(6)).await;
+        let mut stale_client = connect_as(&other, "redis-py").await;
+        stale_client.check_steps(false, &[(&write, "-MOVED"), (&write, "-MOVED")]).await;
+        client.check_pipeline(&[(&write, "+OK")]).await;
+        if is_next_pipeline_split {
+            stale_client.check_pipeline(&[(&write, "-MOVED")]).await;
+        }
+        let expected = if is_next_pipeline_split { "-UNAVAILABLE" } else { "+OK" };
+        client.check_steps(false, &[(&delete, ":1"), (&write, expected)]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn redis_py_pipeline_with_thousands_of_writes_of_one_key_is_redirected() {
+    let [owner, other] = Deployment::default().start_nodes().await;
+    let write = format!("INCR {}", owner.find_owned_key());
+    let steps = vec![(write.as_str(), "-MOVED"); 3000];
+    connect_as(&other, "redis-py").await.check_pipeline(&steps).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_redis_py_pipeline_is_redirected_to_its_end_although_its_slot_arrives() {
+    let [former, successor] = Deployment::default().start_nodes().await;
+    let key = former.find_owned_key();
+    let mut client = connect_as(&successor, "redis-py").await;
+    client.check_pipeline(&[(&format!("SET {key} 1"), "-MOVED")]).await;
+    let send_pipeline = async {
+        for _ in 0..1000 {
+            sleep(Duration::from_millis(10)).await;
+            client.call("PING").await;
+        }
+    };
+    tokio::join!(former.cluster.drain(), send_pipeline).0.unwrap();
+    assert!(is_owner(&successor, &key));
+    client.check_pipeline(&[(&format!("DEL {key}"), "-MOVED")]).await;
+}

@@ -1,0 +1,22 @@
+# A redis-py pipeline that took over 3 s to send restored deleted keys when its slot returned
+
+- ID: v-clients-5
+- State: fixed
+- Found by: an independent model tester of the clients
+- Test: `long_redis_py_pipeline_is_redirected_to_its_end_although_its_slot_arrives` in `crates/tierkv-server/tests/server/libraries.rs`
+
+## Symptom
+
+One thread sent 30 MB at 50 Mbit/s to a restarted node. All 10 deleted keys existed in 8 of 8 runs, and no call failed.
+
+## Cause
+
+The node repeated the redirect of the `SET` for only 3 s, a limit for multiplexed clients. It then owned the slot and ran the `DEL`, before the resend of the `SET`.
+
+## Fix
+
+redis-py never multiplexes, so its redirects are repeated until it pauses for 50 ms, or for ten minutes.
+
+## Cost
+
+Other refusals, such as a failed wait for an owner, also last to the end of such a pipeline.
