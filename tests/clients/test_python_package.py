@@ -111,6 +111,12 @@ def test_a_repeated_batch_returns_its_first_replies(client: tierkv.Client) -> No
     assert client.execute_batch([]) == []
 
 
+def test_a_digest_that_resembles_an_old_uuid_identifies_a_batch(client: tierkv.Client) -> None:
+    digest = "00c4f09e77b276d3858e1fab92aa01f3"
+    for _ in range(2):
+        assert client.execute_batch([("INCR", "batch:digest")], request_id=digest) == [1]
+
+
 def test_invalid_calls_fail_without_a_write(client: tierkv.Client) -> None:
     with pytest.raises(ValueError, match="repeats a key"):
         client.execute_batch([("SET", "invalid", 1), ("DEL", b"invalid")])

@@ -27,6 +27,9 @@ _Reply = TypeVar("_Reply")
 # This many redirects are followed even after `retry_timeout`.
 _MIN_REDIRECT_COUNT = 3
 
+# 2026-01-01, which precedes the first release.
+_MIN_REQUEST_TIME_MS = 1_767_225_600_000
+
 
 class Client:
     """Writes exactly once. Read through `redis`, the wrapped client. Safe to share among threads.
@@ -252,4 +255,7 @@ def _derive_request_id(batch_id: str, index: int) -> str:
         raise ValueError("in a batch, request_id must be a UUID") from None
     digest = hashlib.sha256(f"{batch_bits} {index}".encode()).digest()
     # The low 62 bits of a UUID hold neither its time, its version nor its variant.
-    return str(uuid.UUID(int=batch_bits ^ (int.from_bytes(digest[:8], "big") >> 2)))
+    derived_id = uuid.UUID(int=batch_bits ^ (int.from_bytes(digest[:8], "big") >> 2))
+    # Such an early time belongs to a hexadecimal digest. Without hyphens, an ID never expires.
+    is_digest = "-" not in batch_id and batch_bits >> 80 < _MIN_REQUEST_TIME_MS
+    return derived_id.hex if derived_id.version == 7 and is_digest else str(derived_id)
