@@ -61,9 +61,9 @@ struct RedirectedWrite {
     is_unordered: bool,
     /// A direct write is among the causes of `is_unordered`.
     has_direct_write: bool,
-    /// An equal write has been resent in order, so this may be a second redirect of that write.
-    /// Its pipeline has ended, and later direct writes do not overtake it.
-    is_duplicate: bool,
+    /// Later direct writes do not overtake it, and it may never be resent: an equal write has been
+    /// resent in order, or the namespace has moved.
+    has_pipeline_ended: bool,
     time: Instant,
 }
 
@@ -84,7 +84,7 @@ impl KeyWrites {
         self.replacement_time.is_some_and(|time| is_recent(time, write.time))
     }
 
-    /// Removes a redirected write with `digest`, and prefers one that is no duplicate.
+    /// Removes a redirected write with `digest`, and prefers one whose pipeline has not ended.
     fn take_resent_write(
         &mut self,
         digest: u64,
@@ -92,11 +92,11 @@ impl KeyWrites {
     ) -> Option<RedirectedWrite> {
         let matches =
             self.redirected.iter().enumerate().filter(|(_, write)| write.digest == digest);
-        let (index, _) = matches.min_by_key(|(_, write)| write.is_duplicate)?;
+        let (index, _) = matches.min_by_key(|(_, write)| write.has_pipeline_ended)?;
         let resent = self.redirected.remove(index);
         if has_ordered_resends && !resent.has_direct_write {
             for write in self.redirected.iter_mut().filter(|write| write.digest == digest) {
-                write.is_duplicate = !write.has_direct_write;
+                write.has_pipeline_ended = !write.has_direct_write;
             }
         }
         Some(resent)
@@ -167,7 +167,7 @@ impl RecentWrites {
             key.direct_write_time = Some(now);
             key.redirected
                 .iter_mut()
-                .for_each(|write| write.has_direct_write = !write.is_duplicate);
+                .for_each(|write| write.has_direct_write = !write.has_pipeline_ended);
         }
         (key.source, key.time) = (source, now);
         key
@@ -184,14 +184,26 @@ impl RecentWrites {
             && self.keys.len() < MAX_TRACKED_KEY_COUNT + MAX_TRACKED_REDIRECT_COUNT
     }
 
-    fn list_overtaken_writes(&self, positions: RangeInclusive<Position>) -> Vec<OvertakenWrite> {
-        let lists = self.keys.range(positions).map(|(&position, key)| {
-            key.redirected.iter().filter(|write| write.has_direct_write).map(move |write| {
+    /// Returns the overtaken writes at `positions`, and keeps the others from causing a conflict if
+    /// their namespace returns.
+    fn hand_over_writes(
+        &mut self,
+        positions: RangeInclusive<Position>,
+        now: Instant,
+    ) -> Vec<OvertakenWrite> {
+        self.remove_old_writes(now);
+        let mut overtaken = Vec::new();
+        for (&position, key) in self.keys.range_mut(positions) {
+            key.direct_write_time = None;
+            key.redirected
+                .iter_mut()
+                .for_each(|write| write.has_pipeline_ended = !write.has_direct_write);
+            for write in key.redirected.iter().filter(|write| write.has_direct_write) {
                 let has_replacement = key.has_replacement(write);
-                OvertakenWrite { position, digest: write.digest, has_replacement }
-            })
-        });
-        lists.flatten().collect()
+                overtaken.push(OvertakenWrite { position, digest: write.digest, has_replacement });
+            }
+        }
+        overtaken
     }
 
     /// Returns whether there was room for all of `writes`.
@@ -219,7 +231,7 @@ impl RecentWrites {
                     report_id,
                     is_unordered: true,
                     has_direct_write: true,
-                    is_duplicate: false,
+                    has_pipeline_ended: false,
                     time: now,
                 };
                 // A resend matches the first equal write.
@@ -254,7 +266,7 @@ impl RecentWrites {
                 report_id,
                 is_unordered: key.other_source_time.is_some_and(|time| is_recent(time, now)),
                 has_direct_write: key.direct_write_time.is_some_and(|time| is_recent(time, now)),
-                is_duplicate: false,
+                has_pipeline_ended: false,
                 time: now,
             });
             true
@@ -379,11 +391,7 @@ impl ClientSupport<'_> {
     ) {
         let clients = self.0;
         let positions = clients.node.slot_map.get_positions(namespace);
-        let writes = {
-            let mut recent_writes = clients.write_order.writes.lock();
-            recent_writes.remove_old_writes(Instant::now());
-            recent_writes.list_overtaken_writes(positions)
-        };
+        let writes = clients.write_order.writes.lock().hand_over_writes(positions, Instant::now());
         let Some(peer) = clients.membership.get_member(successor) else { return };
         let transfer = async {
             for part in writes.chunks(MAX_TRANSFER_WRITE_COUNT) {

@@ -597,3 +597,23 @@ async fn long_redis_py_pipeline_is_redirected_to_its_end_although_its_slot_arriv
     assert!(is_owner(&successor, &key));
     client.check_pipeline(&[(&format!("DEL {key}"), "-MOVED")]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn redis_py_pipeline_succeeds_at_a_node_that_regains_its_slot_at_once() {
+    let deployment = Deployment::default();
+    let [interim, restarted] = deployment.start_nodes().await;
+    let key = restarted.find_owned_key();
+    restarted.cluster.shut_down().await;
+    let (write, delete) = (format!("SET {key} 1"), format!("DEL {key}"));
+    let mut client = connect_as(&interim, "redis-py").await;
+    let restarted = deployment.start_node(1).await;
+    while is_owner(&interim, &key) && client.call(&write).await == "+OK" {
+        sleep(Duration::from_millis(100)).await;
+    }
+    wait_until(|| is_owner(&restarted, &key)).await;
+    restarted.cluster.drain().await.unwrap();
+    let redirects = [(write.as_str(), "-MOVED"), (&delete, "-MOVED")];
+    connect_as(&restarted, "redis-py").await.check_pipeline(&redirects).await;
+    let mut client = connect_as(&interim, "redis-py").await;
+    client.check_steps(false, &[(&write, "+OK"), (&delete, ":1")]).await;
+}

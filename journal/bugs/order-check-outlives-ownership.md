@@ -1,0 +1,22 @@
+# A redis-py pipeline got `UNAVAILABLE` if its namespace returned to a node within 5 s
+
+- ID: v-clients-8
+- State: fixed
+- Found by: an independent model tester of the clients
+- Test: `redis_py_pipeline_succeeds_at_a_node_that_regains_its_slot_at_once` in `crates/tierkv-server/tests/server/libraries.rs`
+
+## Symptom
+
+A node was stopped again 1 s after its namespaces had returned. 56 pipelines of clients with one thread failed in 12 such restarts.
+
+## Cause
+
+The [order check](shared-redis-py-splits-pipeline.md) counted the direct writes of the owner's previous ownership.
+
+## Fix
+
+In a planned move, the owner keeps only the conflicts that it has already found.
+
+## Cost
+
+None
