@@ -15,7 +15,7 @@ That owner does not say whether it was paused too, so the witnesses must assume 
 
 ## Fix
 
-None. The opposite assumption would allow stale reads.
+None. The opposite assumption was tried, for every owner: a forgotten one then serves a stale read in `paused_nodes_that_were_forgotten_do_not_confirm_each_other_in_an_outage`. The confirmation requests of an earlier release are the same in both cases.
 
 ## Cost
 

@@ -19,7 +19,17 @@ Of its 640,000 writes, 11% timed out, 9% were refused with `OOM`, and 78% did no
 
 ## Fix
 
-No fix was tried. Smaller minimums would leave more writes unstarted, and a longer deadline would weaken the rule against [abandoned writes](../../docs/reference/connections.md#abandoned-writes).
+Two changes were tried, with two or three tests at a time on four cores:
+
+| Variant | Runs without a failed write |
+|---|---|
+| Unchanged | 0 of 12 |
+| Replies up to 3 s apart renew the deadline | 0 of 4 |
+| The windows of a thread and of a connection are a sixteenth as large | 2 of 4 |
+| Both | 3 of 4 |
+
+Neither was kept. With small windows, over 99% of the writes failed in the remaining runs, and [half of the thread's window](../overload.md) already delayed writes on a healthy node. Windows that shrink only while CPU time is scarce were not tried.
+A longer deadline would weaken the rule against [abandoned writes](../../docs/reference/connections.md#abandoned-writes).
 
 ## Cost
 
