@@ -121,7 +121,7 @@ impl PeerService {
                 let (ownership, parts, successor) =
                     (parts.ownership.clone(), parts.clone(), origin.sender.key);
                 let transfer = async move {
-                    crate::ClientSupport(&parts.clients)
+                    crate::clients::ClientSupport(&parts.clients)
                         .transfer_overtaken_writes(namespace, successor)
                         .await;
                 };
