@@ -180,6 +180,19 @@ impl Session {
         self.user = user;
     }
 
+    /// Applies reloaded definitions of the user. A differing `CLIENT READTIMEOUT` stays in effect.
+    #[inline]
+    pub(super) fn refresh_user(&mut self) {
+        while let Some(user) = &self.user
+            && let Some(replacement) = user.get_replacement()
+        {
+            if self.router.read_timeout == user.read_timeout {
+                self.router.read_timeout = replacement.read_timeout;
+            }
+            self.user = Some(replacement.clone());
+        }
+    }
+
     fn authenticate(&mut self, name: &[u8], password: &[u8]) -> HandlerResult<()> {
         let (server, now) = (&self.worker.server, Instant::now());
         let deadline =

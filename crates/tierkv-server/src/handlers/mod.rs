@@ -190,6 +190,7 @@ impl Session {
             self.replies.push_failure(label, Failure::StaleConnection);
             return Flow::Started;
         }
+        self.refresh_user();
         let result = match self.check_permission(request) {
             Err(refusal) => {
                 self.is_closing |= self.user.as_ref().is_some_and(User::is_revoked);

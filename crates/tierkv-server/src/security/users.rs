@@ -5,8 +5,8 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use serde::Deserialize;
@@ -38,6 +38,8 @@ pub struct User {
     is_revoked: Arc<AtomicBool>,
     /// Mirrors `is_revoked`, to wake idle connections.
     pub(crate) revocation: CancellationToken,
+    /// The definition with which a reload has replaced this one.
+    replacement: Arc<OnceLock<User>>,
 }
 
 impl User {
@@ -49,7 +51,20 @@ impl User {
             read_timeout: None,
             is_revoked: Arc::default(),
             revocation: CancellationToken::new(),
+            replacement: Arc::default(),
         }
+    }
+
+    /// Makes this user's connections continue as `new_user`, whose revocation also closes them.
+    fn set_replacement(&self, new_user: &mut Self) {
+        new_user.is_revoked = self.is_revoked.clone();
+        new_user.revocation = self.revocation.clone();
+        self.replacement.get_or_init(|| new_user.clone());
+    }
+
+    #[inline]
+    pub(crate) fn get_replacement(&self) -> Option<&Self> {
+        self.replacement.get()
     }
 
     fn revoke(&self) {
@@ -188,13 +203,15 @@ impl Users {
         Ok(())
     }
 
-    /// Revokes each user that `new_users` lacks, or defines with another role or other settings.
+    /// Revokes each user that `new_users` lacks or reduces to the read role. Other changes apply to
+    /// open connections, because a client that can still write would resend a pipeline after a close.
     pub(crate) fn replace_with(&mut self, mut new_users: Self) {
         for (name, Account { user: old, .. }) in &self.accounts {
             let get_definition =
                 |user: &User| (user.role, user.split_transactions, user.read_timeout);
             match new_users.accounts.get_mut(name).map(|account| &mut account.user) {
                 Some(new) if get_definition(new) == get_definition(old) => *new = old.clone(),
+                Some(new) if new.role >= old.role.min(UserRole::Write) => old.set_replacement(new),
                 _ => old.revoke(),
             }
         }

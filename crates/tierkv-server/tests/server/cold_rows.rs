@@ -6,6 +6,7 @@ use tierkv_server::{Port, ServerConfig, Users};
 use tokio::time::{Instant, sleep};
 
 use crate::harness::{Deployment, Node, STORE_LATENCY};
+use crate::security::load_app_user;
 
 /// Returns a node without an SSD whose rows `{t}0` to `{t}9` are only in the store.
 async fn start_cold_node(server_config: ServerConfig) -> Node {
@@ -85,6 +86,20 @@ async fn connection_starts_with_the_read_timeout_of_its_user() {
         ("GET {t}1", "$1"),
     ];
     node.connect().check_steps(false, &steps).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn reloaded_read_timeout_applies_unless_the_connection_has_set_its_own() {
+    let users = load_app_user("role = 'read'");
+    let node = start_cold_node(ServerConfig { users, ..ServerConfig::default() }).await;
+    let (mut client, mut overriding_client) = (node.connect(), node.connect());
+    assert_eq!(client.call("AUTH app p").await, "+OK");
+    overriding_client
+        .check_pipeline(&[("AUTH app p", "+OK"), ("CLIENT READTIMEOUT 1400", "+OK")])
+        .await;
+    node.server.replace_users(load_app_user("role = 'read'\nread_timeout = '5ms'"));
+    client.check_pipeline(&[("GET {t}0", "-UNAVAILABLE the read was not ready")]).await;
+    assert_eq!(overriding_client.call("GET {t}1").await, "$1");
 }
 
 #[tokio::test(start_paused = true)]

@@ -118,6 +118,37 @@ async fn connections_of_a_removed_user_close() {
     assert_eq!(node.server.get_statistics().connections, 0);
 }
 
+/// Returns the single user `app` with the password `p`. `definition` holds its other TOML fields.
+pub fn load_app_user(definition: &str) -> Users {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(file.path(), format!("[users.app]\npasswords = ['p']\n{definition}")).unwrap();
+    Users::load(None, Some(file.path()), None).unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn changed_user_keeps_its_connections_while_it_may_write() {
+    let users = load_app_user("role = 'read'");
+    let node = start_single_node(ServerConfig { users, ..ServerConfig::default() }).await;
+    let (mut client, mut idle_client) = (node.connect(), node.connect());
+    for client in [&mut client, &mut idle_client] {
+        assert_eq!(client.call("AUTH app p").await, "+OK");
+    }
+    for (definition, expected) in [
+        ("role = 'write'", ":1"),
+        ("role = 'write'\nread_timeout = '1s'", ":2"),
+        ("role = 'admin'", ":3"),
+        ("role = 'write'\nsplit_transactions = true", ":4"),
+    ] {
+        node.server.replace_users(load_app_user(definition));
+        assert_eq!(client.call("INCR key").await, expected, "{definition}");
+    }
+    client.check_pipeline(&[("SLOWLOG LEN", "-NOPERM")]).await;
+    node.server.replace_users(load_app_user("role = 'read'"));
+    client.check_pipeline(&[("INCR key", "-NOAUTH This user was changed")]).await;
+    sleep(Duration::from_secs(11)).await;
+    assert_eq!(node.server.get_statistics().connections, 0);
+}
+
 #[tokio::test(start_paused = true)]
 async fn errors_do_not_repeat_a_misplaced_argument() {
     let node = start_single_node(ServerConfig::default()).await;
