@@ -13,6 +13,9 @@ use super::transport::PathState;
 
 /// Linux's minimum retransmission timeout. Input after this much idle time may be a retransmission.
 const MIN_GAP: Duration = Duration::from_millis(200);
+/// A client that has sent and acknowledged nothing for this long may have closed with a lost FIN. It
+/// exceeds a delayed acknowledgement plus [`CHECK_POLL_INTERVAL`], so one proof does not require the next.
+const MIN_INACTIVITY: Duration = Duration::from_millis(64);
 /// A smoothed round-trip time that neither distance nor delayed acknowledgements explain.
 const CONGESTED_ROUND_TRIP_TIME: Duration = Duration::from_millis(500);
 /// A connection that writes without a gap is probed at this interval.
@@ -75,6 +78,8 @@ pub(super) struct NetworkDelay {
     /// When a probe last showed loss or congestion. It applies until `open_time` reaches it.
     loss_time: Option<Instant>,
     read_time: Instant,
+    /// When the kernel last received input, as of the latest probe.
+    last_data_time: Instant,
     reply_time: Option<Instant>,
     probe_time: Instant,
     path: PathState,
@@ -103,6 +108,7 @@ impl NetworkDelay {
             backlog_start_time: None,
             loss_time: (path.retransmission_count > 0).then_some(connect_time),
             read_time: connect_time,
+            last_data_time: connect_time,
             reply_time: None,
             probe_time: open_time,
             path: PathState::default(),
@@ -165,6 +171,10 @@ impl NetworkDelay {
         if let Some(check) = &mut self.check {
             check.idle_since = None;
         }
+    }
+
+    pub fn record_last_data_time(&mut self, time: Instant) {
+        self.last_data_time = time;
     }
 
     /// Records that all complete requests of the burst from `burst_time` have started.
@@ -235,10 +245,12 @@ impl NetworkDelay {
             }
             InputEnd::Complete | InputEnd::Unread => Some((now, now)),
         };
+        let is_inactive =
+            start_time >= self.last_data_time.max(self.proven_open_time) + MIN_INACTIVITY;
         // The FIN may be lost too. A client with unread replies would close with a reset instead.
         let may_hide_fin = matches!(input_end, InputEnd::Complete | InputEnd::Partial)
             && self.open_time < start_time
-            && self.get_gap().is_some()
+            && (self.get_gap().is_some() || is_inactive)
             && !self.path.is_window_closed;
         let conclusion = conclusion.filter(|(fin_time, _)| {
             let is_proof_pending = |send_probe: &mut dyn FnMut() -> bool| {
