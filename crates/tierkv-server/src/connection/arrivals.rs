@@ -247,6 +247,10 @@ impl ArrivalTracker {
         }
     }
 
+    pub fn has_stale_input(&self, now: Instant) -> bool {
+        self.network_delay.has_stale_input(now)
+    }
+
     pub fn get_close_check_time(&self) -> Option<Instant> {
         self.close_check_time
     }

@@ -153,6 +153,11 @@ impl NetworkDelay {
         self.gap.filter(|gap| gap.end_time > self.open_time)
     }
 
+    /// Returns whether the input that was read before `now` may have preceded a close by a timeout.
+    pub fn has_stale_input(&self, now: Instant) -> bool {
+        self.get_gap().is_some() || now >= self.read_time.max(self.proven_open_time) + MIN_GAP
+    }
+
     fn record_gap(&mut self, start_time: Instant, end_time: Instant) {
         self.gap = Some(Gap { start_time: self.get_send_time(start_time), end_time });
     }
