@@ -9,10 +9,13 @@ use std::time::Duration;
 use tierkv_runtime::instrument::is_bug_planted;
 use tokio::time::Instant;
 
-use super::transport::PathState;
+use super::poll_monitor::MAX_UNNOTICED_DELAY;
+use super::transport::{PathState, PeerState};
 
 /// Linux's minimum retransmission timeout. Input after this much idle time may be a retransmission.
 const MIN_GAP: Duration = Duration::from_millis(200);
+/// Input after this much idle time may have been retransmitted after a tail loss probe.
+const MIN_SHORT_GAP: Duration = Duration::from_millis(4);
 /// A client that has sent and acknowledged nothing for this long may have closed with a lost FIN. It
 /// exceeds a delayed acknowledgement plus [`CHECK_POLL_INTERVAL`], so one proof does not require the next.
 const MIN_INACTIVITY: Duration = Duration::from_millis(64);
@@ -73,6 +76,8 @@ pub(super) struct NetworkDelay {
     proven_open_time: Instant,
     /// It applies until `open_time` reaches its end.
     gap: Option<Gap>,
+    /// The latest idle time below [`MIN_GAP`] since the last probe. See [`Self::resolve_short_gap`].
+    short_gap: Option<Gap>,
     /// Since when the socket has been empty only within requests, as it is while the sender has a backlog.
     backlog_start_time: Option<Instant>,
     /// When a probe last showed loss or congestion. It applies until `open_time` reaches it.
@@ -105,6 +110,7 @@ impl NetworkDelay {
             open_time,
             proven_open_time: open_time,
             gap,
+            short_gap: None,
             backlog_start_time: None,
             loss_time: (path.retransmission_count > 0).then_some(connect_time),
             read_time: connect_time,
@@ -165,7 +171,12 @@ impl NetworkDelay {
     /// Records that the socket was empty until `time`, after input that began at `previous_time`.
     #[inline]
     pub fn record_idle_end(&mut self, previous_time: Instant, time: Instant) {
-        if time >= self.read_time + MIN_GAP && !is_bug_planted("no_network_delay") {
+        if time < self.read_time + MIN_SHORT_GAP || is_bug_planted("no_network_delay") {
+            return;
+        }
+        if time < self.read_time + MIN_GAP {
+            self.short_gap = Some(Gap { start_time: previous_time, end_time: time });
+        } else {
             self.record_gap(previous_time, time);
         }
     }
@@ -198,6 +209,8 @@ impl NetworkDelay {
     pub fn needs_probe(&self, now: Instant) -> bool {
         now >= self.probe_time + PROBE_INTERVAL
             || self.gap.is_some_and(|gap| gap.end_time > self.probe_time)
+            // A write that overtakes within a shorter gap causes a close check, which probes.
+            || self.short_gap.is_some_and(|gap| gap.end_time > gap.start_time + MAX_UNNOTICED_DELAY)
     }
 
     /// Records a probe that started at `now`. It proves no open time after `max_open_time`, and none
@@ -224,6 +237,20 @@ impl NetworkDelay {
             self.loss_time = Some(now);
         }
         (self.path, self.probe_time) = (path, now);
+    }
+
+    /// Decides after a probe whether `short_gap` may have hidden a close. Before its retransmission
+    /// timeout, a closed socket resends a request only once a later segment has arrived out of order.
+    /// So the kernel has either received the FIN, or still lacks a segment.
+    pub fn resolve_short_gap(&mut self, peer_state: PeerState) {
+        if let Some(gap) = self.short_gap.take()
+            && self.has_loss()
+            && (peer_state != PeerState::Open || self.path.has_missing_segment)
+            && gap.end_time > self.open_time
+        {
+            let end_time = self.gap.map_or(gap.end_time, |other| other.end_time.max(gap.end_time));
+            self.record_gap(gap.start_time, end_time);
+        }
     }
 
     /// Continues a check for a close, after a probe at `now` found none and all input was acknowledged.
