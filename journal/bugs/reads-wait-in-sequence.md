@@ -1,9 +1,9 @@
-# On an isolated node, a pipeline of reads fails after about 3 s
+# On an isolated node, a pipeline of reads failed after about 3 s
 
 - ID: late-reads-2
-- State: open
+- State: fixed
 - Found by: an independent model tester's recorded check
-- Test: the expected failure `isolated_node_fails_a_pipeline_in_time_in_an_outage` in `crates/tierkv-server/tests/server/failures.rs`
+- Test: `isolated_node_fails_a_pipeline_in_time_in_an_outage` in `crates/tierkv-server/tests/server/failures.rs`
 
 ## Symptom
 
@@ -15,8 +15,8 @@ Inferred from the test: a read of another node's slot is held for `hold_timeout`
 
 ## Fix
 
-None yet.
+A confirmation that directly follows a long hold ends 1.8 s after the start of that hold, and has at least 0.3 s.
 
 ## Cost
 
-None.
+Such a read gets `UNAVAILABLE` if its confirmation is slow but would have succeeded.

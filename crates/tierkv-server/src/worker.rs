@@ -144,15 +144,23 @@ impl Worker {
     }
 
     /// Waits for `confirmation` (R1) and for the namespace clock to be safe (R4). The request has
-    /// waited since `start_time`.
+    /// waited since `start_time`, and `deadline` shortens `confirmation_timeout`.
     pub(crate) async fn wait_for_confirmation(
         &self,
         namespace: NamespaceId,
         confirmation: Confirmation,
         required_clock_ms: u64,
         start_time: Instant,
+        deadline: Option<Instant>,
     ) -> Result<(), Failure> {
-        match confirmation.wait(required_clock_ms).await {
+        let wait = confirmation.wait(required_clock_ms);
+        let result = match deadline {
+            Some(deadline) => {
+                Box::pin(timeout_at(deadline, wait)).await.unwrap_or(Err(ConfirmError::Unavailable))
+            }
+            None => wait.await,
+        };
+        match result {
             Ok(()) => Ok(()),
             Err(error) => Err(self.convert_confirm_error(namespace, error, start_time).await),
         }
@@ -184,6 +192,7 @@ impl Worker {
             guard.start_confirmation(),
             required_clock_ms,
             Instant::now(),
+            None,
         )
         .await
     }

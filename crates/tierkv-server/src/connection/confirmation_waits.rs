@@ -47,13 +47,15 @@ impl ConfirmationWait {
         let join =
             |namespace| (namespace, router.get_guard(namespace).join_confirmation(self.ticket));
         let confirmations: Vec<_> = namespaces.into_iter().map(join).collect();
+        let start_time = Instant::now();
+        let deadline = router.get_confirmation_deadline(start_time);
         async move {
-            let (worker, start_time) = (&worker, Instant::now());
+            let worker = &worker;
             let failures = confirmations.into_iter().map(|(namespace, confirmation)| async move {
                 Some((
                     namespace,
                     worker
-                        .wait_for_confirmation(namespace, confirmation, 0, start_time)
+                        .wait_for_confirmation(namespace, confirmation, 0, start_time, deadline)
                         .await
                         .err()?,
                 ))

@@ -274,6 +274,15 @@ impl Router {
         }
     }
 
+    /// Returns the deadline of a confirmation that starts at `now`, if that directly follows a long hold.
+    #[inline]
+    pub fn get_confirmation_deadline(&self, now: Instant) -> Option<Instant> {
+        let hold = self.long_hold.as_ref()?;
+        let read_timeout = self.worker.server.config.read_timeout.get();
+        (now < hold.end + read_timeout / 5)
+            .then(|| (hold.start + read_timeout).max(now) + read_timeout / 5)
+    }
+
     /// Returns whether a held command can now be routed.
     #[inline]
     pub(super) fn poll_wait(&mut self, context: &mut Context<'_>) -> bool {

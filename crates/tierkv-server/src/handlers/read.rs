@@ -47,6 +47,8 @@ pub(crate) struct ReadDeadlines {
     pub client: Option<Instant>,
     /// From the time that the request has waited to start.
     pub backlog: Option<Instant>,
+    /// From a preceding hold. It limits the confirmation instead of the load.
+    pub confirmation: Option<Instant>,
 }
 
 impl Session {
@@ -55,6 +57,7 @@ impl Session {
         let read_timeout = self.worker.server.config.read_timeout.get();
         ReadDeadlines {
             start_time: batch.start_time,
+            confirmation: self.router.get_confirmation_deadline(batch.start_time),
             client: self.router.get_read_deadline(batch),
             backlog: batch.backlog.get_load_deadline(read_timeout, self.replies.last_load_failure),
         }
@@ -285,6 +288,7 @@ pub(crate) async fn finish_read(
             confirmation,
             required_clock_ms,
             start_time,
+            deadlines.confirmation,
         ))
         .await?;
     }

@@ -390,9 +390,7 @@ async fn long_endpoint_pipeline_is_held_again_after_an_earlier_hold_has_timed_ou
     assert!(last_error_index < 200, "{last_error_index}: {}", replies[last_error_index]);
 }
 
-/// Known issue: journal/bugs/reads-wait-in-sequence.md
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the pipeline took")]
 async fn isolated_node_fails_a_pipeline_in_time_in_an_outage() {
     let deployment = Deployment::default();
     let [node, other, third] = deployment.start_nodes().await;
