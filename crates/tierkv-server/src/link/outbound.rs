@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
@@ -47,6 +48,7 @@ pub(crate) struct Link {
     pub process_id: Option<u64>,
     pub witness_cache: WitnessCache,
     pub(super) creation_time: Instant,
+    has_connected: Arc<AtomicBool>,
     messages: mpsc::UnboundedSender<(Message, Option<ResponseSender>)>,
 }
 
@@ -55,9 +57,11 @@ impl Link {
     pub(super) fn open(worker: &Arc<Worker>, peer: Option<LinkPeer>) -> Arc<Self> {
         let (server, (messages, receiver)) = (&worker.server, mpsc::unbounded_channel());
         let (env, id) = (&server.env, server.env.next_u64());
+        let has_connected = Arc::new(AtomicBool::new(peer.is_none()));
         match peer {
             Some(peer) => {
-                env.spawn_detached(TaskClass::Current, run_link(server.clone(), id, peer, receiver))
+                let task = run_link(server.clone(), id, peer, has_connected.clone(), receiver);
+                env.spawn_detached(TaskClass::Current, task)
             }
             None => {
                 env.spawn_detached(TaskClass::Current, run_local_link(worker.clone(), receiver))
@@ -69,12 +73,18 @@ impl Link {
             process_id,
             witness_cache: WitnessCache::default(),
             creation_time: Instant::now(),
+            has_connected,
             messages,
         })
     }
 
     pub(super) fn is_closed(&self) -> bool {
         self.messages.is_closed()
+    }
+
+    /// Returns until when a message may wait for the connection, or `None` once that is established.
+    pub fn get_connect_deadline(&self) -> Option<Instant> {
+        (!self.has_connected.load(Ordering::Relaxed)).then(|| self.creation_time + CONNECT_TIMEOUT)
     }
 
     /// Queues `message` at once. The response has one result for each command.
@@ -125,8 +135,14 @@ async fn run_local_link(worker: Arc<Worker>, mut receiver: MessageReceiver) {
     }
 }
 
-async fn run_link(server: Arc<Server>, id: u64, peer: LinkPeer, mut receiver: MessageReceiver) {
-    if let Err(error) = exchange_frames(&server, id, peer, &mut receiver).await {
+async fn run_link(
+    server: Arc<Server>,
+    id: u64,
+    peer: LinkPeer,
+    has_connected: Arc<AtomicBool>,
+    mut receiver: MessageReceiver,
+) {
+    if let Err(error) = exchange_frames(&server, id, peer, &has_connected, &mut receiver).await {
         record_probe("server.link_failed");
         tracing::debug!(address = %peer.address, %error, "outbound peer link closed");
     }
@@ -142,6 +158,7 @@ async fn exchange_frames(
     server: &Server,
     id: u64,
     peer: LinkPeer,
+    has_connected: &AtomicBool,
     receiver: &mut MessageReceiver,
 ) -> io::Result<()> {
     let mut checks = create_link_timer(server.start_time, id, CHECK_INTERVAL);
@@ -154,6 +171,7 @@ async fn exchange_frames(
         }
     };
     drop(connection);
+    has_connected.store(true, Ordering::Relaxed);
     let state = Mutex::new(OutboundState { clock, unanswered: BTreeMap::new() });
     // Unlike `select!`, this polls only the direction that was woken.
     let mut directions = FuturesUnordered::from_iter([

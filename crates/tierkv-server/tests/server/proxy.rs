@@ -278,6 +278,24 @@ async fn partitioned_entry_node_becomes_unready_and_closes_its_connections() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn unreachable_owner_fails_each_command_after_two_seconds() {
+    let deployment = Deployment::default();
+    let [entry, owner, _other] = deployment.start_nodes().await;
+    let key = owner.find_owned_key();
+    deployment.network.partition(&[entry.peer_address], &[owner.peer_address]);
+    let commands = [format!("GET {key}"), format!("SET {key} 1"), format!("WATCH {key}")];
+    let run_command = async |(index, command): (u32, &String)| {
+        sleep(index * Duration::from_millis(100)).await;
+        let start_time = Instant::now();
+        let reply = entry.connect_to_port(Port::Proxy).call(command).await;
+        let duration = start_time.elapsed();
+        assert!(reply.starts_with("-UNAVAILABLE"), "{command}: {reply}");
+        assert!(duration < Duration::from_millis(2020), "{command}: {duration:?}");
+    };
+    join_all((0..9).zip(commands.iter().cycle()).map(run_command)).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn cached_read_passes_writes_that_exhaust_the_client_buffers_in_an_outage() {
     const LIMIT_BYTES: usize = 1 << 20;
     let config = ServerConfig { client_buffer_bytes: LIMIT_BYTES, ..ServerConfig::default() };

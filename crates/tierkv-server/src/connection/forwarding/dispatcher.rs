@@ -88,6 +88,8 @@ struct Part {
     allows_entry_round: bool,
     /// Since when a plain read has waited for an owner or for other reads of its slot.
     wait_start_time: Option<Instant>,
+    /// An attempt has found no owner.
+    was_held: bool,
     hold_deadline: Instant,
     read_deadline: Option<Instant>,
     /// The connection's backlog, extended by the part's own wait.
@@ -349,6 +351,7 @@ impl Dispatcher {
                 epoch: 0,
                 allows_entry_round: is_plain_read,
                 wait_start_time: is_plain_read.then_some(batch.start_time),
+                was_held: false,
                 hold_deadline: read_deadline.map_or(hold_deadline, |time| time.min(hold_deadline)),
                 read_deadline,
                 backlog,
@@ -456,7 +459,13 @@ impl Dispatcher {
                     None => group.push(Part { epoch, ..part }),
                 }
             }
-            match (worker.links.lock().find_link(&worker, namespace), group.first()) {
+            // A queued message cannot be withdrawn, so a repeated one must not wait for a late connection.
+            let hold_deadline =
+                group.first().filter(|part| part.was_held).map(|part| part.hold_deadline);
+            let link = (worker.links.lock().find_link(&worker, namespace)).filter(|link| {
+                hold_deadline.is_none() || link.get_connect_deadline() <= hold_deadline
+            });
+            match (link, group.first()) {
                 (_, None) => self.queues.release_slot(slot),
                 (_, Some(first))
                     if first.must_wait_for_client(&worker.server, replies, unsent_bytes) =>
@@ -617,6 +626,7 @@ impl Dispatcher {
                 }
                 Decision::Hold | Decision::Delay | Decision::RetryNow => {
                     is_held |= !matches!(decision, Decision::RetryNow);
+                    part.was_held |= matches!(decision, Decision::Hold);
                     if matches!(decision, Decision::Hold)
                         && part.get_counted_wait(Instant::now()).is_some()
                     {
