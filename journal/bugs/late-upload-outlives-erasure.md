@@ -1,9 +1,9 @@
-# With an erasure deadline below one hour, a late PUT outlives `complete`
+# With a short erasure deadline, a late PUT outlives `complete`
 
 - ID: K22
 - State: partly fixed
 - Found by: the project's own review of erasure
-- Test: `erasure_with_a_short_deadline_outlasts_the_uploads_of_a_crashed_process` and the expected failure `erasure_with_a_deadline_below_the_request_lifetime_outlasts_late_uploads` in `crates/tierkv-engine/tests/engine/store_assumptions.rs`, and `erasure_outlasts_the_uploads_of_a_peer_that_is_restarted_or_forgotten` in `crates/tierkv-cluster/tests/cluster/erasure.rs`
+- Test: `erasure_with_a_deadline_below_the_request_lifetime_outlasts_late_uploads` and the expected failure `erasure_with_a_short_deadline_outlasts_a_repeated_upload_of_a_committed_ingest` in `crates/tierkv-engine/tests/engine/store_assumptions.rs`, `erasure_with_a_short_deadline_outlasts_the_uploads_of_an_abandoned_ingest` in `crates/tierkv-engine/tests/engine/erasure.rs`, and `erasure_with_a_short_deadline_waits_for_uploads_only_after_a_process_has_ended` in `crates/tierkv-cluster/tests/cluster/erasure.rs`
 
 ## Symptom
 
@@ -15,12 +15,14 @@ A store may apply a request for 30 minutes. Erasure waited only a 32nd of the de
 
 ## Fix
 
-From a deadline of 4 hours on, erasure waits the whole 30 minutes in each cycle. From one hour on, it waits until that long after the last start of a node or `node forget`. A clean stop counts too, because it can abandon an upload.
+From a deadline of 4 hours on, erasure waits the whole 30 minutes in each cycle. With any shorter one, it waits until that long after the last restart, `node forget` or expiry of an abandoned bulk import. A clean stop counts too, because it can abandon an upload. The first process of a node does not wait.
 
-The same wait was built for every deadline. It made the expected failure pass, but 26 of the other 39 tests of erasure failed, because no receipt was complete within 30 minutes of a start. With such a deadline, waiting cannot keep both promises; below one hour, it delays even the first cycle of a new cluster. Fencing would need object names that a successor can predict, which was not tried.
+That time is the setting `late_upload_window`. The tests that expect a receipt within seconds of a crash, among them the simulation and `tierkv check`, set it to 0, and so run as before.
+
+A repair or a committed bulk import can also exit with an unresolved upload. A receipt takes at least a quarter of the deadline, so that matters only below two hours. The wait above does not cover it, as the expected failure shows: the manifest has no time of either. Adding one would delay the receipts after every bulk import, and was not built.
 
 Late receipts have no fix: without listings and deletions, `pending` is the true answer.
 
 ## Cost
 
-With a deadline between 4 and 16 hours, `complete` comes up to 23 minutes later. Between 1 and 4 hours, it comes up to 30 minutes later after a start, which can be past the deadline.
+With a deadline between 4 and 16 hours, `complete` comes up to 23 minutes later. Below 4 hours, no further receipt completes for 30 minutes after a restart, which can be past the deadline. The deletion of the bytes does not wait.

@@ -101,7 +101,12 @@ impl Cluster {
             cause: error.to_string(),
         })?;
         let sequences = load_sequences(&engine, &directory, &config.node_id).await?;
-        let registration = register_process(&engine, &*network, &directory, &config).await?;
+        let is_new_directory = sequences.is_empty();
+        let registration =
+            register_process(&engine, &*network, &directory, is_new_directory, &config).await?;
+        if is_new_directory && !registration.is_restart {
+            engine.mark_first_process();
+        }
         let member = &registration.member;
         let node = LocalNode::new(engine, config, member.process_id, member.disk_id);
         let parts = Arc::new(Parts::new(node, network.clone(), &registration));

@@ -52,6 +52,8 @@ pub struct EngineConfig {
     /// How long an object outlives the last manifest that names it, for `verify` and `export`.
     pub gc_grace: LiveSetting<Duration>,
     pub orphan_scan_interval: LiveSetting<Duration>,
+    /// How long the store may still apply the uploads of a process that has ended.
+    pub late_upload_window: Duration,
     /// The bytes per second that the scrubber reads, over all namespaces. Zero disables it.
     pub scrub_bytes_per_second: LiveSetting<usize>,
     /// The pause between two passes of the scrubber.
@@ -81,6 +83,7 @@ impl Default for EngineConfig {
             write_timeout: None,
             gc_grace: Duration::from_secs(60).into(),
             orphan_scan_interval: Duration::from_secs(60 * 60).into(),
+            late_upload_window: tierkv_store::MAX_REQUEST_LIFETIME,
             scrub_bytes_per_second: (4 << 20).into(),
             ledger_key: None,
             scrub_interval: Duration::from_secs(24 * 60 * 60).into(),

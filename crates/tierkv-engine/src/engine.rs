@@ -70,6 +70,7 @@ pub struct Engine {
     pub(crate) rollback_guard: Mutex<Option<Weak<dyn RollbackGuard>>>,
     pub(crate) commit_witnesses: Mutex<Option<Weak<dyn CommitWitnesses>>>,
     pub(crate) start_time: tokio::time::Instant,
+    pub(crate) is_first_process: std::sync::atomic::AtomicBool,
     cluster_record: ClusterRecord,
     revision: CurrentRevision,
 }
@@ -110,6 +111,7 @@ impl Engine {
             streams: StreamRegistry::default(),
             orphan_scan_permit: Semaphore::new(1),
             start_time: tokio::time::Instant::now(),
+            is_first_process: false.into(),
             namespaces: Mutex::default(),
             rollback_guard: Mutex::default(),
             commit_witnesses: Mutex::default(),

@@ -67,15 +67,6 @@ impl ClusterSettings {
         }
     }
 
-    /// Returns how long erasure waits after the start or `node forget` that follows a process, whose
-    /// unresolved uploads nobody can fence. A long deadline has that time in its confirmation delay.
-    /// Below two request lifetimes, even the first cycle of a new cluster would have to wait.
-    pub fn get_ended_process_delay(&self) -> Duration {
-        let is_needed = self.erasure_deadline >= 2 * MAX_REQUEST_LIFETIME
-            && self.get_erasure_confirmation_delay() < MAX_REQUEST_LIFETIME;
-        if is_needed { MAX_REQUEST_LIFETIME } else { Duration::ZERO }
-    }
-
     /// Returns how long compaction keeps expired data at least.
     pub(crate) fn get_expiry_lag_ms(&self) -> u64 {
         Duration::from_secs(60).min(self.erasure_deadline / 8).as_millis() as u64

@@ -93,6 +93,7 @@ impl Parameters {
         let budget = MemoryBudget::divide(8 << 30, MemoryOverrides::default())
             .expect("the default pools fit 8 GiB");
         let mut node = NodeConfig::new(ClusterConfig::new("", "", get_peer_address(0)), &budget);
+        node.engine.late_upload_window = Duration::ZERO;
         // The search for markers reads uncompressed bytes.
         node.tree.compression = Compression::None;
         node.engine.max_merge_delay = Duration::ZERO;

@@ -155,6 +155,7 @@ impl Bucket {
                 ..Default::default()
             },
             ledger_key: self.ledger_key,
+            late_upload_window: std::time::Duration::ZERO,
             scrub_bytes_per_second: 0.into(),
             ..Default::default()
         };

@@ -30,10 +30,12 @@ pub(crate) struct NewRegistration {
     pub is_after_crash: bool,
 }
 
+/// `is_new_directory` says that `directory` has no state of an earlier process of this cluster.
 pub(crate) async fn register_process(
     engine: &Engine,
     network: &dyn Network,
     directory: &CacheDirectory,
+    is_new_directory: bool,
     config: &ClusterConfig,
 ) -> Result<NewRegistration, ClusterError> {
     let (env, store, record) = (engine.get_env(), engine.get_store(), engine.get_cluster_record());
@@ -64,7 +66,8 @@ pub(crate) async fn register_process(
         state: NodeState::Active,
         is_failed: false,
         cache_location,
-        has_abandoned_cache: false,
+        has_abandoned_cache: is_new_directory
+            && previous.has_unidentified_cache(directory.get_disk_id()),
         supported_features: FeatureSet::SUPPORTED,
         message_version: Codec::new(record).get_latest_version(),
     };

@@ -97,8 +97,9 @@ pub(super) async fn is_only_known_cache(
     directory: &CacheDirectory,
     config: &ClusterConfig,
 ) -> Result<bool, ClusterError> {
-    // A directory that remembers no peer may have replaced another at the same location.
-    if config.cache_location == 0 || load_known_nodes(engine, directory).await.is_empty() {
+    // A directory that remembers no peer, or this node as one, may have replaced another at the same location.
+    let peers = load_known_nodes(engine, directory).await;
+    if config.cache_location == 0 || peers.is_empty() || peers.contains_key(&config.node_id) {
         return Ok(false);
     }
     let (store, key) = (engine.get_store(), get_registration_key(&config.node_id));

@@ -13,8 +13,7 @@ use tierkv_tree::{TreeConfig, TreeContext};
 use tokio::time::{Instant, timeout_at};
 
 use super::*;
-use crate::membership::Member;
-use crate::membership::Registration;
+use crate::membership::{Member, NodeState, Registration};
 use crate::transport::{
     Codec, Confirm, ConfirmEntry, MAX_DATAGRAM_BYTES, Message, Predecessor, RegistrationDetails,
     Update, Verdict,
@@ -35,6 +34,14 @@ struct LegacyPeer {
 impl LegacyPeer {
     /// Registers the peer as `node0`, and starts `node1`, which cannot read manifests.
     async fn start(features: FeatureSet) -> Self {
+        Self::start_with_setup(features, async |_, _, _| {}).await
+    }
+
+    /// `prepare_node` gets the bucket, the directory of `node1`, and the cluster ID.
+    async fn start_with_setup(
+        features: FeatureSet,
+        prepare_node: impl AsyncFnOnce(&MemoryBackend, &CacheDirectory, u64),
+    ) -> Self {
         let (env, backend, network) =
             (Env::for_test(1), MemoryBackend::new(1), MemoryNetwork::new(1));
         let store = backend.create_store(&env);
@@ -69,10 +76,11 @@ impl LegacyPeer {
             network: network.create_endpoint(NODE_ADDRESS),
             directory: CacheDirectory::open(&env, MemoryDisk::new(1)).await.unwrap(),
         };
+        let cluster_id = context.engine.get_cluster_record().cluster_id;
+        prepare_node(&backend, &context.directory, cluster_id).await;
+        let config = ClusterConfig::new("node1", "node1:7000", NODE_ADDRESS);
         let cluster =
-            Cluster::start(context, ClusterConfig::new("node1", "node1:7000", NODE_ADDRESS))
-                .await
-                .unwrap();
+            Cluster::start(context, ClusterConfig { cache_location: 1, ..config }).await.unwrap();
         Self { member, socket, codec, backend, cluster }
     }
 
@@ -203,6 +211,39 @@ async fn tools_detect_a_legacy_node_that_only_reaches_the_store() {
     let result = tokio::select! { biased; result = forget() => result, result = repair_registration => result };
     assert!(matches!(result, Err(ClusterError::NodeIsRunning { .. })), "{result:?}");
     forget().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn successor_of_a_legacy_process_has_a_former_cache_only_with_another_disk() {
+    for disk in ["unchanged", "rebooted", "forgotten", "replaced"] {
+        let peer = LegacyPeer::start_with_setup(
+            FeatureSet::EMPTY,
+            async |backend, directory, cluster_id| {
+                let mut former = Member {
+                    cache_location: 1,
+                    state: NodeState::Stopped,
+                    ..Member::for_test(1, "")
+                };
+                let state_name = format!("manifests-{cluster_id:016x}");
+                match disk {
+                    "unchanged" => former.disk_id = directory.get_disk_id(),
+                    "rebooted" => directory.write_state(&state_name, &[0; 8]).await.unwrap(),
+                    "forgotten" => former.state = NodeState::Forgotten,
+                    _ => {}
+                }
+                backend.write_object(
+                    "nodes/node1",
+                    Registration::Intact(former, Default::default()).to_bytes(),
+                );
+            },
+        );
+        let nodes = peer.await.cluster.get_topology().nodes;
+        assert_eq!(
+            nodes.iter().any(|node| node.has_abandoned_cache),
+            disk == "replaced",
+            "disk: {disk}"
+        );
+    }
 }
 
 /// Known issue: journal/bugs/proof-of-exit-is-lost.md

@@ -62,6 +62,16 @@ impl Registration {
         }
     }
 
+    /// Returns whether the node has a cache directory without an ID, as in release 0.1.0, whose lock
+    /// was not `disk_id`.
+    pub fn has_unidentified_cache(&self, disk_id: u64) -> bool {
+        let Self::Intact(member, details) = self else { return false };
+        member.state != NodeState::Forgotten
+            && member.cache_location != 0
+            && details.cache_id == 0
+            && member.disk_id != disk_id
+    }
+
     pub fn list_exited_predecessors(&self) -> Vec<u64> {
         let Self::Intact(_, details) = self else { return Vec::new() };
         let exited = details.predecessors.iter().filter(|process| process.has_exited);
@@ -122,7 +132,7 @@ impl Registration {
             };
             let is_moved = inherit_or_compare(&mut member.cache_location, old.cache_location);
             let is_replaced = inherit_or_compare(&mut details.cache_id, old_details.cache_id);
-            member.has_abandoned_cache = old.has_abandoned_cache || is_moved || is_replaced;
+            member.has_abandoned_cache |= old.has_abandoned_cache || is_moved || is_replaced;
         }
         Self::Intact(member, details)
     }

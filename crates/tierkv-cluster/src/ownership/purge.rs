@@ -53,7 +53,7 @@ async fn purge_registered_nodes(ownership: &Arc<Ownership>, namespace: Namespace
     let purge_peer = |peer: Arc<Member>| async move {
         if peer.state == NodeState::Forgotten {
             let registration = ownership.membership.refresh_member(&peer.node_id).await;
-            let delay = ownership.node.engine.get_settings().get_ended_process_delay();
+            let delay = ownership.node.engine.get_ended_process_delay();
             // `node forget` raises the generation to the time at which it runs.
             let get_age = |member: &Member| {
                 Duration::from_millis(

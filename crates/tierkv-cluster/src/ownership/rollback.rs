@@ -37,6 +37,12 @@ pub(crate) struct SavedSequences {
     latest_commits: Vec<LatestCommit>,
 }
 
+impl SavedSequences {
+    pub fn is_empty(&self) -> bool {
+        self.sequences.is_empty()
+    }
+}
+
 /// Returns the saved sequences, unless they belong to a copy of this bucket.
 pub(crate) async fn load_sequences(
     engine: &Engine,

@@ -161,6 +161,29 @@ async fn node_whose_registration_a_restore_deleted_has_a_former_cache_only_if_it
 }
 
 #[tokio::test(start_paused = true)]
+async fn node_with_a_copy_of_a_peers_disk_has_a_former_cache_after_a_restore() {
+    let mut cluster = TestCluster::create(1, 2).await;
+    cluster.configure_node = |_, config| config.cache_location = 1;
+    cluster.start_nodes(0..2).await;
+    for index in [1, 0] {
+        cluster.shut_down_node(index).await;
+    }
+    cluster.backend.remove_object("nodes/node1");
+    cluster.get_disk(1).restore_snapshot(cluster.get_disk(0).take_snapshot());
+    cluster.start_nodes([0]).await;
+    cluster.start_nodes([1]).await;
+    assert!(
+        cluster
+            .get_node(1)
+            .cluster
+            .get_topology()
+            .nodes
+            .iter()
+            .any(|node| node.has_abandoned_cache)
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn node_that_started_with_a_fast_clock_stays_forgotten_after_a_restore() {
     let cluster = TestCluster::create(1, 2).await;
     cluster.start_nodes([0]).await;
@@ -183,6 +206,7 @@ async fn erasure_outlasts_the_uploads_of_a_peer_that_is_restarted_or_forgotten()
     for is_forgotten in [false, true] {
         let mut cluster = TestCluster::create(1, 2).await;
         cluster.engine_config.default_settings.erasure_deadline = 2 * MAX_REQUEST_LIFETIME;
+        cluster.engine_config.late_upload_window = MAX_REQUEST_LIFETIME;
         cluster.start_nodes(0..2).await;
         let namespace = cluster.get_node(0).cluster.list_owned_namespaces().remove(0);
         let receipt_ms = namespace.get_time_ms();
@@ -196,6 +220,41 @@ async fn erasure_outlasts_the_uploads_of_a_peer_that_is_restarted_or_forgotten()
         assert!(!namespace.is_erased(receipt_ms), "is_forgotten: {is_forgotten}");
         sleep(MAX_REQUEST_LIFETIME / 2).await;
         assert!(namespace.is_erased(receipt_ms), "is_forgotten: {is_forgotten}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn erasure_with_a_short_deadline_waits_for_uploads_only_after_a_process_has_ended() {
+    for event in ["restart", "forget", "lost registration"] {
+        let mut cluster = TestCluster::create(1, 2).await;
+        cluster.engine_config.default_settings.erasure_deadline = 40 * SECOND;
+        cluster.engine_config.late_upload_window = 200 * SECOND;
+        cluster.start_nodes(0..2).await;
+        let get_namespace = || cluster.get_node(0).cluster.list_owned_namespaces().remove(0);
+        let receipt_ms = get_namespace().get_time_ms();
+        sleep(40 * SECOND).await;
+        assert!(get_namespace().is_erased(receipt_ms), "new nodes delay the erasure");
+
+        let receipt_ms = get_namespace().get_time_ms();
+        cluster.kill_node(1);
+        match event {
+            "restart" => cluster.start_node(1).await,
+            "forget" => cluster.forget_node(1).await.unwrap(),
+            _ => {
+                cluster.start_nodes([1]).await;
+                for index in 0..2 {
+                    cluster.shut_down_node(index).await;
+                }
+                for key in cluster.backend.list_keys("nodes/") {
+                    cluster.backend.remove_object(&key);
+                }
+                cluster.start_nodes(0..2).await;
+            }
+        }
+        sleep(180 * SECOND).await;
+        assert!(!get_namespace().is_erased(receipt_ms), "event: {event}");
+        sleep(60 * SECOND).await;
+        assert!(get_namespace().is_erased(receipt_ms), "event: {event}");
     }
 }
 

@@ -111,7 +111,10 @@ impl TestCluster {
             backend,
             network,
             record,
-            engine_config: EngineConfig::default(),
+            engine_config: EngineConfig {
+                late_upload_window: Duration::ZERO,
+                ..Default::default()
+            },
             configure_node: |_, _| {},
             nodes: Mutex::default(),
             disks: Mutex::default(),

@@ -93,11 +93,13 @@ impl Namespace {
     }
 
     /// Returns whether a paused builder may upload for longer than erasure's lag allows for, because
-    /// `erasure_deadline` was shortened after its ingest began.
+    /// `erasure_deadline` was shortened after its ingest began, or whether the store may apply an upload
+    /// after the confirmation delay.
     pub(crate) fn may_abandoned_ingest_upload(&self) -> bool {
+        let delay_ms = self.engine.get_ended_process_delay().as_millis() as u64;
         self.get_published().abandoned_ingest.is_some_and(|ingest| {
-            ingest.lifetime_ms > Some(self.get_ingest_lifetime_ms())
-                && ingest.get_expiry_ms() > Some(self.get_time_ms())
+            (delay_ms > 0 || ingest.lifetime_ms > Some(self.get_ingest_lifetime_ms()))
+                && ingest.get_expiry_ms() > Some(self.get_time_ms().saturating_sub(delay_ms))
         })
     }
 

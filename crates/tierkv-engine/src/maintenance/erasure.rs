@@ -8,6 +8,7 @@
 //! is gone. So a copy that cannot be removed neither delays the next merge nor repeats the last.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -57,10 +58,25 @@ fn list_erased_streams(manifest: &Manifest) -> Vec<StreamId> {
 }
 
 impl Engine {
+    /// Records that this node had no earlier process, so that erasure does not wait for its uploads.
+    pub fn mark_first_process(&self) {
+        self.is_first_process.store(true, Ordering::SeqCst);
+    }
+
+    /// Returns how long erasure waits after the end of a process, whose unresolved uploads nobody can
+    /// fence. A long deadline has that time in its confirmation delay.
+    pub fn get_ended_process_delay(&self) -> Duration {
+        let window = self.config.late_upload_window;
+        let is_needed = self.get_settings().get_erasure_confirmation_delay() < window;
+        if is_needed { window } else { Duration::ZERO }
+    }
+
     /// Makes sure that no abandoned upload of this process or its predecessor creates a deleted object
     /// of `namespace` after erasure's wait for late uploads.
     pub async fn fence_late_uploads(&self, namespace: NamespaceId) -> Result<(), EngineError> {
-        if self.start_time.elapsed() < self.get_settings().get_ended_process_delay() {
+        if !self.is_first_process.load(Ordering::SeqCst)
+            && self.start_time.elapsed() < self.get_ended_process_delay()
+        {
             return Err(EngineError::Timeout("the wait for the uploads of an earlier process"));
         } else if self.get_settings().get_max_upload_delay() >= MAX_REQUEST_LIFETIME
             || is_bug_planted("no_upload_fence")

@@ -198,6 +198,21 @@ async fn erasure_is_pending_while_an_object_of_a_later_epoch_is_stored() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn erasure_with_a_short_deadline_outlasts_the_uploads_of_an_abandoned_ingest() {
+    let mut cluster = Cluster::create(1).await;
+    cluster.config.default_settings.erasure_deadline = Duration::from_secs(100);
+    cluster.config.late_upload_window = Duration::from_secs(500);
+    let node = cluster.take_over().await;
+    sleep_seconds(600).await;
+    node.namespace.begin_ingest(1, Source::default()).await.unwrap();
+    let receipt_ms = node.namespace.get_time_ms();
+    sleep_seconds(500).await;
+    assert!(!node.namespace.is_erased(receipt_ms), "an upload of the builder may still apply");
+    sleep_seconds(100).await;
+    assert!(node.namespace.is_erased(receipt_ms));
+}
+
+#[tokio::test(start_paused = true)]
 async fn erasure_with_a_shortened_deadline_waits_until_no_builder_may_upload() {
     for is_aborted_first in [false, true] {
         let mut cluster = Cluster::create(1).await;

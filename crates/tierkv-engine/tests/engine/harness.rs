@@ -59,6 +59,7 @@ impl Cluster {
         let config = EngineConfig {
             gc_grace: Duration::ZERO.into(),
             max_merge_delay: Duration::ZERO,
+            late_upload_window: Duration::ZERO,
             ..EngineConfig::default()
         };
         let peers = Arc::new(Peers { is_reachable: true.into(), purge_count: 0.into() });

@@ -131,6 +131,7 @@ async fn takeover_does_not_wait_for_head_requests() {
 async fn check_upload_of_crashed_process(erasure_deadline: Duration) {
     let mut cluster = Cluster::create(4).await;
     cluster.config.default_settings.erasure_deadline = erasure_deadline;
+    cluster.config.late_upload_window = tierkv_engine::EngineConfig::default().late_upload_window;
     let node = cluster.take_over().await;
     node.set("key", "value").await;
     node.namespace.flush_memtable().await.unwrap();
@@ -165,11 +166,32 @@ async fn erasure_with_a_short_deadline_outlasts_the_uploads_of_a_crashed_process
     check_upload_of_crashed_process(Duration::from_secs(3600)).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn erasure_with_a_deadline_below_the_request_lifetime_outlasts_late_uploads() {
+    check_upload_of_crashed_process(MAX_REQUEST_LIFETIME / 2).await;
+}
+
 /// Known issue: journal/bugs/late-upload-outlives-erasure.md
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "an erased key is stored")]
-async fn erasure_with_a_deadline_below_the_request_lifetime_outlasts_late_uploads() {
-    check_upload_of_crashed_process(MAX_REQUEST_LIFETIME / 2).await;
+async fn erasure_with_a_short_deadline_outlasts_a_repeated_upload_of_a_committed_ingest() {
+    let mut cluster = Cluster::create(4).await;
+    cluster.config.default_settings.erasure_deadline = Duration::from_secs(100);
+    cluster.config.late_upload_window = Duration::from_secs(500);
+    let node = cluster.take_over().await;
+    node.engine.mark_first_process();
+    crate::ledger_times::ingest_row(&node, "<marker>", node.namespace.get_time_ms()).await;
+    let read_object = |key: String| (cluster.backend.read_object(&key).unwrap().bytes, key);
+    let uploads = Vec::from_iter(cluster.list_objects("/table/").into_iter().map(read_object));
+    node.delete("<marker>").await;
+    let receipt_ms = node.namespace.get_time_ms();
+    sleep_seconds(200).await;
+    // The importer's first attempts, which had timed out, apply now.
+    for (bytes, key) in uploads {
+        cluster.backend.write_object(&key, bytes);
+    }
+    let is_complete = node.namespace.is_erased(receipt_ms);
+    assert!(!is_complete || !cluster.contains_bytes("<marker>"), "an erased key is stored");
 }
 
 /// Known issue: journal/bugs/minio-locks-manifest-during-upload.md

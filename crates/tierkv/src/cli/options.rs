@@ -237,6 +237,10 @@ pub struct ServeOptions {
     #[arg(long, help_heading = "Retention", value_name = "DURATION", value_parser = parse_positive_duration)]
     #[arg(default_value = format_duration(EngineConfig::default().orphan_scan_interval.get()))]
     pub orphan_scan_interval: Duration,
+    /// How long the store may still apply the uploads of a process that has ended; erasure receipts wait for it
+    #[arg(long, help_heading = "Retention", value_name = "DURATION", value_parser = parse_duration)]
+    #[arg(default_value = format_duration(EngineConfig::default().late_upload_window))]
+    pub late_upload_window: Duration,
     /// Bytes per second that the scrubber reads on this node; 0 disables it
     #[arg(long, help_heading = "Retention", value_name = "SIZE", value_parser = parse_cache_size)]
     #[arg(default_value_t = EngineConfig::default().scrub_bytes_per_second.get())]

@@ -11,7 +11,7 @@ use crate::harness::{Client, Cluster, Reply, wait_until};
 use crate::model::Model;
 
 const DEADLINE: Duration = Duration::from_secs(8);
-const FLAGS: &str = "--erasure-deadline 8s";
+const FLAGS: &str = "--erasure-deadline 8s --late-upload-window 0s";
 /// In every key and value that must disappear, followed by the number of its receipt.
 const MARKER: &str = "PERSONAL-DATA";
 const KEY_COUNT: usize = 40;

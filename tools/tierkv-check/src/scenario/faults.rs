@@ -40,6 +40,8 @@ pub fn run(args: &Args, report: &mut Report) -> anyhow::Result<()> {
     ];
     let mut settings = Vec::from(settings.map(|(flag, value)| (flag, value.to_owned())));
     settings.extend([("threads", "2".into()), ("gc-grace", "0s".into())]);
+    // By default, no receipt would be complete within 30 minutes of a restart.
+    settings.push(("late-upload-window", "0s".into()));
     settings.extend(
         erasure_deadline.map(|deadline| ("erasure-deadline", format!("{}s", deadline.as_secs()))),
     );

@@ -113,6 +113,8 @@ impl DevArgs {
         command.arg("--cache-dir").arg(self.dir.join(&node_id));
         // The nodes of an earlier run ended with it, which no lock proves after a reboot.
         command.env(get_variable_name("presume_exit"), "true");
+        // So did its stand-in, and with it every request.
+        command.env(get_variable_name("late_upload_window"), "0s");
         for (name, _) in
             std::env::vars_os().filter(|(name, _)| name.as_encoded_bytes().starts_with(b"AWS_"))
         {

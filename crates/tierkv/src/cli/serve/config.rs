@@ -122,6 +122,7 @@ impl ServeOptions {
         engine.compaction_concurrency *= self.threads.unwrap_or_else(get_core_count).min(8);
         engine.gc_grace = self.gc_grace.into();
         engine.orphan_scan_interval = self.orphan_scan_interval.into();
+        engine.late_upload_window = self.late_upload_window;
         engine.scrub_bytes_per_second = self.scrub_rate.into();
         engine.scrub_interval = self.scrub_interval.into();
         engine.commit_interval = self.commit_interval.into();
