@@ -15,7 +15,11 @@ In the first case the bucket equals, byte for byte, one in which the commit neve
 
 ## Fix
 
-No rule can separate two equal buckets, so the first case has no fix; a repair without `--trust-logs` refuses it. The second is fixed by [rule M4](minio-ignores-conditional-put.md).
+No rule can separate two equal buckets, so the first case has no fix; a repair without `--trust-logs` refuses it.
+A repair that serves a key of the bucket without that commit serves it in the other too, and the lost commit may have written any key. So only errors for all keys are always right, and that is the refusal.
+The cache directories cannot decide it, because they may be lost too. A third object for each commit would only move the case to the loss of three.
+
+The second is fixed by [rule M4](minio-ignores-conditional-put.md).
 
 ## Cost
 

@@ -378,6 +378,19 @@ async fn recent_export_of_a_batch_before_a_new_floor_restores_nothing() {
     assert_floor_batch(&node, 1).await;
 }
 
+/// Known issue: journal/bugs/restore-drops-rewritten-rows.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the exported row is dropped")]
+async fn export_restores_a_row_that_was_written_after_its_delete() {
+    let cluster = create_cluster(FeatureSet::STABLE).await;
+    let node = cluster.take_over().await;
+    node.delete("key").await;
+    node.set("key", "value").await;
+    let head = tierkv_engine::read_head(node.engine.get_store(), 0).await.unwrap();
+    let result = try_filter_row(&node, "key", create_export(&node, head.manifest.last_batch)).await;
+    assert_eq!(result.unwrap(), KEEP, "the exported row is dropped");
+}
+
 #[tokio::test(start_paused = true)]
 async fn any_batch_may_have_lost_its_entry_after_an_owner_of_an_earlier_release() {
     let (cluster, _) = start_with_dropped_entry().await;
