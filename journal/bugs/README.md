@@ -4,15 +4,13 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 
 | State | ID | Bug |
 |---|---|---|
-| open | erasure-9 | [An export of a diverged copy of the bucket, at the cluster's own URL, restores deleted keys](export-of-diverged-copy.md) |
-| open | g-tools-2 | [A complete receipt becomes `pending` again if a later value's TTL outlasts `ledger_retention`](receipt-pending-after-retention.md) |
+| open | churn-1 | [After churn on 40 nodes, `verify` still counts a few unreferenced objects](churn-leaves-unreferenced-objects.md) |
 | open | g-tools-4 | [A delete without a stored request ID blocks the replay of `AsyncClient`](delete-without-id-blocks-replay.md) |
 | open | K18 | [A node that lacks CPU time fails pipelined writes instead of slowing them](writes-fail-without-cpu-time.md) |
 | open | K19 | [A failover takes over 2 s with 480 namespaces on three nodes and a link of 1 Gbit/s](slow-failover-with-many-namespaces.md) |
 | open | K20 | [A rolling restart and growth fail a few writes](planned-moves-fail-writes.md) |
 | open | K21 | [A cluster of 1,000 nodes never became stable](thousand-nodes-are-unstable.md) |
 | open | simulation-1599 | [Lost segments in dozens of runs stop the writes of their namespace](many-damaged-runs-stop-writes.md) |
-| open | slow-prefix | [Slow log uploads of some namespaces fail writes to the node's other namespaces](slow-namespace-delays-stream.md) |
 | open | t-clients-4 | [A read of a shared redis-py client can miss the delete before it in its pipeline](shared-redis-py-reads-before-its-write.md) |
 | open | test-clients-5 | [With `scaleReads: "slave"`, an ioredis pipeline that starts with a read gets `UNAVAILABLE` for its writes](ioredis-pipeline-on-replica-port.md) |
 | open | test-cluster-5 | [During an upgrade, a pause of only the witnesses ends an old owner's cached reads for the rest of an outage](old-owner-with-paused-witnesses.md) |
@@ -20,6 +18,8 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | open | test-endpoint-3 | [In a graceful restart, a redirected redis-py write gets `UNAVAILABLE` if another client has just written its key](order-check-refuses-independent-writes.md) |
 | open | tiers-5 | [On a cold node, one lost small segment makes most of its namespace `CORRUPT`](lost-segment-hides-older-keys.md) |
 | open | tools-2 | [An import without `--bulk` replaces writes that are acknowledged while it runs](plain-import-replaces-concurrent-writes.md) |
+| open | v-operator-3 | [The import of an export drops rows that were deleted and written again during the export](restore-drops-rewritten-rows.md) |
+| open | v-operator-4 | [If a key's last row has expired, an import keeps its earlier row](expired-last-row-keeps-earlier-row.md) |
 | partly fixed | clients-3, test-python-1, test-python-2, test-python-5, test-python-6 | [One task's flush took the failure of another task's write](flush-takes-other-error.md) |
 | partly fixed | cluster-2 | [After a machine was suspended, acknowledged writes with a TTL expired at once](ttl-after-suspension.md) |
 | partly fixed | cluster-7 | [Nodes that were cut off took namespaces from healthy ones](cut-off-nodes-take-namespaces.md) |
@@ -30,9 +30,10 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | partly fixed | K11 | [Real damage keeps the damage from wrong 404s from being withdrawn](real-damage-blocks-withdrawal.md) |
 | partly fixed | K14 | [Writes kept failing on an HTTP store that accepts connections slowly](slow-accepts-stop-writes.md) |
 | partly fixed | K15 | [A cold start under request caps has late reads and stalled takeovers](cold-start-under-request-caps.md) |
-| partly fixed | K22 | [With an erasure deadline below one hour, a late PUT outlives `complete`](late-upload-outlives-erasure.md) |
+| partly fixed | K22 | [With a short erasure deadline, a late PUT outlives `complete`](late-upload-outlives-erasure.md) |
 | partly fixed | K26 | [Password guesses were not limited across connections, and the default ledger key is in the bucket](unlimited-guesses-of-passwords-and-deleted-keys.md) |
 | partly fixed | operator-8, tiers-2 | [A restore test with a node's usual cache directory later blocked the live cluster](rollback-guard-shared-with-copy.md) |
+| partly fixed | slow-prefix | [Slow log uploads of some namespaces fail writes to the node's other namespaces](slow-namespace-delays-stream.md) |
 | partly fixed | t-clients-5, g-server-2, g-server-3 | [The health check of redis-py lost its `WATCH`](health-check-loses-watch.md) |
 | partly fixed | t-clients-11, g-server-1 | [In an outage, a node closed a connection inside a long pipeline, and redis-py doubled its increments](expired-write-closes-inside-pipeline.md) |
 | partly fixed | test-cluster-4 | [A restart with wiped disks on the same machines needed an operator](proof-of-exit-is-lost.md) |
@@ -41,11 +42,13 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | partly fixed | test-scan-4 | [redis-py 7 lost its `WATCH` in a graceful stop if the application repeated a refused read](repeated-read-loses-watch.md) |
 | partly fixed | test-tools-3, test-core-4 | [`ERASURE` said `complete` while a later value of the key was stored](erasure-complete-with-later-value.md) |
 | partly fixed | test-upgrade-3 | [During an upgrade from 0.1.0, one crash with a lost disk blocks the next failover, although `status` reports convergence](replaced-witness-blocks-failover-in-upgrade.md) |
+| partly fixed | v-clients-5, w-clients-2 | [A redis-py pipeline that took over 3 s to send restored deleted keys when its slot returned](long-pipeline-outlasts-redirect.md) |
 | no fix exists | commit-7 | [On MinIO, a death during a manifest upload delays failover by 30 s](minio-locks-manifest-during-upload.md) |
 | no fix exists | K10 | [A stock client resends a write whose reply was lost, and it applies twice](clients-resend-writes.md) |
 | no fix exists | K10 | [The cluster client of node-redis sends a `DEL` after a later concurrent `GET`](node-redis-reorders-calls.md) |
 | no fix exists | t-clients-9 | [The asyncio cluster client of redis-py 7 repeats answered writes](asyncio-cluster-repeats-writes.md) |
 | no fix exists | tools-1 | [A request ID that is reused after its reply is erased gets `APPLIED`](reused-request-id-after-erasure.md) |
+| no fix exists | v-clients-2 | [In a failover, a resent `SET` of a shared redis-py client can undo its `DEL`](shared-redis-py-splits-pipeline-in-failover.md) |
 | fixed | bulk-1 | [After `FLUSHALL` and a bulk import, rows read as nil, writes destroyed them, and deletes did not stick](ingested-rows-vanish-after-flushall.md) |
 | fixed | bulk-2 | [An export of a bucket backup restored erased keys](export-of-backup-restores-erased-keys.md) |
 | fixed | bulk-3, f-tools-7 | [A bulk import replaced writes that were acknowledged after it started](bulk-import-replaces-early-writes.md) |
@@ -97,6 +100,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | engine-4 | [One hexadecimal request ID of 26 digits in 700 always got `EXPIREDID`](hexadecimal-request-id-expires.md) |
 | fixed | engine-5 | [A read took 1.2 s with a `CLIENT READTIMEOUT` of 20 ms](background-load-delays-later-read.md) |
 | fixed | engine-6 | [A read showed an expiry 1 ms before a queued TTL, and then the old row](expiry-one-millisecond-before-queued-ttl.md) |
+| fixed | engine-7 | [In an outage, the endpoint refused an `EXPIRE` that did not directly follow its write](indirect-expire-waits-too-long.md) |
 | fixed | erasure-1 | [A plain repair made a slightly outdated copy of the bucket pass the rollback guard](repair-passes-rollback-guard.md) |
 | fixed | erasure-2 | [`repair --drop-damaged` dropped intact logs while only long downloads were damaged](repair-probe-too-short.md) |
 | fixed | erasure-3 | [On a slow link, `repair --trust-logs` could not read a large stream log](repair-times-out-on-large-log.md) |
@@ -105,6 +109,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | erasure-6 | [After `--reset-clock`, a restore dropped keys that were deleted and written again](clock-reset-keeps-future-delete-times.md) |
 | fixed | erasure-7 | [`verify` reported damage that an owner had just withdrawn](verify-reports-withdrawn-damage.md) |
 | fixed | erasure-8 | [One SIGTERM after `node drain` made the node exit with status 1](signal-interrupts-requested-drain.md) |
+| fixed | erasure-9 | [An export of a diverged copy of the bucket, at the cluster's own URL, restored deleted keys](export-of-diverged-copy.md) |
 | fixed | expiry-1, history-1, server-2 | [`EXEC` committed although its watched key had expired](exec-misses-expiry-of-watched-key.md) |
 | fixed | expiry-2, history-6 | [A pipeline's second read returned an older state than its first](pipelined-read-returns-older-state.md) |
 | fixed | expiry-3, history-7 | [Two clients saw a write and an expiry in opposite orders](write-and-expiry-in-opposite-orders.md) |
@@ -112,6 +117,10 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | f-cluster-2 | [A failover took 11 s while only the store's HEAD requests hung](takeover-waits-for-head-requests.md) |
 | fixed | f-server-7 | [In an outage, the endpoint refused an `EXPIRE` together with the second of two writes](second-write-separates-expire.md) |
 | fixed | f-tools-5 | [An export below one namespace's floor batch was refused after other namespaces had its rows](import-refused-after-first-commits.md) |
+| fixed | g-server-4 | [A slow reader was closed as stalled, and a long pipeline was not held again](slow-reader-closed-as-stalled.md) |
+| fixed | g-tools-2 | [A complete receipt became `pending` again if a later value's TTL outlasted `ledger_retention`](receipt-pending-after-retention.md) |
+| fixed | g-tools-5 | [`migrate --resume` restored a deleted key that the source renamed away and back](migration-restores-renamed-key.md) |
+| fixed | g-tools-6 | [`migrate` failed if the source's `timeout` closed an idle connection](migration-fails-on-idle-timeout.md) |
 | fixed | history-3 | [An abandoned `DEL` deleted a later `SET` after a failover, or after many other writes](abandoned-delete-after-failover.md) |
 | fixed | history-4, clients-5, test-core-5 | [In an outage the endpoint took an `HSET` and refused its `EXPIRE`](endpoint-separates-expire.md) |
 | fixed | history-5, server-3, clients-7 | [The exact repeat of an applied `ONCE` transaction was refused as a reused ID](reset-connection-shortens-transaction.md) |
@@ -131,6 +140,9 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | K24 | [A cross-slot `DEL` on the endpoint applied in part](partial-cross-slot-delete.md) |
 | fixed | K25 | [An export that outlasted `gc_grace` failed](export-outlasts-gc-grace.md) |
 | fixed | K27 | [A node exited if it restarted during an outage or wrong 404s](node-exits-at-start-in-outage.md) |
+| fixed | late-reads-1 | [In a cold start, a read on the endpoint took 4.5 s](endpoint-reads-exceed-two-seconds.md) |
+| fixed | late-reads-2 | [On an isolated node, a pipeline of reads failed after about 3 s](reads-wait-in-sequence.md) |
+| fixed | late-reads-3 | [Over a broken link between two nodes, the endpoint failed a command after 3 s](connect-outlasts-hold.md) |
 | fixed | leads-1 | [aclose returned normally and dropped a submitted ERASE](aclose-drops-waiting-submit.md) |
 | fixed | leads-2 | [submit raised another write's request ID, so its repeat was acknowledged but not applied](submit-raises-other-request-id.md) |
 | fixed | leads-3 | [A queued `FLUSHALL` started after its connection had closed](flushall-starts-after-close.md) |
@@ -162,7 +174,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | operator-3 | [For a truncated table, `verify` and the plan listed a fraction of what was dropped](verify-understates-truncated-table.md) |
 | fixed | operator-4 | [A repeated `repair --trust-logs` revived a deleted key](repeated-repair-revives-deleted-key.md) |
 | fixed | operator-5 | [`export`, `verify` and the plan of `repair` failed beside a cluster that took writes](tools-fail-beside-writes.md) |
-| fixed | operator-6, f-tools-8 | [After a restore, `ERASURE` said `complete` while the bytes existed](erasure-complete-after-restore.md) |
+| fixed | operator-6, f-tools-3, f-tools-8 | [After a restore, `ERASURE` said `complete` while the bytes existed](erasure-complete-after-restore.md) |
 | fixed | operator-7 | [A torn newest manifest blocked a namespace while `verify` passed and `repair` did nothing](torn-manifest-is-not-repaired.md) |
 | fixed | operator-9 | [One node's flags relaxed the cluster's default erasure deadline and retention](node-relaxes-default-settings.md) |
 | fixed | operator-10 | [Beside a 0.1.0 node, `FLUSHALL` replied `OK` and cleared one node](flushall-in-mixed-cluster.md) |
@@ -276,3 +288,23 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | tiers-3 | [A slow cache disk during a warm-up stopped compaction, and then all writes](slow-disk-stops-compaction.md) |
 | fixed | tiers-4 | [A damaged segment was not republished although the SSD held its lost rows](segment-not-republished-from-cached-rows.md) |
 | fixed | tools-3 | [The `ONCE` examples reported a refused repeat as the outcome of the write](once-examples-hide-unknown-outcome.md) |
+| fixed | tools-4 | [The test of a bulk import across a restart failed at times](former-owner-test-is-flaky.md) |
+| fixed | u-clients-1 | [A delete by `EXPIRE 0` overtook a failed submit, whose replay restored the key](past-expiry-overtakes-failed-submit.md) |
+| fixed | u-clients-2 | [`AsyncClient` forgot unsent submits, so their replay restored an erased key](unsent-submit-is-forgotten.md) |
+| fixed | u-clients-3 | [The `ONCE` examples reported a refusal by one node as the outcome of a write](node-refusal-ends-retries.md) |
+| fixed | u-clients-4 | [A write that a replay had cancelled was later reported as applied](cancelled-write-reports-applied.md) |
+| fixed | u-operator-1 | [`migrate` missed `HDEL`s of a busy hash](migration-misses-hdel-of-busy-hash.md) |
+| fixed | u-operator-2 | [An import resumed the state file of another build with the same version](import-resumes-state-of-other-build.md) |
+| fixed | u-operator-3 | [`migrate` lengthened TTLs by the transfer time](migration-lengthens-ttls.md) |
+| fixed | u-operator-4 | [A node that was upgraded from 0.1.0 onto another disk let `ERASURE` say `complete`](upgrade-forgets-former-disk.md) |
+| fixed | v-clients-1 | [In a graceful restart, a resent `SET` of a shared redis-py client undid its `DEL`](second-move-loses-order-check.md) |
+| fixed | v-clients-3 | [After a move, a redis-py 7 client with one thread got `UNAVAILABLE` for a repeated value](order-check-keeps-second-redirect.md) |
+| fixed | v-clients-4 | [In a graceful stop, a redis-py pipeline with over 1,024 writes of one key failed](order-check-limits-writes-of-one-key.md) |
+| fixed | v-clients-6 | [Changing a user made redis-py apply a pipeline twice](user-reload-repeats-pipeline.md) |
+| fixed | v-clients-7 | [`execute_batch` could never run one hexadecimal digest in 7,000](digest-of-batch-expires.md) |
+| fixed | v-clients-8 | [A redis-py pipeline got `UNAVAILABLE` if its namespace returned to a node within 5 s](order-check-outlives-ownership.md) |
+| fixed | v-core-1 | [`EXEC` succeeded although its watched key expired after the `WATCH`](watch-misses-pending-expiry.md) |
+| fixed | v-core-2 | [An abandoned write that TCP resent within 200 ms undid a later write](fast-retransmission-hides-close.md) |
+| fixed | v-core-3 | [A write that waited in the node ran without a proof of its client](held-write-without-proof.md) |
+| fixed | v-core-4 | [An abandoned write of over 4 MiB skipped the check for a close](large-write-skips-close-check.md) |
+| fixed | w-clients-1 | [A slot's owner refused the writes of a redis-py client that never paused](repeated-redirect-refuses-writes.md) |

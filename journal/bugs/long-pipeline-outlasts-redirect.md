@@ -1,9 +1,9 @@
 # A redis-py pipeline that took over 3 s to send restored deleted keys when its slot returned
 
-- ID: v-clients-5
-- State: fixed
+- ID: v-clients-5, w-clients-2
+- State: partly fixed
 - Found by: an independent model tester of the clients
-- Test: `long_redis_py_pipeline_is_redirected_to_its_end_although_its_slot_arrives` in `crates/tierkv-server/tests/server/libraries.rs`
+- Test: `long_redis_py_pipeline_is_redirected_to_its_end_although_its_slot_arrives` and the expected failure `redis_py_pipeline_that_stalls_while_its_slot_arrives_does_not_undo_its_delete` in `crates/tierkv-server/tests/server/libraries.rs`
 
 ## Symptom
 
@@ -16,6 +16,7 @@ The node repeated the redirect of the `SET` for only 3 s, a limit for multiplexe
 ## Fix
 
 redis-py never multiplexes, so its redirects are repeated until it pauses for 50 ms, or for ten minutes.
+Still open: a stall of the link between two commands looks like that pause. A record at the redirecting node would cover it, but would remain when the write is resent elsewhere, and refuse later writes; it was not built.
 
 ## Cost
 

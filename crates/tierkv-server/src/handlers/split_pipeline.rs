@@ -93,7 +93,11 @@ async fn report_redirect(
             .report_redirected_write(address, &write)
             .await
     {
-        return Err(Failure::unavailable("the slot's owner did not accept a redirect in time"));
+        return Err(match redirect {
+            // It is withheld too, which makes the client pause and so ends the repetition.
+            Redirect::StaleMoved(_) => Failure::Redirect(Redirect::TryAgain),
+            _ => Failure::unavailable("the slot's owner did not accept a redirect in time"),
+        });
     }
     Err(Failure::Redirect(redirect))
 }

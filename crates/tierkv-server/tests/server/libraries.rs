@@ -587,13 +587,7 @@ async fn long_redis_py_pipeline_is_redirected_to_its_end_although_its_slot_arriv
     let key = former.find_owned_key();
     let mut client = connect_as(&successor, "redis-py").await;
     client.check_pipeline(&[(&format!("SET {key} 1"), "-MOVED")]).await;
-    let send_pipeline = async {
-        for _ in 0..1000 {
-            sleep(Duration::from_millis(10)).await;
-            client.call("PING").await;
-        }
-    };
-    tokio::join!(former.cluster.drain(), send_pipeline).0.unwrap();
+    tokio::join!(former.cluster.drain(), send_pings(&mut client)).0.unwrap();
     assert!(is_owner(&successor, &key));
     client.check_pipeline(&[(&format!("DEL {key}"), "-MOVED")]).await;
 }
@@ -616,4 +610,38 @@ async fn redis_py_pipeline_succeeds_at_a_node_that_regains_its_slot_at_once() {
     connect_as(&restarted, "redis-py").await.check_pipeline(&redirects).await;
     let mut client = connect_as(&interim, "redis-py").await;
     client.check_steps(false, &[(&write, "+OK"), (&delete, ":1")]).await;
+}
+
+/// The client never pauses, so its connection still repeats the redirect to the stopped node.
+#[tokio::test(start_paused = true)]
+async fn busy_redis_py_connection_writes_to_a_slot_that_has_returned() {
+    let [owner, stopped] = Deployment::default().start_nodes().await;
+    let key = stopped.find_owned_key();
+    let mut client = connect_as(&owner, "redis-py").await;
+    client.check_pipeline(&[(&format!("GET {key}"), "-MOVED")]).await;
+    tokio::join!(stopped.cluster.shut_down(), send_pings(&mut client));
+    let write = format!("SET {key} 1");
+    client.check_steps(false, &[(&write, "-TRYAGAIN"), (&write, "+OK")]).await;
+}
+
+/// Known issue: journal/bugs/long-pipeline-outlasts-redirect.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "+OK, not -UNAVAILABLE")]
+async fn redis_py_pipeline_that_stalls_while_its_slot_arrives_does_not_undo_its_delete() {
+    let [former, successor] = Deployment::default().start_nodes().await;
+    let key = former.find_owned_key();
+    let (write, delete) = (format!("SET {key} 1"), format!("DEL {key}"));
+    let mut client = connect_as(&successor, "redis-py").await;
+    client.check_pipeline(&[(&write, "-MOVED")]).await;
+    former.cluster.drain().await.unwrap();
+    sleep(Duration::from_millis(250)).await;
+    client.check_steps(false, &[(&delete, ":0"), (&write, "-UNAVAILABLE")]).await;
+}
+
+/// Sends input for 10 s without a pause.
+async fn send_pings(client: &mut Client) {
+    for _ in 0..1000 {
+        sleep(Duration::from_millis(10)).await;
+        client.call("PING").await;
+    }
 }

@@ -1,6 +1,7 @@
 //! The order of a directory's files, and files that belong to a table with a transaction log.
 
 use super::Fixture;
+use crate::harness::wait_until;
 
 #[test]
 fn row_of_the_last_file_wins_or_the_order_is_refused() {
@@ -47,4 +48,23 @@ fn part_of_a_table_with_a_transaction_log_is_refused() {
         fixture.assert_import_fails(&fixture.format_object_arguments(path), "transaction log");
     }
     fixture.assert_hash("a", "");
+}
+
+/// Known issue: journal/bugs/expired-last-row-keeps-earlier-row.md
+#[test]
+#[should_panic(expected = "key expiring")]
+fn last_row_of_a_key_wins_although_it_has_expired() {
+    let fixture = Fixture::start();
+    let exports = fixture.directory.path().join("exports");
+    std::fs::create_dir(&exports).unwrap();
+    for (name, command) in [("1", "HSET expiring v old"), ("2", "EXPIRE expiring 3")] {
+        fixture.run_command(command);
+        fixture.run_export();
+        std::fs::rename(fixture.directory.path().join("export"), exports.join(name)).unwrap();
+    }
+    wait_until("the key expires", || {
+        fixture.run_command("EXISTS expiring") == redis::Value::Int(0)
+    });
+    fixture.run_import("exports");
+    fixture.assert_hash("expiring", "");
 }
