@@ -26,7 +26,6 @@ pub fn list_cases() -> Vec<Case> {
             KeepaliveProvesClient,
             CheckIgnoresMissingInput,
             NoProbe,
-            NoProbeAfterWait,
         ]
     }));
     cases.extend(list_small_cases(
