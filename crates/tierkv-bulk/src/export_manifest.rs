@@ -30,6 +30,9 @@ pub struct ExportedSnapshot {
     pub last_batch: u64,
     /// The branch of `last_batch`. An export of an earlier release lacks it.
     pub branch_id: Option<u64>,
+    /// Whether a snapshot with later batches supplied other rows of the file.
+    #[serde(default)]
+    pub has_later_rows: bool,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -74,8 +74,12 @@ impl NamespaceScan<'_> {
         mut visit: impl FnMut(&[Record]) -> Result<()>,
     ) -> Result<ExportedSnapshot> {
         let (mut slot_start, mut snapshot_count) = (0, 0);
-        let mut oldest =
-            ExportedSnapshot { namespace: self.namespace, last_batch: u64::MAX, branch_id: None };
+        let mut oldest = ExportedSnapshot {
+            namespace: self.namespace,
+            last_batch: u64::MAX,
+            branch_id: None,
+            has_later_rows: false,
+        };
         loop {
             let previous_start = slot_start;
             let Err(error) = self.scan_snapshot(&mut slot_start, &mut oldest, &mut visit).await
@@ -104,7 +108,9 @@ impl NamespaceScan<'_> {
         let open =
             || StoredSnapshot::open_with_reader(self.context.clone(), self.namespace, self.reader);
         let snapshot = &retry_read(open).await?;
-        if snapshot.get_last_batch() < oldest.last_batch {
+        // A snapshot that has supplied no slot is replaced.
+        oldest.has_later_rows |= *slot_start > 0 && snapshot.get_last_batch() != oldest.last_batch;
+        if *slot_start == 0 || snapshot.get_last_batch() < oldest.last_batch {
             oldest.last_batch = snapshot.get_last_batch();
             oldest.branch_id = Some(snapshot.get_branch_id());
         }

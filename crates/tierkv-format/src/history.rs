@@ -2,6 +2,7 @@
 
 use serde::Serialize;
 
+use crate::ledger::LedgerInfo;
 use crate::manifest::Manifest;
 
 /// Limits the size of the manifest. Earlier batches have no branch ID.
@@ -29,15 +30,21 @@ impl Manifest {
 
     /// Returns the ID of the branch of `batch`, or 0 if it precedes all branches.
     pub fn find_branch_id(&self, batch: u64) -> u64 {
-        let branches = self.ledger.iter().flat_map(|ledger| &ledger.branches);
-        branches.rev().find(|branch| branch.first_batch <= batch).map_or(0, |branch| branch.id)
+        self.ledger.as_ref().map_or(0, |ledger| ledger.find_branch_id(batch))
+    }
+}
+
+impl LedgerInfo {
+    /// See [`Manifest::find_branch_id`].
+    pub fn find_branch_id(&self, batch: u64) -> u64 {
+        let branch = self.branches.iter().rfind(|branch| branch.first_batch <= batch);
+        branch.map_or(0, |branch| branch.id)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ledger::LedgerInfo;
 
     #[test]
     fn only_branches_with_batches_count_toward_the_limit() {

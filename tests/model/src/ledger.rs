@@ -22,6 +22,7 @@ pub enum Defect {
     IgnoreFloor,
     IgnoreFloorBatch,
     IgnoreBranch,
+    IncludeEntriesOfOtherBranch,
 }
 
 pub const DEFECTS: &[Defect] = {
@@ -41,6 +42,7 @@ pub const DEFECTS: &[Defect] = {
         IgnoreFloor,
         IgnoreFloorBatch,
         IgnoreBranch,
+        IncludeEntriesOfOtherBranch,
     ]
 };
 
@@ -76,11 +78,14 @@ pub struct State {
     has_source_row: bool,
     /// A delete became visible after the source read its row.
     is_source_row_deleted: bool,
-    /// The source is an export of a backup: it names its last batch, and its time follows its read.
+    /// The source is an export of the cluster's history, and names its last batch. The time of a
+    /// backup's export follows its read.
     has_source_batch: bool,
     is_source_below_floor_batch: bool,
     /// The backup has taken writes of its own, so its last batch can have any number.
     is_source_diverged: bool,
+    /// Such a backup, which the operator accepts with a source time before it was taken.
+    is_other_branch_accepted: bool,
     has_published_delete: bool,
     has_import_after_delete: bool,
     has_restored_deleted_row: bool,
@@ -106,11 +111,14 @@ impl Ledger {
         let first_time = cutoff + u8::from(self.has_defect(Defect::IgnoreEqualTime));
         let lacks_batch = state.is_source_row_deleted && state.entry.is_some()
             || state.is_source_below_floor_batch && !self.has_defect(Defect::IgnoreFloorBatch);
+        let ignores_entry_time = state.has_source_batch
+            || state.is_other_branch_accepted
+                && self.has_defect(Defect::IncludeEntriesOfOtherBranch);
         (state.floor.is_some_and(|floor| floor <= cutoff) || self.has_defect(Defect::IgnoreFloor))
             && !(state.has_source_batch && lacks_batch)
             && (!state.is_source_diverged || self.has_defect(Defect::IgnoreBranch))
             && !has_queued_entry
-            && state.entry.is_none_or(|entry| entry.visible_time < first_time)
+            && state.entry.is_none_or(|entry| ignores_entry_time || entry.visible_time < first_time)
     }
 
     fn publish_operation(&self, state: &mut State) {
@@ -177,6 +185,16 @@ impl Ledger {
             steps.add(ENVIRONMENT, "a backup copies the row, and takes writes", |state| {
                 (state.has_source_row, state.is_source_diverged) = (true, true)
             });
+        }
+        if state.source_time.is_some() && !state.has_source_row {
+            steps.add(ENVIRONMENT, "an export reads the row", |state| {
+                (state.has_source_row, state.has_source_batch) = (true, true)
+            });
+            steps.add(
+                ENVIRONMENT,
+                "an accepted backup copies the row, and takes writes",
+                |state| (state.has_source_row, state.is_other_branch_accepted) = (true, true),
+            );
         }
         if state.source_time.is_some() || self.has_defect(Defect::SourceTimeAfterRead) {
             steps.add(ENVIRONMENT, "the source reads its row", |state| state.has_source_row = true);

@@ -417,7 +417,7 @@ impl IngestClient {
         namespace: NamespaceId,
         request: CommitRequest,
     ) -> bool {
-        let CommitRequest { job_id, index: ObjectInfo { id, length, checksum } } = request;
+        let CommitRequest { job_id, index: ObjectInfo { id, length, checksum }, .. } = request;
         let step =
             format!("COMMIT {namespace} {job_id} {} {} {length} {checksum}", id.epoch, id.random);
         self.send_step(tag, step).await.is_some()

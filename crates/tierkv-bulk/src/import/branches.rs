@@ -1,14 +1,18 @@
 //! Refusing an export of a copy of the bucket that has taken writes of its own. Neither its source
-//! time nor its batch numbers show which deletes it lacks.
+//! time nor its batch numbers show which deletes it lacks. Conversely, an export of the cluster's own history
+//! includes the deletes through its last batch, so they drop none of its rows.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tierkv_format::SlotMap;
 
 use super::generations::CONCURRENT_REQUEST_COUNT;
 use super::inputs::InputFile;
 use super::sender::STALL_TIMEOUT;
+use super::source_time::send_expired_rows;
 use crate::ingest::run_in_parallel;
 use crate::slot_owners::OwnerMap;
 
@@ -23,16 +27,38 @@ fn fetch_branch_id(owners: &OwnerMap<'_>, slot: u16, batch: u64) -> Result<u64> 
     }
 }
 
-/// Fails unless the cluster has the last batch of each export among `files` in the same branch.
+fn check_branch_support(owners: &OwnerMap<'_>, namespace_count: u16) -> Result<()> {
+    match send_expired_rows(owners, namespace_count, |_| (0, "ACCEPTLOST", "BATCH", 0, "BRANCH", 0))
+    {
+        Err(error) if format!("{error:#}").contains("syntax error") => {
+            bail!("a node does not support IMPORT BRANCH; upgrade all nodes first")
+        }
+        result => result.context("the cluster refused the import"),
+    }
+}
+
+/// Returns whether the cluster has the last batch of each of its own exports among `files` in the same
+/// branch, and all rows of a file are of that batch. Only then does a dropped row precede its delete.
+/// It fails for another branch, unless `accepts_lost_deletes`.
 pub fn check_branches(
     owners: &OwnerMap<'_>,
     namespace_count: u16,
     files: &[InputFile],
-) -> Result<()> {
+    accepts_lost_deletes: bool,
+) -> Result<bool> {
+    let is_described = |file: &InputFile| {
+        file.snapshot
+            .is_some_and(|snapshot| snapshot.branch_id.is_some() && !snapshot.has_later_rows)
+    };
+    let is_exact =
+        AtomicBool::new(files.iter().filter(|file| file.is_own_export).all(is_described));
     let snapshots = files.iter().filter_map(|file| file.snapshot);
     let branches = BTreeSet::from_iter(snapshots.filter_map(|snapshot| {
         Some((snapshot.namespace, snapshot.last_batch, snapshot.branch_id?))
     }));
+    if !branches.is_empty() {
+        check_branch_support(owners, namespace_count)?;
+    }
     let slot_map = SlotMap::new(namespace_count);
     run_in_parallel(
         branches.iter(),
@@ -46,12 +72,14 @@ pub fn check_branches(
                 _ => "is not the cluster's batch of that number, so the export is of a copy",
             };
             ensure!(
-                stored_id == branch_id,
+                stored_id == branch_id || accepts_lost_deletes,
                 "batch {batch} of namespace {namespace} in the export {cause}, and would restore the keys \
              that were deleted since the copy. Pass --accept-lost-deletes, and for a copy also a \
              --source-time before it was taken"
             );
+            is_exact.fetch_and(batch == 0 || (stored_id == branch_id && branch_id != 0), Relaxed);
             Ok(())
         },
-    )
+    )?;
+    Ok(is_exact.into_inner())
 }

@@ -11,6 +11,7 @@ use tierkv_format::record::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 
 use super::ingest::{EncodedRows, RowEncoder};
 use super::state::ImportId;
+use crate::export_manifest::ExportedSnapshot;
 use crate::snapshot_file::SnapshotRow;
 
 const CHUNK_ROW_COUNT: u64 = 1 << 18;
@@ -136,7 +137,7 @@ impl Transaction {
         arguments.extend([b"IMPORT", row.key, filter.source_time_ms.as_bytes()]);
         arguments.extend(&filter.keywords);
         arguments.extend(filter.mirror_arguments.iter().map(String::as_bytes));
-        arguments.extend(filter.source_batch.iter().flat_map(|batch| [b"BATCH", batch.as_bytes()]));
+        arguments.extend(filter.batch_arguments.iter().map(String::as_bytes));
         arguments.extend(wide_row.map(|_| &b"ENCODED"[..]));
         if let Some(expiry_ms) = &expiry_ms {
             arguments.extend([b"PXAT", expiry_ms.as_bytes()]);
@@ -172,7 +173,7 @@ impl Transaction {
 /// Selects the deletes that drop a row.
 struct Filter {
     source_time_ms: String,
-    source_batch: Option<String>,
+    batch_arguments: Vec<String>,
     mirror_arguments: Vec<String>,
     keywords: Vec<&'static [u8]>,
 }
@@ -215,7 +216,7 @@ impl ChunkBuilder {
             id,
             filter: Filter {
                 source_time_ms: String::new(),
-                source_batch: None,
+                batch_arguments: Vec::new(),
                 mirror_arguments: Vec::new(),
                 keywords,
             },
@@ -235,8 +236,12 @@ impl ChunkBuilder {
             (file_index, self.file_range.end..self.file_range.end + length);
     }
 
-    pub fn set_source_batch(&mut self, batch: Option<u64>) {
-        self.filter.source_batch = batch.map(|batch| batch.to_string());
+    pub fn set_source_batch(&mut self, snapshot: Option<ExportedSnapshot>) {
+        let batch = snapshot.map(|snapshot| ("BATCH", snapshot.last_batch));
+        let branch = snapshot.and_then(|snapshot| Some(("BRANCH", snapshot.branch_id?)));
+        self.filter.batch_arguments = (batch.into_iter().chain(branch))
+            .flat_map(|(keyword, number)| [keyword.into(), number.to_string()])
+            .collect();
     }
 
     /// Makes the following rows those of the live source `mirror_id`.

@@ -75,7 +75,7 @@ fn read_chunks(
         let reader = scope.spawn(move || {
             files.iter().enumerate().try_for_each(|(file_index, file)| {
                 mapper.chunks.start_file(file_index, file.content_length, file.source_time_ms);
-                mapper.chunks.set_source_batch(file.snapshot.map(|snapshot| snapshot.last_batch));
+                mapper.chunks.set_source_batch(file.snapshot);
                 read_file(file, &options.mapping, &mut mapper)
                     .with_context(|| format!("cannot import {}", file.path.display()))
             })?;
@@ -121,8 +121,13 @@ pub fn import_files(
             source_time_ms,
             &source_time::list_source_batches(&files),
         )?;
-        branches::check_branches(&sender.owners, state.get_namespace_count(), &files)?;
     }
+    state.summary.has_uncertain_deletes |= !branches::check_branches(
+        &sender.owners,
+        state.get_namespace_count(),
+        &files,
+        options.accept_lost_deletes,
+    )?;
     let progress = ProgressBar::new(files.iter().map(|file| file.content_length).sum())
         .with_style(ProgressStyle::with_template("{wide_bar} {percent}% {msg} ETA {eta}")?);
     let is_resumed = state.is_started;

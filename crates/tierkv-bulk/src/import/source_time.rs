@@ -4,27 +4,31 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
+use redis::ToRedisArgs;
 use tierkv_format::{NamespaceId, SlotMap, get_slot};
 
 use super::generations::CONCURRENT_REQUEST_COUNT;
 use super::inputs::InputFile;
 use super::sender::STALL_TIMEOUT;
-use crate::ingest::run_in_parallel;
+use crate::ingest::{SourceBatches, run_in_parallel};
 use crate::slot_owners::OwnerMap;
 
 /// Returns the last batch of each namespace that `files` export; of several exports, the lowest.
-pub fn list_source_batches(files: &[InputFile]) -> BTreeMap<NamespaceId, u64> {
+pub fn list_source_batches(files: &[InputFile]) -> SourceBatches {
     let mut snapshots = Vec::from_iter(files.iter().filter_map(|file| file.snapshot));
     snapshots.sort_by_key(|snapshot| std::cmp::Reverse(snapshot.last_batch));
-    snapshots.iter().map(|snapshot| (snapshot.namespace, snapshot.last_batch)).collect()
+    (snapshots.iter())
+        .map(|snapshot| {
+            (snapshot.namespace, (snapshot.last_batch, snapshot.branch_id.unwrap_or(0)))
+        })
+        .collect()
 }
 
-/// Fails unless every namespace accepts rows of `source_time_ms` and of its batch in `source_batches`.
-pub fn check_source_time(
+/// Sends a row with `get_options` of each namespace to its owner. The row has expired, so it changes nothing.
+pub fn send_expired_rows<Options: ToRedisArgs>(
     owners: &OwnerMap<'_>,
     namespace_count: u16,
-    source_time_ms: u64,
-    source_batches: &BTreeMap<NamespaceId, u64>,
+    get_options: impl Fn(NamespaceId) -> Options + Sync,
 ) -> Result<()> {
     let (slot_map, mut keys) = (SlotMap::new(namespace_count), BTreeMap::new());
     for key in (0_u32..).map(|index| index.to_string()) {
@@ -34,14 +38,23 @@ pub fn check_source_time(
         }
     }
     run_in_parallel(keys.iter(), CONCURRENT_REQUEST_COUNT, |(namespace, key), _| {
-        // An expired row changes nothing.
         let mut command = redis::cmd("IMPORT");
-        command.arg((key, source_time_ms));
-        command.arg(source_batches.get(namespace).map(|batch| ("BATCH", batch)));
-        command.arg(("PXAT", 1, "STRING", ""));
+        command.arg(key).arg(get_options(*namespace)).arg(("PXAT", 1, "STRING", ""));
         owners
             .query_with_retries::<i64>(get_slot(key.as_bytes()), &command, STALL_TIMEOUT)
             .map(drop)
+    })
+}
+
+/// Fails unless every namespace accepts rows of `source_time_ms` and of its batch in `source_batches`.
+pub fn check_source_time(
+    owners: &OwnerMap<'_>,
+    namespace_count: u16,
+    source_time_ms: u64,
+    source_batches: &SourceBatches,
+) -> Result<()> {
+    send_expired_rows(owners, namespace_count, |namespace| {
+        (source_time_ms, source_batches.get(&namespace).map(|(batch, _)| ("BATCH", *batch)))
     })
     .context("the cluster refused the import")
 }

@@ -25,6 +25,8 @@ pub struct ImportSummary {
     expired_row_count: u64,
     unknown_row_count: u64,
     pub(super) deleted_field_count: u64,
+    /// An export may hold rows that were written after the deletes that drop them.
+    pub(super) has_uncertain_deletes: bool,
 }
 
 impl From<BuildSummary> for ImportSummary {
@@ -65,6 +67,14 @@ impl ImportSummary {
             "a FLUSHALL after the source time dropped {} rows; if the data is newer than the \
              FLUSHALL, pass its --source-time, or else --undo-flushall",
             self.flushed_row_count
+        );
+        ensure!(
+            !self.has_uncertain_deletes || self.deleted_row_count + self.deleted_field_count == 0,
+            "some of the {} dropped rows and {} dropped fields may have been written again after their \
+             delete, because the export is not one snapshot of a history that the cluster can verify; \
+             compare those keys with the export's files",
+            self.deleted_row_count,
+            self.deleted_field_count
         );
         ensure!(self.bad_row_count == 0, "rows that were not imported: {}", self.bad_row_count);
         ensure!(

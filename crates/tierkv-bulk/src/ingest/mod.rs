@@ -44,6 +44,9 @@ pub struct OpenIngest {
 
 pub type OpenIngests = BTreeMap<NamespaceId, OpenIngest>;
 
+/// The last batch of each namespace in an export, and its branch ID or 0.
+pub type SourceBatches = BTreeMap<NamespaceId, (u64, u64)>;
+
 /// What BEGIN does in a namespace that has the ingest of another job.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum BusyPolicy {
@@ -145,15 +148,19 @@ impl IngestJob<'_> {
         &self,
         ingests: &OpenIngests,
         source: Source,
-        source_batches: &BTreeMap<NamespaceId, u64>,
+        source_batches: &SourceBatches,
     ) -> Result<()> {
-        run_in_parallel(source_batches.iter(), CONCURRENT_READ_COUNT, |(&namespace, batch), _| {
-            let Some(ingest) = ingests.get(&namespace) else { return Ok(()) };
-            let target = IngestTarget { namespace, job_id: self.id, ingest_id: ingest.id };
-            let source = Source { last_batch: Some(*batch), ..source };
-            (self.runtime.block_on(target.check_source_batch(&self.store, &self.env, source)))
-                .with_context(|| format!("cannot ingest namespace {namespace}"))
-        })
+        run_in_parallel(
+            source_batches.iter(),
+            CONCURRENT_READ_COUNT,
+            |(&namespace, (batch, _)), _| {
+                let Some(ingest) = ingests.get(&namespace) else { return Ok(()) };
+                let target = IngestTarget { namespace, job_id: self.id, ingest_id: ingest.id };
+                let source = Source { last_batch: Some(*batch), ..source };
+                (self.runtime.block_on(target.check_source_batch(&self.store, &self.env, source)))
+                    .with_context(|| format!("cannot ingest namespace {namespace}"))
+            },
+        )
     }
 
     pub fn abort_ingests(&self, ingests: &OpenIngests) -> Result<()> {
@@ -167,7 +174,7 @@ impl IngestJob<'_> {
     pub fn ingest_records(
         &self,
         ingests: &OpenIngests,
-        source_batches: &BTreeMap<NamespaceId, u64>,
+        source_batches: &SourceBatches,
         read_records: impl FnOnce(&mut RecordSink) -> Result<()>,
         save_summary: &SaveSummary<'_>,
     ) -> Result<()> {
@@ -200,8 +207,8 @@ impl IngestJob<'_> {
                         run_bytes,
                     )
                     .await?;
-                    let builder =
-                        builder.with_source_batch(source_batches.get(&namespace).copied());
+                    let (batch, branch_id) = source_batches.get(&namespace).copied().unzip();
+                    let builder = builder.with_source_batch(batch, branch_id.unwrap_or(0));
                     self.build_run(builder, namespace, run_bytes, &mut records, &progress).await
                 };
                 let result = self.runtime.block_on(async { timeout_at(expiry_time, build).await });

@@ -63,10 +63,11 @@ impl<'a> OwnerClient<'a> {
     pub(super) fn commit_ingest(
         &self,
         namespace: NamespaceId,
-        CommitRequest { job_id, index }: CommitRequest,
+        CommitRequest { job_id, index, included_batch }: CommitRequest,
     ) -> Result<()> {
         let numbers = [job_id, index.id.epoch, index.id.random, index.length, index.checksum];
-        match &*self.send_step(namespace, &create_command("COMMIT", namespace, &numbers))?.0 {
+        let mut command = create_command("COMMIT", namespace, &numbers);
+        match &*self.send_step(namespace, command.arg(included_batch))?.0 {
             "committed" => Ok(()),
             state => bail!("the reply to TIERKV INGEST COMMIT has the unknown state {state:?}"),
         }

@@ -61,6 +61,8 @@ pub struct ImportRow<'a> {
     pub key: &'a [u8],
     pub source_ms: u64,
     pub source_batch: Option<u64>,
+    /// 0 if unknown.
+    pub branch_id: u64,
     pub accepts_lost_deletes: bool,
     pub ignores_flushall: bool,
     pub mirror_id: Option<u64>,
@@ -139,7 +141,7 @@ impl<'a> ImportRow<'a> {
         let (mut is_encoded, mut is_mirror, mut source_batch) = (false, false, None);
         let (mut source_id, mut mirrored_deletes) =
             (MIRROR_IDS.start, MirroredDeletes::LastingData);
-        let mut trusts_source = false;
+        let (mut trusts_source, mut branch_id) = (false, 0);
         let mode = loop {
             let keyword = take_arguments(&mut rest, 1)?.get(0);
             let is_keyword = |name: &str| keyword.eq_ignore_ascii_case(name.as_bytes());
@@ -166,6 +168,8 @@ impl<'a> ImportRow<'a> {
                 mirrored_deletes = MirroredDeletes::AllData { min_field_count };
             } else if is_keyword("batch") {
                 source_batch = Some(take_unsigned(&mut rest)?);
+            } else if is_keyword("branch") && source_batch.is_some() {
+                branch_id = take_unsigned(&mut rest)?;
             } else if is_keyword("encoded") {
                 is_encoded = true;
             } else if is_keyword("fieldpxat") {
@@ -189,6 +193,7 @@ impl<'a> ImportRow<'a> {
             key: arguments.get(1),
             source_ms,
             source_batch,
+            branch_id,
             accepts_lost_deletes,
             ignores_flushall,
             mirror_id: is_mirror.then_some(source_id),

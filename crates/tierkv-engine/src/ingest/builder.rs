@@ -86,9 +86,11 @@ pub struct IngestBuilder {
     target: IngestTarget,
     ledger_key: LedgerKey,
     source_batch: Option<u64>,
+    /// See [`CommitRequest::included_batch`].
+    included_batch: Option<(u64, u64)>,
     tree: Arc<Tree>,
-    /// That of the manifest of `tree`.
-    floor_batch: u64,
+    /// The manifest of `tree`.
+    manifest: Arc<Manifest>,
     run: RunBuilder,
     /// The records that are not checked against the ledger yet.
     buffer: Vec<u8>,
@@ -122,17 +124,20 @@ impl IngestBuilder {
             target,
             ledger_key,
             source_batch: None,
+            included_batch: None,
             tree,
-            floor_batch: manifest.get_floor_batch(),
+            manifest,
             run,
             buffer: Vec::new(),
             summary,
         })
     }
 
-    /// See [`crate::Source::last_batch`].
-    pub fn with_source_batch(self, source_batch: Option<u64>) -> Self {
-        Self { source_batch, ..self }
+    /// See [`Source::last_batch`] and [`Source::branch_id`].
+    pub fn with_source_batch(self, source_batch: Option<u64>, branch_id: u64) -> Self {
+        let source = Source { last_batch: source_batch, branch_id, ..Source::default() };
+        let batch = source.find_included_batch(self.manifest.ledger.as_ref());
+        Self { source_batch, included_batch: (batch > 0).then_some((batch, branch_id)), ..self }
     }
 
     /// Adds a value, or a tombstone that removes its key. Keys must ascend in record order.
@@ -149,7 +154,7 @@ impl IngestBuilder {
     async fn reload_tree(&mut self) -> Result<(), IngestError> {
         let manifest = self.target.read_manifest(&self.context.store, &self.context.env).await?;
         self.tree = self.tree.open_version(manifest.tree.clone());
-        self.floor_batch = manifest.get_floor_batch();
+        self.manifest = manifest;
         Ok(())
     }
 
@@ -169,13 +174,14 @@ impl IngestBuilder {
         let (mut backoff, mut read_count) = (Backoff::new(MAX_RETRY_DELAY), 1);
         let deadline = Instant::now() + RunBuilder::RETRY_TIMEOUT;
         loop {
-            source.check_floor_batch(self.floor_batch)?;
+            source.check_floor_batch(self.manifest.get_floor_batch())?;
             match self
                 .tree
                 .find_deleted_data(
                     &self.ledger_key,
                     ingest.cutoff_ms,
                     self.source_batch,
+                    self.included_batch.map_or(0, |(batch, _)| batch),
                     records.iter().copied(),
                     &positions,
                 )
@@ -224,7 +230,8 @@ impl IngestBuilder {
     pub async fn finish(mut self) -> Result<(CommitRequest, BuildSummary), IngestError> {
         self.write_buffer().await?;
         let index = self.run.finish_as_index().await?;
-        Ok((CommitRequest { job_id: self.target.job_id, index }, self.summary))
+        let (job_id, included_batch) = (self.target.job_id, self.included_batch);
+        Ok((CommitRequest { job_id, index, included_batch }, self.summary))
     }
 }
 

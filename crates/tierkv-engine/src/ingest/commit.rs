@@ -13,7 +13,7 @@ use tokio::time::timeout;
 use super::{IngestError, IngestState};
 use crate::backoff::Backoff;
 use crate::error::{EngineError, TreeError};
-use crate::ledger::SourceError;
+use crate::ledger::{Source, SourceError};
 use crate::maintenance::UploadScope;
 use crate::namespace::Namespace;
 
@@ -25,6 +25,9 @@ pub struct CommitRequest {
     pub job_id: u64,
     /// The result of [`super::IngestBuilder::finish`]. Its ID names the ingest.
     pub index: ObjectInfo,
+    /// [`Source::last_batch`] and [`Source::branch_id`], if the builder has kept the rows that were
+    /// deleted through that batch.
+    pub included_batch: Option<(u64, u64)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -90,12 +93,17 @@ impl Namespace {
 
     async fn run_commit(
         self: &Arc<Self>,
-        CommitRequest { job_id, index }: CommitRequest,
+        CommitRequest { job_id, index, included_batch }: CommitRequest,
         status: &watch::Sender<Status>,
     ) -> Result<(), IngestError> {
         let ingest = self.find_open_ingest(index.id.epoch).filter(|ingest| ingest.job_id == job_id);
         let ingest = ingest.ok_or(IngestError::Closed)?;
-        let verification = self.clone().verify_segments(ingest, index, status.clone());
+        let included_batch = included_batch.map_or(0, |(batch, branch_id)| {
+            let source = Source { last_batch: Some(batch), branch_id, ..Source::default() };
+            source.find_included_batch(self.get_published().ledger.as_ref())
+        });
+        let verification =
+            self.clone().verify_segments(ingest, index, included_batch, status.clone());
         let verifier = tokio::select! {
             biased;
             _ = self.wait_for_ingest_end(ingest.id) => return Err(IngestError::Closed),
@@ -121,12 +129,14 @@ impl Namespace {
         self: Arc<Self>,
         ingest: IngestInfo,
         index: ObjectInfo,
+        included_batch: u64,
         status: watch::Sender<Status>,
     ) -> Result<IngestVerifier, IngestError> {
         let engine = &self.engine;
         let (cluster, ledger_key) = (engine.get_cluster_record(), engine.get_ledger_key());
         let mut verifier =
             IngestVerifier::open(&*self.get_tree()?, cluster, ledger_key, ingest, index).await?;
+        verifier.set_included_batch(included_batch);
         for verified_segment_count in 1..=verifier.count_remaining_segments() as u64 {
             let mut backoff = Backoff::new(Duration::from_secs(5));
             for attempt_count in 1.. {

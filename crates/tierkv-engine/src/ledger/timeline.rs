@@ -32,9 +32,21 @@ pub struct Source {
     /// The last batch in an export of this namespace. Later deletions apply whatever their time,
     /// because the export may have read an old copy of the bucket.
     pub last_batch: Option<u64>,
+    /// The branch of `last_batch`, or 0 if it is unknown.
+    pub branch_id: u64,
 }
 
 impl Source {
+    /// Returns `last_batch` if it is in the history of `ledger`, and otherwise 0. The source reflects
+    /// the deletions through that batch, so its rows were written after them.
+    pub(crate) fn find_included_batch(self, ledger: Option<&LedgerInfo>) -> u64 {
+        let is_in_history = |batch: &u64| {
+            self.branch_id != 0
+                && ledger.is_some_and(|ledger| ledger.find_branch_id(*batch) == self.branch_id)
+        };
+        self.last_batch.filter(is_in_history).unwrap_or(0)
+    }
+
     pub(super) fn lacks_batch(self, batch: u64) -> bool {
         self.last_batch.is_some_and(|last_batch| batch > last_batch)
     }
@@ -289,6 +301,11 @@ impl Timeline {
             Some(time_ms) => time_ms >= cutoff_ms,
             None => self.is_visible_since(entry.batch, cutoff_ms),
         }
+    }
+
+    /// See [`Source::find_included_batch`].
+    pub fn find_included_batch(&self, source: Source) -> u64 {
+        source.find_included_batch(self.info.as_ref())
     }
 
     pub fn is_cleared_since(&self, source: Source, cutoff_ms: u64) -> bool {

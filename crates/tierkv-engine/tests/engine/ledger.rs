@@ -378,17 +378,62 @@ async fn recent_export_of_a_batch_before_a_new_floor_restores_nothing() {
     assert_floor_batch(&node, 1).await;
 }
 
-/// Known issue: journal/bugs/restore-drops-rewritten-rows.md
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the exported row is dropped")]
-async fn export_restores_a_row_that_was_written_after_its_delete() {
+/// Returns a node, and an export of it after `rewritten` was deleted and written again. `deleted` is
+/// deleted, and `erased` erased, before and after that export.
+async fn export_rewritten_row() -> (Cluster, Node, Source) {
     let cluster = create_cluster(FeatureSet::STABLE).await;
     let node = cluster.take_over().await;
-    node.delete("key").await;
-    node.set("key", "value").await;
-    let head = tierkv_engine::read_head(node.engine.get_store(), 0).await.unwrap();
-    let result = try_filter_row(&node, "key", create_export(&node, head.manifest.last_batch)).await;
-    assert_eq!(result.unwrap(), KEEP, "the exported row is dropped");
+    erase_key(&node, "erased").await;
+    for key in ["erased", "deleted", "rewritten"] {
+        node.delete(key).await;
+        node.set(key, "value").await;
+    }
+    let manifest = tierkv_engine::read_head(node.engine.get_store(), 0).await.unwrap().manifest;
+    let branch_id = manifest.find_branch_id(manifest.last_batch);
+    let export = Source { branch_id, ..create_export(&node, manifest.last_batch) };
+    node.delete("deleted").await;
+    erase_key(&node, "erased").await;
+    (cluster, node, export)
+}
+
+/// Asserts the outcome of `key` in both kinds of import.
+async fn assert_row_kept(node: &Node, key: &str, source: Source, is_kept: bool) {
+    let expected = if is_kept { KEEP } else { "Deleted" };
+    assert_eq!(try_filter_row(node, key, source).await.unwrap(), expected, "{key}");
+    assert_eq!(try_ingest_row(node, key, source).await.unwrap(), u64::from(!is_kept), "{key}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn export_restores_a_row_that_was_written_after_its_delete() {
+    for (key, is_kept) in [("rewritten", true), ("deleted", false), ("erased", false)] {
+        for has_takeover in [false, true] {
+            let (cluster, node, export) = export_rewritten_row().await;
+            let node = if has_takeover { cluster.take_over().await } else { node };
+            assert_row_kept(&node, key, export, is_kept).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn export_of_another_or_an_unknown_branch_includes_no_delete() {
+    let (_cluster, node, export) = export_rewritten_row().await;
+    let source = Source { branch_id: export.branch_id + 1, ..export };
+    assert_row_kept(&node, "rewritten", source, false).await;
+
+    let (cluster, _, export) = export_rewritten_row().await;
+    edit_ledger_info(&cluster, |info| info.branches.clear());
+    let source = Source { branch_id: 0, ..export };
+    assert_row_kept(&cluster.take_over().await, "rewritten", source, false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn owner_checks_the_branch_of_an_ingest_itself() {
+    let (_cluster, node, export) = export_rewritten_row().await;
+    let record = Record::new(node.hash_key("rewritten"), RecordKind::String, Expiry::NEVER, b"");
+    let (mut request, _) = build_run(&node, record, export).await.unwrap();
+    request.included_batch.as_mut().unwrap().1 += 1;
+    let error = node.namespace.commit_ingest(request, Duration::from_secs(60)).await.unwrap_err();
+    assert!(error.to_string().contains("deleted since the source time"), "{error}");
 }
 
 #[tokio::test(start_paused = true)]

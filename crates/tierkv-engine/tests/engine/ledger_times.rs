@@ -42,7 +42,7 @@ pub async fn build_run(
     let target = IngestTarget { namespace: 0, job_id, ingest_id };
     let (cluster, ledger_key) = (engine.get_cluster_record(), engine.get_ledger_key());
     let builder = IngestBuilder::open(context, cluster, ledger_key, target, 0).await?;
-    let mut builder = builder.with_source_batch(source.last_batch);
+    let mut builder = builder.with_source_batch(source.last_batch, source.branch_id);
     builder.add_record(record.view()).await?;
     let result = builder.finish().await;
     if result.is_err() {

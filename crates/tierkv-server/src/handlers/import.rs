@@ -24,6 +24,7 @@ fn get_source(row: &ImportRow<'_>) -> Source {
         // A removal restores nothing.
         ignores_all_mirrors: row.trusts_source || (row.mirror_id.is_some() && row.is_removal()),
         last_batch: row.source_batch,
+        branch_id: row.branch_id,
     }
 }
 

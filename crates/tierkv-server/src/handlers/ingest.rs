@@ -23,7 +23,7 @@ const COMMAND_TIMEOUT: Duration = Duration::from_secs(20);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 const SYNTAX_ERROR: Refusal = Refusal::Fixed(
     "ERR expected TIERKV INGEST BEGIN namespace job-id source-time-ms [ACCEPTLOST] [IGNOREFLUSH], \
-     COMMIT namespace job-id ingest-id object-id length checksum, ABORT namespace ingest-id, \
+     COMMIT namespace job-id ingest-id object-id length checksum [batch branch-id], ABORT namespace ingest-id, \
      CLOCK namespace, or WRITES namespace ingest-id since-us",
 );
 
@@ -49,10 +49,12 @@ fn parse_step(arguments: Arguments<'_>) -> Option<(NamespaceId, Step)> {
             }
             Step::Begin { job_id: parse_number(4)?, source }
         }
-        ("commit", 9) => {
+        ("commit", count @ (9 | 11)) => {
             let id = SegmentId { epoch: parse_number(5)?, random: parse_number(6)? };
             let index = ObjectInfo { id, length: parse_number(7)?, checksum: parse_number(8)? };
-            Step::Commit(CommitRequest { job_id: parse_number(4)?, index })
+            let included_batch =
+                if count == 11 { Some((parse_number(9)?, parse_number(10)?)) } else { None };
+            Step::Commit(CommitRequest { job_id: parse_number(4)?, index, included_batch })
         }
         ("abort", 5) => Step::Abort { ingest_id: parse_number(4)? },
         ("clock", 4) => Step::Clock,

@@ -41,15 +41,18 @@ impl Tree {
     /// Returns the index of each of `records` with data whose deletion became visible at or after
     /// `cutoff_ms` or follows `source_batch`, and that data, in index order. `records` are in record order, and `positions` has
     /// [`LedgerKey::compute_row_position`] of each, unless [`Self::may_have_ledger_entries`] is false.
+    /// The deletions through `included_batch` drop nothing.
     pub async fn find_deleted_data<'a>(
         &self,
         ledger_key: &LedgerKey,
         cutoff_ms: u64,
         source_batch: Option<u64>,
+        included_batch: u64,
         records: impl Iterator<Item = RecordRef<'a>>,
         positions: &[Position],
     ) -> Result<Vec<(usize, DeletedData<'a>)>, VerifyError> {
         let last_earlier_batch = self.ingest.map_or(0, |ingest| ingest.last_batch_before_cutoff);
+        let last_earlier_batch = last_earlier_batch.max(included_batch);
         let cutoff = Cutoff { time_ms: cutoff_ms, last_earlier_batch, source_batch };
         let entries = self.load_entries(positions, cutoff).await?;
         if entries.is_empty() || is_bug_planted("ingest_ignores_ledger") {

@@ -85,6 +85,7 @@ fn check_object(object: ObjectInfo, ingest: &IngestInfo) -> Result<(), VerifyErr
 
 pub struct IngestVerifier {
     ingest: IngestInfo,
+    included_batch: u64,
     ledger_key: LedgerKey,
     hasher: KeyHasher,
     index_id: SegmentId,
@@ -133,6 +134,7 @@ impl IngestVerifier {
         tree.register_filter_demand();
         Ok(Self {
             ingest,
+            included_batch: 0,
             ledger_key,
             hasher: cluster.get_hasher(),
             index_id: index.id,
@@ -141,6 +143,11 @@ impl IngestVerifier {
             replaced_rows: ReplacedRows::default(),
             expiry_entries: Vec::new(),
         })
+    }
+
+    /// Declares that the rows were written after the deletions through `batch`.
+    pub fn set_included_batch(&mut self, batch: u64) {
+        self.included_batch = batch;
     }
 
     pub fn count_remaining_segments(&self) -> usize {
@@ -187,6 +194,7 @@ impl IngestVerifier {
                 &self.ledger_key,
                 self.ingest.cutoff_ms,
                 None,
+                self.included_batch,
                 BlockRecords::new(&blocks),
                 &entry_positions,
             )

@@ -116,12 +116,16 @@ pub fn ingest_files(
         state.check_inputs(&files)?;
         let source_batches = list_source_batches(&files);
         job.check_source_batches(&ingests, source, &source_batches)?;
-        if !options.accept_lost_deletes {
-            check_branches(&sender.owners, job.cluster.namespace_count, &files)?;
-        }
+        let namespace_count = job.cluster.namespace_count;
+        let is_exact =
+            check_branches(&sender.owners, namespace_count, &files, options.accept_lost_deletes)?;
+        // The builder takes the lowest batch of a namespace for all of its rows.
+        let has_later_export = (files.iter().filter_map(|file| file.snapshot))
+            .any(|snapshot| snapshot.last_batch > source_batches[&snapshot.namespace].0);
+        summary.has_uncertain_deletes = !is_exact || has_later_export;
         let is_cleared = source_batches
             .iter()
-            .any(|(namespace, batch)| state.get_cleared_batch(*namespace) > *batch);
+            .any(|(namespace, (batch, _))| state.get_cleared_batch(*namespace) > *batch);
         ensure!(options.undo_flushall || !is_cleared, IngestError::Cleared);
         let now_ms = target.unix_ms + start_time.elapsed().as_millis() as u64;
         if !is_resumed {

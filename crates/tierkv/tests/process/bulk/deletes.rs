@@ -36,6 +36,31 @@ fn older_export_restores_no_deleted_key_or_field() {
 }
 
 #[test]
+fn export_restores_the_rows_that_were_rewritten_just_before_its_snapshot() {
+    let fixture = Fixture::start();
+    // With this source time, every delete below is recent however slow the machine is.
+    let source_time = format_source_time(SystemTime::now());
+    for command in ["DEL replaced", "ERASE erased", "HDEL reduced a", "DEL deleted"] {
+        fixture.run_command(command);
+    }
+    for key in ["replaced", "erased", "reduced", "deleted"] {
+        fixture.run_command(&format!("HSET {key} a 1 b 2"));
+    }
+    fixture.run_export();
+    fixture.run_command("DEL deleted");
+    fixture.run_command("HDEL reduced b");
+    for run_import in [Fixture::run_import, Fixture::run_bulk_import] {
+        fixture.run_command("FLUSHALL");
+        let summary = run_import(&fixture, &format!("export --undo-flushall {source_time}"));
+        assert_eq!(summary, format_summary(3, 1, 1));
+        fixture.assert_hash("replaced", "a=1 b=2");
+        fixture.assert_hash("erased", "a=1 b=2");
+        fixture.assert_hash("reduced", "a=1");
+        fixture.assert_hash("deleted", "");
+    }
+}
+
+#[test]
 fn rerun_restores_no_erased_key() {
     let fixture = Fixture::start();
     fixture.write_file("rows.csv", "key,v\na,1\n,2\n");

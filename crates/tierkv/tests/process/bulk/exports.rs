@@ -98,6 +98,7 @@ fn export_of_a_backup_is_refused() {
 #[test]
 fn export_of_a_copy_with_writes_of_its_own_is_refused() {
     let mut fixture = Fixture::start();
+    let start_time = humantime::format_rfc3339_millis(std::time::SystemTime::now());
     fixture.run_command("HSET {a}deleted a 1");
     fixture.cluster.kill_all_nodes();
     let copy = fixture.cluster.store.read_all_objects();
@@ -120,6 +121,13 @@ fn export_of_a_copy_with_writes_of_its_own_is_refused() {
     serve_objects(&mut fixture, &original);
     fixture.assert_import_fails("export", "is not the cluster's batch");
     fixture.assert_bulk_import_fails("export", "is not the cluster's batch");
+    fixture.assert_hash("{a}deleted", "");
+
+    // The number of the delete's batch is below the export's last batch, which does not include it.
+    let arguments = format!("export --accept-lost-deletes --source-time {start_time}");
+    fixture.assert_import_fails(&arguments, "may have been written again");
+    fixture.assert_bulk_import_fails(&arguments, "may have been written again");
+    fixture.assert_hash("{a}other", "a=2");
     fixture.assert_hash("{a}deleted", "");
 }
 
