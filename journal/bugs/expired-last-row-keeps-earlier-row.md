@@ -1,9 +1,9 @@
-# If a key's last row has expired, an import keeps its earlier row
+# If a key's last row had expired, an import kept its earlier row
 
 - ID: v-operator-4
-- State: open
+- State: fixed
 - Found by: an independent model tester of the operator's tools
-- Test: the expected failure `last_row_of_a_key_wins_although_it_has_expired` in `crates/tierkv/tests/process/bulk/directories.rs`
+- Test: `last_row_of_a_key_wins_although_it_has_expired` in `crates/tierkv/tests/process/bulk/directories.rs`
 
 ## Symptom
 
@@ -11,13 +11,14 @@ A directory held two exports. The keys had no TTL in the first, and an elapsed o
 
 ## Cause
 
-An expired row writes nothing.
+An expired row writes nothing. If it removed its key, a restore into a live cluster would remove each key whose TTL was renewed since the export.
 
 ## Fix
 
-None was built. If an expired row removed its key, a restore into a live cluster would remove each key whose TTL was renewed since the export.
-An exact fix removes only what the same import wrote, and neither the importer nor a node keeps those keys. Import only the newest export.
+`--bulk` sorts an expired row like any other, so it replaces the earlier rows of its key, and then omits it.
+An import without `--bulk` does not keep its keys. Before its first write, it refuses an export that has an expiring row and follows another source.
+The export files of one directory count as one source, so files that another program has merged are not checked against each other.
 
 ## Cost
 
-None
+The refusal also applies if the sources share no key. An import without `--bulk` reads every export after its first source once more.

@@ -35,6 +35,7 @@ pub struct InputFile {
     pub source_time_ms: u64,
     /// Set for an export of the target cluster, unless `--source-time` is later than its own.
     pub snapshot: Option<ExportedSnapshot>,
+    pub is_export: bool,
     /// Whether the file is part of an export of the target cluster.
     pub is_own_export: bool,
     modification_time: SystemTime,
@@ -80,6 +81,7 @@ impl InputFile {
             checksum: compute_checksum(path)?,
             source_time_ms: options.source_time_ms.unwrap_or(0),
             snapshot: None,
+            is_export: false,
             is_own_export: false,
             modification_time: metadata.modified()?,
         })
@@ -147,7 +149,7 @@ impl InputFile {
         );
         let is_same_cluster = manifest.is_some_and(|manifest| manifest.cluster_id == *cluster_id);
         self.snapshot.take_if(|_| !is_same_cluster);
-        self.is_own_export = is_same_cluster;
+        (self.is_export, self.is_own_export) = (true, is_same_cluster);
         ensure!(
             is_same_cluster || options.accept_lost_deletes,
             "the export is from {}, so keys that were deleted or erased there since would return in \

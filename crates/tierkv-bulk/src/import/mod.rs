@@ -9,6 +9,7 @@ mod cell;
 mod chunk;
 mod columns;
 mod csv_source;
+mod expired_rows;
 mod generations;
 mod ingest;
 mod inputs;
@@ -109,6 +110,7 @@ pub fn import_files(
 ) -> Result<ImportSummary> {
     let mut sender = Sender::new(address, connect)?.with_max_rate(options.max_rate);
     let files = open_inputs(options, &sender.fetch_target()?)?;
+    expired_rows::refuse_expiring_overlap(&files)?;
     // Verifying the files can take hours, so the cluster's time is read afterwards.
     let mut state = ImportState::open(options, &sender.fetch_target()?, None)?;
     state.check_inputs(&files)?;

@@ -59,6 +59,20 @@ pub fn count_export_rows(file: &InputFile) -> Result<Option<u64>> {
     Ok(is_export(&reader)?.then(|| reader.metadata().file_metadata().num_rows() as u64))
 }
 
+/// Returns whether all data of some row of the export `file` has an expiry time.
+pub fn has_expiring_row(file: &InputFile) -> Result<bool> {
+    for batch in open_reader(file)?.with_batch_size(BATCH_ROW_COUNT).build()? {
+        if decode_rows(&batch?)?.any(|row| {
+            row.expiry_ms.is_some()
+                || (!row.fields.is_empty()
+                    && row.fields.iter().all(|entry| entry.expiry_ms.is_some()))
+        }) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// Returns the types of the leaves of each top-level column.
 fn list_leaf_types(reader: &ReaderBuilder) -> Result<Vec<Vec<LeafType>>> {
     let schema = reader.parquet_schema();

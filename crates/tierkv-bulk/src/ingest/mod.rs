@@ -17,7 +17,7 @@ use tierkv_engine::{
     BuildSummary, CommitRequest, IngestBuilder, IngestError, IngestState, IngestTarget, Source,
 };
 use tierkv_format::ledger::LedgerKey;
-use tierkv_format::{ClusterRecord, NamespaceId};
+use tierkv_format::{ClusterRecord, Expiry, NamespaceId};
 use tierkv_runtime::{Env, MemoryPool, yield_if_due};
 use tierkv_store::Store;
 use tierkv_tree::{TreeConfig, TreeContext};
@@ -34,6 +34,8 @@ use crate::sorter::SortedRecords;
 const CONCURRENT_REQUEST_COUNT: usize = 512;
 const CONCURRENT_READ_COUNT: usize = 32;
 const PROGRESS_STEP_BYTES: u64 = 4 << 20;
+/// Marks the record of an expired row. It replaces the earlier records of its key, and is not uploaded.
+pub const EXPIRED_ROW_EXPIRY: Expiry = Expiry { key_ms: Some(1), ..Expiry::NEVER };
 
 #[derive(Clone, Copy)]
 pub struct OpenIngest {
@@ -243,7 +245,9 @@ impl IngestJob<'_> {
             // A namespace that an earlier attempt has committed meanwhile leaves its records.
             if positions.contains(&record.get_position()) {
                 added_bytes += record.as_bytes().len() as u64;
-                builder.add_record(record).await?;
+                if record.get_expiry() != EXPIRED_ROW_EXPIRY {
+                    builder.add_record(record).await?;
+                }
             }
             if added_bytes >= reported_bytes + PROGRESS_STEP_BYTES {
                 progress.advance_position(

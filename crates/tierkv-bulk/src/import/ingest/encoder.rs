@@ -10,13 +10,14 @@ use tierkv_format::{
 
 use crate::import::chunk::WriteMode;
 use crate::import::summary::{ImportSummary, RowOutcome};
+use crate::ingest::EXPIRED_ROW_EXPIRY;
 use crate::snapshot_file::SnapshotRow;
 
 #[derive(Default)]
 pub struct EncodedRows {
     /// Records in input order.
     bytes: Vec<u8>,
-    /// Counts the rows that have no record.
+    /// Counts the expired rows.
     pub(super) summary: ImportSummary,
 }
 
@@ -27,6 +28,11 @@ impl EncodedRows {
 
     pub(super) fn list_records(&self) -> impl Iterator<Item = RecordRef<'_>> {
         crate::ingest::parse_records(&self.bytes)
+    }
+
+    fn append_expired_row(&mut self, key: Key<'_>) {
+        self.summary.count_row(RowOutcome::Expired);
+        self.append_record(key, RecordKind::String, EXPIRED_ROW_EXPIRY, &[]);
     }
 
     fn append_record(&mut self, key: Key<'_>, kind: RecordKind, expiry: Expiry, value: &[u8]) {
@@ -76,7 +82,7 @@ impl RowEncoder {
         }
         let expiry = Expiry { key_ms: row.expiry_ms, ..Expiry::NEVER };
         match (row.value, editor.finish()?) {
-            _ if !is_alive(row.expiry_ms) => output.summary.count_row(RowOutcome::Expired),
+            _ if !is_alive(row.expiry_ms) => output.append_expired_row(key),
             (Some(value), _) => output.append_record(key, RecordKind::String, expiry, value),
             (_, Some(hash)) if hash.bytes.len() > MAX_VALUE_BYTES => {
                 return Ok(Some(CommandError::HashTooLarge));
@@ -88,7 +94,7 @@ impl RowEncoder {
             _ if row.fields.is_empty() => {
                 output.append_record(key, RecordKind::Tombstone, Expiry::NEVER, &[])
             }
-            _ => output.summary.count_row(RowOutcome::Expired),
+            _ => output.append_expired_row(key),
         }
         Ok(None)
     }

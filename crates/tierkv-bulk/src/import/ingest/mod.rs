@@ -32,7 +32,9 @@ use super::staging::StagedSources;
 use super::state::ImportState;
 use super::summary::ImportSummary;
 use super::{print_bad_rows, read_chunks};
-use crate::ingest::{BusyPolicy, IngestJob, OpenIngests, OwnerClient, RecordSink};
+use crate::ingest::{
+    BusyPolicy, EXPIRED_ROW_EXPIRY, IngestJob, OpenIngests, OwnerClient, RecordSink,
+};
 use crate::progress::Progress;
 use crate::slot_owners::Connect;
 
@@ -154,7 +156,9 @@ pub fn ingest_files(
                 )?;
                 progress.set_position(chunk.input_offset);
                 for record in chunk.encoded_rows.list_records() {
-                    match early_writes.contains(&record.get_position()) {
+                    match early_writes.contains(&record.get_position())
+                        && record.get_expiry() != EXPIRED_ROW_EXPIRY
+                    {
                         true => _ = omitted_positions.insert(record.get_position()),
                         false => sink.add_record(record)?,
                     }

@@ -50,21 +50,39 @@ fn part_of_a_table_with_a_transaction_log_is_refused() {
     fixture.assert_hash("a", "");
 }
 
-/// Known issue: journal/bugs/expired-last-row-keeps-earlier-row.md
 #[test]
-#[should_panic(expected = "key expiring")]
 fn last_row_of_a_key_wins_although_it_has_expired() {
-    let fixture = Fixture::start();
-    let exports = fixture.directory.path().join("exports");
-    std::fs::create_dir(&exports).unwrap();
-    for (name, command) in [("1", "HSET expiring v old"), ("2", "EXPIRE expiring 3")] {
-        fixture.run_command(command);
-        fixture.run_export();
-        std::fs::rename(fixture.directory.path().join("export"), exports.join(name)).unwrap();
+    for expire in ["EXPIRE expiring 5", "HEXPIRE expiring 5 FIELDS 1 v"] {
+        let fixture = Fixture::start();
+        let source_time = humantime::format_rfc3339_millis(std::time::SystemTime::now());
+        let exports = fixture.directory.path().join("exports");
+        std::fs::create_dir(&exports).unwrap();
+        fixture.run_command("HSET lasting v old");
+        for (name, command) in [("1", "HSET expiring v old"), ("2", expire)] {
+            fixture.run_command(command);
+            fixture.run_export();
+            std::fs::rename(fixture.directory.path().join("export"), exports.join(name)).unwrap();
+        }
+        wait_until("the key expires", || {
+            fixture.run_command("EXISTS expiring") == redis::Value::Int(0)
+        });
+        fixture.run_command("HSET lasting v new");
+        fixture.write_file("rows.csv", "key,v\nexpiring,old\n");
+        for paths in ["exports", "rows.csv exports/2"] {
+            fixture.assert_import_fails(paths, "import only the newest export");
+        }
+        fixture.assert_hash("lasting", "v=new");
+        fixture.run_bulk_import(&format!("exports --source-time {source_time}"));
+        fixture.assert_hash("expiring", "");
+        fixture.assert_hash("lasting", "v=old");
+
+        // An expired row does not remove a key that was written again.
+        fixture.run_command("HSET expiring v renewed");
+        for run_import in [Fixture::run_import, Fixture::run_bulk_import] {
+            run_import(&fixture, "exports/2");
+            fixture.assert_hash("expiring", "v=renewed");
+        }
+        fixture.run_import("exports/2 exports/1");
+        fixture.assert_hash("expiring", "v=old");
     }
-    wait_until("the key expires", || {
-        fixture.run_command("EXISTS expiring") == redis::Value::Int(0)
-    });
-    fixture.run_import("exports");
-    fixture.assert_hash("expiring", "");
 }
