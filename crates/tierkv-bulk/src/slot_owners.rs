@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use redis::{Connection, FromRedisValue, RedisError, Value};
 
 pub const RETRIED_CODES: [&str; 5] = ["MOVED", "TRYAGAIN", "OOM", "UNAVAILABLE", "INDETERMINATE"];
@@ -54,8 +54,14 @@ pub struct OwnerMap<'a> {
 impl<'a> OwnerMap<'a> {
     pub fn fetch(connect: &'a Connect<'a>, address: &str) -> Result<Self> {
         let map = Self { connect, owners: Mutex::default(), addresses: Mutex::default() };
-        map.load_owners(address)?;
-        Ok(map)
+        match map.load_owners(address) {
+            Err(error) if error.to_string().contains("cluster support disabled") => {
+                bail!(
+                    "{address} is not a cluster port; pass a node's --listen address, not its endpoint"
+                )
+            }
+            result => result.map(|()| map),
+        }
     }
 
     fn load_owners(&self, address: &str) -> Result<()> {

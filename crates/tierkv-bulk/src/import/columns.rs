@@ -93,7 +93,7 @@ impl<'a> RowMapper<'a> {
         Self { chunks, keys: KeyBuilder::new(mapping), is_replacing: mapping.replace, expiry_ms }
     }
 
-    /// Adds the row whose cells `get_file_cell` returns, with `None` for null. An empty row is skipped.
+    /// Adds the row whose cells `get_file_cell` returns, with `None` for null.
     pub fn add_row<'c>(
         &mut self,
         line: u64,
@@ -105,9 +105,6 @@ impl<'a> RowMapper<'a> {
             Some(index) => (columns.partition_values[index].as_deref())
                 .map(|bytes| Cell { bytes, cell_type: CellType::Untyped }),
         };
-        if (0..columns.names.len()).all(|index| get_cell(index).is_none()) {
-            return Ok(());
-        }
         let key = match self.keys.build_key(columns.key_indexes.iter().copied().map(get_cell)) {
             Ok(key) => key,
             Err(cause) => return self.chunks.add_bad_row(line, cause),

@@ -79,6 +79,14 @@ fn different_composite_keys_never_collide() {
 }
 
 #[test]
+fn row_of_only_nulls_is_bad() {
+    let fixture = Fixture::start();
+    fixture.write_file("rows.jsonl", "{\"key\":null,\"v\":null}\n{\"key\":\"a\",\"v\":1}\n");
+    fixture.assert_import_fails("rows.jsonl", "rows.jsonl:1: the key column");
+    fixture.assert_hash("a", "v=1");
+}
+
+#[test]
 fn null_removes_the_stale_value() {
     let fixture = Fixture::start();
     fixture.write_file("old.csv", "key,flag,score,other\na,blocked,1,x\n");
