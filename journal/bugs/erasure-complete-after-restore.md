@@ -19,7 +19,7 @@ Erasure waits only for the streams that the manifest names, and for the nodes th
 
 The restore procedure keeps `nodes/`. Each node also saves the IDs of its peers in its cache directory. At its start, it replaces a peer's registration by a damaged one if it is missing, or is from before that peer returned from `node forget`. Erasure then waits until the peer is forgotten, and the log names it. A saved generation is never in the future; one from a fast clock at first undid `node forget` at each restart.
 At first, every peer that returned then needed `node forget --former-caches` (f-tools-3). The replacement now names the only directory that the peer was known to use, and a peer that returns with it needs nothing.
-If no starting node has a directory that remembers the peer, nothing shows that it existed.
+A [later fix](erasure-complete-after-lost-registrations.md) covers a first node whose directory remembers no peer.
 
 ## Cost
 

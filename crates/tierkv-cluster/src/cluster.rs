@@ -101,10 +101,10 @@ impl Cluster {
             cause: error.to_string(),
         })?;
         let sequences = load_sequences(&engine, &directory, &config.node_id).await?;
-        let is_new_directory = sequences.is_empty();
+        let history = sequences.get_directory_history();
         let registration =
-            register_process(&engine, &*network, &directory, is_new_directory, &config).await?;
-        if is_new_directory && !registration.is_restart {
+            register_process(&engine, &*network, &directory, history, &config).await?;
+        if history.is_new && !registration.is_restart {
             engine.mark_first_process();
         }
         let member = &registration.member;
@@ -113,8 +113,9 @@ impl Cluster {
         let Parts { node, membership, placement, ownership, health, .. } = &*parts;
         if membership.has_unreachable_cache() {
             tracing::error!(
-                "this node used another cache directory or disk before, so erasure stays pending; once that \
-                 one's files are destroyed, run `tierkv node forget {} --former-caches`",
+                "this node used another cache directory or disk before, or a restore has lost registrations, so \
+                 erasure stays pending; once the files of every cache directory that no registered node uses are \
+                 destroyed, run `tierkv node forget {} --former-caches`",
                 node.config.node_id
             );
         }

@@ -4,10 +4,11 @@ use bytes::Bytes;
 
 use crate::envelope::Envelope;
 use crate::error::FormatError;
-use crate::features::FeatureSet;
+use crate::features::{Feature, FeatureSet};
 use crate::key::{KeyHasher, SLOT_COUNT, SlotMap};
 
 const CLUSTER_RECORD: Envelope = Envelope { name: "cluster record", magic: *b"TKVC", version: 2 };
+const EARLIER_REVISION_LIMIT: usize = 256;
 
 /// What all nodes of a cluster must agree on. The first four fields never change.
 #[derive(Clone, Default, PartialEq, Eq)]
@@ -26,6 +27,18 @@ pub struct ClusterRecord {
     pub ledger_key_fingerprint: Option<u64>,
     /// The key of peer messages, from format version 2 on.
     pub peer_secret: Option<[u8; 32]>,
+    /// The latest revisions from which this one descends, oldest first. After a restore, a revision
+    /// number can have been used twice.
+    pub earlier_revisions: Vec<SettingsRevision>,
+}
+
+/// The settings of one revision of the cluster record.
+#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
+pub struct SettingsRevision {
+    #[prost(uint64, tag = "1")]
+    pub revision: u64,
+    #[prost(message, required, tag = "2")]
+    pub settings: StoredSettings,
 }
 
 /// The settings on which promises depend. `None` means that nobody has chosen a value.
@@ -87,6 +100,8 @@ struct StoredClusterRecord {
     ledger_key_fingerprint: Option<u64>,
     #[prost(bytes = "vec", optional, tag = "35")]
     peer_secret: Option<Vec<u8>>,
+    #[prost(message, repeated, tag = "41")]
+    earlier_revisions: Vec<SettingsRevision>,
 }
 
 impl ClusterRecord {
@@ -104,6 +119,28 @@ impl ClusterRecord {
             == (other.cluster_id, other.hash_seed, other.secret, other.namespace_count)
     }
 
+    pub fn get_settings_revision(&self) -> SettingsRevision {
+        SettingsRevision { revision: self.revision, settings: self.settings }
+    }
+
+    /// Records that this revision descends from `earlier`. Format version 1 stores no settings.
+    pub fn add_earlier_revision(&mut self, earlier: SettingsRevision) {
+        let revisions = &mut self.earlier_revisions;
+        if self.features.contains(Feature::ClusterSettings) && !revisions.contains(&earlier) {
+            revisions.push(earlier);
+            revisions.drain(..revisions.len().saturating_sub(EARLIER_REVISION_LIMIT));
+        }
+    }
+
+    /// Returns whether this record is older than `other`, or had other settings at that revision number.
+    pub fn lacks_revision(&self, other: SettingsRevision) -> bool {
+        let current = self.get_settings_revision();
+        let revisions = || self.earlier_revisions.iter().chain([&current]);
+        self.revision < other.revision
+            || (revisions().any(|each| each.revision == other.revision)
+                && revisions().all(|each| *each != other))
+    }
+
     pub fn to_bytes(&self) -> Bytes {
         let stored = StoredClusterRecord {
             cluster_id: self.cluster_id,
@@ -114,6 +151,7 @@ impl ClusterRecord {
             peer_secret: self.peer_secret.map(Vec::from),
             feature_bits: self.features.to_bits(),
             ledger_key_fingerprint: self.ledger_key_fingerprint,
+            earlier_revisions: self.earlier_revisions.clone(),
             settings: Some(self.settings).filter(|settings| *settings != StoredSettings::default()),
         };
         self.features.encode_object(CLUSTER_RECORD, &stored)
@@ -131,6 +169,7 @@ impl ClusterRecord {
                 namespace_count: stored.namespace_count as u16,
                 revision: stored.revision,
                 ledger_key_fingerprint: stored.ledger_key_fingerprint,
+                earlier_revisions: stored.earlier_revisions,
                 peer_secret: (stored.peer_secret.map(TryInto::try_into).transpose())
                     .map_err(|_| FormatError::Malformed(CLUSTER_RECORD.name))?,
                 features,

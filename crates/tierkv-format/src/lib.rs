@@ -25,7 +25,7 @@ pub mod stream;
 pub mod tree_manifest;
 
 pub use checksum::compute_checksum;
-pub use cluster_record::{ClusterRecord, StoredSettings};
+pub use cluster_record::{ClusterRecord, SettingsRevision, StoredSettings};
 pub use error::FormatError;
 pub use features::{Feature, FeatureSet};
 pub use id::{SegmentId, SegmentKind, StreamId};

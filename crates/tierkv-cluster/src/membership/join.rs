@@ -7,6 +7,7 @@ use tokio::time::Instant;
 
 use super::exited_processes::{load_exited_processes, save_exited_processes};
 use super::known_nodes::is_only_known_cache;
+use super::lost_registry::{DirectoryHistory, detect_unregistered_caches};
 use super::member::{Member, NodeState};
 use super::operator_commands::ensure_no_ping_reply;
 use super::registration::Registration;
@@ -24,18 +25,17 @@ pub(crate) struct NewRegistration {
     pub stored: StoredRegistration,
     /// No later process had registered at this time.
     pub start_time: Instant,
-    /// The node ID was registered before.
+    /// The node ID was registered before, or may have been.
     pub is_restart: bool,
     /// Its previous process did not record a stop.
     pub is_after_crash: bool,
 }
 
-/// `is_new_directory` says that `directory` has no state of an earlier process of this cluster.
 pub(crate) async fn register_process(
     engine: &Engine,
     network: &dyn Network,
     directory: &CacheDirectory,
-    is_new_directory: bool,
+    history: DirectoryHistory,
     config: &ClusterConfig,
 ) -> Result<NewRegistration, ClusterError> {
     let (env, store, record) = (engine.get_env(), engine.get_store(), engine.get_cluster_record());
@@ -66,7 +66,7 @@ pub(crate) async fn register_process(
         state: NodeState::Active,
         is_failed: false,
         cache_location,
-        has_abandoned_cache: is_new_directory
+        has_abandoned_cache: history.is_new
             && previous.has_unidentified_cache(directory.get_disk_id()),
         supported_features: FeatureSet::SUPPORTED,
         message_version: Codec::new(record).get_latest_version(),
@@ -78,20 +78,26 @@ pub(crate) async fn register_process(
         ..Default::default()
     };
     let exited_process_ids = load_exited_processes(directory).await;
+    let has_unregistered_cache =
+        detect_unregistered_caches(engine, directory, config, &previous, history).await?;
     // A peer can replace a missing registration at any moment.
     let has_no_former_cache = match previous {
-        Registration::Missing => true,
+        Registration::Missing => !history.is_new,
         Registration::Damaged => is_only_known_cache(engine, directory, config).await?,
         _ => false,
     };
     let create_successor = |registration: &Registration| {
-        registration
+        let mut successor = registration
             .create_successor(
                 member.clone(),
                 details.clone(),
                 cache_location != 0 && !has_no_former_cache,
             )
-            .with_exited_predecessors(&exited_process_ids)
+            .with_exited_predecessors(&exited_process_ids);
+        if let Registration::Intact(member, _) = &mut successor {
+            member.has_abandoned_cache |= has_unregistered_cache;
+        }
+        successor
     };
     // A torn upload destroys `previous`, from which these exits follow.
     save_exited_processes(directory, create_successor(&previous).list_exited_predecessors()).await;
@@ -116,6 +122,6 @@ pub(crate) async fn register_process(
         stored,
         start_time,
         is_after_crash: previous.get_member().is_some_and(|member| !member.is_terminated()),
-        is_restart: previous != Registration::Missing,
+        is_restart: previous != Registration::Missing || has_unregistered_cache,
     })
 }

@@ -8,7 +8,8 @@ use std::time::Duration;
 use tierkv_cache::CacheDirectory;
 use tierkv_engine::Engine;
 use tierkv_format::envelope::Envelope;
-use tierkv_store::{Condition, Download, Object, Priority};
+use tierkv_runtime::Env;
+use tierkv_store::{Condition, Download, Object, Priority, Store};
 use tokio::time::sleep;
 
 use super::member::{Member, NodeState};
@@ -21,11 +22,21 @@ use crate::hash::hash_node_id;
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) struct KnownNode {
-    generation: u64,
+    pub generation: u64,
     /// 0 if the node has used another directory too, or none.
-    cache_location: u64,
+    pub cache_location: u64,
+    /// This and `disk_id` are 0 in the state of an earlier release.
+    pub process_id: u64,
+    pub disk_id: u64,
+}
+
+impl KnownNode {
+    /// Returns whether `member` records a `node forget` that precedes this state.
+    fn has_returned_since(&self, member: &Member) -> bool {
+        member.state == NodeState::Forgotten && member.generation < self.generation
+    }
 }
 
 /// The latest state of each node that is not forgotten.
@@ -44,8 +55,9 @@ pub(crate) async fn load_known_nodes(engine: &Engine, directory: &CacheDirectory
     let parse_line = |line: &str| {
         let mut words = line.split(' ');
         let (generation, node_id) = (words.next()?.parse().ok()?, words.next()?.to_owned());
-        let cache_location = words.next().and_then(|word| word.parse().ok()).unwrap_or(0);
-        Some((node_id, KnownNode { generation, cache_location }))
+        let [cache_location, process_id, disk_id] =
+            std::array::from_fn(|_| words.next().and_then(|word| word.parse().ok()).unwrap_or(0));
+        Some((node_id, KnownNode { generation, cache_location, process_id, disk_id }))
     };
     String::from_utf8_lossy(&bytes.unwrap_or_default()).lines().filter_map(parse_line).collect()
 }
@@ -57,37 +69,48 @@ pub(crate) async fn replace_lost_registrations(
     known_nodes: &KnownNodes,
 ) -> Result<(), ClusterError> {
     let node = &membership.node;
-    for (node_id, KnownNode { generation, cache_location }) in known_nodes {
-        let is_outdated = |member: &Member| {
-            member.state == NodeState::Forgotten && member.generation < *generation
-        };
-        if membership.get_member(hash_node_id(node_id)).is_some_and(|member| !is_outdated(&member))
-        {
-            continue;
-        }
-        if *cache_location != 0
-            && matches!(read_registration(&node.store, node_id).await, Ok(Registration::Missing))
-        {
-            // If this upload does not apply, the next one omits the location.
-            let bytes = Registration::encode_lost_cache_location(*cache_location);
-            node.store.put_once(&get_registration_key(node_id), bytes, Condition::IfAbsent).await;
-        }
-        let decide = |registration: &Registration| match registration {
-            Registration::Missing => Ok(Registration::Damaged),
-            Registration::Intact(member, _) if is_outdated(member) => Ok(Registration::Damaged),
-            _ => Ok(registration.clone()),
-        };
-        match update_registration(&node.env, &node.store, node_id, None, decide).await {
-            Ok(stored) if stored.content == Registration::Damaged => tracing::warn!(
-                node_id,
-                "the registration of a peer is lost, so erasure stays pending until that peer starts or is forgotten"
-            ),
-            // Erasure waits for an unusable registration too.
-            Ok(_) | Err(ClusterError::Registration { .. }) => {}
-            Err(error) => return Err(error),
+    for (node_id, known) in known_nodes {
+        let member = membership.get_member(hash_node_id(node_id));
+        if member.is_none_or(|member| known.has_returned_since(&member)) {
+            replace_lost_registration(&node.env, &node.store, node_id, *known).await?;
         }
     }
     Ok(())
+}
+
+/// Returns the resulting registration of `node_id`, or `Damaged` if it is unusable.
+pub(super) async fn replace_lost_registration(
+    env: &Env,
+    store: &Store,
+    node_id: &str,
+    known: KnownNode,
+) -> Result<Registration, ClusterError> {
+    if known.cache_location != 0
+        && matches!(read_registration(store, node_id).await, Ok(Registration::Missing))
+    {
+        // If this upload does not apply, the next one omits the location.
+        let bytes = Registration::encode_lost_cache_location(known.cache_location);
+        store.put_once(&get_registration_key(node_id), bytes, Condition::IfAbsent).await;
+    }
+    let decide = |registration: &Registration| match registration {
+        Registration::Missing => Ok(Registration::Damaged),
+        Registration::Intact(member, _) if known.has_returned_since(member) => {
+            Ok(Registration::Damaged)
+        }
+        _ => Ok(registration.clone()),
+    };
+    let stored = match update_registration(env, store, node_id, None, decide).await {
+        // Erasure waits for an unusable registration too.
+        Err(ClusterError::Registration { .. }) => return Ok(Registration::Damaged),
+        result => result?,
+    };
+    if stored.content == Registration::Damaged {
+        tracing::warn!(
+            node_id,
+            "the registration of a peer is lost, so erasure stays pending until that peer starts or is forgotten"
+        );
+    }
+    Ok(stored.content)
 }
 
 /// Returns whether a peer has replaced this node's missing registration, and knew of no other cache
@@ -121,6 +144,8 @@ pub(crate) async fn save_known_nodes(
         (peer.state != NodeState::Forgotten).then_some(KnownNode {
             generation: peer.generation.min(now_ms),
             cache_location: if peer.has_abandoned_cache { 0 } else { peer.cache_location },
+            process_id: peer.process_id,
+            disk_id: peer.disk_id,
         })
     };
     let changed_peers = membership.list_peers(|peer| {
@@ -139,7 +164,8 @@ pub(crate) async fn save_known_nodes(
         };
     }
     let lines = known_nodes.iter().map(|(node_id, known)| {
-        format!("{} {node_id} {}\n", known.generation, known.cache_location)
+        let KnownNode { generation, cache_location, process_id, disk_id } = known;
+        format!("{generation} {node_id} {cache_location} {process_id} {disk_id}\n")
     });
     let text = String::from_iter(lines);
     match directory.write_state(&get_state_name(&membership.node.engine), text.as_bytes()).await {

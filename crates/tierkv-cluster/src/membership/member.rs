@@ -52,7 +52,8 @@ pub(crate) struct Member {
     pub is_failed: bool,
     /// The [`cache_location`](crate::ClusterConfig::cache_location) of the last usable directory.
     pub cache_location: u64,
-    /// An earlier process used, or may have used, another cache directory. Only `node forget` clears this.
+    /// An earlier process used, or may have used, another cache directory, or a restore has lost the
+    /// registration of one. Only `node forget` clears this.
     pub has_abandoned_cache: bool,
     pub supported_features: FeatureSet,
     /// The latest version for which the process had the key at its start.

@@ -11,6 +11,7 @@ mod known_nodes;
 mod legacy;
 mod link_support;
 mod local_health;
+mod lost_registry;
 mod member;
 mod operator_commands;
 mod other_bucket;
@@ -35,6 +36,7 @@ pub(crate) use self::known_nodes::{
 };
 pub(crate) use self::legacy::wait_until_known_to_legacy_nodes;
 pub use self::link_support::{LinkIdentity, LinkPeer, LinkSupport};
+pub(crate) use self::lost_registry::DirectoryHistory;
 pub(crate) use self::member::Member;
 pub use self::member::NodeState;
 pub use self::operator_commands::{

@@ -59,7 +59,7 @@ pub(crate) async fn has_served_other_bucket(
     checks.buffer_unordered(READ_CONCURRENCY).try_any(std::future::ready).await
 }
 
-fn names_process(registration: &Registration, process_id: u64) -> bool {
+pub(super) fn names_process(registration: &Registration, process_id: u64) -> bool {
     let Registration::Intact(member, details) = registration else { return false };
     member.process_id == process_id
         || details.predecessors.iter().any(|process| process.process_id == process_id)

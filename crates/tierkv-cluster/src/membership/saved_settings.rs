@@ -5,16 +5,8 @@ use std::sync::Arc;
 use prost::Message;
 use tierkv_cache::CacheDirectory;
 use tierkv_engine::{Engine, EngineError, update_cluster_record};
-use tierkv_format::{ClusterRecord, Feature, StoredSettings};
+use tierkv_format::{ClusterRecord, Feature, SettingsRevision, StoredSettings};
 use xxhash_rust::xxh3::xxh3_64;
-
-#[derive(Clone, Copy, PartialEq, Message)]
-struct SettingsRevision {
-    #[prost(uint64, tag = "1")]
-    revision: u64,
-    #[prost(message, required, tag = "2")]
-    settings: StoredSettings,
-}
 
 pub(crate) struct SavedSettings {
     directory: Arc<CacheDirectory>,
@@ -37,8 +29,8 @@ impl SavedSettings {
         Self { directory, state_name, saved }
     }
 
-    /// Saves the settings of `record`. If it is older than the saved ones, it first gets the stricter
-    /// value of each, because an operator may have changed one since the restore.
+    /// Saves the settings of `record`. If it does not descend from the saved ones, it first gets the
+    /// stricter value of each, because an operator may have changed one since the restore.
     pub async fn synchronize_with_record(
         &mut self,
         engine: &Engine,
@@ -48,21 +40,22 @@ impl SavedSettings {
             return Ok(());
         }
         let (saved, mut record) = (self.saved, record.clone());
-        if record.revision < saved.revision {
+        if saved != SettingsRevision::default() && record.lacks_revision(saved) {
             let restore = |stored: &mut ClusterRecord| {
-                if stored.is_same_cluster(&record) && stored.revision < saved.revision {
+                if stored.is_same_cluster(&record) && stored.lacks_revision(saved) {
                     stored.settings = stored.settings.select_stricter(saved.settings);
-                    stored.revision = saved.revision;
+                    stored.revision = stored.revision.max(saved.revision);
+                    stored.add_earlier_revision(saved);
                 }
             };
             record = update_cluster_record(engine.get_env(), engine.get_store(), restore).await?;
             engine.adopt_cluster_record(&record)?;
             tracing::warn!(
                 settings = ?record.settings,
-                "the cluster record was older than this node's; each setting now has the stricter value"
+                "the cluster record lacked a change that this node knows; each setting now has the stricter value"
             );
         }
-        let current = SettingsRevision { revision: record.revision, settings: record.settings };
+        let current = record.get_settings_revision();
         if current != saved && current.settings != StoredSettings::default() {
             match self.directory.write_state(&self.state_name, &current.encode_to_vec()).await {
                 Ok(()) => self.saved = current,

@@ -15,7 +15,7 @@ use tokio::time::sleep;
 use super::latest_commits::LatestCommit;
 use super::state::Ownership;
 use crate::error::ClusterError;
-use crate::membership::{LastProcess, Member, has_served_other_bucket};
+use crate::membership::{DirectoryHistory, LastProcess, Member, has_served_other_bucket};
 use crate::transport::{Attempts, Body, Revoke};
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
@@ -35,11 +35,15 @@ fn get_state_name(engine: &Engine) -> String {
 pub(crate) struct SavedSequences {
     sequences: Vec<u64>,
     latest_commits: Vec<LatestCommit>,
+    last_process_id: Option<u64>,
 }
 
 impl SavedSequences {
-    pub fn is_empty(&self) -> bool {
-        self.sequences.is_empty()
+    pub fn get_directory_history(&self) -> DirectoryHistory {
+        DirectoryHistory {
+            is_new: self.sequences.is_empty(),
+            last_process_id: self.last_process_id,
+        }
     }
 }
 
@@ -63,7 +67,7 @@ pub(crate) async fn load_sequences(
     // Earlier releases neither write nor read the further numbers.
     let further_numbers = sequences.split_off(namespace_count.min(sequences.len()));
     let &[process_id, start_ms, ref commits @ ..] = &further_numbers[..] else {
-        return Ok(SavedSequences { sequences, latest_commits: Vec::new() });
+        return Ok(SavedSequences { sequences, ..SavedSequences::default() });
     };
     let last = LastProcess { process_id, start_ms };
     if has_served_other_bucket(engine.get_env(), engine.get_store(), node_id, last).await? {
@@ -75,7 +79,7 @@ pub(crate) async fn load_sequences(
     }
     let decode_commit = |&[sequence, time_ms]: &[u64; 2]| LatestCommit { sequence, time_ms };
     let latest_commits = commits.as_chunks().0.iter().map(decode_commit).collect();
-    Ok(SavedSequences { sequences, latest_commits })
+    Ok(SavedSequences { sequences, latest_commits, last_process_id: Some(process_id) })
 }
 
 pub(crate) fn restore_sequences(ownership: &Ownership, saved: SavedSequences) {

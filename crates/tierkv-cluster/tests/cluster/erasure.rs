@@ -150,6 +150,9 @@ async fn node_whose_registration_a_restore_deleted_has_a_former_cache_only_if_it
             cluster.remove_disk(1);
         }
         cluster.start_nodes([0]).await;
+        // The first node after the loss of all registrations always needs this confirmation.
+        let store = cluster.backend.create_store(&cluster.env);
+        forget_former_caches(&cluster.env, &store, "node0").await.unwrap();
         start_node(locations[1]).await;
         let nodes = cluster.get_node(1).cluster.get_topology().nodes;
         assert_eq!(

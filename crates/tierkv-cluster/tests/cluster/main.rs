@@ -10,6 +10,7 @@ mod former_processes;
 mod harness;
 mod identity;
 mod imports;
+mod lost_registrations;
 mod membership;
 mod moves;
 mod overwritten_claims;

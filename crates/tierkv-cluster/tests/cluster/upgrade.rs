@@ -180,6 +180,42 @@ async fn restore_of_an_older_record_relaxes_no_setting() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn change_between_a_restore_and_the_start_relaxes_no_other_setting() {
+    // The revision of the restored record then equals the saved one, or exceeds it.
+    for change_count in [1, 3] {
+        let cluster = TestCluster::start(1, 2).await;
+        let store = cluster.backend.create_store(&cluster.env);
+        let set_deadline = async |seconds: u64| {
+            let change = |record: &mut ClusterRecord| {
+                record.settings.erasure_deadline_ms = Some(seconds * 1000)
+            };
+            update_cluster_record(&cluster.env, &store, change).await.unwrap();
+            sleep(10 * SECOND).await;
+        };
+        let copy = cluster.read_current_record().to_bytes();
+        set_deadline(7000).await;
+        for index in 0..2 {
+            cluster.shut_down_node(index).await;
+        }
+        for key in ["cluster", "cluster-copy"] {
+            cluster.backend.write_object(key, copy.clone());
+        }
+        for skew_ms in 1..=change_count {
+            let change =
+                |record: &mut ClusterRecord| record.settings.max_clock_skew_ms = Some(skew_ms);
+            update_cluster_record(&cluster.env, &store, change).await.unwrap();
+        }
+        cluster.start_nodes([0]).await;
+        assert_eq!(list_deadlines(&cluster), [7000], "change_count: {change_count}");
+        assert_eq!(cluster.read_current_record().settings.max_clock_skew_ms, Some(change_count));
+        // The node that returns later does not undo a change that follows the start.
+        set_deadline(9000).await;
+        cluster.start_nodes([1]).await;
+        assert_eq!(list_deadlines(&cluster), [9000, 9000]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn corrected_clock_skew_ends_the_wait_of_a_takeover() {
     let mut cluster = TestCluster::create(1, 2).await;
     cluster.configure_node =

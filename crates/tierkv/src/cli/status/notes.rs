@@ -137,8 +137,8 @@ fn list_node_notes(node: &NodeReport) -> impl Iterator<Item = String> {
     add_client_notes(statistics, &mut notes);
     if node.has_abandoned_cache {
         notes.push(format!(
-            "erasure waits for a cache directory that it used before; once that is destroyed, run \
-             `tierkv node forget {node_id} --former-caches`"
+            "erasure waits for a cache directory that it used before, or for any whose registration a \
+             restore has lost; once those are destroyed, run `tierkv node forget {node_id} --former-caches`"
         ));
     }
     if node.has_blocking_predecessor {

@@ -1,0 +1,134 @@
+//! Recognizes, before a process registers, that a restore has deleted `nodes/` or made it older.
+//!
+//! The lost registrations may have named cache directories that no node uses now. A process that cannot
+//! exclude that registers with an abandoned cache, so that erasure waits for an operator's confirmation.
+
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tierkv_cache::CacheDirectory;
+use tierkv_engine::{Engine, EngineError, read_head};
+use tierkv_store::{Priority, Store};
+
+use super::exited_processes::load_exited_processes;
+use super::known_nodes::{load_known_nodes, replace_lost_registration};
+use super::member::{Member, NodeState};
+use super::other_bucket::names_process;
+use super::registration::Registration;
+use super::registry::{PREFIX, READ_CONCURRENCY, list_node_ids, parse_node_id, read_registration};
+use crate::config::ClusterConfig;
+use crate::error::ClusterError;
+
+/// The epoch of a namespace that no node has served and no repair has changed is at most this.
+const MAX_UNUSED_EPOCH: u64 = 1;
+
+/// What a cache directory remembers of the processes that have used it.
+#[derive(Clone, Copy)]
+pub(crate) struct DirectoryHistory {
+    /// It has no state of an earlier process of this cluster.
+    pub is_new: bool,
+    pub last_process_id: Option<u64>,
+}
+
+/// Replaces the lost registrations of the peers that `directory` or a manifest names. Returns whether
+/// further cache directories may exist. `previous` is the stored registration of this node.
+pub(super) async fn detect_unregistered_caches(
+    engine: &Engine,
+    directory: &CacheDirectory,
+    config: &ClusterConfig,
+    previous: &Registration,
+    history: DirectoryHistory,
+) -> Result<bool, ClusterError> {
+    if config.cache_location == 0 {
+        return Ok(false);
+    }
+    let is_registry_lost = matches!(previous, Registration::Missing | Registration::Damaged)
+        && is_registry_lost(engine.get_store(), history).await?;
+    let exited_process_ids = load_exited_processes(directory).await;
+    let lacks_stop = |member: &Member| {
+        !member.is_terminated() && exited_process_ids.contains(&member.process_id)
+    };
+    let is_previous_outdated =
+        history.last_process_id.is_some_and(|id| !names_process(previous, id))
+            || previous.get_member().is_some_and(lacks_stop);
+    if !is_registry_lost && !is_previous_outdated {
+        return Ok(false);
+    }
+    let has_unregistered_cache = check_known_peers(engine, directory, &config.node_id).await?;
+    if is_registry_lost {
+        let replace = |node_id: String| async move {
+            let (env, store) = (engine.get_env(), engine.get_store());
+            replace_lost_registration(env, store, &node_id, Default::default()).await.map(drop)
+        };
+        let mut node_ids = list_named_nodes(engine).await;
+        node_ids.remove(&config.node_id);
+        stream::iter(node_ids).map(Ok).try_for_each_concurrent(READ_CONCURRENCY, replace).await?;
+    }
+    Ok(is_registry_lost || has_unregistered_cache)
+}
+
+/// Returns whether the cluster has been in use, although no registration is intact.
+async fn is_registry_lost(store: &Store, history: DirectoryHistory) -> Result<bool, ClusterError> {
+    // Repeated listings would not agree while many nodes start.
+    let entries = store.list_all(PREFIX, Priority::Commit).await?;
+    let node_ids =
+        entries.iter().filter_map(|entry| parse_node_id(entry.key.strip_prefix(PREFIX)?));
+    if is_any_registered(store, node_ids.collect()).await? {
+        return Ok(false);
+    }
+    let is_used = !history.is_new
+        || match read_head(store, 0).await {
+            Ok(head) => head.manifest.owner.is_some() || head.manifest.epoch > MAX_UNUSED_EPOCH,
+            Err(EngineError::Store(error)) => return Err(error.into()),
+            Err(_) => true,
+        };
+    // In a new cluster, the owner may have registered since the first listing.
+    Ok(is_used && !is_any_registered(store, list_node_ids(store).await?).await?)
+}
+
+async fn is_any_registered(store: &Store, node_ids: Vec<String>) -> Result<bool, ClusterError> {
+    for node_id in node_ids {
+        match read_registration(store, &node_id).await {
+            Ok(Registration::Intact(..)) => return Ok(true),
+            Ok(_) | Err(ClusterError::Registration { .. }) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(false)
+}
+
+/// Returns whether a peer has used a cache directory for which no registration makes erasure wait.
+async fn check_known_peers(
+    engine: &Engine,
+    directory: &CacheDirectory,
+    own_node_id: &str,
+) -> Result<bool, ClusterError> {
+    let mut known_nodes = load_known_nodes(engine, directory).await;
+    known_nodes.remove(own_node_id);
+    let checks = stream::iter(known_nodes).map(|(node_id, known)| async move {
+        let (env, store) = (engine.get_env(), engine.get_store());
+        let registration = replace_lost_registration(env, store, &node_id, known).await?;
+        let Some(member) = registration.get_member() else { return Ok(false) };
+        let has_other_directory = member.generation > known.generation
+            && member.disk_id != known.disk_id
+            && !names_process(&registration, known.process_id);
+        Ok::<_, ClusterError>(
+            member.state != NodeState::Forgotten
+                && !member.has_abandoned_cache
+                && (known.cache_location == 0 || has_other_directory),
+        )
+    });
+    let results: Vec<bool> = checks.buffered(READ_CONCURRENCY).try_collect().await?;
+    Ok(results.contains(&true))
+}
+
+/// Returns the owners and witnesses in the readable heads. The operator's confirmation covers all others.
+async fn list_named_nodes(engine: &Engine) -> BTreeSet<String> {
+    let list_nodes = |namespace| async move {
+        let Ok(head) = read_head(engine.get_store(), namespace).await else { return Vec::new() };
+        let owner = head.manifest.owner.iter().map(|owner| &owner.node_id);
+        owner.chain(&head.manifest.witnesses).filter_map(|name| parse_node_id(name)).collect()
+    };
+    let namespaces = stream::iter(0..engine.get_cluster_record().namespace_count);
+    namespaces.map(list_nodes).buffered(READ_CONCURRENCY).flat_map(stream::iter).collect().await
+}
