@@ -3,7 +3,7 @@
 - ID: test-tools-3, test-core-4
 - State: partly fixed
 - Found by: two independent model testers
-- Test: `receipt_is_pending_until_a_later_deleted_value_is_gone`, `receipt_is_pending_until_a_later_expired_value_is_gone` and the two tests of bulk imports beside them in `crates/tierkv-engine/tests/engine/ledger.rs`; `crates/tierkv-admin/tests/admin/later_values.rs`, with the expected failure `receipt_is_pending_until_a_value_that_a_repair_flushed_without_the_ledger_key_is_gone`
+- Test: `receipt_is_pending_until_a_later_deleted_value_is_gone`, `receipt_is_pending_until_a_later_expired_value_is_gone` and the two tests of bulk imports beside them in `crates/tierkv-engine/tests/engine/ledger.rs`; `crates/tierkv-admin/tests/admin/later_values.rs`, with the expected failure `receipt_is_pending_until_a_value_that_an_earlier_release_flushed_is_gone`
 
 ## Symptom
 
@@ -20,10 +20,14 @@ A flush adds that entry for a row that expires or that `IMPORT` removes, unless 
 
 A takeover or a repair that turns logs into a run adds the same entries. The owner that verifies a bulk import looks up its empty and expiring rows in the ledger, and commits the entries of erased keys as a second run at the barrier.
 
-Three kinds of row still get no entry: those that `repair` flushes while the ledger key is outside the bucket, because an entry's key is a digest under it; those of a log that was recorded as damaged and is restored later; and those that an earlier release stored. The change above was tried on the first kind, and the expected failure shows the result. Such a value is still gone within the deadline.
+The restoration of a log that was recorded as damaged adds them too, by an owner or a repair. An entry's key is a digest under the ledger key, so a repair that rewrites logs refuses to run without `--ledger-key-file` if that key is outside the bucket.
+
+Two kinds of row still get no entry: those that an earlier release stored, and those of a restored log whose entry belongs to a position that an unfinished merge has passed, which is possible in one slot. Such a value is still gone within the deadline.
+Nothing marks the runs of an earlier release, and a node of that release drops any mark that a later one adds. A key that is erased or deleted again after the upgrade is not affected.
 
 ## Cost
 
 `FLUSHALL` makes all earlier receipts `pending` until the next erasure cycle.
 A flush computes a digest and probes the filters for each row with an expiry time. Such a row gets a 48-byte entry if its key was ever deleted, or a filter is not in RAM or matches by chance: 29 of 18,000 other rows in a test.
 A bulk import of expiring or empty rows searches the ledger a second time. It is refused if over 1,048,576 of them in one namespace have erased keys.
+With a ledger key outside the bucket, `repair --apply` can need `--ledger-key-file`.

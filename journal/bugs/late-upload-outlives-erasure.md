@@ -1,9 +1,9 @@
 # With a short erasure deadline, a late PUT outlives `complete`
 
 - ID: K22
-- State: partly fixed
+- State: fixed
 - Found by: the project's own review of erasure
-- Test: `erasure_with_a_deadline_below_the_request_lifetime_outlasts_late_uploads` and the expected failure `erasure_with_a_short_deadline_outlasts_a_repeated_upload_of_a_committed_ingest` in `crates/tierkv-engine/tests/engine/store_assumptions.rs`, `erasure_with_a_short_deadline_outlasts_the_uploads_of_an_abandoned_ingest` in `crates/tierkv-engine/tests/engine/erasure.rs`, and `erasure_with_a_short_deadline_waits_for_uploads_only_after_a_process_has_ended` in `crates/tierkv-cluster/tests/cluster/erasure.rs`
+- Test: `erasure_with_a_deadline_below_the_request_lifetime_outlasts_late_uploads` and `erasure_with_a_short_deadline_outlasts_a_repeated_upload_of_a_committed_ingest` in `crates/tierkv-engine/tests/engine/store_assumptions.rs`, `erasure_with_a_short_deadline_outlasts_the_uploads_of_an_abandoned_ingest` in `crates/tierkv-engine/tests/engine/erasure.rs`, and `erasure_with_a_short_deadline_waits_for_uploads_only_after_a_process_has_ended` and `erasure_with_a_short_deadline_waits_for_uploads_after_all_nodes_were_replaced` in `crates/tierkv-cluster/tests/cluster/erasure.rs`
 
 ## Symptom
 
@@ -19,10 +19,11 @@ From a deadline of 4 hours on, erasure waits the whole 30 minutes in each cycle.
 
 That time is the setting `late_upload_window`. The tests that expect a receipt within seconds of a crash, among them the simulation and `tierkv check`, set it to 0, and so run as before.
 
-A repair or a committed bulk import can also exit with an unresolved upload. A receipt takes at least a quarter of the deadline, so that matters only below two hours. The wait above does not cover it, as the expected failure shows: the manifest has no time of either. Adding one would delay the receipts after every bulk import, and was not built.
+A repair or a committed bulk import can also exit with an unresolved upload. A receipt takes at least a quarter of the deadline, so that matters only below two hours. The manifest therefore records the last committed ingest. Until the window after its commit has passed, the owner confirms only an erased time that is a window and an ingest's lifetime old, so that frequent imports cannot stop all receipts.
+A repair needs all nodes stopped, so the wait after a restart covers it. If they were all forgotten instead, the owner waits for the window after its own start.
 
 Late receipts have no fix: without listings and deletions, `pending` is the true answer.
 
 ## Cost
 
-With a deadline between 4 and 16 hours, `complete` comes up to 23 minutes later. Below 4 hours, no further receipt completes for 30 minutes after a restart, which can be past the deadline. The deletion of the bytes does not wait.
+With a deadline between 4 and 16 hours, `complete` comes up to 23 minutes later. Below 4 hours, no further receipt completes for 30 minutes after a restart, which can be past the deadline. After a bulk import, receipts take up to 30 minutes longer. Once a node was forgotten, a new node waits like a restarted one. An owner of an earlier release drops the record of the ingest. The deletion of the bytes does not wait.

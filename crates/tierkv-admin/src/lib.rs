@@ -20,6 +20,7 @@ use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use tierkv_format::envelope::Envelope;
 use tierkv_format::id::list_segment_prefixes;
+use tierkv_format::ledger::LedgerKey;
 use tierkv_format::{ClusterRecord, NamespaceId, SegmentId, SegmentInfo};
 use tierkv_runtime::Env;
 use tierkv_store::{Download, Object, Priority, Store, StoreError};
@@ -56,12 +57,14 @@ pub struct Admin {
     pub env: Env,
     pub store: Store,
     pub cluster_record: ClusterRecord,
+    /// The ledger key, if the cluster keeps it outside the bucket.
+    pub ledger_key: Option<LedgerKey>,
 }
 
 impl Admin {
     pub async fn open(env: Env, store: Store) -> Result<Self> {
         let cluster_record = cluster_record::recover_record(&store).await?;
-        Ok(Self { env, store, cluster_record })
+        Ok(Self { env, store, cluster_record, ledger_key: None })
     }
 
     /// Returns the keys of all log and table objects of `namespace`, named or not.

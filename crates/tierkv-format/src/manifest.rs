@@ -124,6 +124,9 @@ pub struct Manifest {
     /// Of the ingests that ended without a commit, the one that expires last.
     #[prost(message, optional, tag = "42")]
     pub abandoned_ingest: Option<IngestInfo>,
+    /// The ingest that committed last. Its `lifetime_ms` ends at the commit.
+    #[prost(message, optional, tag = "43")]
+    pub committed_ingest: Option<IngestInfo>,
     /// `None` until the namespace records deletes.
     #[prost(message, optional, tag = "40")]
     pub ledger: Option<LedgerInfo>,
@@ -169,12 +172,16 @@ impl Manifest {
         if is_valid { Ok(manifest) } else { Err(FormatError::Malformed(MANIFEST.name)) }
     }
 
-    /// Replaces `tree`, and records an ingest that this ends without a commit.
+    /// Replaces `tree`, and records an ingest that this ends.
     pub fn set_tree(&mut self, tree: TreeManifest) {
-        let ended = self.tree.ingest.filter(|ingest| {
-            tree.ingest.is_none_or(|open| open.id != ingest.id)
-                && !tree.committed_job_ids.contains(&ingest.job_id)
-        });
+        let mut ended =
+            self.tree.ingest.filter(|ingest| tree.ingest.is_none_or(|open| open.id != ingest.id));
+        if let Some(ingest) =
+            ended.take_if(|ingest| tree.committed_job_ids.contains(&ingest.job_id))
+        {
+            let lifetime_ms = Some(self.clock_ms.saturating_sub(ingest.start_ms));
+            self.committed_ingest = Some(IngestInfo { lifetime_ms, ..ingest });
+        }
         let abandoned = self.abandoned_ingest.into_iter().chain(ended);
         (self.abandoned_ingest, self.tree) =
             (abandoned.max_by_key(IngestInfo::get_expiry_ms), tree);

@@ -18,6 +18,7 @@ mod context;
 mod damage;
 mod edit;
 mod error;
+mod expiry_entries;
 mod filters;
 mod heat;
 mod ingest;
@@ -48,6 +49,7 @@ pub use context::{SegmentAllocator, TreeConfig, TreeContext};
 
 pub use edit::TreeEdit;
 pub use error::{EditConflict, ReadError};
+pub use expiry_entries::{LedgerContext, insert_entries, list_expiry_entries};
 pub use ingest::{DeletedData, IngestVerifier, VerifiedRun, VerifyError};
 pub use log_checks::LogChecks;
 pub use lookup::StartedLookup;

@@ -16,7 +16,7 @@ use tierkv_format::ledger::{CommitTime, LedgerInfo, LedgerKey};
 use tierkv_format::{Manifest, NamespaceId, SegmentId, StreamId};
 use tierkv_runtime::MemoryPool;
 use tierkv_store::{Priority, STORE_CLOCK_TOLERANCE_MS};
-use tierkv_tree::{FlushInput, Tree, TreeConfig, TreeContext};
+use tierkv_tree::{FlushInput, LedgerContext, Tree, TreeConfig, TreeContext};
 
 use super::loss_check::RETRY_ADVICE;
 use super::unnamed_streams::add_attachments;
@@ -55,6 +55,7 @@ impl Admin {
     /// Applies `plan`. The caller ensures that no node runs: the lost manifest may have named an
     /// owner or witnesses that the repaired one does not, and nobody would revoke them.
     pub async fn apply_repair(&self, plan: &RepairPlan) -> Result<()> {
+        self.check_ledger_key(plan)?;
         self.probe_downloads(plan).await?;
         store_record_copies(&self.store, &self.cluster_record).await?;
         let (mut unfinished_namespaces, mut has_future_time) = (Vec::new(), false);
@@ -158,9 +159,30 @@ impl Admin {
         Tree::open(context, namespace, manifest.tree.clone())
     }
 
-    /// Returns the ledger key, unless the cluster keeps another one outside the bucket.
-    fn derive_ledger_key(&self) -> LedgerKey {
-        LedgerKey::from_secret(&self.cluster_record.secret)
+    fn get_ledger_key(&self) -> LedgerKey {
+        self.ledger_key.unwrap_or_else(|| LedgerKey::from_secret(&self.cluster_record.secret))
+    }
+
+    /// Fails if `plan` turns logs into a run without the key for their ledger entries (L7).
+    fn check_ledger_key(&self, plan: &RepairPlan) -> Result<()> {
+        let expected = self.cluster_record.ledger_key_fingerprint;
+        if let Some(ledger_key) = self.ledger_key {
+            ensure!(
+                Some(ledger_key.get_fingerprint()) == expected,
+                "--ledger-key-file is not the key that `tierkv ledger-key` has set for this cluster"
+            );
+            return Ok(());
+        }
+        for namespace_plan in &plan.namespaces {
+            let ledger = namespace_plan.base.as_ref().and_then(|base| base.ledger.as_ref());
+            ensure!(
+                ledger.is_none_or(|ledger| Some(ledger.key_fingerprint) != expected)
+                    || !namespace_plan.may_rewrite_logs(&plan.options),
+                "the repair of namespace {} rewrites log segments, so it needs --ledger-key-file",
+                namespace_plan.namespace
+            );
+        }
+        Ok(())
     }
 
     /// Removes the logs from `manifest`, and returns the version of `tree` that has them as a run.
@@ -174,7 +196,7 @@ impl Admin {
             (manifest.namespace as NamespaceId, std::mem::take(&mut manifest.logs));
         let mut logs = read_logs(&self.store, namespace, &logs, Priority::Compaction).await?;
         set_published_entry_times(manifest, &mut logs);
-        add_log_expiry_entries(&self.derive_ledger_key(), manifest, tree, &mut logs).await;
+        add_log_expiry_entries(&self.get_ledger_key(), manifest, tree, &mut logs).await;
         Ok(tree.apply(&tree.flush_logs(allocator, logs).await?)?)
     }
 
@@ -191,9 +213,13 @@ impl Admin {
             manifest.tree.heat_summaries.clear();
         }
         let mut tree = self.open_tree(plan.namespace, manifest);
+        let ledger_key = self.get_ledger_key();
         // A range cannot be withdrawn once newly recorded damage overlaps it.
         if !plan.restorable.is_empty() {
-            tree = tree.restore_damage(allocator.clone(), &plan.restorable).await?;
+            let fingerprint = manifest.ledger.as_ref().map(|ledger| ledger.key_fingerprint);
+            let ledger = (fingerprint == Some(ledger_key.get_fingerprint()))
+                .then_some(LedgerContext { ledger_key, now_ms: manifest.clock_ms });
+            tree = tree.restore_damage(allocator.clone(), &plan.restorable, ledger).await?;
         }
         let mut loaded_ids = BTreeSet::new();
         let is_in_run = |kind| !matches!(kind, ObjectKind::HeatSummary | ObjectKind::LogSegment);
@@ -213,12 +239,11 @@ impl Admin {
                 "the run index of {object} is unreadable; {RETRY_ADVICE}"
             );
         }
-        let ledger_key = self.derive_ledger_key();
         tree =
             rebuild_provisional_runs(&self.store, manifest, &ledger_key, allocator.clone(), tree)
                 .await?;
         // Only runs can record damage, and a run is older than every log.
-        if has_finding(ObjectKind::LogSegment) || plan.is_salvaged || !plan.uncertain.is_empty() {
+        if plan.needs_log_flush(options) {
             tree = self.flush_logs(manifest, &tree, allocator.clone()).await?;
         }
         if !plan.uncertain.is_empty() {

@@ -40,7 +40,7 @@ impl Admin {
         let lead_ms = manifest.clock_ms.saturating_sub(now_ms);
         manifest.erased_before_ms = manifest.erased_before_ms.saturating_sub(lead_ms);
         manifest.erasure_progress = None;
-        if let Some(ingest) = &mut manifest.abandoned_ingest {
+        for ingest in manifest.abandoned_ingest.iter_mut().chain(&mut manifest.committed_ingest) {
             ingest.start_ms = ingest.start_ms.min(now_ms);
         }
         if let Some(ledger) = &mut manifest.ledger {

@@ -105,6 +105,21 @@ impl NamespacePlan {
         self.findings.iter().filter(|finding| options.drops_damaged || finding.slots.is_empty())
     }
 
+    fn needs_log_flush(&self, options: &RepairOptions) -> bool {
+        self.list_treated_findings(options).any(|finding| finding.kind == ObjectKind::LogSegment)
+            || self.is_salvaged
+            || !self.uncertain.is_empty()
+    }
+
+    /// Returns whether the repair may write the rows of a log segment to a run.
+    fn may_rewrite_logs(&self, options: &RepairOptions) -> bool {
+        self.has_changes(options)
+            && (self.needs_log_flush(options)
+                || (options.resets_clock && self.clock_lead_ms.is_some())
+                || !self.restorable.is_empty()
+                || self.base.as_ref().is_some_and(|base| base.tree.has_provisional_run()))
+    }
+
     /// A bucket that has lost a manifest and the newest log segment equals one in which that commit
     /// never happened, so rebuilding the manifest can show older values. Only the operator can rule
     /// that out.

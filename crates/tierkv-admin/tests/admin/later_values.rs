@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use tierkv_admin::RepairOptions;
-use tierkv_engine::ErasureState;
+use tierkv_admin::{Admin, RepairOptions};
+use tierkv_engine::{ErasureState, read_head, update_cluster_record};
+use tierkv_format::ClusterRecord;
 use tierkv_format::ledger::LedgerKey;
 use tierkv_store::{Fault, FaultRule};
 use tokio::time::sleep;
@@ -62,10 +63,77 @@ async fn receipt_is_pending_until_a_value_that_a_repair_flushed_is_gone() {
     check_receipt(None, repair_log_footer).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn repair_that_flushes_a_value_needs_the_ledger_key_from_outside_the_bucket() {
+    let ledger_key = LedgerKey::from_secret(b"outside the bucket");
+    check_receipt(Some(ledger_key), async |bucket, key| {
+        let Admin { env, store, .. } = bucket.open_admin().await;
+        let fingerprint = Some(ledger_key.get_fingerprint());
+        let set_key = |record: &mut ClusterRecord| record.ledger_key_fingerprint = fingerprint;
+        update_cluster_record(&env, &store, set_key).await.unwrap();
+        bucket.backend.corrupt_object(key, bucket.take_snapshot()[key].len() - 1);
+        let repair = async |ledger_key| {
+            let admin = Admin { ledger_key, ..bucket.open_admin().await };
+            admin.apply_repair(&admin.plan_repair(RepairOptions::default()).await.unwrap()).await
+        };
+        let snapshot = bucket.take_snapshot();
+        for wrong_key in [None, Some(LedgerKey::from_secret(b"another key"))] {
+            let error = repair(wrong_key).await.unwrap_err();
+            assert!(error.to_string().contains("--ledger-key-file"), "{error}");
+            assert!(bucket.take_snapshot() == snapshot);
+        }
+        repair(Some(ledger_key)).await.unwrap();
+        bucket.start_owner(1 << 20).await
+    })
+    .await;
+}
+
+/// Makes an owner record the log `key` as damaged, and then restores that log.
+async fn record_log_as_damaged(bucket: &Bucket, key: &str) -> NamedProcess {
+    let bytes = bucket.take_snapshot()[key].clone();
+    bucket.backend.remove_object(key);
+    let owner = bucket.start_owner(1 << 20).await;
+    let store = bucket.open_admin().await.store;
+    sleep(store.get_damage_confirmation_time() + 600 * SECOND).await;
+    let tree = &read_head(&store, 0).await.unwrap().manifest.tree;
+    assert!(!tree.has_provisional_run() && tree.runs.iter().any(|run| !run.damage.is_empty()));
+    bucket.backend.write_object(key, bytes);
+    owner
+}
+
+#[tokio::test(start_paused = true)]
+async fn receipt_is_pending_until_a_value_of_a_recorded_log_that_a_repair_restored_is_gone() {
+    check_receipt(None, async |bucket, key| {
+        drop(record_log_as_damaged(bucket, key).await);
+        bucket.repair(false).await;
+        bucket.start_owner(1 << 20).await
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn receipt_is_pending_until_a_value_of_a_recorded_log_that_an_owner_restored_is_gone() {
+    check_receipt(None, async |bucket, key| {
+        drop(record_log_as_damaged(bucket, key).await);
+        let owner = bucket.start_owner(1 << 20).await;
+        let store = bucket.open_admin().await.store;
+        for _ in 0..36_000 {
+            let runs = &read_head(&store, 0).await.unwrap().manifest.tree.runs;
+            if runs.iter().all(|run| run.damage.is_empty()) {
+                return owner;
+            }
+        }
+        panic!("the damage is not withdrawn");
+    })
+    .await;
+}
+
+/// The cluster record does not name the key, so the repair writes a run without entries, as earlier releases do.
+///
 /// Known issue: journal/bugs/erasure-complete-with-later-value.md
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the later value is stored")]
-async fn receipt_is_pending_until_a_value_that_a_repair_flushed_without_the_ledger_key_is_gone() {
+async fn receipt_is_pending_until_a_value_that_an_earlier_release_flushed_is_gone() {
     check_receipt(Some(LedgerKey::from_secret(b"outside the bucket")), repair_log_footer).await;
 }
 

@@ -61,7 +61,10 @@ async fn purge_registered_nodes(ownership: &Arc<Ownership>, namespace: Namespace
                 )
             };
             return registration.is_some_and(|member| {
-                member.state == NodeState::Forgotten && get_age(&member) >= delay
+                member.state == NodeState::Forgotten
+                    && get_age(&member) >= delay
+                    // A repair may have run between `node forget` and this node's first start.
+                    && ownership.node.start_time.elapsed() >= delay
             });
         }
         let purge =

@@ -261,6 +261,25 @@ async fn erasure_with_a_short_deadline_waits_for_uploads_only_after_a_process_ha
     }
 }
 
+/// A repair needs all nodes stopped, and can leave an unresolved upload.
+#[tokio::test(start_paused = true)]
+async fn erasure_with_a_short_deadline_waits_for_uploads_after_all_nodes_were_replaced() {
+    let mut cluster = TestCluster::create(1, 2).await;
+    cluster.engine_config.default_settings.erasure_deadline = 40 * SECOND;
+    cluster.engine_config.late_upload_window = 200 * SECOND;
+    cluster.start_nodes([0]).await;
+    let receipt_ms = cluster.get_node(0).cluster.list_owned_namespaces()[0].get_time_ms();
+    cluster.shut_down_node(0).await;
+    cluster.forget_node(0).await.unwrap();
+    sleep(300 * SECOND).await;
+    cluster.start_nodes([1]).await;
+    let namespace = cluster.get_node(1).cluster.list_owned_namespaces().remove(0);
+    sleep(180 * SECOND).await;
+    assert!(!namespace.is_erased(receipt_ms));
+    sleep(60 * SECOND).await;
+    assert!(namespace.is_erased(receipt_ms));
+}
+
 fn copy_manifests(cluster: &TestCluster) -> Vec<(String, Object)> {
     let keys = cluster.backend.list_keys("/manifest/");
     keys.into_iter().map(|key| (key.clone(), cluster.backend.read_object(&key).unwrap())).collect()

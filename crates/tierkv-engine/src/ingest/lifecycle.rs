@@ -103,6 +103,20 @@ impl Namespace {
         })
     }
 
+    /// Returns a time such that the store applies no further upload of a committed ingest which began
+    /// before it. A builder repeats an upload that times out, and the first attempt can apply later.
+    pub(crate) fn get_settled_ingest_ms(&self) -> u64 {
+        let delay_ms = self.engine.get_ended_process_delay().as_millis() as u64;
+        let settled_ms = self.get_time_ms().saturating_sub(delay_ms);
+        match self.get_published().committed_ingest {
+            // An earlier ingest may have committed just before this one began.
+            Some(ingest) if delay_ms > 0 && ingest.get_expiry_ms() > Some(settled_ms) => {
+                settled_ms.saturating_sub(self.get_ingest_lifetime_ms()).min(ingest.start_ms)
+            }
+            _ => u64::MAX,
+        }
+    }
+
     async fn publish_ingest(
         &self,
         id: u64,

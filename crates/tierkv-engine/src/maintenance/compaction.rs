@@ -229,6 +229,7 @@ impl Namespace {
             permit => permit,
         };
         let uploads = self.create_upload_scope();
+        let compaction = compaction.with_ledger_key(self.ledger.get_recording_key().copied());
         let edit =
             compaction.run_step(&self.get_tree()?, uploads.clone(), self.get_retention()).await?;
         drop(permit);

@@ -189,7 +189,12 @@ impl Namespace {
                 continue;
             }
             loop {
-                if !self.engine.store.is_bucket_versioned()
+                // Frequent ingests delay a part of the target, and never all confirmations.
+                let confirmed_ms = target_ms.min(self.get_settled_ingest_ms());
+                let min_step_ms = self.engine.get_settings().get_reply_retention_ms();
+                let min_confirmed_ms = self.get_published().erased_before_ms + min_step_ms;
+                if confirmed_ms >= target_ms.min(min_confirmed_ms)
+                    && !self.engine.store.is_bucket_versioned()
                     && !self.has_unevicted_objects()
                     && !self.may_abandoned_ingest_upload()
                     && self.engine.fence_late_uploads(self.id).await.is_ok()
@@ -202,8 +207,9 @@ impl Namespace {
                         .await;
                     self.delete_unnamed_objects(&streams).await;
                     record_probe("engine.erasure_completed");
-                    let _ =
-                        self.publish_change(Change::ErasedBefore(target_ms, streams.clone())).await;
+                    let _ = self
+                        .publish_change(Change::ErasedBefore(confirmed_ms, streams.clone()))
+                        .await;
                 }
                 self.engine.sleep_by_settings(get_check_interval).await;
                 if get_target_ms() != Some(target_ms) {

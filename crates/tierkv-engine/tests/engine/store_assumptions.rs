@@ -171,9 +171,7 @@ async fn erasure_with_a_deadline_below_the_request_lifetime_outlasts_late_upload
     check_upload_of_crashed_process(MAX_REQUEST_LIFETIME / 2).await;
 }
 
-/// Known issue: journal/bugs/late-upload-outlives-erasure.md
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "an erased key is stored")]
 async fn erasure_with_a_short_deadline_outlasts_a_repeated_upload_of_a_committed_ingest() {
     let mut cluster = Cluster::create(4).await;
     cluster.config.default_settings.erasure_deadline = Duration::from_secs(100);
@@ -192,6 +190,14 @@ async fn erasure_with_a_short_deadline_outlasts_a_repeated_upload_of_a_committed
     }
     let is_complete = node.namespace.is_erased(receipt_ms);
     assert!(!is_complete || !cluster.contains_bytes("<marker>"), "an erased key is stored");
+
+    // Further ingests, each within the window of the previous one, do not keep the receipt pending.
+    for index in 0..5 {
+        let key = format!("key{index}");
+        crate::ledger_times::ingest_row(&node, &key, node.namespace.get_time_ms()).await;
+        sleep_seconds(80).await;
+    }
+    assert!(node.namespace.is_erased(receipt_ms) && !cluster.contains_bytes("<marker>"));
 }
 
 /// Known issue: journal/bugs/minio-locks-manifest-during-upload.md

@@ -16,6 +16,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 pub use policy::{MergePolicy, choose_filter_bits};
+use tierkv_format::ledger::LedgerKey;
 use tierkv_format::{Retention, SegmentId};
 use tierkv_runtime::TaskClass;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
@@ -23,6 +24,7 @@ use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use crate::context::SegmentAllocator;
 use crate::edit::TreeEdit;
 use crate::error::ReadError;
+use crate::expiry_entries::LedgerContext;
 use crate::run::Run;
 use crate::tree::Tree;
 use crate::writer::Uploader;
@@ -45,9 +47,15 @@ pub struct Compaction {
     input_ids: Vec<u64>,
     job: Job,
     erasure_ms: Option<u64>,
+    ledger_key: Option<LedgerKey>,
 }
 
 impl Compaction {
+    /// Returns this job with the key for the ledger entries of the logs that it restores.
+    pub fn with_ledger_key(&self, ledger_key: Option<LedgerKey>) -> Self {
+        Self { ledger_key, ..self.clone() }
+    }
+
     /// Continues the unfinished merge of `group`: its output, and then its inputs.
     fn resume(group: &[Arc<Run>]) -> Self {
         record_probe("tree.compaction_resumed");
@@ -76,7 +84,10 @@ impl Compaction {
                 repair::repair_object(tree.clone(), uploader, object, false).boxed()
             }
             Job::Withdrawal(object) => {
-                restore::withdraw_damage(tree.clone(), uploader, self.output_id, object).boxed()
+                let now_ms = retention.now_ms;
+                let ledger = self.ledger_key.map(|ledger_key| LedgerContext { ledger_key, now_ms });
+                restore::withdraw_damage(tree.clone(), uploader, self.output_id, object, ledger)
+                    .boxed()
             }
         };
         let result = tree.source.context.env.spawn(TaskClass::Background, task).await;

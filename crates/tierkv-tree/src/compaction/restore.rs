@@ -20,6 +20,7 @@ use crate::context::SegmentAllocator;
 use crate::damage::is_withdrawable;
 use crate::edit::{Change, TreeEdit};
 use crate::error::ReadError;
+use crate::expiry_entries::LedgerContext;
 use crate::merge::{DamagePolicy, Merger};
 use crate::run::{Run, overlaps};
 use crate::source::{Access, Source};
@@ -156,11 +157,13 @@ impl Tree {
         self: &Arc<Self>,
         allocator: Arc<dyn SegmentAllocator>,
         objects: &BTreeSet<SegmentId>,
+        ledger: Option<LedgerContext>,
     ) -> Result<Arc<Self>, ReadError> {
         let uploader = Uploader::new(self.source.clone(), allocator);
         let mut edit = TreeEdit::default();
         for group in self.list_run_groups() {
-            edit.changes.extend(restore_group(self, &uploader, group, objects).await?.changes);
+            edit.changes
+                .extend(restore_group(self, &uploader, group, objects, ledger).await?.changes);
         }
         Ok(self.apply(&edit).expect("the edit replaces runs of this version"))
     }
@@ -172,6 +175,7 @@ pub(super) async fn withdraw_damage(
     uploader: Uploader,
     run_id: u64,
     object: SegmentId,
+    ledger: Option<LedgerContext>,
 ) -> Result<Option<TreeEdit>, ReadError> {
     let source = &tree.source;
     let Some(group) = tree.list_run_groups().find(|group| group[0].id == run_id) else {
@@ -179,7 +183,7 @@ pub(super) async fn withdraw_damage(
     };
     // The stored segment, its decoded records, and the output.
     let _memory = source.context.reserve_memory(3 * source.context.config.segment_bytes).await;
-    let result = restore_group(&tree, &uploader, group, &BTreeSet::from([object])).await;
+    let result = restore_group(&tree, &uploader, group, &BTreeSet::from([object]), ledger).await;
     source.suspects.lock().record_attempt(object);
     let edit = result?;
     if edit.changes.is_empty() {
@@ -198,11 +202,13 @@ async fn restore_group(
     uploader: &Uploader,
     group: &[Arc<Run>],
     objects: &BTreeSet<SegmentId>,
+    ledger: Option<LedgerContext>,
 ) -> Result<TreeEdit, ReadError> {
     let (mut edit, mut new_runs) = (TreeEdit::default(), Vec::new());
     let (mut output_index, mut is_changed) = (0, false);
     for (index, run) in group.iter().enumerate() {
-        let mut restored = IntactLogs::read(tree, run).await?.restore_run(uploader, run).await?;
+        let mut restored =
+            IntactLogs::read(tree, run).await?.restore_run(tree, uploader, run, ledger).await?;
         let remainder = restored.pop().expect("the last run replaces `run`");
         let (restored_segments, remainder) = restore_run(uploader, &remainder, objects).await?;
         restored.extend(restored_segments);

@@ -21,6 +21,7 @@ use tierkv_store::{Download, Object, Priority};
 use super::restore::open_own_records;
 use crate::damage::DamagedRange;
 use crate::error::{ReadError, catch_damage};
+use crate::expiry_entries::{LedgerContext, insert_entries, list_expiry_entries};
 use crate::run::{Run, overlaps};
 use crate::source::Access;
 use crate::tree::Tree;
@@ -104,7 +105,13 @@ impl IntactLogs {
 
     /// Returns a run of the restored records, which is newer than `run`, and `run` without the ranges
     /// of these logs. Returns only `run` if there are none, or if it has unrecorded damage in them.
-    pub async fn restore_run(&self, uploader: &Uploader, run: &Run) -> Result<Vec<Run>, ReadError> {
+    pub async fn restore_run(
+        &self,
+        tree: &Tree,
+        uploader: &Uploader,
+        run: &Run,
+        ledger: Option<LedgerContext>,
+    ) -> Result<Vec<Run>, ReadError> {
         let source = &uploader.source;
         let is_ended = |range: &DamagedRange| {
             self.0.contains_key(&range.info.object)
@@ -136,8 +143,7 @@ impl IntactLogs {
         };
 
         let mut merger = open_own_records(source, run, &positions).await?;
-        let run_size = RunSize { record_bytes: 0, older_bytes: run.get_record_bytes() };
-        let mut writer = RunWriter::new(uploader.clone(), run_size, 0);
+        let mut versions = Vec::new();
         let (mut restored, mut uncertain_positions) =
             (restored.into_values().peekable(), Vec::new());
         while merger.advance().await? {
@@ -145,7 +151,7 @@ impl IntactLogs {
             let key = record.get_key();
             while let Some(earlier) = restored.next_if(|restored| restored.get_key() < key) {
                 match self.restore_version(&ranges, earlier.get_key(), None) {
-                    Some(version) => writer.add(version.view(), 0).await?,
+                    Some(version) => versions.push(version),
                     None => uncertain_positions.push(earlier.get_key().position),
                 }
             }
@@ -156,18 +162,30 @@ impl IntactLogs {
                 continue;
             }
             match self.restore_version(&ranges, key, Some(record)) {
-                Some(version) => writer.add(version.view(), 0).await?,
+                Some(version) => versions.push(version),
                 None => uncertain_positions.push(key.position),
             }
         }
         for record in restored {
             match self.restore_version(&ranges, record.get_key(), None) {
-                Some(version) => writer.add(version.view(), 0).await?,
+                Some(version) => versions.push(version),
                 None => uncertain_positions.push(record.get_key().position),
             }
         }
         if merger.list_damage().next().is_some() {
             return Ok(vec![run.clone()]);
+        }
+        if let Some(LedgerContext { ledger_key, now_ms }) = ledger {
+            let mut entries =
+                list_expiry_entries(&ledger_key, &versions, run.last_batch, tree, now_ms).await;
+            // An input of an unfinished merge cannot hold the positions that the merge has passed.
+            entries.retain(|key, _| key.view().position >= run.first_position);
+            insert_entries(&mut versions, entries).await;
+        }
+        let run_size = RunSize { record_bytes: 0, older_bytes: run.get_record_bytes() };
+        let mut writer = RunWriter::new(uploader.clone(), run_size, 0);
+        for version in versions {
+            writer.add(version.view(), 0).await?;
         }
 
         if let (Some(&first), Some(&last)) =

@@ -236,6 +236,7 @@ async fn restoring_a_segment_does_not_reveal_keys_that_an_operator_dropped() {
 
     harness.backend.write_object(&key, backup);
     let objects = harness.tree.list_restorable_objects().await.unwrap();
-    harness.tree = harness.tree.restore_damage(harness.allocator.clone(), &objects).await.unwrap();
+    harness.tree =
+        harness.tree.restore_damage(harness.allocator.clone(), &objects, None).await.unwrap();
     harness.list_failing_records(&create_tombstones(0..100)).await;
 }

@@ -250,7 +250,7 @@ impl Simulation {
         let failing_indexes = self.check_reads().await;
         let (tree, allocator) = (&self.harness.tree, self.harness.allocator.clone());
         let objects = tree.list_restorable_objects().await.unwrap();
-        self.harness.tree = tree.restore_damage(allocator, &objects).await.unwrap();
+        self.harness.tree = tree.restore_damage(allocator, &objects, None).await.unwrap();
         self.harness.delete_orphans().await;
         assert!(self.check_reads().await.iter().all(|index| failing_indexes.contains(index)));
         self.restart().await;

@@ -19,7 +19,8 @@ fn store_log(harness: &mut Harness, mut records: Vec<Record>) -> DamageInfo {
 /// Does what `tierkv repair` does, and returns the number of restored objects.
 async fn restore_objects(harness: &mut Harness) -> usize {
     let objects = harness.tree.list_restorable_objects().await.unwrap();
-    harness.tree = harness.tree.restore_damage(harness.allocator.clone(), &objects).await.unwrap();
+    harness.tree =
+        harness.tree.restore_damage(harness.allocator.clone(), &objects, None).await.unwrap();
     harness.reopen();
     objects.len()
 }

@@ -1,11 +1,14 @@
 //! `tierkv verify`, `inspect` and `repair`.
 
+use std::path::PathBuf;
+
 use anyhow::{Context, Result, ensure};
 use tierkv_admin::{Admin, RepairOptions, format_outline};
 use tierkv_cluster::ensure_no_node_runs;
 use tierkv_format::NamespaceId;
 use tierkv_runtime::Env;
 
+use super::ledger_key::read_ledger_key;
 use super::node::open_probe_network;
 use super::options::StoreOptions;
 use super::print_line;
@@ -59,6 +62,9 @@ pub struct RepairArgs {
     /// Lower a namespace clock that is in the future. Keys that it expired stay absent
     #[arg(long)]
     reset_clock: bool,
+    /// The ledger key, if the cluster keeps it outside the bucket
+    #[arg(long, value_name = "FILE")]
+    ledger_key_file: Option<PathBuf>,
     /// Carry out the plan. All nodes must be stopped
     #[arg(long)]
     apply: bool,
@@ -92,9 +98,10 @@ pub async fn run_inspect(args: InspectArgs) -> Result<()> {
 }
 
 pub async fn run_repair(args: RepairArgs) -> Result<()> {
-    let admin = open_admin(&args.location).await?;
+    let ledger_key = args.ledger_key_file.as_deref().map(read_ledger_key).transpose()?;
+    let admin = Admin { ledger_key, ..open_admin(&args.location).await? };
     let check_offline = async || {
-        let Admin { env, store, cluster_record } = &admin;
+        let Admin { env, store, cluster_record, .. } = &admin;
         let result = ensure_no_node_runs(env, store, cluster_record, &open_probe_network()?).await;
         result.context("--apply needs all nodes stopped")
     };
