@@ -1,9 +1,9 @@
 # `migrate` recorded expired and unsupported keys as deleted
 
 - ID: test-endpoint-2, t-operator-9, f-tools-1, f-tools-2, g-tools-3
-- State: partly fixed
+- State: fixed
 - Found by: an independent model tester of the first fixes
-- Test: `delete_counts_whatever_the_state_of_its_copy`, `removal_during_the_read_of_its_key_counts_exactly`, `expiry_eviction_and_changes_of_another_database_are_no_deletes` and `removal_without_an_event_counts_as_a_delete` in `crates/tierkv/tests/process/bulk/migration_deletes.rs`; `mirror_records_no_deletion_of_an_absent_or_expiring_key` in `crates/tierkv-server/tests/server/import.rs`. The expected failure is `past_expiry_of_a_field_counts_if_the_field_is_written_again`
+- Test: `delete_counts_whatever_the_state_of_its_copy`, `removal_during_the_read_of_its_key_counts_exactly`, `expiry_eviction_and_changes_of_another_database_are_no_deletes` and `removal_without_an_event_counts_as_a_delete` in `crates/tierkv/tests/process/bulk/migration_deletes.rs`; `mirror_records_no_deletion_of_an_absent_or_expiring_key` in `crates/tierkv-server/tests/server/import.rs`. For the floor, `ambiguous_removal_refuses_imports_from_before_the_cutover` and `unambiguous_deletes_leave_the_floor` in the first file
 
 ## Symptom
 
@@ -27,9 +27,12 @@ Where the cause is unknown, the removal counts as a delete, because an import re
 - `hdel` names no field, so the fields that the copy loses count. If they are fewer than the events, the whole key does.
 - Valkey reports `EXPIRE key 0` as `expired`. So an expiry counts if the copy had over a second left.
 
+The events cannot show three deletes. On Valkey, an expiry time in the past looks like an expiry if its key has no lasting copy, or if its field is written again before the next read. The third is a field that one `HDEL` removes beside another and that is written again before the next read.
+Counting all such events as deletes would drop the rows of expired keys again. So an expiry or `HDEL` without a delete of the whole key raises [the migration floor](migration-misses-deletes-near-expiry.md), as does any change of a source that refuses `CONFIG GET`.
+It rises at the first such event and at the cutover. An import in between is not refused, but a row that it restores fails the cutover's comparison.
+
 ## Cost
 
 `migrate` sets an empty `notify-keyspace-events` on the source while it runs, refuses one that lacks its events, and needs the right to subscribe to them. All nodes must be upgraded first.
 The copy of a key with constant removals can lag until the cutover. Each pipeline of 500 keys takes two more round trips.
-
-Still open: the events cannot show three deletes. On Valkey, an expiry time in the past looks like an expiry if its key has no lasting copy, or if its field is written again before the next read. The third is a field that one `HDEL` removes beside another and that is written again before the next read.
+After most migrations of keys with TTLs or deleted fields, an import needs a source time after the cutover, or `--accept-lost-deletes`.

@@ -226,6 +226,10 @@ pub struct LedgerInfo {
     /// Oldest first. An owner of an earlier release drops them.
     #[prost(message, repeated, tag = "9")]
     pub branches: Vec<Branch>,
+    /// A live source may have deleted data before this time without an entry. It is a floor for every
+    /// source except a mirror. An owner of an earlier release drops it.
+    #[prost(uint64, optional, tag = "10")]
+    pub migration_floor_ms: Option<u64>,
 }
 
 /// Every batch through `last_batch` was visible at `visible_ms`.

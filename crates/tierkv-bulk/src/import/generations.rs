@@ -16,7 +16,7 @@ pub const CONCURRENT_REQUEST_COUNT: usize = 64;
 pub type Generations = BTreeMap<NamespaceId, [u64; 2]>;
 
 /// Returns the namespace count, and the generation of `slot`.
-fn fetch_generation(owners: &OwnerMap<'_>, slot: u16) -> Result<(u16, [u64; 2])> {
+pub fn fetch_generation(owners: &OwnerMap<'_>, slot: u16) -> Result<(u16, [u64; 2])> {
     let (namespace_count, cleared_batch, start_ms) = owners
         .query_with_retries(slot, redis::cmd("TIERKV").arg("GENERATION").arg(slot), STALL_TIMEOUT)
         .with_context(|| format!("TIERKV GENERATION failed for slot {slot}"))?;

@@ -109,7 +109,7 @@ impl Namespace {
             _ = self.wait_for_ingest_end(ingest.id) => return Err(IngestError::Closed),
             verifier = self.engine.env.spawn(TaskClass::Background, verification) => verifier?,
         };
-        // A repair or a change of the ledger key since the BEGIN has raised the floor.
+        // A repair, a migration or a change of the ledger key since the BEGIN has raised the floor.
         if !ingest.accepts_lost_deletes && !self.ledger.is_complete_since(ingest.cutoff_ms) {
             return Err(SourceError::NoFloor.into());
         }

@@ -262,6 +262,19 @@ impl Namespace {
         self.publish_barrier().await
     }
 
+    /// Publishes that a migration may have missed any deletion until now (L5). Returns the earliest
+    /// source time that this still accepts, and the milliseconds until then.
+    pub async fn raise_migration_floor(&self) -> Result<[u64; 2], EngineError> {
+        let floor_batch = self.wait_for_queued_writes().await?;
+        let floor_ms = self.wait_for_deletion_time().await + 1;
+        self.ledger.timeline.lock().raise_migration_floor(floor_ms, floor_batch);
+        // The second swap keeps the floor if the head is lost.
+        self.publish_barrier().await?;
+        self.publish_barrier().await?;
+        let earliest_ms = floor_ms + self.ledger.get_max_skew_ms();
+        Ok([earliest_ms, earliest_ms.saturating_sub(self.get_time_ms())])
+    }
+
     async fn wait_for_deletion_time(&self) -> u64 {
         loop {
             match self.clock.get_deletion_time_ms() {

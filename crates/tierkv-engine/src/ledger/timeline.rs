@@ -77,6 +77,11 @@ pub enum SourceError {
     )]
     BelowFloor { earliest_ms: u64 },
     #[error(
+        "the source may hold deleted data, because `tierkv migrate` may have missed deletes before source \
+         time {earliest_ms} (Unix milliseconds); pass --source-time if it is newer, or --accept-lost-deletes"
+    )]
+    BelowMigrationFloor { earliest_ms: u64 },
+    #[error(
         "the export may hold deleted data, because it ends with batch {last_batch} and deletes are \
          recorded only after batch {floor_batch}; export the cluster again, or pass --accept-lost-deletes"
     )]
@@ -158,6 +163,14 @@ impl Timeline {
     pub fn raise_floor_batch(&mut self, batch: u64) {
         if let Some(info) = &mut self.info {
             info.floor_batch = info.floor_batch.max(Some(batch));
+        }
+    }
+
+    /// Declares that a migration may have missed deletions before `floor_ms` and through `floor_batch`.
+    pub fn raise_migration_floor(&mut self, floor_ms: u64, floor_batch: u64) {
+        self.raise_floor_batch(floor_batch);
+        if let Some(info) = &mut self.info {
+            info.migration_floor_ms = info.migration_floor_ms.max(Some(floor_ms));
         }
     }
 
@@ -276,12 +289,20 @@ impl Timeline {
     ) -> Result<u64, SourceError> {
         let cutoff_ms = source.time_ms.saturating_sub(max_skew_ms);
         let floor_batch = self.info.as_ref().and_then(|info| info.floor_batch).unwrap_or(0);
+        // A mirror reads the current state of its source, which has no deleted data.
+        let migration_floor_ms = (self.info.as_ref().and_then(|info| info.migration_floor_ms))
+            .filter(|_| source.mirror_id.is_none())
+            .unwrap_or(0);
         match self.info.as_ref().and_then(|info| info.floor_ms) {
             _ if cutoff_ms > now_ms => Err(SourceError::FutureTime),
             _ if source.accepts_lost_deletes || is_bug_planted("ledger_ignores_floor") => {
                 Ok(cutoff_ms)
             }
             None => Err(SourceError::NoFloor),
+            Some(floor_ms) if cutoff_ms.max(floor_ms) < migration_floor_ms => {
+                let earliest_ms = migration_floor_ms + max_skew_ms;
+                Err(SourceError::BelowMigrationFloor { earliest_ms })
+            }
             Some(floor_ms) if cutoff_ms < floor_ms => {
                 Err(SourceError::BelowFloor { earliest_ms: floor_ms + max_skew_ms })
             }

@@ -24,7 +24,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 const SYNTAX_ERROR: Refusal = Refusal::Fixed(
     "ERR expected TIERKV INGEST BEGIN namespace job-id source-time-ms [ACCEPTLOST] [IGNOREFLUSH], \
      COMMIT namespace job-id ingest-id object-id length checksum [batch branch-id], ABORT namespace ingest-id, \
-     CLOCK namespace, or WRITES namespace ingest-id since-us",
+     CLOCK namespace, RAISEFLOOR namespace, or WRITES namespace ingest-id since-us",
 );
 
 enum Step {
@@ -32,6 +32,7 @@ enum Step {
     Commit(CommitRequest),
     Abort { ingest_id: u64 },
     Clock,
+    RaiseFloor,
     Writes { ingest_id: u64, since_uptime: Duration },
 }
 
@@ -58,6 +59,7 @@ fn parse_step(arguments: Arguments<'_>) -> Option<(NamespaceId, Step)> {
         }
         ("abort", 5) => Step::Abort { ingest_id: parse_number(4)? },
         ("clock", 4) => Step::Clock,
+        ("raisefloor", 4) => Step::RaiseFloor,
         ("writes", 6) => {
             let since_uptime = Duration::from_micros(parse_number(5)?);
             Step::Writes { ingest_id: parse_number(4)?, since_uptime }
@@ -93,6 +95,7 @@ async fn run_step(
             ("closed", [0, 0])
         }
         Step::Clock => ("clock", [namespace.get_uptime().as_micros() as u64, 0]),
+        Step::RaiseFloor => ("floor", namespace.raise_migration_floor().await?),
         Step::Writes { ingest_id, since_uptime } => {
             let positions = namespace.list_writes_before_barrier(ingest_id, since_uptime)?;
             let bytes = Vec::from_iter(positions.into_iter().flat_map(u64::to_le_bytes));

@@ -60,6 +60,8 @@ pub struct ChangeFeed<'a> {
     later_changes: BTreeMap<Vec<u8>, Events>,
     /// No further round follows, so no key is deferred.
     pub is_last_round: bool,
+    /// The events of some key did not show exactly what the source had deleted.
+    pub may_have_missed_delete: bool,
     /// The key of the last message, if that was `hexpired`.
     field_expiry_key: Option<Vec<u8>>,
     /// Is present once the setting is known to enable the events.
@@ -128,6 +130,7 @@ impl<'a> ChangeFeed<'a> {
             taken_changes: BTreeMap::new(),
             later_changes: BTreeMap::new(),
             is_last_round: false,
+            may_have_missed_delete: false,
             field_expiry_key: None,
             setting: None,
             has_received_delete: false,
@@ -240,6 +243,12 @@ impl<'a> ChangeFeed<'a> {
             }
             _ => MirroredDeletes::AllData { min_field_count: events.field_delete_count },
         };
+        // An expiry event can stand for a time in the past, and `hdel` for any number of fields.
+        let is_ambiguous = events.is_expired
+            || events.has_expired_field
+            || events.field_delete_count > 0
+            || (is_changed && self.setting.is_none());
+        self.may_have_missed_delete |= is_ambiguous && !events.is_deleted;
         let is_recreated = events.is_expired && !is_absent;
         Some(Removals { deletes, is_evicted: events.is_evicted, is_recreated })
     }

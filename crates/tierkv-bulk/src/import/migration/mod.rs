@@ -6,6 +6,7 @@
 
 mod changes;
 mod comparison;
+mod floor;
 mod reusable_connection;
 mod server;
 mod topology;
@@ -39,6 +40,7 @@ const ROUND_KEY_COUNT: usize = 30_000;
 const MAX_REMOVAL_PERCENT: usize = 50;
 const MAX_NODE_REMOVAL_PERCENT: usize = 75;
 const TOPOLOGY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_FLOOR_WAIT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Debug, clap::Args)]
@@ -112,6 +114,7 @@ impl<'a> Migration<'a> {
         let progress = ProgressBar::no_length()
             .with_style(ProgressStyle::with_template("{human_pos} keys and changes copied")?);
         let incomplete_count = AtomicUsize::new(inputs.len());
+        let needs_floor = AtomicBool::new(false);
         let copy_node =
             |node: &str, mut feed: ChangeFeed<'_>, stale_keys: Receiver<Keys>| -> Result<()> {
                 let mut scan = KeyScan::new(self.source.connect_reusable(node)?, prefix);
@@ -134,6 +137,12 @@ impl<'a> Migration<'a> {
                     keys.extend(scan.take_keys(ROUND_KEY_COUNT)?);
                     let reception = stale_keys.try_recv().map(|stale_keys| keys.extend(stale_keys));
                     self.import_keys(node, &keys, &mut feed, &mut reader, &mut sender)?;
+                    // The process can be killed before its end.
+                    if (self.options.resume || feed.may_have_missed_delete)
+                        && !needs_floor.swap(true, Ordering::SeqCst)
+                    {
+                        floor::raise_floors(&sender.owners)?;
+                    }
                     progress.inc(keys.len() as u64);
                     // A failed search sets `is_stopping` before it disconnects.
                     if !is_complete
@@ -170,9 +179,26 @@ impl<'a> Migration<'a> {
             .into_iter()
             .filter_map(Result::err)
             .min_by_key(|error| error.is::<StoppedEarly>());
-        error
-            .map_or(Ok(()), Err)
-            .context("the copy is incomplete; repeat the command with --resume")
+        let result = match error {
+            None if needs_floor.into_inner() => self.raise_final_floors(),
+            error => error.map_or(Ok(()), Err),
+        };
+        result.context("the copy is incomplete; repeat the command with --resume")
+    }
+
+    /// Returns once the cluster accepts the current time as a source time, as that of an export.
+    fn raise_final_floors(&self) -> Result<()> {
+        let sender = self.target.rediscover()?.create_sender()?;
+        let (earliest_ms, remaining_time) = floor::raise_floors(&sender.owners)?;
+        let earliest_time = chrono::DateTime::from_timestamp_millis(earliest_ms as i64)
+            .context("the ledger's floor is no valid time")?
+            .to_rfc3339_opts(chrono::SecondsFormat::Millis, true);
+        eprintln!(
+            "The ledger may lack deletes of the source. An import now needs a --source-time from \
+             {earliest_time}, or --accept-lost-deletes."
+        );
+        std::thread::sleep(remaining_time.min(MAX_FLOOR_WAIT));
+        Ok(())
     }
 
     /// Fails if the source has keys outside database 0, which the copy and the comparison would omit.

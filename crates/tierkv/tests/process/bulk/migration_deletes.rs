@@ -29,12 +29,12 @@ fn finish_migration(fixture: &Fixture, mut migration: Process, change_source: im
     assert!(is_successful, "{log}");
 }
 
-/// Merges `a=old b=old` into each key, and asserts the resulting fields.
+/// Merges `a=old b=old` into each key, and asserts the resulting fields. It ignores the floor.
 #[track_caller]
 fn assert_older_import(fixture: &Fixture, expected_rows: &[(&str, &str)]) {
     let rows = String::from_iter(expected_rows.iter().map(|(key, _)| format!("{key},old,old\n")));
     fixture.write_file("rows.csv", format!("key,a,b\n{rows}"));
-    fixture.run_import("rows.csv");
+    fixture.run_import("rows.csv --accept-lost-deletes");
     let read_row = |key| (key, read_hash(&mut connect(&fixture.cluster), key));
     let actual = Vec::from_iter(expected_rows.iter().map(|(key, _)| read_row(*key)));
     let expected = expected_rows.iter().map(|(key, fields)| (*key, fields.to_string()));
@@ -68,7 +68,7 @@ fn delete_counts_whatever_the_state_of_its_copy() {
         run_commands(&source, &["EXPIRE rewritten 0", "HSET rewritten a 3 b 3"]);
     });
     assert!(!read_hash(&mut connect(&fixture.cluster), "reduced").contains("a="));
-    fixture.run_command("IMPORT reduced 0 MERGE a old");
+    fixture.run_command("IMPORT reduced 0 ACCEPTLOST MERGE a old");
     fixture.assert_hash("reduced", "b=2");
     let expected_rows = [
         ("expiring", ""),
@@ -269,14 +269,18 @@ fn removal_during_the_read_of_its_key_counts_exactly() {
     wait_until("the HDELs", || read_hash(&mut connect(&fixture.cluster), "busy") == "a=2");
     finish_migration(&fixture, migration, || {});
     assert_older_import(&fixture, &cases.map(|(key, _, _, expected)| (key, expected)));
-    fixture.run_command(&format!("IMPORT busy 0 MERGE{fields}"));
+    fixture.run_command(&format!("IMPORT busy 0 ACCEPTLOST MERGE{fields}"));
     assert_older_import(&fixture, &[("busy", "a=old b=old")]);
 }
 
-/// Known issue: journal/bugs/migration-misses-deletes-near-expiry.md
+#[track_caller]
+fn assert_older_import_is_refused(fixture: &Fixture) {
+    fixture.write_file("rows.csv", "key,a,b\nkey,old,old\n");
+    fixture.assert_import_fails("rows.csv", "`tierkv migrate` may have missed deletes");
+}
+
 #[test]
 #[ignore = "needs valkey-server on PATH"]
-#[should_panic(expected = "a=old")]
 fn delete_before_a_resume_counts_if_its_copy_has_expired() {
     let (source, fixture) = (Valkey::start(&[]), Fixture::start());
     run_commands(&source, &["HSET key a 1"]);
@@ -285,19 +289,66 @@ fn delete_before_a_resume_counts_if_its_copy_has_expired() {
     run_commands(&source, &["DEL key"]);
     wait_until("the copy expires", || read_hash(&mut connect(&fixture.cluster), "key").is_empty());
     finish_migration(&fixture, fixture.start_migration(&source, &["--resume"]), || {});
-    assert_older_import(&fixture, &[("key", "")]);
+    assert_older_import_is_refused(&fixture);
+    fixture.assert_hash("key", "");
 }
 
-/// Known issue: journal/bugs/migration-records-false-deletes.md
 #[test]
 #[ignore = "needs valkey-server on PATH"]
-#[should_panic(expected = "a=old")]
-fn past_expiry_of_a_field_counts_if_the_field_is_written_again() {
+fn killed_resume_refuses_older_imports_but_no_later_migration() {
     let (source, fixture) = (Valkey::start(&[]), Fixture::start());
-    run_commands(&source, &["HSET key a 1 b 2"]);
+    run_commands(&source, &["HSET key a 1", "HSET erased a 1"]);
+    finish_migration(&fixture, fixture.start_migration(&source, &[]), || {});
+    run_commands(&source, &["DEL key", "HSET key a 2"]);
+    drop(fixture.start_migration(&source, &["--resume"]));
+    fixture.take_migration_log();
+    assert_older_import_is_refused(&fixture);
+    fixture.run_command("ERASE erased");
+    run_commands(&source, &["HSET key a 3"]);
+    let migration = fixture.start_migration(&source, &["--resume"]);
+    fixture.assert_cutover_fails(migration, "Only in the source: 1");
+    fixture.assert_hash("key", "a=3");
+    fixture.assert_hash("erased", "");
+}
+
+fn fetch_time_ms(fixture: &Fixture) -> u64 {
+    let (seconds, microseconds): (u64, u64) =
+        redis::from_redis_value(fixture.run_command("TIME")).unwrap();
+    seconds * 1000 + microseconds / 1000
+}
+
+#[test]
+#[ignore = "needs valkey-server on PATH"]
+fn ambiguous_removal_refuses_imports_from_before_the_cutover() {
+    for commands in [
+        &["HPEXPIRE key 0 FIELDS 1 a", "HSET key a 3"][..],
+        &["HDEL key a b", "HSET key a 3"],
+        &["HSET uncopied a 1", "EXPIRE uncopied 0"],
+    ] {
+        let (source, fixture) = (Valkey::start(&[]), Fixture::start());
+        run_commands(&source, &["HSET key a 1 b 2 c 3"]);
+        let (migration, mut time_ms) = (fixture.start_migration(&source, &[]), 0);
+        finish_migration(&fixture, migration, || {
+            time_ms = fetch_time_ms(&fixture);
+            run_commands(&source, commands);
+        });
+        assert_older_import_is_refused(&fixture);
+        let mut import = redis::cmd("IMPORT");
+        import.arg(("key", time_ms, "MERGE", "a", "old"));
+        let error = import.exec(&mut connect(&fixture.cluster)).unwrap_err();
+        assert_eq!(error.code(), Some("LOSTDELETES"), "{commands:?}");
+        fixture.run_command(&format!("IMPORT key {} MERGE a new", fetch_time_ms(&fixture)));
+    }
+}
+
+#[test]
+#[ignore = "needs valkey-server on PATH"]
+fn unambiguous_deletes_leave_the_floor() {
+    let (source, fixture) = (Valkey::start(&[]), Fixture::start());
+    run_commands(&source, &["HSET key a 1", "HSET other a 1"]);
     let migration = fixture.start_migration(&source, &[]);
     finish_migration(&fixture, migration, || {
-        run_commands(&source, &["HPEXPIRE key 0 FIELDS 1 a", "HSET key a 3"]);
+        run_commands(&source, &["HDEL key a", "HSET key b 2", "DEL other"]);
     });
-    assert_older_import(&fixture, &[("key", "a=3 b=old")]);
+    assert_eq!(fixture.run_command("IMPORT key 0 MERGE a old"), redis::Value::Int(-1));
 }

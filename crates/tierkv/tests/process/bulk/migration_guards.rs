@@ -188,7 +188,8 @@ fn followed_deletes_block_an_older_export_but_not_the_source() {
         wait_until(command, || read_hash(&mut connect(&fixture.cluster), key) == expected_fields);
     }
     assert!(migration.terminate(WAIT_TIMEOUT));
-    fixture.run_import("export");
+    fixture.assert_import_fails("export", "may have missed deletes");
+    fixture.run_import("export --accept-lost-deletes");
     fixture.assert_hash("deleted", "");
     fixture.assert_hash("reduced", "b=2");
 }
