@@ -3,7 +3,7 @@
 - ID: clients-3, test-python-1, test-python-2, test-python-5, test-python-6
 - State: partly fixed
 - Found by: an independent model tester of the clients and connectors
-- Test: `test_a_flush_does_not_take_the_failure_of_another_consumer`, `test_every_flush_raises_until_a_write_with_a_stored_id_has_run` and `test_a_flush_in_another_task_raises_after_that_of_another_consumer`, whose case `sibling` is an expected failure, in `tests/clients/test_async_failures.py`; `tests/clients/test_async_replays.py`
+- Test: `test_a_flush_does_not_take_the_failure_of_another_consumer`, `test_a_flush_raises_after_a_submit_that_another_failure_has_refused`, `test_every_flush_raises_until_a_write_with_a_stored_id_has_run` and `test_a_flush_in_another_task_raises_after_that_of_another_consumer`, whose case `sibling` is an expected failure, in `tests/clients/test_async_failures.py`; `tests/clients/test_async_replays.py`
 
 ## Symptom
 
@@ -29,8 +29,12 @@ A consumer that also flushed in other tasks could still miss a failure. Three ru
 - A task inherits a copy of the error of the submitter that created it.
 - The first `flush` of a task that has not submitted raises until each failed write with a stored ID has run, unless its submitter has been told. A `flush` that is repeated without a replay raises until all have run.
 
+A refused `submit` raised, but left no error for its task, so a `flush` returned if `asyncio.gather` had discarded the exception. It now counts as a failure.
+
 Two cases remain on a shared client. A consumer stores no IDs, and uses new tasks for both `submit` and `flush`: after another consumer's `flush`, its calls equal those of a single consumer
 that was told. Raising until each failed ID is repeated was rejected, because it never ends for a replay with new IDs, whose increments apply in every round.
+A refusal was built and rejected too: after such a failure, the `flush` of any task that had not submitted raised `RuntimeError`. That caught this case, but also ended a single consumer after its
+complete replay, and every new consumer whose first batch was empty, for the life of the client. Their calls are the same, and Python 3.11 does not tell which task has created another.
 And, by reading: a consumer flushes in new tasks and has created the task of another consumer, which takes the inherited copy if it flushes without having submitted in that task.
 
 ## Cost

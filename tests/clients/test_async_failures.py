@@ -379,6 +379,35 @@ async def test_a_refused_submit_raises_its_own_request_id(
     assert await client.write(("INCR", "refused"), request_id=second.value.request_id) == 2
 
 
+@pytest.mark.parametrize("request_id", [None, "refused erase"])
+async def test_a_flush_raises_after_a_submit_that_another_failure_has_refused(
+    client: tierkv.AsyncClient, batch_errors: list[Exception], request_id: str | None
+) -> None:
+    has_failed, is_refused, has_other_flushed = asyncio.Event(), asyncio.Event(), asyncio.Event()
+
+    async def consume_partition() -> None:
+        await client.flush()
+        await has_failed.wait()
+        submit = client.submit(("ERASE", "bystander"), request_id=request_id)
+        await asyncio.gather(submit, return_exceptions=True)
+        is_refused.set()
+        await has_other_flushed.wait()
+        with pytest.raises(tierkv.IndeterminateError):
+            await client.flush()
+
+    consumer = asyncio.create_task(consume_partition())
+    await asyncio.sleep(0)
+    await client.flush()
+    batch_errors.append(redis.ConnectionError())
+    await asyncio.wait([await client.submit(("INCR", "failing"))])
+    has_failed.set()
+    await is_refused.wait()
+    with pytest.raises(tierkv.IndeterminateError):
+        await client.flush()
+    has_other_flushed.set()
+    await consumer
+
+
 async def test_a_failure_refuses_every_submit_that_waits_for_capacity(
     url: str, batch_errors: list[Exception]
 ) -> None:

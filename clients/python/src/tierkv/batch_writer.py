@@ -167,7 +167,10 @@ class BatchWriter:
             # The stream's replay repeats a refused submit too.
             if is_replayed:
                 self._failed_writes.append_write(write.copy_position(is_withheld=True))
-            raise NotSentError(request_id)
+            error = NotSentError(request_id)
+            if submission is not None:
+                self._reports.record_refusal(submission.task, error)
+            raise error
         self._queue.append(write)
         self._start_sender()
         await yield_if_due(len(self._queue))

@@ -87,6 +87,12 @@ class FailureReports:
             for errors in self._inherited_errors.values():
                 errors[submitter] = _merge_errors(errors.get(submitter), error)
 
+    def record_refusal(self, submitter: Task | None, error: Exception) -> None:
+        """Make `flush` raise for a refused `submit`, whose error `asyncio.gather` can discard."""
+        # A `flush` that has raised since the call has reported it.
+        if submitter is None or self._flush_results.get(submitter) is None:
+            self.record_failure(submitter, error, stops_submits=False)
+
     def is_replay_pending(self) -> bool:
         """Return whether a failure stops all submits, and no `flush` has raised since."""
         return self._is_replay_pending
