@@ -1,9 +1,9 @@
 # After a machine was suspended, acknowledged writes with a TTL expired at once
 
 - ID: cluster-2
-- State: partly fixed
+- State: fixed
 - Found by: an independent model tester of the cluster layer
-- Test: `time_to_live_is_not_counted_from_a_monotonic_clock_that_was_suspended`, `time_to_live_from_clocks_that_were_both_frozen_is_not_acknowledged`, `store_whose_date_alternates_interrupts_the_writes_only_once` and the expected failure `time_to_live_is_not_counted_from_clocks_that_were_both_frozen` in `crates/tierkv-cluster/tests/cluster/expiry.rs`
+- Test: `time_to_live_is_not_counted_from_a_monotonic_clock_that_was_suspended`, `time_to_live_from_clocks_that_were_both_frozen_is_not_acknowledged`, `store_whose_date_alternates_interrupts_the_writes_only_once`, `time_to_live_is_not_counted_from_clocks_that_were_both_frozen` and `write_with_an_outdated_time_to_live_is_not_uploaded` in `crates/tierkv-cluster/tests/cluster/expiry.rs`
 
 ## Symptom
 
@@ -22,10 +22,15 @@ If both clocks were frozen, the node's state equals that of a node that never wa
 `max_clock_skew` + 1.5 s later than a queued relative TTL assumed, the owner fences itself: the sent writes get `INDETERMINATE`, and the others are evaluated again.
 A date counts only if it is ahead of all those of the last 10 minutes, so a store whose date alternates causes this once.
 
-Still open: the sent write can apply with its early expiry, and a repeat with its request ID then returns the recorded success. Its upload has begun before any evidence exists.
-Only a store request before every commit with a relative TTL would prevent that. It was not built: it adds a round trip to each such commit, and none could be sent in an outage.
+The sent write could still apply with its early expiry, and a repeat with its request ID then returned the recorded success. A check between the upload and the swap is too late, because a successor adopts an uploaded log.
+So a log with a relative TTL now waits until the store has answered a request that started after the log was formed, and the same check precedes its upload. In an outage it waits as its upload would.
+On three real nodes, with the store's clock stepped by 20 s, the write applied in 3 of 3 trials before and in none of 3 after.
+
+A reply that takes over 5 s has no usable date. If all do, the upload starts unverified, because no TTL could be written otherwise.
 
 ## Cost
 
 One more clock reading for each batch of requests. After a forward step of the wall clock, commands that depend on the time fail for up to 2 s.
 After a forward step of the store's clock, a namespace with a queued relative TTL is unavailable for about a second.
+Each commit with a relative TTL needs one HEAD request, for which all of its writes wait. On the stand-in at S3's latency, with one write at a time, the p50 of `SET EX` rose from 66 to 88 ms, and its p90 from 111 to 138 ms
+(120 writes each, in one run on a busy machine). While the store answered no read, such a write took up to 1.1 s, until another reply had a date.

@@ -250,8 +250,8 @@ impl Namespace {
         self.fence_once.call_once(|| self.discard_epoch());
     }
 
-    /// Call it between a swap and its acknowledgement (X4). The next epoch evaluates the unsent
-    /// requests again, and the sent ones are indeterminate.
+    /// Call it before an upload, and between a swap and its acknowledgement (X4). The next epoch
+    /// evaluates the unsent requests again, and the sent ones are indeterminate.
     pub(crate) fn fence_if_time_was_outdated(&self) {
         if self.writer.has_outdated_expiry() && !is_bug_planted("acknowledge_outdated_expiry") {
             record_probe("engine.outdated_expiry");

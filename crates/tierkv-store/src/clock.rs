@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::config::Priority;
 use crate::error::StoreError;
@@ -16,6 +16,7 @@ pub const STORE_CLOCK_TOLERANCE_MS: u64 = 1500;
 /// The date in a slower reply is too uncertain to validate a clock.
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(5);
 const MAX_ATTEMPT_COUNT: usize = 3;
+const SAMPLE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A reply has a date whether or not this object exists.
 const PROBE_KEY: &str = "cluster";
 
@@ -86,6 +87,31 @@ impl Store {
             }
         }
         Err(error)
+    }
+
+    /// Waits until the store has answered a request that starts after this call, so through an outage.
+    /// [`Self::get_clock_sample`] then has that date or a later one, unless the reply was too slow.
+    pub async fn wait_for_new_date(&self) {
+        let start_time = Instant::now();
+        let send_probes = async {
+            while self.get_etag(PROBE_KEY, Priority::Commit).await.is_err() {
+                sleep(SAMPLE_POLL_INTERVAL).await;
+            }
+        };
+        // An error reply has a date too, and so have the replies to other requests.
+        let poll_samples = async {
+            loop {
+                sleep(SAMPLE_POLL_INTERVAL).await;
+                if self.get_clock_sample().is_some_and(|sample| sample.sent_at >= start_time) {
+                    return;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            () = send_probes => {}
+            () = poll_samples => {}
+        }
     }
 
     /// Returns the Unix time in milliseconds for a tool, or an error unless this machine's clock and

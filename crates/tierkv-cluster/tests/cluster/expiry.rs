@@ -127,15 +127,51 @@ async fn store_whose_date_alternates_interrupts_the_writes_only_once() {
     assert!(cluster.get_namespace_status(0, 0).epoch <= Some(2));
 }
 
-/// The write is not acknowledged, but it applies with its early expiry.
-///
-/// Known issue: journal/bugs/ttl-after-suspension.md
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the key expired after")]
 async fn time_to_live_is_not_counted_from_clocks_that_were_both_frozen() {
     for node_count in [1, 3] {
         let (reply, value) = write_after_suspension(node_count, true).await;
         assert!(value.is_some(), "{node_count} nodes: the key expired after {reply:?}");
+    }
+}
+
+#[cfg(debug_assertions)]
+#[tokio::test(start_paused = true)]
+async fn write_with_an_outdated_time_to_live_is_not_uploaded() {
+    for (bug, expected) in [(None, Some(3)), (Some("upload_outdated_expiry"), None)] {
+        tierkv_runtime::instrument::plant_bug(bug);
+        // With several namespaces on a node, a stream commits the write.
+        for (node_count, namespace_count, outage_seconds) in
+            [(1, 1, 0), (1, 3, 0), (3, 9, 0), (1, 1, 4), (1, 3, 4)]
+        {
+            let cluster = TestCluster::create(1, namespace_count).await;
+            cluster.start_nodes(0..node_count).await;
+            for counter in 1..=3 {
+                cluster.execute_everywhere(0, Request::Increment, Some(counter)).await;
+                sleep(SECOND * 5 / 4).await;
+            }
+            let namespace = cluster.list_owned_namespaces(0)[0];
+            if outage_seconds > 0 {
+                cluster.backend.set_faults([tierkv_store::Fault::Timeout.into()]);
+                sleep(SECOND / 2).await;
+            }
+            cluster.backend.set_clock_offset_ms(20_000);
+            let end_outage = async {
+                sleep(SECOND * outage_seconds).await;
+                cluster.backend.clear_faults();
+            };
+            let request = Request::SetExpiring { time_to_live_ms: 15_000 };
+            tokio::join!(cluster.send_request(0, namespace, request), end_outage);
+            for node in cluster.list_running_nodes() {
+                node.process.clock_offset_ms.store(20_000, Ordering::Relaxed);
+            }
+            sleep(20 * SECOND).await;
+            let value = cluster.execute(0, namespace, Request::Get).await;
+            assert_eq!(
+                value, expected,
+                "{bug:?}, {namespace_count} namespaces, {outage_seconds} s"
+            );
+        }
     }
 }
 

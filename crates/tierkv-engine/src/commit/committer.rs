@@ -104,6 +104,7 @@ impl Committer {
             }
             let upload = async |log: &mut OwnLog| {
                 log.encode().await;
+                log.verify_expiry_times().await;
                 log.upload().await;
             };
             join_all(Vec::from_iter(input.logs.iter_mut().map(upload))).await;
@@ -243,6 +244,7 @@ impl Committer {
         log: &mut OwnLog,
     ) -> Result<Option<SegmentId>, EngineError> {
         let named_id = log.get_segment().map(|segment| segment.info.id);
+        log.verify_expiry_times().await;
         // E1: both must finish. A fenced swap ends the upload at once.
         try_join(log.upload().map(Ok), self.swap(proposal)).await?;
         let renamed = log.get_segment().filter(|segment| Some(segment.info.id) != named_id);

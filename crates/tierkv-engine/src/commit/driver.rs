@@ -1,16 +1,18 @@
 //! Runs the uploads that a [`Sequencer`] plans, and returns its swaps to the caller.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
 use tierkv_format::NamespaceId;
-use tierkv_runtime::instrument::record_probe;
+use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_runtime::{Task, TaskClass};
 use tokio::time::{Instant, sleep_until};
 
 use super::sequencer::{Action, Demand, LogPlan, Sequencer};
 use crate::engine::Engine;
+use crate::namespace::Namespace;
 
 /// While the write queue exceeds this, only short logs are embedded. After an outage, hundreds of
 /// namespaces would each upload a large manifest, and download it again after a timeout.
@@ -24,6 +26,25 @@ pub(crate) trait Log: Send + 'static {
     /// Uploads the encoded log until its stored bytes are proven, under a new name after each
     /// damaged upload.
     fn upload(&mut self) -> impl Future<Output = ()> + Send;
+    /// Returns the namespaces whose batch in this log has a relative TTL.
+    fn list_expiring_namespaces(&self) -> Vec<Arc<Namespace>>;
+
+    /// Must end before the upload or a swap with a copy starts, because a successor adopts either (X4).
+    /// If a new date of the store shows that a relative TTL was counted from an outdated time, it
+    /// fences that namespace and never ends. Fencing cancels the caller.
+    fn verify_expiry_times(&self) -> impl Future<Output = ()> + Send + 'static {
+        let namespaces = self.list_expiring_namespaces();
+        async move {
+            if namespaces.is_empty() || is_bug_planted("upload_outdated_expiry") {
+                return;
+            }
+            Box::pin(namespaces[0].engine.store.wait_for_new_date()).await;
+            namespaces.iter().for_each(|namespace| namespace.fence_if_time_was_outdated());
+            if namespaces.iter().any(|namespace| namespace.is_fenced()) {
+                std::future::pending().await
+            }
+        }
+    }
 }
 
 /// The namespaces of one [`Sequencer`].
@@ -42,7 +63,8 @@ pub(crate) trait LogSource {
 /// The logs that the next swap must name.
 pub(crate) struct SwapInput<L> {
     pub logs: Vec<L>,
-    /// There is one log, which is encoded. The caller uploads it beside a swap that embeds it.
+    /// There is one log, which is encoded. The caller verifies its expiry times, and then uploads it
+    /// beside a swap that embeds it.
     pub is_embedded: bool,
 }
 
@@ -144,6 +166,7 @@ impl<S: LogSource> Driver<S> {
     fn start_upload(&mut self, encoded_log: impl Future<Output = S::Log> + Send + 'static) {
         let upload = async move {
             let mut log = encoded_log.await;
+            log.verify_expiry_times().await;
             log.upload().await;
             log
         };

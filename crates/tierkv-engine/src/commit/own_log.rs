@@ -110,6 +110,10 @@ impl Log for OwnLog {
         self.get_segment().map_or(0, |segment| segment.bytes.len())
     }
 
+    fn list_expiring_namespaces(&self) -> Vec<Arc<Namespace>> {
+        Vec::from_iter(self.batch.has_relative_expiry.then(|| self.namespace.clone()))
+    }
+
     async fn upload(&mut self) {
         if let Some((segment, ..)) = &mut self.encoded {
             let allocate_id = || self.uploads.allocate_log(self.batch.number);

@@ -145,6 +145,7 @@ async fn swap_stream(
 ) -> Result<StreamHead, EngineError> {
     let Some(log) = embedded_log else { return swap_once(engine, parent, proposal).await };
     let proposal = StreamManifest { embedded_copy: Some(log.bytes.clone()), ..proposal };
+    log.verify_expiry_times().await;
     // Both must finish. A fenced swap ends the upload at once.
     let ((), head) = try_join(log.upload().map(Ok), swap_once(engine, parent, proposal)).await?;
     if log.info.attempt == 0 {

@@ -14,6 +14,7 @@ use crate::backoff::Backoff;
 use crate::commit::Log;
 use crate::engine::Engine;
 use crate::log::{LogSegment, MAX_UPLOAD_RETRY_DELAY, upload_log};
+use crate::namespace::Namespace;
 use crate::write::Batch;
 
 /// The frames of a segment and its directory entry.
@@ -109,6 +110,11 @@ impl Log for SharedLog {
 
     fn get_encoded_length(&self) -> usize {
         self.bytes.len()
+    }
+
+    fn list_expiring_namespaces(&self) -> Vec<Arc<Namespace>> {
+        let batches = self.batches.iter().filter(|each| each.batch.has_relative_expiry);
+        batches.map(|each| each.membership.namespace.clone()).collect()
     }
 
     async fn upload(&mut self) {

@@ -77,6 +77,7 @@ pub(crate) struct Batch {
     pub number: u64,
     /// The batch starts by deleting every key (FLUSHALL).
     pub is_clearing: bool,
+    pub has_relative_expiry: bool,
     /// The time of the first evaluation.
     pub(super) start_ms: u64,
     /// One for each key.
@@ -124,6 +125,7 @@ impl Batch {
         Self {
             number,
             is_clearing: false,
+            has_relative_expiry: false,
             start_ms,
             entries: Vec::new(),
             buffer: Vec::new(),

@@ -199,6 +199,7 @@ impl Writer {
         let batch = batch.ok_or(WriteError::QueueFull)?;
         self.add_expiry_dependencies(&mut state.expiry_dependencies, transaction, batch.number);
         if transaction.time.has_relative_expiry {
+            batch.has_relative_expiry = true;
             state.queued_expiries.record_batch(batch.number, transaction.time.expected_offset_ms);
         }
         let mut slot_queue = state.slot_queues.get_mut(&request.slot);
