@@ -18,6 +18,7 @@ The entry node sends a slot's next commands only after the replies to the earlie
 
 When a write is answered and may apply, every waiting expiry command for one of its keys gets half of `write_timeout` from then. The owner admits it as on the cluster port.
 An expiry command inherits the refusal of the write before it only if none of the consecutive writes to that key may apply.
+All three tests fail with the fix reverted.
 
 ## Cost
 

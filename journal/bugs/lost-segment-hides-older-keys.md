@@ -15,6 +15,7 @@ The only stored filter is in the lost object, and a flush spans the namespace. N
 
 ## Fix
 
+No rule for reads can fix it: the remaining objects do not show whether the lost segment replaced or deleted an older key, so any value may be stale.
 It needs a second stored copy of every filter, which is a format change and a further PUT for each segment. That was not implemented.
 
 ## Cost

@@ -15,7 +15,9 @@ No merge passes a run with unconfirmed or overlapping damage, and flushes stop a
 
 ## Fix
 
-Not counting those runs was rejected without a trial: the manifest and the cost of a lookup would have no bound while new segments keep vanishing. Restoring the objects or `--drop-damaged` lets the runs merge.
+Not counting those runs was rejected without a trial: the manifest and the cost of a lookup would have no bound while new segments keep vanishing.
+Recording the damage sooner is unsafe too: overlapping ranges in one run can never be withdrawn, so wrong 404s would become permanent.
+Restoring the objects or `--drop-damaged` lets the runs merge.
 
 ## Cost
 

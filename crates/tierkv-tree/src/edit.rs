@@ -124,6 +124,19 @@ impl Tree {
         Ok(Arc::new(tree))
     }
 
+    /// Returns the table objects that become garbage when [`Self::apply`] turns this version into `next`:
+    /// [`TreeEdit::removed`], and the heat summaries that a concurrent save or compaction step outdated.
+    pub fn list_removed_objects(&self, edit: &TreeEdit, next: &Self) -> BTreeSet<SegmentId> {
+        let uploaded_infos = edit.changes.iter().flat_map(|change| match change {
+            Change::ReplaceHeat { info, .. } => std::slice::from_ref(info),
+            Change::PurgeHeat(purge) => &purge.replacements,
+            _ => &[],
+        });
+        let heat_ids = self.heat.infos.iter().chain(uploaded_infos).map(|info| info.object.id);
+        let is_unnamed = |id: &SegmentId| next.heat.infos.iter().all(|info| info.object.id != *id);
+        heat_ids.filter(is_unnamed).chain(edit.removed.iter().copied()).collect()
+    }
+
     fn is_ordered_by_age(&self) -> bool {
         self.runs.is_sorted_by(|newer, older| newer.last_batch >= older.last_batch)
     }

@@ -295,9 +295,10 @@ fn apply_change(
 ) -> Result<(), EngineError> {
     match change {
         Change::Tree { edit, uploads, flushed_through_batch } => {
-            *tree = tree.apply(edit)?;
+            let next_tree = tree.apply(edit)?;
             uploads.set_named_count(edit.added.len());
-            update.removed_tables.extend(&edit.removed);
+            update.removed_tables.extend(tree.list_removed_objects(edit, &next_tree));
+            *tree = next_tree;
             if let Some(flushed_batch) = *flushed_through_batch {
                 update.is_flushed = true;
                 let flushed_logs = proposal.logs.extract_if(.., |log| log.batch <= flushed_batch);

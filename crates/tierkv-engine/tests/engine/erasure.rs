@@ -6,6 +6,7 @@ use std::time::Duration;
 use tierkv_cache::{CacheDirectory, DiskCache, DiskCacheConfig, MemoryDisk};
 use tierkv_engine::{IngestState, Source};
 use tierkv_format::{Expiry, Record, RecordKind, SegmentId, SegmentKind};
+use tierkv_runtime::instrument::take_probe_counts;
 use tierkv_store::{Condition, Fault, FaultRule, Priority};
 
 use crate::harness::{Cluster, get_reply, sleep_seconds};
@@ -99,6 +100,32 @@ async fn abandoned_upload_is_collected_before_the_next_periodic_scan() {
     assert_eq!(cluster.list_objects("/table/").len(), 2);
     sleep_seconds(25).await;
     assert_eq!(cluster.list_objects("/table/").len(), 1);
+}
+
+/// Merges that discard keys run all the time, so they overlap the periodic saves in both orders.
+#[tokio::test(start_paused = true)]
+async fn heat_summary_that_a_merge_outdates_is_deleted_without_an_orphan_scan() {
+    let mut cluster = Cluster::create(1).await;
+    let directory = CacheDirectory::open(&cluster.env, MemoryDisk::new(1)).await.unwrap();
+    cluster.disk_cache =
+        DiskCache::open(&cluster.env, directory, DiskCacheConfig::new(64 << 20, 1));
+    let node = cluster.take_over().await;
+    for index in 0..3000 {
+        node.set(&format!("key{}", index + 10), "value").await;
+        node.delete(&format!("key{index}")).await;
+        node.namespace.flush_memtable().await.unwrap();
+        node.evict_rows();
+        node.get(&format!("key{}", index + 5)).await;
+    }
+    let probe_counts = take_probe_counts();
+    assert!(!cfg!(debug_assertions) || probe_counts.contains_key("tree.heat_summary_outdated"));
+    sleep_seconds(60).await;
+    let objects = cluster.list_objects("/table/");
+    // The next scan is due within this time.
+    tokio::time::sleep(cluster.config.orphan_scan_interval.get()).await;
+    assert_eq!(node.engine.get_statistics().orphans_total, 0);
+    assert_eq!(cluster.list_objects("/table/"), objects);
+    assert_eq!(node.namespace.get_statistics().retired_object_count, 0);
 }
 
 #[tokio::test(start_paused = true)]

@@ -77,7 +77,7 @@ impl HeatSummaries {
     }
 
     /// Replaces the summaries `removed_ids` with `new`, which was computed at `purge_count`. If keys of
-    /// its range were discarded since then, it is left to the orphan scan.
+    /// its range were discarded since then, `new` is dropped.
     pub fn replace(&mut self, new: &HeatInfo, purge_count: usize, removed_ids: &[SegmentId]) {
         self.infos.retain(|info| !removed_ids.contains(&info.object.id));
         if self.is_outdated(new, purge_count) {

@@ -58,7 +58,7 @@ impl DiscardedKeys {
 pub(crate) struct HeatPurge {
     pub(super) positions: RangeInclusive<Position>,
     pub(super) unaffected_ids: Vec<SegmentId>,
-    pub(super) replacements: Vec<HeatInfo>,
+    pub(crate) replacements: Vec<HeatInfo>,
     /// That of the version from which `replacements` were computed.
     pub(super) purge_count: usize,
 }

@@ -161,10 +161,11 @@ impl Harness {
     }
 
     pub fn publish(&mut self, edit: &TreeEdit) {
-        self.tree = self.tree.apply(edit).unwrap();
-        for id in &edit.removed {
-            self.backend.remove_object(&get_table_key(*id));
+        let next = self.tree.apply(edit).unwrap();
+        for id in self.tree.list_removed_objects(edit, &next) {
+            self.backend.remove_object(&get_table_key(id));
         }
+        self.tree = next;
     }
 
     pub async fn create_flush(

@@ -1,5 +1,6 @@
 //! The heat summary, and the warm-up of owners and standbys.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -108,6 +109,34 @@ async fn summary_keeps_the_rows_of_a_concurrent_flush() {
     harness.reopen_on_disk(&MemoryDisk::new(2), SMALL_CAPACITY_BYTES).await;
     harness.warm_up().await;
     assert_eq!(harness.count_gets(&hot_rows).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_save_and_merge_leave_exactly_the_named_objects() {
+    for is_save_first in [false, true] {
+        let (mut harness, _, _) = create_tree_with_heat(1000).await;
+        let rows = create_rows("value");
+        harness
+            .flush(rows.iter().step_by(7).map(|row| Record::new_tombstone(row.get_key())).collect())
+            .await;
+        for _ in 0..5 {
+            harness
+                .assert_records(&Vec::from_iter(rows.iter().skip(1002).step_by(7).cloned()))
+                .await;
+            harness.context.disk_cache.flush().await;
+        }
+        let mut edits = Vec::new();
+        while let Some(edit) = harness.tree.save_heat(harness.allocator.clone()).await.unwrap() {
+            edits.push(edit);
+        }
+        assert!(!edits.is_empty());
+        let step = harness.run_step(&harness.tree.plan_full_compaction().unwrap()).await;
+        edits.insert(if is_save_first { edits.len() } else { 0 }, step.unwrap().unwrap());
+        edits.iter().for_each(|edit| harness.publish(edit));
+        let named_ids = harness.tree.list_objects().await.unwrap();
+        let named_keys = BTreeSet::from_iter(named_ids.into_iter().map(get_table_key));
+        assert_eq!(BTreeSet::from_iter(harness.backend.list_keys("/table/")), named_keys);
+    }
 }
 
 #[tokio::test(start_paused = true)]
