@@ -18,7 +18,7 @@ pub(crate) enum ReleaseCondition {
     Committed,
     /// The reply comes from the owner of the command's slot.
     Forwarded {
-        /// It may wait for a commit, so the earlier replies of its batch must not wait for it.
+        /// It may wait for a commit or for the client, so the earlier replies of its batch must not wait for it.
         is_behind_write: bool,
     },
 }

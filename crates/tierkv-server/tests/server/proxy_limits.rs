@@ -189,3 +189,53 @@ async fn write_in_an_outage_does_not_wait_for_the_timeout_of_a_later_one() {
     let replies = tokio::time::timeout_at(deadline, client.receive_replies(2)).await.unwrap();
     assert!(replies[1].starts_with("-INDETERMINATE"), "{}", replies[1]);
 }
+
+/// Returns a node with 64 MiB of client buffers, and `read_count` reads of 100 rows of `row_bytes`.
+async fn start_node_with_reads(row_bytes: usize, read_count: usize) -> (Node, Vec<String>) {
+    let config = ServerConfig { client_buffer_bytes: 64 << 20, ..ServerConfig::default() };
+    let (node, mut client) = start_node_with_rows(config, 0).await;
+    for row in 0..100 {
+        client.call(&format!("SETRANGE {row} {row_bytes} {row}")).await;
+    }
+    (node, (0..read_count).map(|index| format!("GET {}", index % 100)).collect())
+}
+
+#[tokio::test(start_paused = true)]
+async fn unread_replies_delay_further_reads() {
+    let (node, reads) = start_node_with_reads(300_000, 600).await;
+    let mut client = node.connect_to_port(Port::Proxy);
+    client.send(&reads).await;
+    sleep(Duration::from_secs(3)).await;
+    let buffer_bytes = node.server.get_statistics().client_buffer_bytes;
+    assert!(buffer_bytes < 20 << 20, "{buffer_bytes}");
+    for index in 0..reads.len() {
+        let reply = client.receive().await;
+        assert_eq!(reply.get(300_001..), Some(&*(index % 100).to_string()), "{reply:.100}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn pipelined_reads_of_many_connections_stay_within_the_client_buffers() {
+    for has_writes in [false, true] {
+        let (node, mut commands) = start_node_with_reads(60_000, 400).await;
+        commands.extend((0..100).filter(|_| has_writes).map(|row| format!("DEL {{{row}}}other")));
+        let mut clients = Vec::from_iter((0..80).map(|_| node.connect_to_port(Port::Proxy)));
+        for client in &mut clients {
+            client.send(&commands).await;
+        }
+        sleep(Duration::from_millis(500)).await;
+        let buffer_bytes = node.server.get_statistics().client_buffer_bytes;
+        assert!(buffer_bytes < 96 << 20, "{buffer_bytes}, has_writes: {has_writes}");
+        let replies = clients[0].receive_replies(commands.len()).await;
+        assert_eq!(replies.iter().find(|reply| reply.starts_with('-')), None);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn connection_whose_reads_wait_for_the_client_closes_after_client_timeout() {
+    let (node, reads) = start_node_with_reads(300_000, 100).await;
+    let mut client = node.connect_to_port(Port::Proxy);
+    client.send(&reads).await;
+    sleep(ServerConfig::default().client_timeout + Duration::from_secs(2)).await;
+    assert_eq!(node.server.get_statistics().counters.client_timeouts_total, 1);
+}

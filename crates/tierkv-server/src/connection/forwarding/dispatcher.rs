@@ -21,6 +21,7 @@ use super::encode_arrival;
 use super::entry_round::{is_answered, send_reads};
 use super::lost_writes::wait_until_settled;
 use super::merge::Merge;
+use super::read_window::{ReadWindow, WindowState};
 use super::remote_watch::RemoteWatch;
 use super::slot_queues::{QueuedCommand, SlotQueues};
 use crate::connection::arrivals::{Arrival, ArrivalTracker};
@@ -46,7 +47,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 /// While an owner slows its writers, a connection has at most this size of unanswered requests.
 const BACKLOG_WINDOW_BYTES: usize = 128 * 1024;
 /// While the client buffers are exhausted, a larger reply to a read is dropped.
-const LARGE_REPLY_BYTES: usize = 64 * 1024;
+pub(super) const LARGE_REPLY_BYTES: usize = 64 * 1024;
 const NO_OWNER_ERROR: &str = "this node reached no owner of the slot in time; see `tierkv status`";
 const UNCOMMITTED_SLOT_ERROR: &str = "an earlier write to the slot is not committed yet";
 
@@ -90,6 +91,8 @@ struct Part {
     wait_start_time: Option<Instant>,
     /// An attempt has found no owner.
     was_held: bool,
+    /// It is a read that waits for room in the [`ReadWindow`].
+    is_postponed: bool,
     hold_deadline: Instant,
     read_deadline: Option<Instant>,
     /// The connection's backlog, extended by the part's own wait.
@@ -215,6 +218,7 @@ pub(crate) struct Dispatcher {
     /// Identifies the connection among the recent writes of every owner.
     client_id: u64,
     queues: SlotQueues<Part>,
+    read_window: ReadWindow,
     continuations: Continuations,
     /// By sequence number.
     split_commands: BTreeMap<u64, SplitCommand>,
@@ -240,6 +244,7 @@ impl Dispatcher {
             worker,
             client_id,
             queues: SlotQueues::default(),
+            read_window: ReadWindow::default(),
             continuations: Continuations::default(),
             split_commands: BTreeMap::new(),
             events: FuturesUnordered::new(),
@@ -253,6 +258,11 @@ impl Dispatcher {
 
     pub fn is_idle(&self) -> bool {
         self.queues.is_empty()
+    }
+
+    /// Returns whether nothing is in flight, and reads wait for room for their replies.
+    pub fn is_waiting_for_client(&self) -> bool {
+        self.read_window.has_postponed_slots() && self.events.is_empty()
     }
 
     pub fn has_hold_timed_out(&self) -> bool {
@@ -290,6 +300,11 @@ impl Dispatcher {
         let (batch, part_count) = (request.batch, parts.len());
         let request_bytes = parts.iter().map(|(_, request)| request.len()).sum();
         let cost = Cost { request_bytes, read_count: if is_write { 0 } else { part_count } };
+        if self.is_idle() {
+            self.read_window.reset_estimate();
+        } else if is_write {
+            self.resume_slots(u64::MAX);
+        }
         let is_behind_write = gate.has_unanswered_write(replies);
         let sequence =
             replies.push_forwarded(CommandLabel::new(request, None), cost, is_behind_write);
@@ -352,6 +367,7 @@ impl Dispatcher {
                 allows_entry_round: is_plain_read,
                 wait_start_time: is_plain_read.then_some(batch.start_time),
                 was_held: false,
+                is_postponed: false,
                 hold_deadline: read_deadline.map_or(hold_deadline, |time| time.min(hold_deadline)),
                 read_deadline,
                 backlog,
@@ -371,6 +387,9 @@ impl Dispatcher {
         arrivals: &ArrivalTracker,
         unsent_bytes: usize,
     ) -> io::Result<bool> {
+        if self.read_window.has_postponed_slots() {
+            self.resume_slots(self.get_window_state(replies, unsent_bytes).end_sequence);
+        }
         let mut has_progress = self.queues.has_ready_slots() && !gate.needs_close_check();
         if has_progress {
             self.send_ready_slots(replies, gate, arrivals, unsent_bytes);
@@ -381,7 +400,7 @@ impl Dispatcher {
         while let Poll::Ready(Some(event)) = self.events.poll_next_unpin(context) {
             has_progress = true;
             let decisions = match event {
-                Event::Response { parts, response, send_time } => {
+                Event::Response { parts, mut response, send_time } => {
                     if response.has_backlog {
                         self.backlog_end_time = Some(Instant::now() + HOLD_TIMEOUT / 4);
                     }
@@ -394,6 +413,7 @@ impl Dispatcher {
                     }
                     // A response that defers commands for its size has answered others.
                     let has_answer = response.results.iter().any(is_answered);
+                    self.limit_replies(&parts, &mut response.results, replies, unsent_bytes);
                     let decide = |(mut part, result): (Part, CommandResult)| {
                         if has_answer && result.outcome() == Outcome::Deferred {
                             part.restart_wait();
@@ -425,6 +445,66 @@ impl Dispatcher {
         Ok(has_progress)
     }
 
+    fn get_window_state(&self, replies: &ReplyQueue, unsent_bytes: usize) -> WindowState {
+        self.read_window.get_state(&self.worker.server, replies, unsent_bytes)
+    }
+
+    /// Makes the postponed slots ready if one of them has a read before `end_sequence`.
+    fn resume_slots(&mut self, end_sequence: u64) {
+        for slot in self.read_window.take_postponed_slots(end_sequence) {
+            self.queues.release_slot(slot);
+        }
+    }
+
+    /// Updates the read window with `results`. While it is restricted, the plain reads that have left it
+    /// lose their replies, and are repeated. They are the last ones of their slots, so the order holds.
+    fn limit_replies(
+        &mut self,
+        parts: &[Part],
+        results: &mut [CommandResult],
+        replies: &ReplyQueue,
+        unsent_bytes: usize,
+    ) {
+        let answers = parts.iter().zip(&*results).filter(|(_, result)| is_answered(result));
+        let reads = answers.filter(|(part, _)| !part.is_write());
+        self.read_window
+            .record_replies(reads.map(|(part, result)| part.cost.read_count * result.reply.len()));
+        let window = self.get_window_state(replies, unsent_bytes);
+        if window.is_restricted && parts.iter().all(|part| part.wait_start_time.is_some()) {
+            for (part, result) in parts.iter().zip(results) {
+                let has_data = is_answered(result) && !result.reply.starts_with(b"-UNAVAILABLE");
+                if has_data && part.sequence >= window.end_sequence {
+                    *result = Outcome::Deferred.into();
+                }
+            }
+        }
+    }
+
+    /// Returns the sequence number from which the leading reads of `slot` must wait for `window`.
+    fn get_read_limit(&mut self, slot: u16, window: WindowState) -> u64 {
+        // A write behind postponed reads could miss its deadline.
+        let is_unlimited = window.end_sequence == u64::MAX
+            || (!window.is_restricted
+                && self.queues.list_waiting_commands(slot).any(|part| part.is_write()));
+        if is_unlimited { u64::MAX } else { window.end_sequence }
+    }
+
+    /// Marks the leading reads of `slot` from `end_sequence` on as postponed. Returns whether that
+    /// includes its first command, so that the slot waits for [`Self::resume_slots`].
+    fn postpone_reads(&mut self, slot: u16, end_sequence: u64, replies: &mut ReplyQueue) -> bool {
+        let reads = self.queues.list_waiting_commands(slot).take_while(|part| !part.is_write());
+        let mut is_slot_postponed = false;
+        for (index, part) in reads.enumerate().filter(|(_, part)| part.sequence >= end_sequence) {
+            part.is_postponed = true;
+            replies.detach_forwarded_read(part.sequence);
+            if index == 0 {
+                self.read_window.postpone_slot(slot, part.sequence);
+                is_slot_postponed = true;
+            }
+        }
+        is_slot_postponed
+    }
+
     fn send_ready_slots(
         &mut self,
         replies: &mut ReplyQueue,
@@ -438,10 +518,20 @@ impl Dispatcher {
         // A response waits for its slowest read, so only reads with similar deadlines share a message.
         let mut messages = BTreeMap::<(u64, bool, Option<u128>), (Arc<Link>, Vec<Part>)>::new();
         let (mut unsent, mut group, mut expired) = (Vec::new(), Vec::new(), Vec::new());
+        let window = self.get_window_state(replies, unsent_bytes);
+        let has_found_no_owner =
+            self.hold_failure_time.is_some_and(|time| now <= time + HOLD_TIMEOUT);
         for slot in self.queues.take_ready_slots() {
+            let end_sequence = self.get_read_limit(slot, window);
+            if end_sequence < u64::MAX && self.postpone_reads(slot, end_sequence, replies) {
+                continue;
+            }
             let namespace = worker.server.slot_map.get_namespace(slot);
             let epoch = worker.server.links.get_epoch(namespace);
-            for mut part in self.queues.take_group(slot) {
+            for mut part in self.queues.take_group(slot, |read| read.sequence < end_sequence) {
+                if std::mem::take(&mut part.is_postponed) && !has_found_no_owner {
+                    part.restart_wait();
+                }
                 if let Some(write) = &mut part.write {
                     write.arrival = arrivals.refresh_arrival(write.arrival);
                 }

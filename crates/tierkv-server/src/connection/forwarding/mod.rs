@@ -6,6 +6,7 @@ mod entry_round;
 mod executor;
 mod lost_writes;
 mod merge;
+mod read_window;
 mod remote_watch;
 mod slot_queues;
 mod slot_reservations;

@@ -47,12 +47,18 @@ impl<C: QueuedCommand> SlotQueues<C> {
 
     /// Removes the leading reads of `slot`, or else everything up to its last write. Reads between
     /// two writes go with them, because a commit for each alternation would exceed `write_timeout`.
-    pub fn take_group(&mut self, slot: u16) -> impl Iterator<Item = C> {
+    /// The leading reads end at the first one for which `may_send_read` is false.
+    pub fn take_group(
+        &mut self,
+        slot: u16,
+        may_send_read: impl Fn(&C) -> bool,
+    ) -> impl Iterator<Item = C> {
         let queue = self.queues.get_mut(&slot).expect("the slot is in flight");
-        let length = match queue.iter().position(C::is_write) {
-            Some(0) => queue.iter().rposition(C::is_write).map_or(0, |index| index + 1),
-            Some(first_write_index) => first_write_index,
-            None => queue.len(),
+        let length = match queue.front().is_some_and(C::is_write) {
+            true => queue.iter().rposition(C::is_write).map_or(0, |index| index + 1),
+            false => {
+                queue.iter().take_while(|read| !read.is_write() && may_send_read(read)).count()
+            }
         };
         queue.drain(..length)
     }

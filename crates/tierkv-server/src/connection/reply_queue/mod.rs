@@ -267,6 +267,16 @@ impl ReplyQueue {
         self.push_running(label, condition, cost)
     }
 
+    /// Lets the earlier replies of its batch leave before the unfinished forwarded read `sequence`.
+    pub(super) fn detach_forwarded_read(&mut self, sequence: u64) {
+        if let ReleaseCondition::Forwarded { is_behind_write: is_detached @ false } =
+            &mut self.entries.get_entry_mut(sequence).condition
+        {
+            *is_detached = true;
+            self.batches.finish_load(sequence);
+        }
+    }
+
     pub(super) fn finish_forwarded(&mut self, sequence: u64, cost: Cost, result: OperationResult) {
         if cost.read_count > 0 && result.as_ref().is_ok_and(|reply| is_load_failure(reply)) {
             self.last_load_failure = Some(Instant::now());

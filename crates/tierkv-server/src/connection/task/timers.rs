@@ -190,7 +190,11 @@ impl<T: Transport> Connection<T> {
     fn is_waiting_for_client(&self) -> bool {
         let has_partial_request =
             self.runner.get_stall() == Stall::Input && self.reader.get_length() > 0;
-        self.session.replies.is_empty() && (has_partial_request || self.output.has_unsent_bytes())
+        if self.session.replies.is_empty() {
+            return has_partial_request || self.output.has_unsent_bytes();
+        }
+        self.session.proxy.as_ref().is_some_and(|proxy| proxy.dispatcher.is_waiting_for_client())
+            && self.output.has_unsent_bytes()
     }
 
     #[cold]
