@@ -262,16 +262,17 @@ pub(crate) async fn finish_read(
     let is_same_reply =
         |left: &Snapshot, right: &Snapshot| render_reply(left) == render_reply(right);
     let result = match (read, deadlines.backlog) {
-        (read @ Read::Pending(_), Some(deadline)) => {
-            // An overdue read is not started, so that it sends no request to the store.
-            if Instant::now() >= deadline {
+        (read, Some(deadline)) => {
+            // An overdue load is not started, so that it sends no request to the store.
+            // A read of rows in RAM fails only if it waits for a commit.
+            if matches!(read, Read::Pending(_)) && Instant::now() >= deadline {
                 return Err(Failure::Overdue);
             }
             Box::pin(timeout_at(deadline, read.wait_for_reply(is_same_reply)))
                 .await
                 .map_err(|_| Failure::Overdue)?
         }
-        (read, _) => read.wait_for_reply(is_same_reply).await,
+        (read, None) => read.wait_for_reply(is_same_reply).await,
     };
     let (namespace, start_time) = (guard.get_namespace().get_id(), deadlines.start_time);
     let snapshot = match result {

@@ -67,7 +67,7 @@ pub(crate) struct ForwardedCommand {
     /// It sets the expiry time for its connection's previous write, which has started or is in this message.
     #[prost(bool, tag = 10)]
     pub is_continuation: bool,
-    /// What the wait at the entry node has left of `read_timeout`. It limits only loads.
+    /// What the wait at the entry node has left of `read_timeout`. It limits loads and waits for a commit.
     #[prost(uint64, optional, tag = 11)]
     pub load_timeout_us: Option<u64>,
 }

@@ -29,6 +29,7 @@ mod monitoring;
 mod network;
 mod pipelines;
 mod proxy;
+mod proxy_deadlines;
 mod proxy_limits;
 mod replica_port;
 mod security;

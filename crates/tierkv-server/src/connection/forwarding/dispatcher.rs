@@ -841,7 +841,7 @@ async fn wait_for_event(
     // The owner enforces the client's read timeout too, and its response keeps the other replies.
     let read_deadline =
         parts.iter().try_fold(send_time, |latest, part| Some(latest.max(part.read_deadline?)));
-    // The owner applies `message_deadline` only to loads, not to a confirmation or a silent link.
+    // The owner applies `message_deadline` to loads and commits, but not to a confirmation or a silent link.
     let response_deadline = message_deadline
         .filter(|_| parts.iter().all(|part| part.wait_start_time.is_some()))
         .map(|time| (time + MIN_RESPONSE_TIMEOUT / 3).max(send_time + MIN_RESPONSE_TIMEOUT));
