@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
@@ -16,7 +16,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, Interval, timeout};
 
-use super::clock::{OffsetEstimator, encode_time};
+use super::clock::{ClockOffset, OffsetEstimator, encode_time};
 use super::framing::{FrameReader, FrameWriter, split_stream};
 use super::inbound::IDLE_HEARTBEAT_INTERVAL;
 use super::message::{Hello, Message, Outcome, Response};
@@ -29,6 +29,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A link fails after this many consecutive checks with an unanswered message and no input.
 const MAX_SILENT_CHECK_COUNT: u32 = 10;
+/// Caps the estimate of the round-trip time, which grows while a link is idle.
+const MAX_ROUND_TRIP_TIME: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum LinkError {
@@ -41,6 +43,19 @@ type ResponseSender = oneshot::Sender<Result<Response, LinkError>>;
 /// The limits of the client connections bound this channel.
 type MessageReceiver = mpsc::UnboundedReceiver<(Message, Option<ResponseSender>)>;
 
+/// What the task of a link publishes.
+struct LinkStatus {
+    has_connected: AtomicBool,
+    round_trip_ns: AtomicI64,
+}
+
+impl LinkStatus {
+    /// The bounds on the clock offset differ by the shortest recent round trip.
+    fn record_offset(&self, offset: ClockOffset) {
+        self.round_trip_ns.store(offset.max_ns.saturating_sub(offset.min_ns), Ordering::Relaxed);
+    }
+}
+
 /// One connection to one process. It never reconnects.
 pub(crate) struct Link {
     pub id: u64,
@@ -48,7 +63,7 @@ pub(crate) struct Link {
     pub process_id: Option<u64>,
     pub witness_cache: WitnessCache,
     pub(super) creation_time: Instant,
-    has_connected: Arc<AtomicBool>,
+    status: Arc<LinkStatus>,
     messages: mpsc::UnboundedSender<(Message, Option<ResponseSender>)>,
 }
 
@@ -57,10 +72,11 @@ impl Link {
     pub(super) fn open(worker: &Arc<Worker>, peer: Option<LinkPeer>) -> Arc<Self> {
         let (server, (messages, receiver)) = (&worker.server, mpsc::unbounded_channel());
         let (env, id) = (&server.env, server.env.next_u64());
-        let has_connected = Arc::new(AtomicBool::new(peer.is_none()));
+        let status =
+            Arc::new(LinkStatus { has_connected: peer.is_none().into(), round_trip_ns: 0.into() });
         match peer {
             Some(peer) => {
-                let task = run_link(server.clone(), id, peer, has_connected.clone(), receiver);
+                let task = run_link(server.clone(), id, peer, status.clone(), receiver);
                 env.spawn_detached(TaskClass::Current, task)
             }
             None => {
@@ -73,7 +89,7 @@ impl Link {
             process_id,
             witness_cache: WitnessCache::default(),
             creation_time: Instant::now(),
-            has_connected,
+            status,
             messages,
         })
     }
@@ -84,7 +100,14 @@ impl Link {
 
     /// Returns until when a message may wait for the connection, or `None` once that is established.
     pub fn get_connect_deadline(&self) -> Option<Instant> {
-        (!self.has_connected.load(Ordering::Relaxed)).then(|| self.creation_time + CONNECT_TIMEOUT)
+        (!self.status.has_connected.load(Ordering::Relaxed))
+            .then(|| self.creation_time + CONNECT_TIMEOUT)
+    }
+
+    /// Returns zero for this node, and before the connection is established.
+    pub fn get_round_trip_time(&self) -> Duration {
+        let round_trip_ns = self.status.round_trip_ns.load(Ordering::Relaxed).max(0);
+        Duration::from_nanos(round_trip_ns.unsigned_abs()).min(MAX_ROUND_TRIP_TIME)
     }
 
     /// Queues `message` at once. The response has one result for each command.
@@ -139,10 +162,10 @@ async fn run_link(
     server: Arc<Server>,
     id: u64,
     peer: LinkPeer,
-    has_connected: Arc<AtomicBool>,
+    status: Arc<LinkStatus>,
     mut receiver: MessageReceiver,
 ) {
-    if let Err(error) = exchange_frames(&server, id, peer, &has_connected, &mut receiver).await {
+    if let Err(error) = exchange_frames(&server, id, peer, &status, &mut receiver).await {
         record_probe("server.link_failed");
         tracing::debug!(address = %peer.address, %error, "outbound peer link closed");
     }
@@ -158,7 +181,7 @@ async fn exchange_frames(
     server: &Server,
     id: u64,
     peer: LinkPeer,
-    has_connected: &AtomicBool,
+    status: &LinkStatus,
     receiver: &mut MessageReceiver,
 ) -> io::Result<()> {
     let mut checks = create_link_timer(server.start_time, id, CHECK_INTERVAL);
@@ -171,11 +194,12 @@ async fn exchange_frames(
         }
     };
     drop(connection);
-    has_connected.store(true, Ordering::Relaxed);
+    status.record_offset(clock.get_offset(read_clock(server)));
+    status.has_connected.store(true, Ordering::Relaxed);
     let state = Mutex::new(OutboundState { clock, unanswered: BTreeMap::new() });
     // Unlike `select!`, this polls only the direction that was woken.
     let mut directions = FuturesUnordered::from_iter([
-        receive_responses(server, peer, reader, checks, &state).left_future(),
+        receive_responses(server, peer, reader, checks, &state, status).left_future(),
         send_messages(server, writer, &state, receiver).right_future(),
     ]);
     directions.next().await.expect("the set is not empty")
@@ -254,6 +278,7 @@ async fn receive_responses(
     mut reader: FrameReader,
     mut checks: Interval,
     state: &Mutex<OutboundState>,
+    status: &LinkStatus,
 ) -> io::Result<()> {
     // Checks are counted, because a pause of this process is no silence of the peer.
     let (mut silent_count, mut idle_count, mut partial_bytes) = (0, 0, 0);
@@ -262,7 +287,9 @@ async fn receive_responses(
             biased;
             response = reader.read_frame() => {
                 (silent_count, idle_count) = (0, 0);
-                state.lock().deliver_response(response?, read_clock(server))?;
+                let (mut state, now_ns) = (state.lock(), read_clock(server));
+                state.deliver_response(response?, now_ns)?;
+                status.record_offset(state.clock.get_offset(now_ns));
             }
             _ = checks.tick() => {
                 check_peer(server, peer)?;

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use tierkv_cluster::NetworkFaults;
 use tierkv_server::Port;
-use tierkv_store::{Fault, FaultRule};
-use tokio::time::{sleep, timeout};
+use tierkv_store::{Fault, FaultRule, Method};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::harness::{Deployment, Node};
+use crate::pipelines::create_cold_deployment;
 
 async fn start_distant_nodes(deployment: &Deployment, one_way_ms: u64) -> [Node; 3] {
     let latency = Duration::from_millis(one_way_ms);
@@ -37,4 +38,37 @@ async fn read_that_waits_for_a_queued_renewal_fails_no_cached_read() {
             assert!(fetch[0] == "$1" && fetch[1].starts_with("-UNAVAILABLE"), "{fetch:?}");
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn client_read_timeout_fails_only_the_cold_row_of_a_distant_owner() {
+    for (one_way_ms, timeout_ms) in [(6, 50), (15, 5)] {
+        let deployment = create_cold_deployment();
+        let [entry, owner, _other] = start_distant_nodes(&deployment, one_way_ms).await;
+        let (tag, mut client) = (owner.find_owned_key(), entry.connect_to_port(Port::Proxy));
+        client.call(&format!("SET {tag}cold {}", "v".repeat(100_000))).await;
+        sleep(Duration::from_secs(5)).await;
+        // The filter in RAM answers this read.
+        let absent_read = format!("GET {tag}absent");
+        assert_eq!(client.call(&absent_read).await, "$null");
+        owner.backend.set_client_faults([FaultRule::new(Fault::Timeout).with_key("/table/")]);
+        client.call(&format!("CLIENT READTIMEOUT {timeout_ms}")).await;
+        let (start_time, cold_read) = (Instant::now(), format!("GET {tag}cold"));
+        client.check_pipeline(&[(&absent_read, "$null"), (&cold_read, "-UNAVAILABLE")]).await;
+        assert!(start_time.elapsed() <= Duration::from_millis(timeout_ms + 4 * one_way_ms + 5));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn client_read_timeout_does_not_count_the_wait_behind_a_write() {
+    let deployment = create_cold_deployment();
+    let [entry, owner, _other] = start_distant_nodes(&deployment, 6).await;
+    let (tag, mut client) = (owner.find_owned_key(), entry.connect_to_port(Port::Proxy));
+    client.call(&format!("SET {tag}cold {}", "v".repeat(100_000))).await;
+    sleep(Duration::from_secs(5)).await;
+    let slow_commits = FaultRule::new(Fault::Latency(Duration::from_millis(500)));
+    owner.backend.set_client_faults([slow_commits.with_method(Method::Put)]);
+    client.call("CLIENT READTIMEOUT 200").await;
+    let commands = [format!("SET {tag} 1"), format!("GET {tag}"), format!("STRLEN {tag}cold")];
+    assert_eq!(client.run_pipeline(&commands).await, ["+OK", "$1", ":100000"]);
 }

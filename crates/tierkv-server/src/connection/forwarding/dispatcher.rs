@@ -7,14 +7,14 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use smallvec::SmallVec;
 use tierkv_commands::{CommandError, CommandId, CommandKind, Protocol};
 use tierkv_format::{Position, get_position_slot};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::continuations::{ChainMember, Continuations, may_apply};
 use super::encode_arrival;
@@ -94,6 +94,8 @@ struct Part {
     /// It is a read that waits for room in the [`ReadWindow`].
     is_postponed: bool,
     hold_deadline: Instant,
+    /// From `CLIENT READTIMEOUT`.
+    read_timeout: Option<Duration>,
     read_deadline: Option<Instant>,
     /// The connection's backlog, extended by the part's own wait.
     backlog: Backlog,
@@ -166,6 +168,12 @@ impl Part {
     /// Discounts the wait so far, which the connection's own writes or large replies have caused.
     fn restart_wait(&mut self) {
         self.wait_start_time = self.wait_start_time.map(|_| Instant::now());
+    }
+
+    /// Starts all timeouts of a read again, because it has waited for a write of its connection.
+    fn restart_timeouts(&mut self) {
+        self.read_deadline = self.read_timeout.map(|timeout| Instant::now() + timeout);
+        self.restart_wait();
     }
 
     fn record_result(&self, result: &OperationResult) {
@@ -369,6 +377,7 @@ impl Dispatcher {
                 was_held: false,
                 is_postponed: false,
                 hold_deadline: read_deadline.map_or(hold_deadline, |time| time.min(hold_deadline)),
+                read_timeout,
                 read_deadline,
                 backlog,
                 write: is_write.then(|| Box::new(create_write_state())),
@@ -699,7 +708,7 @@ impl Dispatcher {
             if let (first, Decision::Finish(_)) = &group[0]
                 && first.is_write()
             {
-                self.queues.list_waiting_commands(first.slot).for_each(Part::restart_wait);
+                self.queues.list_waiting_commands(first.slot).for_each(Part::restart_timeouts);
             }
         }
         let mut decisions = decisions.into_iter().rev().peekable();
@@ -830,6 +839,18 @@ fn decide_loss(parts: Vec<Part>) -> Vec<(Part, Decision)> {
     parts.into_iter().map(decide).collect()
 }
 
+/// Returns once the owner has left a probe unanswered. The first one is sent at `start_time`.
+async fn wait_for_silence(link: &Link, start_time: Instant) {
+    sleep_until(start_time).await;
+    loop {
+        let probe_timeout = RETRY_INTERVAL + 2 * link.get_round_trip_time();
+        if timeout(probe_timeout, link.send_message(Message::default())).await.is_err() {
+            return;
+        }
+        sleep(MIN_RESPONSE_TIMEOUT).await;
+    }
+}
+
 async fn wait_for_event(
     worker: Arc<Worker>,
     link: Arc<Link>,
@@ -838,19 +859,24 @@ async fn wait_for_event(
     send_time: Instant,
     message_deadline: Option<Instant>,
 ) -> Event {
-    // The owner enforces the client's read timeout too, and its response keeps the other replies.
+    // The owner enforces the client's read timeout, and its response keeps the other replies. So that
+    // timeout fails the whole message only if the owner is silent.
     let read_deadline =
         parts.iter().try_fold(send_time, |latest, part| Some(latest.max(part.read_deadline?)));
     // The owner applies `message_deadline` to loads and commits, but not to a confirmation or a silent link.
     let response_deadline = message_deadline
         .filter(|_| parts.iter().all(|part| part.wait_start_time.is_some()))
         .map(|time| (time + MIN_RESPONSE_TIMEOUT / 3).max(send_time + MIN_RESPONSE_TIMEOUT));
-    let result = match read_deadline.into_iter().chain(response_deadline).min() {
-        None => response.await,
-        Some(deadline) => match timeout_at(deadline + RETRY_INTERVAL, response).await {
-            Ok(result) => result,
-            Err(_) => return Event::ReadTimeout(parts),
-        },
+    let silence = OptionFuture::from(read_deadline.map(|time| wait_for_silence(&link, time)));
+    let expiry = OptionFuture::from(
+        response_deadline
+            .map(|time| sleep_until(time + RETRY_INTERVAL + link.get_round_trip_time())),
+    );
+    let result = tokio::select! {
+        biased;
+        result = response => result,
+        Some(()) = silence => return Event::ReadTimeout(parts),
+        Some(()) = expiry => return Event::ReadTimeout(parts),
     };
     let response = match result {
         Ok(response) => response,
