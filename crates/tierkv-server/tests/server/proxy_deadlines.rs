@@ -7,7 +7,7 @@ use tierkv_server::Port;
 use tierkv_store::{Fault, FaultRule, Method};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::harness::{Deployment, Node};
+use crate::harness::{Deployment, Node, get_namespace};
 use crate::pipelines::create_cold_deployment;
 
 async fn start_distant_nodes(deployment: &Deployment, one_way_ms: u64) -> [Node; 3] {
@@ -71,4 +71,45 @@ async fn client_read_timeout_does_not_count_the_wait_behind_a_write() {
     client.call("CLIENT READTIMEOUT 200").await;
     let commands = [format!("SET {tag} 1"), format!("GET {tag}"), format!("STRLEN {tag}cold")];
     assert_eq!(client.run_pipeline(&commands).await, ["+OK", "$1", ":100000"]);
+}
+
+/// Leaves the namespace of `key` without an owner for half a second.
+async fn interrupt_namespace(owner: &Node, key: &str) {
+    let namespaces = owner.cluster.list_owned_namespaces();
+    owner.backend.set_client_faults([FaultRule::new(Fault::Unavailable).with_key("/manifest")]);
+    namespaces.iter().find(|owned| owned.get_id() == get_namespace(key)).unwrap().fence();
+    sleep(Duration::from_millis(500)).await;
+    owner.backend.set_client_faults([]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_behind_large_replies_waits_for_the_next_owner() {
+    for read_count in [15, 60] {
+        let [entry, owner, _other] = start_distant_nodes(&Deployment::default(), 1).await;
+        let (key, mut client) = (owner.find_owned_key(), entry.connect_to_port(Port::Proxy));
+        client.call(&format!("SETRANGE {key} {} x", 1 << 20)).await;
+        client.send(&vec![format!("GET {key}"); read_count]).await;
+        sleep(Duration::from_secs(3)).await;
+        let (replies, ()) = tokio::join!(biased; client.receive_replies(read_count), interrupt_namespace(&owner, &key));
+        assert_eq!(replies.iter().find(|reply| reply.starts_with('-')), None);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn deferred_read_waits_for_the_next_owner() {
+    const READ_COUNT: usize = 500;
+    let [entry, owner, _other] = start_distant_nodes(&Deployment::default(), 10).await;
+    let (key, mut client) = (owner.find_owned_key(), entry.connect_to_port(Port::Proxy));
+    client.call(&format!("SETRANGE {key} 300000 x")).await;
+    client.send(&vec![format!("GET {key}"); READ_COUNT]).await;
+    let receive_replies = async {
+        for index in 0..READ_COUNT {
+            let reply = client.receive().await;
+            assert!(reply.starts_with('$'), "read {index}: {reply}");
+        }
+    };
+    tokio::join!(receive_replies, async {
+        sleep(Duration::from_secs(2)).await;
+        interrupt_namespace(&owner, &key).await;
+    });
 }

@@ -167,7 +167,13 @@ impl Part {
 
     /// Discounts the wait so far, which the connection's own writes or large replies have caused.
     fn restart_wait(&mut self) {
-        self.wait_start_time = self.wait_start_time.map(|_| Instant::now());
+        if self.is_write() {
+            return;
+        }
+        let now = Instant::now();
+        self.wait_start_time = self.wait_start_time.map(|_| now);
+        let hold_timeout = self.wait_start_time.map_or(HOLD_TIMEOUT, |_| READ_HOLD_TIMEOUT);
+        self.hold_deadline = self.read_deadline.into_iter().fold(now + hold_timeout, Instant::min);
     }
 
     /// Starts all timeouts of a read again, because it has waited for a write of its connection.
@@ -708,7 +714,9 @@ impl Dispatcher {
             if let (first, Decision::Finish(_)) = &group[0]
                 && first.is_write()
             {
-                self.queues.list_waiting_commands(first.slot).for_each(Part::restart_timeouts);
+                let waiting_parts = self.queues.list_waiting_commands(first.slot);
+                let parts = group.iter_mut().map(|(part, _)| part).chain(waiting_parts);
+                parts.for_each(Part::restart_timeouts);
             }
         }
         let mut decisions = decisions.into_iter().rev().peekable();
