@@ -36,6 +36,9 @@ pub(crate) struct Message {
     /// All commands are reads, and the entry node asks the witnesses that have this digest (F1).
     #[prost(fixed64, optional, tag = 7)]
     pub witness_digest: Option<u64>,
+    /// Limits the waits for a commit. The arrival time of a renewed expiry command hides its client's timeout.
+    #[prost(uint64, optional, tag = 8)]
+    pub commit_timeout_us: Option<u64>,
 }
 
 #[derive(Clone, prost::Message)]

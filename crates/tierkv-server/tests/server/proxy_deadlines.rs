@@ -113,3 +113,21 @@ async fn deferred_read_waits_for_the_next_owner() {
         interrupt_namespace(&owner, &key).await;
     });
 }
+
+#[tokio::test(start_paused = true)]
+async fn expiry_in_an_outage_does_not_wait_for_the_timeout_of_a_later_write() {
+    let deployment = Deployment::default();
+    let [entry, owner, _other] = start_distant_nodes(&deployment, 1).await;
+    let (key, mut client) = (owner.find_owned_key(), entry.connect_to_port(Port::Proxy));
+    client.call(&format!("HSET {key} a 0")).await;
+    deployment.backend.set_faults([FaultRule::new(Fault::Unavailable)]);
+    client.send(&[format!("HSET {key} a 1")]).await;
+    sleep(Duration::from_millis(5)).await;
+    let start_time = Instant::now();
+    client.send(&[format!("EXPIRE {key} 900")]).await;
+    sleep(Duration::from_millis(2700)).await;
+    client.send(&[format!("HSET {key} b 2")]).await;
+    let replies = client.receive_replies(3).await;
+    assert!(replies.iter().all(|reply| reply.starts_with("-INDETERMINATE")), "{replies:?}");
+    assert!(start_time.elapsed() < Duration::from_millis(4600), "{:?}", start_time.elapsed());
+}

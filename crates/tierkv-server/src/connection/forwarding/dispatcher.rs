@@ -66,6 +66,8 @@ pub(crate) struct Forward {
 
 struct WriteState {
     arrival: Arrival,
+    /// `arrival` without [`Part::renew_timeouts`].
+    client_arrival: Arrival,
     was_overtaken: bool,
     may_return_value: bool,
     chain: ChainMember,
@@ -113,6 +115,13 @@ impl Part {
             write.arrival.time.max(time.checked_sub(write_timeout / 2).unwrap_or(time));
         self.hold_deadline = self.hold_deadline.max(time + HOLD_TIMEOUT);
         true
+    }
+
+    /// Returns when the client needs the reply, if [`Self::renew_timeouts`] has moved the arrival time.
+    fn get_reply_deadline(&self, write_timeout: Duration) -> Option<Instant> {
+        let write = self.write.as_ref()?;
+        (write.arrival.time > write.client_arrival.time)
+            .then(|| write.client_arrival.time + write_timeout * 3 / 2)
     }
 
     /// Returns the part's result if it must not be sent at `now`.
@@ -363,6 +372,7 @@ impl Dispatcher {
         for (index, (slot, request)) in parts.into_iter().enumerate() {
             let mut create_write_state = || WriteState {
                 arrival: batch.arrival,
+                client_arrival: batch.arrival,
                 was_overtaken: false,
                 may_return_value,
                 chain: self.continuations.add_write(write_target, batch),
@@ -549,6 +559,7 @@ impl Dispatcher {
                 }
                 if let Some(write) = &mut part.write {
                     write.arrival = arrivals.refresh_arrival(write.arrival);
+                    write.client_arrival = arrivals.refresh_arrival(write.client_arrival);
                 }
                 let command = part.index.and_then(|_| self.split_commands.get(&part.sequence));
                 let overflow_result = command
@@ -595,7 +606,10 @@ impl Dispatcher {
                 .map(|wait| now + worker.server.config.read_timeout.get().saturating_sub(wait));
             let encode = |part| self.encode_part(part, &link, replies, now, deadline);
             let (client_id, commands) = (self.client_id, parts.iter().map(encode).collect());
-            let message = Message { client_id, commands, ..Message::default() };
+            let commit_timeout_us =
+                (parts.iter().filter_map(|part| part.get_reply_deadline(write_timeout)).min())
+                    .map(|time| (time - now).max(write_timeout / 8).as_micros() as u64);
+            let message = Message { client_id, commands, commit_timeout_us, ..Message::default() };
             let response = match link.process_id.is_some()
                 && parts.iter().all(|part| part.allows_entry_round)
             {

@@ -105,8 +105,11 @@ impl Executor {
         let oldest_time = (message.commands.iter().filter_map(|command| command.arrival))
             .min_by_key(|times| times.time_ns)
             .map(|times| decode_arrival(server.start_time, times, message.clock_offset, now).time);
-        let response_deadline =
-            oldest_time.map(|time| (time + write_timeout * 4 / 3).max(now + write_timeout / 3));
+        let response_deadline = (oldest_time
+            .map(|time| (time + write_timeout * 4 / 3).max(now + write_timeout / 3)))
+        .into_iter()
+        .chain(message.commit_timeout_us.map(|timeout_us| now + Duration::from_micros(timeout_us)))
+        .min();
         let mut run = MessageRun {
             executor: self,
             message: &message,

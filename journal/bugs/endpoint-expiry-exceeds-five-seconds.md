@@ -1,0 +1,22 @@
+# In an outage, the endpoint answered an `EXPIRE` after 5.5 s
+
+- ID: x-core-3
+- State: fixed
+- Found by: an independent model tester of the core
+- Test: `expiry_in_an_outage_does_not_wait_for_the_timeout_of_a_later_write` in `crates/tierkv-server/tests/server/proxy_deadlines.rs`
+
+## Symptom
+
+An `EXPIRE` that had waited for its `HSET` was answered after 5.5 to 6 s if a younger write shared its message. The limit is 5 s.
+
+## Cause
+
+The entry node renews the arrival time of such an `EXPIRE`. The owner derived the deadline of the response from that renewed time.
+
+## Fix
+
+A message with a renewed command limits its commit waits to one and a half `write_timeout` after the true arrival, with at least an eighth of `write_timeout` from its start.
+
+## Cost
+
+A younger write in that message gets `INDETERMINATE` earlier. The message has a new optional field, which owners of earlier releases ignore, so they keep the delay.
