@@ -34,6 +34,8 @@ pub enum Deletion<'a> {
     Field(&'a [u8]),
     /// A version of an erased key ends without a delete, at the entry's time. No import reads it.
     Expiry,
+    /// A key at this position was written during a [`TrackedImport`]. It drops no row of another import.
+    Write,
 }
 
 impl Deletion<'_> {
@@ -49,6 +51,7 @@ impl Deletion<'_> {
             Self::AnyField => 2,
             Self::Field(_) => 3,
             Self::Expiry => 4,
+            Self::Write => 5,
         }
     }
 }
@@ -81,12 +84,19 @@ impl LedgerKey {
         let digest = match deletion {
             Deletion::Field(field) => compute_short_digest(&self.0, b"field", [key.bytes, field]),
             Deletion::Expiry => compute_short_digest(&self.0, b"expiry", [key.bytes]),
+            Deletion::Write => {
+                compute_short_digest(&self.0, b"write", [&key.position.to_le_bytes()[..]])
+            }
             _ => compute_short_digest(&self.0, b"key", [key.bytes]),
         };
         let mut bytes = [deletion.get_tag(); 17];
         bytes[..16].copy_from_slice(&digest);
         let position = make_position(key.get_slot(), (&digest[..]).get_u64_le(), true);
         EntryKey { position, bytes }
+    }
+
+    pub fn compute_write_entry_key(&self, position: Position) -> EntryKey {
+        self.compute_entry_key(Key { position, bytes: &[] }, Deletion::Write)
     }
 
     /// Returns the position of the results of [`Self::compute_row_keys`].
@@ -167,8 +177,15 @@ impl LedgerEntry {
         )
     }
 
+    /// Returns whether this is the entry of a write that no import needs.
+    pub fn is_obsolete_write(self, key: Key<'_>, retention: Retention) -> bool {
+        Deletion::Write.is_kind_of(key) && self.batch < retention.first_tracked_batch
+    }
+
     pub(crate) fn apply_retention(self, key: Key<'_>, retention: Retention) -> Option<Record> {
-        if Deletion::Expiry.is_kind_of(key) {
+        if self.is_obsolete_write(key, retention) {
+            return Some(Record::new_tombstone(key));
+        } else if Deletion::Expiry.is_kind_of(key) {
             let end_ms = self.visible_ms?;
             return match retention.max_ledger_ms {
                 // The version has ended by a clock that is being lowered.
@@ -230,6 +247,21 @@ pub struct LedgerInfo {
     /// source except a mirror. An owner of an earlier release drops it.
     #[prost(uint64, optional, tag = "10")]
     pub migration_floor_ms: Option<u64>,
+    /// Oldest first. An owner of an earlier release drops them, and so ends those imports.
+    #[prost(message, repeated, tag = "11")]
+    pub tracked_imports: Vec<TrackedImport>,
+}
+
+/// An import during which each write adds a [`Deletion::Write`] entry (L9).
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, prost::Message)]
+pub struct TrackedImport {
+    #[prost(fixed64, tag = "1")]
+    pub job_id: u64,
+    /// The entries from this batch on are of writes that were acknowledged after the import started.
+    #[prost(uint64, tag = "2")]
+    pub first_batch: u64,
+    #[prost(uint64, tag = "3")]
+    pub expiry_ms: u64,
 }
 
 /// Every batch through `last_batch` was visible at `visible_ms`.

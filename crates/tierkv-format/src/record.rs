@@ -102,6 +102,8 @@ pub struct Retention {
     pub max_ledger_ms: Option<u64>,
     /// Ledger entries of an earlier expiry are dropped.
     pub erased_before_ms: u64,
+    /// No import needs the ledger entries of the writes in earlier batches.
+    pub first_tracked_batch: u64,
 }
 
 /// A view of one well-formed encoded record.

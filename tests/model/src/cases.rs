@@ -162,6 +162,11 @@ pub fn list_cases() -> Vec<Case> {
     ));
     cases.extend(list_small_cases("streams", crate::streams::Streams, crate::streams::DEFECTS));
     cases.extend(list_small_cases("ledger", crate::ledger::Ledger, crate::ledger::DEFECTS));
+    cases.extend(list_small_cases(
+        "tracked imports",
+        crate::tracked_imports::TrackedImports,
+        crate::tracked_imports::DEFECTS,
+    ));
     cases.extend(list_small_cases("ingest", crate::ingest::Ingest, crate::ingest::DEFECTS));
     cases.extend(list_small_cases("receipts", crate::receipts::Receipts, crate::receipts::DEFECTS));
     cases.extend(list_small_cases("runs", runs::Runs, {

@@ -28,6 +28,7 @@ mod repair;
 mod requests;
 mod runs;
 mod streams;
+mod tracked_imports;
 mod validated_time;
 
 use clap::Parser;

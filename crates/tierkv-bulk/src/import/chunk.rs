@@ -138,6 +138,7 @@ impl Transaction {
         arguments.extend(&filter.keywords);
         arguments.extend(filter.mirror_arguments.iter().map(String::as_bytes));
         arguments.extend(filter.batch_arguments.iter().map(String::as_bytes));
+        arguments.extend(filter.job_id.iter().flat_map(|id| [b"JOB", id.as_bytes()]));
         arguments.extend(wide_row.map(|_| &b"ENCODED"[..]));
         if let Some(expiry_ms) = &expiry_ms {
             arguments.extend([b"PXAT", expiry_ms.as_bytes()]);
@@ -174,6 +175,7 @@ impl Transaction {
 struct Filter {
     source_time_ms: String,
     batch_arguments: Vec<String>,
+    job_id: Option<String>,
     mirror_arguments: Vec<String>,
     keywords: Vec<&'static [u8]>,
 }
@@ -217,6 +219,7 @@ impl ChunkBuilder {
             filter: Filter {
                 source_time_ms: String::new(),
                 batch_arguments: Vec::new(),
+                job_id: None,
                 mirror_arguments: Vec::new(),
                 keywords,
             },
@@ -242,6 +245,11 @@ impl ChunkBuilder {
         self.filter.batch_arguments = (batch.into_iter().chain(branch))
             .flat_map(|(keyword, number)| [keyword.into(), number.to_string()])
             .collect();
+    }
+
+    /// Makes the owners withhold the rows that would replace a write since the start of the import.
+    pub fn keep_concurrent_writes(&mut self) {
+        self.filter.job_id = Some(self.id.get_tracked_job_id().to_string());
     }
 
     /// Makes the following rows those of the live source `mirror_id`.

@@ -23,13 +23,20 @@ pub fn fetch_generation(owners: &OwnerMap<'_>, slot: u16) -> Result<(u16, [u64; 
     Ok((namespace_count, [cleared_batch, start_ms]))
 }
 
+pub fn fetch_slot_map(owners: &OwnerMap<'_>) -> Result<SlotMap> {
+    Ok(SlotMap::new(fetch_generation(owners, 0)?.0))
+}
+
 pub fn fetch_generations(owners: &OwnerMap<'_>) -> Result<Generations> {
-    let (namespace_count, _) = fetch_generation(owners, 0)?;
-    let (slot_map, generations) = (SlotMap::new(namespace_count), Mutex::new(Generations::new()));
-    run_in_parallel(0..namespace_count, CONCURRENT_REQUEST_COUNT, |namespace, _| {
-        let (_, generation) = fetch_generation(owners, *slot_map.get_slots(namespace).start())?;
-        generations.lock().expect("no thread panics").insert(namespace, generation);
-        Ok(())
-    })?;
+    let (slot_map, generations) = (fetch_slot_map(owners)?, Mutex::new(Generations::new()));
+    run_in_parallel(
+        0..slot_map.get_namespace_count(),
+        CONCURRENT_REQUEST_COUNT,
+        |namespace, _| {
+            let (_, generation) = fetch_generation(owners, *slot_map.get_slots(namespace).start())?;
+            generations.lock().expect("no thread panics").insert(namespace, generation);
+            Ok(())
+        },
+    )?;
     Ok(generations.into_inner().expect("no thread panics"))
 }

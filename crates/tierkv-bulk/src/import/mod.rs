@@ -2,7 +2,8 @@
 //!
 //! The input is cut into chunks in a reproducible way, and the rows of one chunk and slot are one
 //! transaction with a request ID. A retry or a resumed import sends the same IDs, so no row is
-//! written twice. The cluster drops each row that was deleted since its source time.
+//! written twice. The cluster drops each row that was deleted since its source time, and
+//! withholds each row that would replace a write since the start of the process.
 
 mod branches;
 mod cell;
@@ -35,7 +36,7 @@ use std::sync::mpsc::sync_channel;
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 
-use self::chunk::{BadRow, Chunk, ChunkBuilder};
+use self::chunk::{BadRow, Chunk, ChunkBuilder, Origin};
 use self::columns::RowMapper;
 use self::ingest::RowEncoder;
 pub use self::ingest::{BulkOptions, ingest_files};
@@ -48,6 +49,7 @@ pub use self::staging::StagedSources;
 use self::state::{ImportId, ImportState};
 pub use self::state_lock::StateLock;
 pub use self::summary::ImportSummary;
+use crate::ingest::OwnerClient;
 use crate::slot_owners::Connect;
 
 fn read_file(file: &InputFile, mapping: &Mapping, mapper: &mut RowMapper<'_>) -> Result<()> {
@@ -70,7 +72,10 @@ fn read_chunks(
     use_chunk: impl FnMut(Chunk) -> Result<()>,
 ) -> Result<()> {
     let (chunk_sender, chunks) = sync_channel(0);
-    let builder = ChunkBuilder::new(id, options.list_filter_keywords(), encoder, chunk_sender);
+    let mut builder = ChunkBuilder::new(id, options.list_filter_keywords(), encoder, chunk_sender);
+    if !options.replace_concurrent_writes {
+        builder.keep_concurrent_writes();
+    }
     let mut mapper = RowMapper::new(builder, &options.mapping, id.start_ms);
     std::thread::scope(|scope| {
         let reader = scope.spawn(move || {
@@ -102,17 +107,58 @@ fn print_bad_rows(
     }
 }
 
+fn print_withheld_rows(mut origins: Vec<Origin>, files: &[InputFile], progress: &ProgressBar) {
+    origins.sort();
+    for Origin { file_index, line } in origins {
+        let path = files[file_index].path.display();
+        progress
+            .suspend(|| eprintln!("{path}:{line}: the key was written after the import started"));
+    }
+}
+
 /// Imports the files, or resumes their import. Bad rows are reported on standard error and skipped.
+/// It blocks, and needs the context of a Tokio runtime.
 pub fn import_files(
     options: &ImportOptions,
+    sources: &StagedSources,
     address: &str,
     connect: &Connect<'_>,
 ) -> Result<ImportSummary> {
     let mut sender = Sender::new(address, connect)?.with_max_rate(options.max_rate);
+    let mut state = ImportState::open(options, &sender.fetch_target()?, None)?;
+    let (is_resumed, job_id) = (state.is_started, state.id.get_tracked_job_id());
+    let tracker = (!options.replace_concurrent_writes)
+        .then(|| OwnerClient::new(connect, address, generations::fetch_slot_map(&sender.owners)?))
+        .transpose()?;
+    let result = (tracker.iter().filter(|_| !is_resumed))
+        .try_for_each(|tracker| tracker.begin_write_tracking(job_id, options.process_start_time))
+        .context(
+            "nothing was imported; a new import would replace the writes before its own start, and \
+             with --replace-concurrent-writes also later ones",
+        )
+        .and_then(|()| tokio::runtime::Handle::current().block_on(sources.copy_sources()))
+        .and_then(|()| send_files(options, &mut sender, &mut state));
+    // An import that wrote nothing leaves no state, which would refuse the corrected command.
+    if result.is_ok() || !(is_resumed || sender.may_have_written()) {
+        state.remove_file()?;
+        if let Some(Err(error)) = tracker.map(|tracker| tracker.end_write_tracking(job_id)) {
+            eprintln!("Some owners keep recording writes until this import expires: {error:#}");
+        }
+    }
+    result.map(|()| state.summary)
+}
+
+fn send_files(
+    options: &ImportOptions,
+    sender: &mut Sender<'_>,
+    state: &mut ImportState,
+) -> Result<()> {
     let files = open_inputs(options, &sender.fetch_target()?)?;
     expired_rows::refuse_expiring_overlap(&files)?;
     // Verifying the files can take hours, so the cluster's time is read afterwards.
-    let mut state = ImportState::open(options, &sender.fetch_target()?, None)?;
+    if !state.is_started {
+        state.id.start_ms = sender.fetch_target()?.unix_ms;
+    }
     state.check_inputs(&files)?;
     state.check_generations(&sender.owners)?;
     if !options.accept_lost_deletes {
@@ -132,8 +178,7 @@ pub fn import_files(
     )?;
     let progress = ProgressBar::new(files.iter().map(|file| file.content_length).sum())
         .with_style(ProgressStyle::with_template("{wide_bar} {percent}% {msg} ETA {eta}")?);
-    let is_resumed = state.is_started;
-    if is_resumed {
+    if state.is_started {
         progress.suspend(|| eprintln!("Resuming after {} rows.", state.summary.row_count));
     }
 
@@ -150,7 +195,9 @@ pub fn import_files(
             state.save_progress()?;
             // A split saves the state, whose summary must count only complete chunks.
             let mut summary = ImportSummary::default();
-            let mut refused_rows = sender.send_chunk(&chunk, &mut summary, Some(&mut state))?;
+            let result = sender.send_chunk(&chunk, &mut summary, Some(state));
+            print_withheld_rows(std::mem::take(&mut sender.withheld_rows), &files, &progress);
+            let mut refused_rows = result?;
             state.summary.add_counts(summary);
             state.split_transactions.clear();
             bad_rows.append(&mut refused_rows);
@@ -164,10 +211,5 @@ pub fn import_files(
         Ok(())
     });
     progress.finish_and_clear();
-    let result = result.and_then(|()| state.check_generations(&sender.owners));
-    // An import that wrote nothing leaves no state, which would refuse the corrected command.
-    if result.is_ok() || !(is_resumed || sender.may_have_written()) {
-        state.remove_file()?;
-    }
-    result.map(|()| state.summary)
+    result.and_then(|()| state.check_generations(&sender.owners))
 }

@@ -63,7 +63,7 @@ pub struct Mapping {
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct ImportOptions {
-    /// A bulk import keeps the writes from this time on.
+    /// An import keeps the writes from this time on.
     #[arg(skip = Instant::now())]
     pub process_start_time: Instant,
     /// Files or directories, local or as s3://BUCKET/KEY, or - for standard input
@@ -85,6 +85,9 @@ pub struct ImportOptions {
     /// Import rows that a later FLUSHALL removed. Keys and fields that were deleted otherwise stay deleted
     #[arg(long)]
     pub(super) undo_flushall: bool,
+    /// Also replace what clients write while the import runs [default: withhold and report such rows]
+    #[arg(long)]
+    pub(super) replace_concurrent_writes: bool,
     /// Import an export without a manifest, as tierkv 0.1.0 wrote. Missing or damaged files go unnoticed
     #[arg(long)]
     pub(super) accept_unverified_export: bool,

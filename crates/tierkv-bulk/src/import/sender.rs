@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, bail};
 use redis::Value;
 
-use super::chunk::{BadRow, Chunk, Transaction};
+use super::chunk::{BadRow, Chunk, Origin, Transaction};
 use super::state::{ImportState, Target};
 use super::summary::{ImportSummary, RowOutcome};
 use crate::slot_owners::{Connect, OwnerMap, RETRIED_CODES};
@@ -56,6 +56,8 @@ pub struct Sender<'a> {
     connect: &'a Connect<'a>,
     seed_address: String,
     pub owners: OwnerMap<'a>,
+    /// The rows that would have replaced a write since the start of the import, until the caller takes them.
+    pub withheld_rows: Vec<Origin>,
     may_have_written: bool,
     /// Zero without a rate limit.
     time_per_row: Duration,
@@ -67,6 +69,7 @@ impl<'a> Sender<'a> {
             connect,
             seed_address: address.into(),
             owners: OwnerMap::fetch(connect, address)?,
+            withheld_rows: Vec::new(),
             may_have_written: false,
             time_per_row: Duration::ZERO,
         })
@@ -158,6 +161,7 @@ impl<'a> Sender<'a> {
                             &chunk.transactions[&slot],
                             &replies,
                             summary,
+                            &mut self.withheld_rows,
                         ));
                         progress_time = Instant::now();
                     }
@@ -278,6 +282,7 @@ fn count_rows(
     transaction: &Transaction,
     replies: &[Value],
     summary: &mut ImportSummary,
+    withheld_rows: &mut Vec<Origin>,
 ) -> Vec<BadRow> {
     let parse_reply = |reply: &Value| match reply {
         Value::Int(count @ 0..) => Ok(RowOutcome::Written { dropped_field_count: *count as u64 }),
@@ -285,13 +290,17 @@ fn count_rows(
         Value::Int(-1) => Ok(RowOutcome::Deleted),
         Value::Int(-2) => Ok(RowOutcome::Flushed),
         Value::Int(-3) => Ok(RowOutcome::Expired),
+        Value::Int(-4) => Ok(RowOutcome::Withheld),
         Value::ServerError(error) => Err(describe_error(error)),
         _ => Err("the reply to IMPORT is malformed".to_owned()),
     };
     let mut refused_rows = Vec::new();
     for (origin, reply) in transaction.origins.iter().zip(replies) {
         match parse_reply(reply) {
-            Ok(outcome) => summary.count_row(outcome),
+            Ok(outcome) => {
+                summary.count_row(outcome);
+                withheld_rows.extend(matches!(outcome, RowOutcome::Withheld).then_some(*origin));
+            }
             Err(cause) => refused_rows.push(BadRow { origin: *origin, cause }),
         }
     }

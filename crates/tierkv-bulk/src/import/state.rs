@@ -43,6 +43,11 @@ impl ImportId {
         self.random
     }
 
+    /// IMPORT accepts only signed 64-bit numbers.
+    pub fn get_tracked_job_id(self) -> u64 {
+        self.random >> 1
+    }
+
     /// Returns a UUIDv7, so that the cluster drops its record after `request_id_retention`. Request
     /// IDs are scoped to a slot, so all transactions of a chunk share one.
     pub fn format_request_id(self, chunk_index: u32) -> String {
@@ -118,6 +123,7 @@ impl ImportState {
                 &target.store_location,
                 &options.mapping,
                 bulk.is_none().then(|| options.list_filter_keywords()),
+                options.replace_concurrent_writes,
                 bulk,
             )),
             input_fingerprint: None,

@@ -11,6 +11,8 @@ pub enum RowOutcome {
     Deleted,
     Flushed,
     Expired,
+    /// It would have replaced a write since the start of the import.
+    Withheld,
     /// The row ran in an earlier attempt, and its reply has been erased.
     Unknown,
 }
@@ -23,6 +25,7 @@ pub struct ImportSummary {
     pub(super) deleted_row_count: u64,
     pub(super) flushed_row_count: u64,
     expired_row_count: u64,
+    withheld_row_count: u64,
     unknown_row_count: u64,
     pub(super) deleted_field_count: u64,
     /// An export may hold rows that were written after the deletes that drop them.
@@ -44,6 +47,7 @@ impl ImportSummary {
         self.deleted_row_count += other.deleted_row_count;
         self.flushed_row_count += other.flushed_row_count;
         self.expired_row_count += other.expired_row_count;
+        self.withheld_row_count += other.withheld_row_count;
         self.unknown_row_count += other.unknown_row_count;
         self.deleted_field_count += other.deleted_field_count;
     }
@@ -56,6 +60,7 @@ impl ImportSummary {
             }
             RowOutcome::Deleted => self.deleted_row_count += 1,
             RowOutcome::Flushed => self.flushed_row_count += 1,
+            RowOutcome::Withheld => self.withheld_row_count += 1,
             RowOutcome::Unknown => self.unknown_row_count += 1,
             RowOutcome::Expired => self.expired_row_count += 1,
         }
@@ -67,6 +72,12 @@ impl ImportSummary {
             "a FLUSHALL after the source time dropped {} rows; if the data is newer than the \
              FLUSHALL, pass its --source-time, or else --undo-flushall",
             self.flushed_row_count
+        );
+        ensure!(
+            self.withheld_row_count == 0,
+            "{} rows were not imported, because their keys were written after the import started; to \
+             replace those writes, import the rows again with --replace-concurrent-writes",
+            self.withheld_row_count
         );
         ensure!(
             !self.has_uncertain_deletes || self.deleted_row_count + self.deleted_field_count == 0,

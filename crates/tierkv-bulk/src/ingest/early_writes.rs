@@ -5,7 +5,7 @@ use std::sync::Mutex;
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
-use redis::Connection;
+use redis::{Connection, FromRedisValue};
 use tierkv_format::{NamespaceId, Position};
 
 use super::owners::{STALL_TIMEOUT, create_command};
@@ -53,8 +53,14 @@ impl OwnerClient<'_> {
         run_in_parallel(groups.into_values(), CONCURRENT_REQUEST_COUNT, |group, _| {
             let mut session = None;
             group.into_iter().try_for_each(|(namespace, ingest_id)| {
-                let bytes = (self.fetch_writes(&mut session, namespace, ingest_id, start_time))
-                    .with_context(|| format!("namespace {namespace}"))?;
+                let bytes: Vec<u8> = (self.send_step_with_start(
+                    &mut session,
+                    "WRITES",
+                    namespace,
+                    ingest_id,
+                    start_time,
+                ))
+                .with_context(|| format!("namespace {namespace}"))?;
                 let (words, rest) = bytes.as_chunks();
                 ensure!(rest.is_empty(), "the reply to TIERKV INGEST WRITES is malformed");
                 let mut positions = positions.lock().expect("no thread panics");
@@ -65,14 +71,16 @@ impl OwnerClient<'_> {
         Ok(positions.into_inner().expect("no thread panics"))
     }
 
+    /// Sends `step` with `id` and the owner's clock at `start_time`.
     /// `session` is a connection, and the clock of its node's process at `start_time`.
-    fn fetch_writes(
+    pub(super) fn send_step_with_start<T: FromRedisValue>(
         &self,
         session: &mut Option<(Connection, u64)>,
+        step: &str,
         namespace: NamespaceId,
-        ingest_id: u64,
+        id: u64,
         start_time: Instant,
-    ) -> Result<Vec<u8>> {
+    ) -> Result<T> {
         let (slot, first_attempt_time) = (self.get_first_slot(namespace), Instant::now());
         let mut query_owner = || {
             let (mut connection, start_us) = match session.take() {
@@ -83,10 +91,10 @@ impl OwnerClient<'_> {
                     (connection, start_us)
                 }
             };
-            let command = create_command("WRITES", namespace, &[ingest_id, start_us]);
-            let bytes = command.query(&mut connection)?;
+            let command = create_command(step, namespace, &[id, start_us]);
+            let reply = command.query(&mut connection)?;
             *session = Some((connection, start_us));
-            anyhow::Ok(bytes)
+            anyhow::Ok(reply)
         };
         loop {
             match query_owner() {

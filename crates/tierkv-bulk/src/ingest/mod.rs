@@ -4,6 +4,7 @@
 mod early_writes;
 mod owners;
 mod sink;
+mod write_tracking;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;

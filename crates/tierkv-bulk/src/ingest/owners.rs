@@ -18,7 +18,7 @@ type Reply = (String, u64, u64);
 
 pub struct OwnerClient<'a> {
     pub(super) owners: OwnerMap<'a>,
-    slot_map: SlotMap,
+    pub(super) slot_map: SlotMap,
     has_stalled: AtomicBool,
 }
 

@@ -3,6 +3,8 @@
 //! Invariant: it reports no deletion to the keyspace, even if it removes a key or fields. Otherwise
 //! one row would drop the later rows of its own source.
 
+use std::collections::BTreeMap;
+
 use tierkv_format::hash::{HashEditor, HashEntry, HashView};
 use tierkv_format::ledger::MIRROR_IDS;
 use tierkv_format::record::MAX_VALUE_BYTES;
@@ -24,6 +26,8 @@ pub enum ImportOutcome {
     /// FLUSHALL ran since the source time.
     Cleared,
     Expired,
+    /// The row would change a key that was written since the start of its import.
+    Withheld,
 }
 
 impl ImportOutcome {
@@ -33,6 +37,7 @@ impl ImportOutcome {
             Self::Deleted => -1,
             Self::Cleared => -2,
             Self::Expired => -3,
+            Self::Withheld => -4,
         }
     }
 }
@@ -63,6 +68,8 @@ pub struct ImportRow<'a> {
     pub source_batch: Option<u64>,
     /// 0 if unknown.
     pub branch_id: u64,
+    /// The import since whose start no write may be replaced.
+    pub job_id: Option<u64>,
     pub accepts_lost_deletes: bool,
     pub ignores_flushall: bool,
     pub mirror_id: Option<u64>,
@@ -141,7 +148,7 @@ impl<'a> ImportRow<'a> {
         let (mut is_encoded, mut is_mirror, mut source_batch) = (false, false, None);
         let (mut source_id, mut mirrored_deletes) =
             (MIRROR_IDS.start, MirroredDeletes::LastingData);
-        let (mut trusts_source, mut branch_id) = (false, 0);
+        let (mut trusts_source, mut branch_id, mut job_id) = (false, 0, None);
         let mode = loop {
             let keyword = take_arguments(&mut rest, 1)?.get(0);
             let is_keyword = |name: &str| keyword.eq_ignore_ascii_case(name.as_bytes());
@@ -170,6 +177,8 @@ impl<'a> ImportRow<'a> {
                 source_batch = Some(take_unsigned(&mut rest)?);
             } else if is_keyword("branch") && source_batch.is_some() {
                 branch_id = take_unsigned(&mut rest)?;
+            } else if is_keyword("job") {
+                job_id = Some(take_unsigned(&mut rest)?);
             } else if is_keyword("encoded") {
                 is_encoded = true;
             } else if is_keyword("fieldpxat") {
@@ -185,6 +194,7 @@ impl<'a> ImportRow<'a> {
         };
         if (mode == Mode::String && rest.len() != 1)
             || (mode != Mode::Merge && !removed_fields.is_empty())
+            || (is_mirror && job_id.is_some())
             || !MIRROR_IDS.contains(&source_id)
         {
             return Err(CommandError::Syntax);
@@ -194,6 +204,7 @@ impl<'a> ImportRow<'a> {
             source_ms,
             source_batch,
             branch_id,
+            job_id,
             accepts_lost_deletes,
             ignores_flushall,
             mirror_id: is_mirror.then_some(source_id),
@@ -229,6 +240,42 @@ impl<'a> ImportRow<'a> {
     pub fn list_fields(&self) -> impl Iterator<Item = &'a [u8]> + use<'a> {
         // `write_row` reports a malformed entry.
         self.fields.list_entries().map_while(|entry| Some(entry.ok()?.field))
+    }
+
+    /// Returns whether [`Self::write_row`] could do more than add missing fields.
+    pub fn may_replace_data(
+        &self,
+        keyspace: &mut dyn Keyspace,
+        dropped_indexes: &[usize],
+    ) -> Result<bool, CommandError> {
+        if self.expiry_ms.is_some_and(|expiry_ms| expiry_ms <= keyspace.get_time_ms()) {
+            return Ok(false);
+        } else if self.mode != Mode::Merge {
+            return Ok(true);
+        }
+        let old = OldValue(keyspace.get(self.key));
+        old.view().map_or(Ok(()), check_record)?;
+        if old.is_present() && self.expiry_ms.is_some() && self.expiry_ms != old.get_expiry_ms() {
+            return Ok(true);
+        }
+        // A field that the row removes has no new entry.
+        let mut new_entries = BTreeMap::new();
+        for entry in self.removed_fields.list_entries() {
+            new_entries.insert(entry?.field, None);
+        }
+        for (index, entry) in self.fields.list_entries().enumerate() {
+            let HashEntry { field, value, expiry_ms } = entry?;
+            if dropped_indexes.binary_search(&index).is_err() {
+                new_entries.insert(field, Some((value, expiry_ms)));
+            }
+        }
+        for entry in old.get_hash()?.iter() {
+            let HashEntry { field, value, expiry_ms } = entry?;
+            if new_entries.get(field).is_some_and(|new| *new != Some((value, expiry_ms))) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Writes the row, without the fields at `dropped_indexes` (ascending) of [`Self::list_fields`].

@@ -98,12 +98,21 @@ impl Namespace {
         since_uptime: Duration,
     ) -> Result<Vec<Position>, IngestError> {
         let ingest = self.find_open_ingest(ingest_id).ok_or(IngestError::Closed)?;
+        self.list_recent_writes(since_uptime, ingest.barrier_batch)
+    }
+
+    /// Returns the positions of the keys that were written from `since_uptime` on, through `last_batch`.
+    pub(crate) fn list_recent_writes(
+        &self,
+        since_uptime: Duration,
+        last_batch: u64,
+    ) -> Result<Vec<Position>, IngestError> {
         let recent_batches = &self.engine.recent_batches;
         let since_time = recent_batches.start_time + since_uptime.min(self.get_uptime());
         if self.ingests.takeover_time >= Some(since_time) {
             return Err(IngestError::UnknownWrites("the namespace has moved to another node"));
         }
-        (recent_batches.list_positions(self.id, since_time, ingest.barrier_batch))
+        (recent_batches.list_positions(self.id, since_time, last_batch))
             .ok_or(IngestError::UnknownWrites("the node has taken too many writes"))
     }
 }

@@ -6,6 +6,7 @@
 mod evidence;
 mod expiry_entries;
 mod timeline;
+mod tracked_imports;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -31,6 +32,8 @@ pub(crate) struct Ledger {
     key: LedgerKey,
     /// False until both manifest objects require [`Feature::DeletionLedger`].
     is_recording: AtomicBool,
+    /// Whether each write adds an entry (L9). It changes only under the lock of `timeline`.
+    is_tracking_writes: AtomicBool,
     /// The number of ingests that are open or about to be.
     barrier_count: AtomicUsize,
     timeline: Mutex<Timeline>,
@@ -89,6 +92,7 @@ impl Ledger {
             engine,
             key,
             barrier_count,
+            is_tracking_writes: tracked_imports::has_tracked_import(manifest).into(),
             is_recording: manifest.ledger.is_some().into(),
             timeline,
             time_missed: Notify::new(),
@@ -197,6 +201,7 @@ impl Ledger {
         let retention_ms = self.engine.get_settings().ledger_retention.as_millis() as u64;
         let mut timeline = self.timeline.lock();
         timeline.record_flushed_batch(proposal.get_flushed_batch());
+        self.remove_expired_imports(&mut timeline, proposal);
         let first_batch = proposal.logs.first().map_or(proposal.last_batch + 1, |log| log.batch);
         // A provisional run is rebuilt from its logs, whose entries have no time.
         let provisional_runs =

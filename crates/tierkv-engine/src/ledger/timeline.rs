@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
 use tierkv_format::Manifest;
-use tierkv_format::ledger::{CommitTime, LedgerEntry, LedgerInfo};
+use tierkv_format::ledger::{CommitTime, LedgerEntry, LedgerInfo, TrackedImport};
 use tierkv_runtime::instrument::is_bug_planted;
 
 /// Above this count, the times of flushed batches are discarded, because their entries hold them.
@@ -86,6 +86,12 @@ pub enum SourceError {
          recorded only after batch {floor_batch}; export the cluster again, or pass --accept-lost-deletes"
     )]
     BelowFloorBatch { last_batch: u64, floor_batch: u64 },
+    #[error(
+        "the writes since the start of the import are no longer known, because it has expired, or \
+         after a repair, a migration or an owner of an earlier release; delete the state file to \
+         start a new import, which replaces those writes"
+    )]
+    UnknownWrites,
 }
 
 pub(super) struct Timeline {
@@ -172,6 +178,18 @@ impl Timeline {
         if let Some(info) = &mut self.info {
             info.migration_floor_ms = info.migration_floor_ms.max(Some(floor_ms));
         }
+    }
+
+    /// Returns `None` while the format has no ledger.
+    pub fn get_tracked_imports(&mut self) -> Option<&mut Vec<TrackedImport>> {
+        Some(&mut self.info.as_mut()?.tracked_imports)
+    }
+
+    /// Returns whether every entry from `batch` on is still stored.
+    pub fn is_complete_from_batch(&self, batch: u64) -> bool {
+        self.info.as_ref().is_some_and(|info| {
+            info.floor_ms.is_some() && info.floor_batch.is_some_and(|floor| floor < batch)
+        })
     }
 
     pub fn record_queued_clear(&mut self, batch: u64) {

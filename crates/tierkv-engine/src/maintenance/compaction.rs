@@ -56,6 +56,13 @@ impl Namespace {
             ledger_floor_ms: floor_ms.min(retention_start_ms).min(manifest.erased_before_ms),
             max_ledger_ms: None,
             erased_before_ms: manifest.erased_before_ms,
+            // The swap that flushes an import's first entry also lists that import.
+            first_tracked_batch: (manifest
+                .ledger
+                .iter()
+                .flat_map(|ledger| &ledger.tracked_imports))
+            .map(|import| import.first_batch)
+            .fold(manifest.get_flushed_batch() + 1, u64::min),
             reply_cutoff_ms: manifest
                 .clock_ms
                 .saturating_sub(settings.get_reply_retention_ms())

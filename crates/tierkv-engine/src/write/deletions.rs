@@ -1,7 +1,7 @@
 //! A transaction's use of the deletion ledger: adding entries, and filtering imported rows.
 
 use tierkv_format::ledger::{Deletion, LedgerEntry};
-use tierkv_format::{Expiry, Key, OwnedKey, RecordKind};
+use tierkv_format::{Expiry, Key, OwnedKey, Position, RecordKind};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 
 use super::inputs::Input;
@@ -15,13 +15,21 @@ use crate::namespace::Namespace;
 pub(super) struct Deletions<'a> {
     ledger: &'a Ledger,
     has_deleted_field: bool,
+    /// The transaction writes the rows of a tracked import, which add no entry.
+    has_tracked_row: bool,
     mirror_id: Option<u64>,
     source_error: Option<SourceError>,
 }
 
 impl<'a> Deletions<'a> {
     pub fn new(ledger: &'a Ledger) -> Self {
-        Self { ledger, has_deleted_field: false, mirror_id: None, source_error: None }
+        Self {
+            ledger,
+            has_deleted_field: false,
+            has_tracked_row: false,
+            mirror_id: None,
+            source_error: None,
+        }
     }
 
     pub fn get_source_error(&self) -> Option<SourceError> {
@@ -60,6 +68,13 @@ impl ImportedFields {
 }
 
 impl Namespace {
+    /// Makes `request` load what [`Transaction::is_written_during_import`] needs.
+    pub fn declare_tracked_row(&self, request: &mut WriteRequest, key: Key<'_>) {
+        let entry_key = self.ledger.get_key().compute_write_entry_key(key.position);
+        request.read_keys.push(entry_key.view().to_owned_key());
+        request.size_bytes += 2 * size_of_val(&entry_key);
+    }
+
     /// Makes `request` load what [`Transaction::filter_row`] needs for the same arguments.
     pub fn declare_imported_row<'a>(
         &self,
@@ -135,6 +150,45 @@ impl Transaction<'_> {
         let entry = LedgerEntry { batch: u64::MAX, visible_ms: None, receipt_ms, mirror_id };
         self.add_write(entry.to_record(ledger_key.compute_entry_key(key, deletion).view()));
         true
+    }
+
+    /// Adds an entry for each written key while an import is tracked (L9).
+    #[inline]
+    pub(super) fn record_tracked_writes(&mut self) {
+        if self.deletions.ledger.is_tracking_writes() && !self.deletions.has_tracked_row {
+            self.add_write_entries(self.list_written_data_positions());
+        }
+    }
+
+    pub(crate) fn add_write_entries(&mut self, positions: Vec<Position>) {
+        let entry =
+            LedgerEntry { batch: u64::MAX, visible_ms: None, receipt_ms: None, mirror_id: None };
+        for position in positions {
+            let entry_key = self.deletions.ledger.get_key().compute_write_entry_key(position);
+            if self.has_memory_for_write() {
+                self.add_write(entry.to_record(entry_key.view()));
+            }
+        }
+    }
+
+    /// Returns whether `key` was written since the start of import `job_id`. If that is unknown, the
+    /// whole request fails.
+    pub fn is_written_during_import(&mut self, key: Key<'_>, job_id: u64) -> bool {
+        let ledger = self.deletions.ledger;
+        self.deletions.has_tracked_row = true;
+        let first_batch = match ledger.get_first_tracked_batch(job_id, self.get_time_ms()) {
+            Ok(batch) => batch,
+            Err(error) => {
+                self.deletions.source_error = Some(error);
+                return true;
+            }
+        };
+        self.get(ledger.get_key().compute_write_entry_key(key.position).view()).is_some_and(
+            |record| {
+                let entry = LedgerEntry::from_record(record).ok().flatten();
+                entry.is_none_or(|entry| entry.batch >= first_batch)
+            },
+        )
     }
 
     pub fn delete(&mut self, key: Key<'_>) {

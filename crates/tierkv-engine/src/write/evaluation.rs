@@ -136,6 +136,7 @@ impl Writer {
             transaction.get(watch.key.view());
         }
         let reply = evaluate(transaction);
+        transaction.record_tracked_writes();
         if let Some(error) = transaction.limit_error.take() {
             return Err(error);
         } else if let Some(misuse) = transaction.misuse.get() {

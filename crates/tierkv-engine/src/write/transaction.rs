@@ -252,6 +252,12 @@ impl<'a> Transaction<'a> {
         positions.filter(|position| !is_request(*position))
     }
 
+    pub(super) fn list_written_data_positions(&self) -> Vec<Position> {
+        let versions = self.versions.iter().filter(|version| version.is_written);
+        let positions = versions.map(|version| version.get_key().position);
+        positions.filter(|position| !is_request(*position)).collect()
+    }
+
     /// Ends the transaction. Also returns the buffer that each [`Difference`] refers to.
     #[inline]
     pub(super) fn take_writes(&mut self) -> (impl Iterator<Item = Version>, &[u8]) {

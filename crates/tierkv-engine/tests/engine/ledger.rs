@@ -472,3 +472,93 @@ async fn deletion_of_many_fields_drops_only_those_fields() {
     let expected = format!("{:?}", RowFilter::Keep { dropped_indexes: vec![0, 2] });
     assert_eq!(get_reply(node.namespace.submit(import)).await.unwrap(), expected);
 }
+
+const JOB_ID: u64 = 7;
+
+async fn begin_tracked_import(node: &Node) {
+    sleep_seconds(1).await;
+    node.namespace.begin_tracked_import(JOB_ID, node.namespace.get_uptime()).await.unwrap();
+}
+
+/// Returns `None` if the row is refused.
+async fn is_written_during_import(node: &Node, key: &str) -> Option<bool> {
+    let mut request = node.create_request(key, |transaction, key| {
+        transaction.is_written_during_import(key, JOB_ID).to_string()
+    });
+    node.namespace.declare_tracked_row(&mut request, node.hash_key(key));
+    match get_reply(node.namespace.submit(request)).await {
+        Err(WriteError::Source(SourceError::UnknownWrites)) => None,
+        reply => Some(reply.unwrap() == "true"),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_during_an_import_stay_known_through_takeovers() {
+    let cluster = create_cluster(FeatureSet::STABLE).await;
+    let node = cluster.take_over().await;
+    node.set("earlier", "value").await;
+    sleep_seconds(1).await;
+    let start_uptime = node.namespace.get_uptime();
+    node.set("visible", "value").await;
+    let queued = node.submit_write("queued", Some("value"), None);
+    node.namespace.begin_tracked_import(JOB_ID, start_uptime).await.unwrap();
+    get_reply(queued).await.unwrap();
+    let successor = cluster.take_over().await;
+    assert!(successor.namespace.begin_tracked_import(JOB_ID + 1, Duration::ZERO).await.is_err());
+    successor.set("later", "value").await;
+    let node = cluster.take_over().await;
+    for key in ["earlier", "visible", "queued", "later"] {
+        assert_eq!(is_written_during_import(&node, key).await, Some(key != "earlier"), "{key}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn import_is_refused_once_a_write_may_lack_its_entry() {
+    let edits: [fn(&mut LedgerInfo); 3] = [
+        |info| info.tracked_imports.clear(),
+        |info| info.tracked_imports.iter_mut().for_each(|import| import.expiry_ms = 1),
+        |info| info.floor_ms = None,
+    ];
+    for edit in edits {
+        let cluster = create_cluster(FeatureSet::STABLE).await;
+        let node = cluster.take_over().await;
+        begin_tracked_import(&node).await;
+        node.set("key", "value").await;
+        edit_ledger_info(&cluster, edit);
+        let node = cluster.take_over().await;
+        sleep_seconds(3).await;
+        assert_eq!(is_written_during_import(&node, "other").await, None);
+    }
+
+    let mut cluster = create_cluster(FeatureSet::STABLE).await;
+    cluster.config.default_settings.ledger_retention = Duration::from_secs(300);
+    let node = cluster.take_over().await;
+    begin_tracked_import(&node).await;
+    node.set("key", "value").await;
+    sleep_seconds(450).await;
+    assert_ne!(is_written_during_import(&node, "key").await, Some(false));
+}
+
+#[tokio::test(start_paused = true)]
+async fn entries_of_writes_last_only_as_long_as_their_import() {
+    let cluster = create_cluster(FeatureSet::STABLE).await;
+    let node = cluster.take_over().await;
+    let count_entries = async |key| {
+        node.set(key, "value").await;
+        node.namespace.flush_memtable().await.unwrap();
+        let head = tierkv_engine::read_head(node.engine.get_store(), 0).await.unwrap();
+        let parts = head.manifest.tree.runs.iter().flat_map(|run| &run.parts);
+        parts.map(|part| part.summary.request_count).sum::<u64>()
+    };
+    begin_tracked_import(&node).await;
+    assert_eq!(count_entries("during").await, 1);
+    node.set("during", "overwritten").await;
+    sleep_seconds(200).await;
+    assert_eq!(is_written_during_import(&node, "during").await, Some(true));
+    node.namespace.end_tracked_import(JOB_ID).await.unwrap();
+    assert!(count_entries("during").await <= 1);
+    sleep_seconds(200).await;
+    assert_eq!(count_entries("after").await, 0);
+    let head = tierkv_engine::read_head(node.engine.get_store(), 0).await.unwrap();
+    assert_eq!(head.manifest.get_floor_batch(), 0);
+}

@@ -36,12 +36,11 @@ pub(super) fn declare_import(
     request: &mut WriteRequest,
 ) {
     if let Ok(row) = ImportRow::parse(arguments) {
-        namespace.declare_imported_row(
-            request,
-            hasher.hash_key(row.key),
-            get_source(&row),
-            row.list_fields(),
-        );
+        let key = hasher.hash_key(row.key);
+        if row.job_id.is_some() {
+            namespace.declare_tracked_row(request, key);
+        }
+        namespace.declare_imported_row(request, key, get_source(&row), row.list_fields());
     }
 }
 
@@ -63,7 +62,14 @@ fn import_row(
     let row = ImportRow::parse(arguments)?;
     let key = keyspace.hasher.hash_key(row.key);
     let filter = keyspace.transaction.filter_row(key, get_source(&row), row.list_fields());
+    let is_written =
+        row.job_id.is_some_and(|job_id| keyspace.transaction.is_written_during_import(key, job_id));
     match (filter, row.mirror_id) {
+        (RowFilter::Keep { dropped_indexes }, _)
+            if is_written && row.may_replace_data(keyspace, &dropped_indexes)? =>
+        {
+            Ok(ImportOutcome::Withheld)
+        }
         (RowFilter::Keep { dropped_indexes }, Some(mirror_id)) => {
             mirror_row(&row, mirror_id, keyspace, &dropped_indexes)
         }

@@ -24,7 +24,8 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 const SYNTAX_ERROR: Refusal = Refusal::Fixed(
     "ERR expected TIERKV INGEST BEGIN namespace job-id source-time-ms [ACCEPTLOST] [IGNOREFLUSH], \
      COMMIT namespace job-id ingest-id object-id length checksum [batch branch-id], ABORT namespace ingest-id, \
-     CLOCK namespace, RAISEFLOOR namespace, or WRITES namespace ingest-id since-us",
+     CLOCK namespace, RAISEFLOOR namespace, WRITES namespace ingest-id since-us, \
+     TRACK namespace job-id since-us, or UNTRACK namespace job-id",
 );
 
 enum Step {
@@ -34,6 +35,8 @@ enum Step {
     Clock,
     RaiseFloor,
     Writes { ingest_id: u64, since_uptime: Duration },
+    Track { job_id: u64, since_uptime: Duration },
+    Untrack { job_id: u64 },
 }
 
 fn parse_step(arguments: Arguments<'_>) -> Option<(NamespaceId, Step)> {
@@ -64,6 +67,11 @@ fn parse_step(arguments: Arguments<'_>) -> Option<(NamespaceId, Step)> {
             let since_uptime = Duration::from_micros(parse_number(5)?);
             Step::Writes { ingest_id: parse_number(4)?, since_uptime }
         }
+        ("track", 6) => {
+            let since_uptime = Duration::from_micros(parse_number(5)?);
+            Step::Track { job_id: parse_number(4)?, since_uptime }
+        }
+        ("untrack", 5) => Step::Untrack { job_id: parse_number(4)? },
         _ => return None,
     };
     Some((parse_number(3)?.try_into().ok()?, step))
@@ -92,6 +100,14 @@ async fn run_step(
         },
         Step::Abort { ingest_id } => {
             namespace.abort_ingest(ingest_id).await?;
+            ("closed", [0, 0])
+        }
+        Step::Track { job_id, since_uptime } => {
+            namespace.begin_tracked_import(job_id, since_uptime).await?;
+            ("open", [0, 0])
+        }
+        Step::Untrack { job_id } => {
+            namespace.end_tracked_import(job_id).await?;
             ("closed", [0, 0])
         }
         Step::Clock => ("clock", [namespace.get_uptime().as_micros() as u64, 0]),

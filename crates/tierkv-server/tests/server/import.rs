@@ -319,3 +319,66 @@ async fn mirror_records_the_deletion_of_expiring_data_unless_it_may_be_an_expiry
     ];
     node.connect().check_pipeline(&steps).await;
 }
+
+/// Returns the clock for `TIERKV INGEST TRACK`.
+async fn read_uptime_us(client: &mut Client) -> u64 {
+    sleep(Duration::from_millis(1)).await;
+    let reply = client.call("TIERKV INGEST CLOCK 0").await;
+    let mut numbers = reply.split(|character: char| !character.is_ascii_digit());
+    numbers.find_map(|text| text.parse().ok().filter(|number| *number >= 1000)).unwrap()
+}
+
+async fn send_to_all_namespaces(node: &Node, client: &mut Client, step: &str, arguments: &str) {
+    for namespace in 0..node.cluster.list_owned_namespaces().len() {
+        let reply = client.call(&format!("TIERKV INGEST {step} {namespace} {arguments}")).await;
+        assert!(!reply.starts_with('-'), "{reply}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn row_of_a_tracked_import_changes_no_data_of_a_key_that_was_written_since_its_start() {
+    let node = start_single_node(ServerConfig::default()).await;
+    let mut client = node.connect();
+    client.check_pipeline(&[("HSET earlier a 1", ":1"), ("HSET expiring a 1", ":1")]).await;
+    let start_us = read_uptime_us(&mut client).await;
+    client.check_pipeline(&[("SET early 1", "+OK")]).await;
+    for job_id in [7, 8] {
+        send_to_all_namespaces(&node, &mut client, "TRACK", &format!("{job_id} {start_us}")).await;
+    }
+    client.check_pipeline(&[("HSET hash a 1", ":1"), ("EXPIRE expiring 1000", ":1")]).await;
+    for _ in 0..2 {
+        let steps = [
+            ("SET queued 1", "+OK"),
+            ("IMPORT queued 0 JOB 7 STRING 2", ":-4"),
+            ("IMPORT early 0 JOB 7 STRING 2", ":-4"),
+            ("IMPORT early 0 JOB 7 PXAT 1 STRING 2", ":-3"),
+            ("IMPORT expiring 0 JOB 7 REPLACE a 1", ":-4"),
+            ("IMPORT hash 0 JOB 7 MERGE a 2 c 2", ":-4"),
+            ("IMPORT hash 0 JOB 7 REMOVE 1 a MERGE c 2", ":-4"),
+            ("IMPORT hash 0 JOB 7 PXAT 9000000000000 MERGE c 2", ":-4"),
+            ("IMPORT hash 0 JOB 7 REPLACE", ":-4"),
+            ("IMPORT hash 0 JOB 7 REMOVE 1 c MERGE a 1 b 2", ":0"),
+            ("HLEN hash", ":2"),
+            ("IMPORT earlier 0 JOB 8 MERGE a 2", ":0"),
+            ("IMPORT earlier 0 JOB 7 MERGE a 3", ":0"),
+            ("IMPORT earlier 0 JOB 7 REPLACE a 4", ":0"),
+        ];
+        client.check_pipeline(&steps).await;
+        flush_memtables(&node).await;
+    }
+
+    // The entries of one import do not apply to a later one, and its end does not end the others.
+    let start_us = read_uptime_us(&mut client).await;
+    send_to_all_namespaces(&node, &mut client, "TRACK", &format!("9 {start_us}")).await;
+    send_to_all_namespaces(&node, &mut client, "UNTRACK", "7").await;
+    flush_memtables(&node).await;
+    let reply = client.call("IMPORT new 0 JOB 7 STRING 2").await;
+    assert!(reply.contains("no longer known"), "{reply}");
+    let steps = [
+        ("IMPORT hash 0 JOB 9 MERGE a 2", ":0"),
+        ("SET new 1", "+OK"),
+        ("IMPORT new 0 JOB 9 STRING 2", ":-4"),
+        ("IMPORT new 0 STRING 2", ":0"),
+    ];
+    client.check_pipeline(&steps).await;
+}

@@ -121,10 +121,7 @@ pub fn run_import(mut args: ImportArgs, main_time: Instant) -> Result<()> {
                 &connect,
             )?
         }
-        _ => {
-            runtime.block_on(sources.copy_sources())?;
-            import_files(&args.options, &args.address, &connect)?
-        }
+        _ => import_files(&args.options, &sources, &args.address, &connect)?,
     };
     print_line(summary)?;
     if args.warm {

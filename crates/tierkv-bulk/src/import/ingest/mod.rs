@@ -52,6 +52,10 @@ pub fn ingest_files(
         options.max_rate.is_none(),
         "--max-rate does not apply to --bulk, which sends no rows; lower --threads instead"
     );
+    ensure!(
+        !options.replace_concurrent_writes,
+        "--replace-concurrent-writes does not apply to --bulk, which keeps every write since its start"
+    );
     let (runtime, sender) = (Handle::current(), Sender::new(address, connect)?);
     let cluster = runtime.block_on(read_cluster_record(&store))?;
     let namespaces = bulk.list_namespaces(cluster.namespace_count)?;

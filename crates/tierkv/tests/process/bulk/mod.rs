@@ -202,6 +202,8 @@ fn parquet_columns_become_fields_or_a_string() {
 #[test]
 fn resumed_import_keeps_a_key_deleted_that_it_had_written() {
     const ROW_COUNT: usize = 12_000;
+    // Otherwise the import would wait for the store before it sends a chunk.
+    const ARGUMENTS: &str = "rows.csv --replace-concurrent-writes";
     let (cluster, directory) = (Cluster::start(1, 1, ""), TempDir::new().unwrap());
     // One hash tag makes each chunk one transaction of 4,096 rows.
     let rows: String = (0..ROW_COUNT).map(|index| format!("{{tag}}{index},{index}\n")).collect();
@@ -211,7 +213,7 @@ fn resumed_import_keeps_a_key_deleted_that_it_had_written() {
 
     // The import is killed while its first chunk is queued, so its state shows no progress.
     cluster.store.set_faults(serde_json::json!([{"fault": "unavailable", "methods": ["PUT"]}]));
-    let mut command = create_import(&cluster, directory.path(), "rows.csv");
+    let mut command = create_import(&cluster, directory.path(), ARGUMENTS);
     command.stdout(Stdio::null());
     let import = Process::spawn(command).unwrap();
     wait_until("the first chunk is queued", || {
@@ -222,11 +224,14 @@ fn resumed_import_keeps_a_key_deleted_that_it_had_written() {
     wait_until("the first chunk applies", || connection.exists("{tag}7").unwrap_or(false));
     assert!(connection.del::<_, bool>("{tag}7").unwrap() && state_file.exists());
 
-    let error =
-        run_to_error(&mut create_import(&cluster, directory.path(), "rows.csv --key-prefix other"));
+    let error = run_to_error(&mut create_import(
+        &cluster,
+        directory.path(),
+        &format!("{ARGUMENTS} --key-prefix other"),
+    ));
     assert!(error.contains("unfinished import"), "{error}");
     let other_cluster = Cluster::start(1, 1, "");
-    let error = run_to_error(&mut create_import(&other_cluster, directory.path(), "rows.csv"));
+    let error = run_to_error(&mut create_import(&other_cluster, directory.path(), ARGUMENTS));
     assert!(error.contains("unfinished import"), "{error}");
 
     // The content changes, but not the length or the modification time.
@@ -235,12 +240,12 @@ fn resumed_import_keeps_a_key_deleted_that_it_had_written() {
     let modification_time = file.metadata().unwrap().modified().unwrap();
     file.write_all_at(b"key,b", 0).unwrap();
     file.set_modified(modification_time).unwrap();
-    let error = run_to_error(&mut create_import(&cluster, directory.path(), "rows.csv"));
+    let error = run_to_error(&mut create_import(&cluster, directory.path(), ARGUMENTS));
     assert!(error.contains("unfinished import"), "{error}");
     file.write_all_at(b"key,a", 0).unwrap();
 
     assert_eq!(
-        run_to_success(&mut create_import(&cluster, directory.path(), "rows.csv")),
+        run_to_success(&mut create_import(&cluster, directory.path(), ARGUMENTS)),
         format_summary(ROW_COUNT, 0, 0)
     );
     assert!(!connection.exists::<_, bool>("{tag}7").unwrap() && !state_file.exists());

@@ -36,7 +36,10 @@ impl Fixture {
 
     /// Returns an import that waits for its standard input.
     fn start_piped_import(&self, arguments: &str) -> Process {
-        let mut command = create_import(&self.cluster, self.directory.path(), arguments);
+        self.start_piped_command(create_import(&self.cluster, self.directory.path(), arguments))
+    }
+
+    fn start_piped_command(&self, mut command: Command) -> Process {
         command.stdin(Stdio::piped());
         let import = Process::spawn(command).unwrap();
         let copy = self.directory.path().join(format!("{STATE_FILE}.sources/0/stdin"));
@@ -68,15 +71,67 @@ fn write_while_a_bulk_import_copies_its_input_wins() {
     fixture.assert_hash("b", "v=imported");
 }
 
-/// Known issue: journal/bugs/plain-import-replaces-concurrent-writes.md
+/// Returns the exit code and the errors of a plain import of `text`, which follows `run_meanwhile`.
+fn run_plain_import_after(
+    fixture: &mut Fixture,
+    options: &str,
+    text: &str,
+    run_meanwhile: impl FnOnce(&mut Fixture),
+) -> (Option<i32>, String) {
+    let errors = fixture.directory.path().join("errors");
+    let arguments = format!("- --format csv{options}");
+    let mut command = create_import(&fixture.cluster, fixture.directory.path(), &arguments);
+    command.stderr(std::fs::File::create(&errors).unwrap());
+    let mut import = fixture.start_piped_command(command);
+    run_meanwhile(fixture);
+    import.child.stdin.take().unwrap().write_all(text.as_bytes()).unwrap();
+    let status = import.wait_for_exit(WAIT_TIMEOUT).unwrap();
+    (status.code(), std::fs::read_to_string(errors).unwrap())
+}
+
 #[test]
-#[should_panic(expected = "key concurrent")]
 fn write_while_a_plain_import_copies_its_input_wins() {
-    let fixture = Fixture::start();
-    fixture.import_standard_input("- --format csv", "key,v\nconcurrent,imported\n", || {
+    let mut fixture = Fixture::start();
+    fixture.run_command("HSET earlier v written");
+    let text = "key,v\nconcurrent,new\nearlier,first\nearlier,new\ncounted,new\nrestarted,new\n";
+    let (code, errors) = run_plain_import_after(&mut fixture, "", text, |fixture| {
         fixture.run_command("HSET concurrent v written");
+        fixture.run_command("HINCRBY counted count 1");
+        fixture.cluster.kill_all_nodes();
+        fixture.cluster.start_all_nodes();
+        fixture.run_command("HSET restarted v written");
     });
     fixture.assert_hash("concurrent", "v=written");
+    fixture.assert_hash("restarted", "v=written");
+    fixture.assert_hash("earlier", "v=new");
+    fixture.assert_hash("counted", "count=1 v=new");
+    assert_eq!(code, Some(1));
+    for expected in ["stdin:2: the key was written", "stdin:6: the key", "2 rows were not imported"]
+    {
+        assert!(errors.contains(expected), "{errors}");
+    }
+
+    let option = " --replace-concurrent-writes";
+    let (code, errors) = run_plain_import_after(&mut fixture, option, text, |fixture| {
+        fixture.run_command("HSET concurrent v written");
+    });
+    assert_eq!(code, Some(0), "{errors}");
+    fixture.assert_hash("concurrent", "v=new");
+}
+
+#[test]
+fn resumed_plain_import_keeps_the_writes_since_its_first_start() {
+    let fixture = Fixture::start();
+    // The hash tag ends the first chunk after 4,096 rows, and the bad row stops the second.
+    let rows: String = (0..5000).map(|index| format!("{{tag}}{index},new\n")).collect();
+    fixture.write_file("rows.csv", format!("key,v\n{rows},1\n"));
+    fixture.assert_import_fails("rows.csv --max-bad-rows 0", "--max-bad-rows");
+    fixture.run_command("HSET {tag}4999 v written");
+    fixture.assert_import_fails("rows.csv", "1 rows were not imported");
+    fixture.assert_hash("{tag}4998", "v=new");
+    fixture.assert_hash("{tag}4999", "v=written");
+    fixture.assert_import_fails("rows.csv", "rows that were not imported: 1");
+    fixture.assert_hash("{tag}4999", "v=new");
 }
 
 #[test]
