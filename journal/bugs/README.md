@@ -18,9 +18,6 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | open | test-endpoint-3 | [In a graceful restart, a redirected redis-py write gets `UNAVAILABLE` if another client has just written its key](order-check-refuses-independent-writes.md) |
 | open | tiers-5 | [On a cold node, one lost small segment makes most of its namespace `CORRUPT`](lost-segment-hides-older-keys.md) |
 | open | tools-2 | [An import without `--bulk` replaces writes that are acknowledged while it runs](plain-import-replaces-concurrent-writes.md) |
-| open | v-core-2 | [An abandoned write that TCP resent within 200 ms undid a later write](fast-retransmission-hides-close.md) |
-| open | v-core-3 | [A write that waited in the node ran without a proof of its client](held-write-without-proof.md) |
-| open | v-core-4 | [An abandoned write of over 4 MiB skipped the check for a close](large-write-skips-close-check.md) |
 | open | v-operator-3 | [The import of an export drops rows that were deleted and written again during the export](restore-drops-rewritten-rows.md) |
 | open | v-operator-4 | [If a key's last row has expired, an import keeps its earlier row](expired-last-row-keeps-earlier-row.md) |
 | partly fixed | clients-3, test-python-1, test-python-2, test-python-5, test-python-6 | [One task's flush took the failure of another task's write](flush-takes-other-error.md) |
@@ -307,4 +304,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | v-clients-7 | [`execute_batch` could never run one hexadecimal digest in 7,000](digest-of-batch-expires.md) |
 | fixed | v-clients-8 | [A redis-py pipeline got `UNAVAILABLE` if its namespace returned to a node within 5 s](order-check-outlives-ownership.md) |
 | fixed | v-core-1 | [`EXEC` succeeded although its watched key expired after the `WATCH`](watch-misses-pending-expiry.md) |
+| fixed | v-core-2 | [An abandoned write that TCP resent within 200 ms undid a later write](fast-retransmission-hides-close.md) |
+| fixed | v-core-3 | [A write that waited in the node ran without a proof of its client](held-write-without-proof.md) |
+| fixed | v-core-4 | [An abandoned write of over 4 MiB skipped the check for a close](large-write-skips-close-check.md) |
 | fixed | w-clients-1 | [A slot's owner refused the writes of a redis-py client that never paused](repeated-redirect-refuses-writes.md) |

@@ -1,9 +1,9 @@
 # An abandoned write that TCP resent within 200 ms undid a later write
 
 - ID: v-core-2
-- State: open
+- State: fixed
 - Found by: an independent model tester of the core
-- Test: none; it was undone with the fix
+- Test: `request_after_a_short_idle_time_may_be_a_retransmission_after_loss_and_a_close` in `crates/tierkv-server/src/connection/arrivals_tests.rs`
 
 ## Symptom
 
@@ -15,7 +15,6 @@ A5 assumed that a retransmission follows 200 ms without input. A tail loss probe
 
 ## Fix
 
-The following fix was built and undone. With it and two related ones, a late write undid a delete in one run of the failover scenario; which of them caused that, if any, is unknown.
 The tail loss probe arrives out of order, which the kernel counts. Idle time from 4 ms is now a gap if the socket shows that, and also a close or a missing segment.
 A close alone does not count, because a healthy client may send a write and close.
 

@@ -1,9 +1,9 @@
 # A write that waited in the node ran without a proof of its client
 
 - ID: v-core-3
-- State: open
+- State: fixed
 - Found by: an independent model tester of the core
-- Test: none; it was undone with the fix
+- Test: `write_that_waited_in_the_node_needs_an_acknowledged_probe` in `crates/tierkv-server/src/connection/network_delay_tests.rs`
 
 ## Symptom
 
@@ -15,7 +15,6 @@ Only idle time before a write required the proof of A7. Idle time after it did n
 
 ## Fix
 
-The following fix was built and undone. With it and two related ones, a late write undid a delete in one run of the failover scenario; which of them caused that, if any, is unknown.
 An overtaken write also needs the proof if its client has sent and acknowledged nothing for 64 ms.
 A shorter time would let each delayed acknowledgement require the next proof, and so stall a pipeline on contended keys.
 

@@ -1,9 +1,9 @@
 # An abandoned write of over 4 MiB skipped the check for a close
 
 - ID: v-core-4
-- State: open
+- State: fixed
 - Found by: an independent model tester of the core
-- Test: none; it was undone with the fix
+- Test: `write_larger_than_a_send_buffer_waits_for_its_fin` in `crates/tierkv-server/tests/server/hidden_closes.rs`
 
 ## Symptom
 
@@ -15,7 +15,6 @@ A closed socket holds at most 4 MiB, so that much buffered input counted as proo
 
 ## Fix
 
-The following fix was built and undone. With it and two related ones, a late write undid a delete in one run of the failover scenario; which of them caused that, if any, is unknown.
 After 200 ms without input, only 4 MiB that are read during the check count.
 
 ## Cost

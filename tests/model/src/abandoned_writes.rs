@@ -23,6 +23,7 @@ pub enum Defect {
     KeepaliveProvesClient,
     CheckIgnoresMissingInput,
     NoProbe,
+    NoProbeAfterWait,
 }
 
 #[derive(Clone, Copy)]
@@ -54,7 +55,7 @@ pub struct State {
     sees_close: bool,
     /// The input ends within a request, or has a missing segment.
     has_missing_input: bool,
-    /// The SET follows idle time, and a reply or a byte of a TLS record reaches the client's own socket.
+    /// Idle time precedes or follows the SET, and a reply or a byte of a TLS record reaches the client's own socket.
     allows_probe: bool,
     is_expired: bool,
     predates_failover: bool,
@@ -64,6 +65,7 @@ pub struct State {
 
     // What happened, whatever node 0 knows.
     has_outlasted_timeouts: bool,
+    is_inactive_after_arrival: bool,
     is_after_failover: bool,
     is_after_failure: bool,
     has_undone_delete: bool,
@@ -79,6 +81,7 @@ impl State {
         self.sees_close
             || self.has_missing_input
             || self.allows_probe
+            || self.is_inactive_after_arrival
             || self.has_outlasted_timeouts
             || self.is_after_failover
             || self.is_after_failure
@@ -159,6 +162,10 @@ impl AbandonedWrites {
         if state.has_arrived() {
             steps.add(ENVIRONMENT, "the client closes, and its FIN arrives", |state| {
                 (state.is_closed, state.sees_close) = (true, true);
+            });
+            steps.add(ENVIRONMENT, "an inactive client that allows a probe closes", |state| {
+                (state.is_closed, state.is_inactive_after_arrival) = (true, true);
+                state.allows_probe = !self.has_defect(Defect::NoProbeAfterWait);
             });
             steps.add(ENVIRONMENT, "write_timeout passes", |state| {
                 let is_untimed = self.has_defect(Defect::NoDeadline)

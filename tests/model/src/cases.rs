@@ -26,6 +26,7 @@ pub fn list_cases() -> Vec<Case> {
             KeepaliveProvesClient,
             CheckIgnoresMissingInput,
             NoProbe,
+            NoProbeAfterWait,
         ]
     }));
     cases.extend(list_small_cases(

@@ -238,12 +238,18 @@ impl ArrivalTracker {
             PeerState::Reset => None,
         };
         self.network_delay.record_probe(path, max_open_time, now);
+        self.network_delay.record_last_data_time(last_data_time);
+        self.network_delay.resolve_short_gap(self.peer_state);
         if let Some(reply_time) =
             self.unverified_reply_time.take_if(|time| now >= *time + ROUND_TRIP_TIME)
             && self.peer_state != PeerState::Reset
         {
             self.accepted_reply_time = reply_time;
         }
+    }
+
+    pub fn has_stale_input(&self, now: Instant) -> bool {
+        self.network_delay.has_stale_input(now)
     }
 
     pub fn get_close_check_time(&self) -> Option<Instant> {

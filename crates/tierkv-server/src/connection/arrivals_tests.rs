@@ -19,9 +19,8 @@ fn read_request(tracker: &mut ArrivalTracker, byte_count: usize, now: Instant) -
 #[test]
 fn requests_that_did_not_wait_need_one_probe_in_each_interval() {
     let (mut tracker, get_time) = create_tracker();
-    for (time_ms, needs_probe) in
-        [(10, false), (90, false), (100, true), (190, false), (5000, true)]
-    {
+    for time_ms in (10..200).step_by(30).chain([5000]) {
+        let needs_probe = time_ms % 100 == 0;
         let time = get_time(time_ms);
         assert_eq!(read_request(&mut tracker, 100, time).time, time);
         assert_eq!(tracker.needs_probe(time), needs_probe);
@@ -84,5 +83,28 @@ fn time_of_the_last_data_bounds_a_close_only_if_the_window_was_not_full() {
         ));
         assert_eq!(tracker.get_arrival().earliest_close_time, get_time(expected_ms));
         assert_eq!(tracker.get_arrival().latest_time, get_time(904));
+    }
+}
+
+#[test]
+fn request_after_a_short_idle_time_may_be_a_retransmission_after_loss_and_a_close() {
+    for (peer_state, out_of_order_count, expected_ms) in [
+        (PeerState::Open, 0, 58),
+        (PeerState::Closed, 0, 58),
+        (PeerState::Open, 1, 58),
+        (PeerState::Closed, 1, 0),
+    ] {
+        let (mut tracker, get_time) = create_tracker();
+        read_request(&mut tracker, 100, get_time(90));
+        if tracker.needs_probe(get_time(90)) {
+            let path = PathState { out_of_order_count, ..PathState::default() };
+            let socket_state = SocketState { peer_state, last_data_time: get_time(90), path };
+            tracker.record_probe(Some(socket_state), get_time(90));
+        }
+        assert_eq!(
+            tracker.get_arrival().earliest_close_time,
+            get_time(expected_ms),
+            "{peer_state:?}"
+        );
     }
 }

@@ -9,10 +9,16 @@ use std::time::Duration;
 use tierkv_runtime::instrument::is_bug_planted;
 use tokio::time::Instant;
 
-use super::transport::PathState;
+use super::poll_monitor::MAX_UNNOTICED_DELAY;
+use super::transport::{PathState, PeerState};
 
 /// Linux's minimum retransmission timeout. Input after this much idle time may be a retransmission.
 const MIN_GAP: Duration = Duration::from_millis(200);
+/// Input after this much idle time may have been retransmitted after a tail loss probe.
+const MIN_SHORT_GAP: Duration = Duration::from_millis(4);
+/// A client that has sent and acknowledged nothing for this long may have closed with a lost FIN. It
+/// exceeds a delayed acknowledgement plus [`CHECK_POLL_INTERVAL`], so one proof does not require the next.
+const MIN_INACTIVITY: Duration = Duration::from_millis(64);
 /// A smoothed round-trip time that neither distance nor delayed acknowledgements explain.
 const CONGESTED_ROUND_TRIP_TIME: Duration = Duration::from_millis(500);
 /// A connection that writes without a gap is probed at this interval.
@@ -70,11 +76,15 @@ pub(super) struct NetworkDelay {
     proven_open_time: Instant,
     /// It applies until `open_time` reaches its end.
     gap: Option<Gap>,
+    /// The latest idle time below [`MIN_GAP`] since the last probe. See [`Self::resolve_short_gap`].
+    short_gap: Option<Gap>,
     /// Since when the socket has been empty only within requests, as it is while the sender has a backlog.
     backlog_start_time: Option<Instant>,
     /// When a probe last showed loss or congestion. It applies until `open_time` reaches it.
     loss_time: Option<Instant>,
     read_time: Instant,
+    /// When the kernel last received input, as of the latest probe.
+    last_data_time: Instant,
     reply_time: Option<Instant>,
     probe_time: Instant,
     path: PathState,
@@ -100,9 +110,11 @@ impl NetworkDelay {
             open_time,
             proven_open_time: open_time,
             gap,
+            short_gap: None,
             backlog_start_time: None,
             loss_time: (path.retransmission_count > 0).then_some(connect_time),
             read_time: connect_time,
+            last_data_time: connect_time,
             reply_time: None,
             probe_time: open_time,
             path: PathState::default(),
@@ -147,6 +159,11 @@ impl NetworkDelay {
         self.gap.filter(|gap| gap.end_time > self.open_time)
     }
 
+    /// Returns whether the input that was read before `now` may have preceded a close by a timeout.
+    pub fn has_stale_input(&self, now: Instant) -> bool {
+        self.get_gap().is_some() || now >= self.read_time.max(self.proven_open_time) + MIN_GAP
+    }
+
     fn record_gap(&mut self, start_time: Instant, end_time: Instant) {
         self.gap = Some(Gap { start_time: self.get_send_time(start_time), end_time });
     }
@@ -154,7 +171,12 @@ impl NetworkDelay {
     /// Records that the socket was empty until `time`, after input that began at `previous_time`.
     #[inline]
     pub fn record_idle_end(&mut self, previous_time: Instant, time: Instant) {
-        if time >= self.read_time + MIN_GAP && !is_bug_planted("no_network_delay") {
+        if time < self.read_time + MIN_SHORT_GAP || is_bug_planted("no_network_delay") {
+            return;
+        }
+        if time < self.read_time + MIN_GAP {
+            self.short_gap = Some(Gap { start_time: previous_time, end_time: time });
+        } else {
             self.record_gap(previous_time, time);
         }
     }
@@ -165,6 +187,10 @@ impl NetworkDelay {
         if let Some(check) = &mut self.check {
             check.idle_since = None;
         }
+    }
+
+    pub fn record_last_data_time(&mut self, time: Instant) {
+        self.last_data_time = time;
     }
 
     /// Records that all complete requests of the burst from `burst_time` have started.
@@ -183,6 +209,8 @@ impl NetworkDelay {
     pub fn needs_probe(&self, now: Instant) -> bool {
         now >= self.probe_time + PROBE_INTERVAL
             || self.gap.is_some_and(|gap| gap.end_time > self.probe_time)
+            // A write that overtakes within a shorter gap causes a close check, which probes.
+            || self.short_gap.is_some_and(|gap| gap.end_time > gap.start_time + MAX_UNNOTICED_DELAY)
     }
 
     /// Records a probe that started at `now`. It proves no open time after `max_open_time`, and none
@@ -211,6 +239,20 @@ impl NetworkDelay {
         (self.path, self.probe_time) = (path, now);
     }
 
+    /// Decides after a probe whether `short_gap` may have hidden a close. Before its retransmission
+    /// timeout, a closed socket resends a request only once a later segment has arrived out of order.
+    /// So the kernel has either received the FIN, or still lacks a segment.
+    pub fn resolve_short_gap(&mut self, peer_state: PeerState) {
+        if let Some(gap) = self.short_gap.take()
+            && self.has_loss()
+            && (peer_state != PeerState::Open || self.path.has_missing_segment)
+            && gap.end_time > self.open_time
+        {
+            let end_time = self.gap.map_or(gap.end_time, |other| other.end_time.max(gap.end_time));
+            self.record_gap(gap.start_time, end_time);
+        }
+    }
+
     /// Continues a check for a close, after a probe at `now` found none and all input was acknowledged.
     /// Returns when to call it again, or `None` once the check has ended. If the check needs a proof,
     /// `send_probe` returns whether it has sent a byte for the client to acknowledge (A7).
@@ -235,10 +277,12 @@ impl NetworkDelay {
             }
             InputEnd::Complete | InputEnd::Unread => Some((now, now)),
         };
+        let is_inactive =
+            start_time >= self.last_data_time.max(self.proven_open_time) + MIN_INACTIVITY;
         // The FIN may be lost too. A client with unread replies would close with a reset instead.
         let may_hide_fin = matches!(input_end, InputEnd::Complete | InputEnd::Partial)
             && self.open_time < start_time
-            && self.get_gap().is_some()
+            && (self.get_gap().is_some() || is_inactive)
             && !self.path.is_window_closed;
         let conclusion = conclusion.filter(|(fin_time, _)| {
             let is_proof_pending = |send_probe: &mut dyn FnMut() -> bool| {

@@ -146,3 +146,40 @@ fn input_may_be_as_old_as_a_retransmitted_handshake() {
     assert_eq!(connect_time - delay.get_send_time(connect_time), Duration::from_secs(8));
     assert!(delay.has_loss());
 }
+
+#[test]
+fn write_that_waited_in_the_node_needs_an_acknowledged_probe() {
+    for (start_ms, is_client_open, expected) in
+        [(60, true, (0, true)), (1350, true, (1, true)), (1350, false, (1, false))]
+    {
+        let mut fixture = Fixture::with_input_at(50);
+        fixture.delay.record_last_data_time(fixture.get_time(50));
+        let deadlines = CheckDeadlines {
+            partial_request: fixture.get_time(1050),
+            write: fixture.get_time(3050),
+        };
+        let mut probe_count = 0;
+        for time_ms in start_ms..=3050 {
+            let (now, previous_count) = (fixture.get_time(time_ms), probe_count);
+            let has_unacknowledged_output = probe_count > 0 && !is_client_open;
+            fixture.record_probe(PathState { has_unacknowledged_output, ..HEALTHY_PATH }, time_ms);
+            let mut send_probe = || {
+                probe_count += 1;
+                true
+            };
+            let delay = &mut fixture.delay;
+            match delay.advance_close_check(
+                InputEnd::Complete,
+                deadlines,
+                now,
+                Some(&mut send_probe),
+            ) {
+                None => break,
+                Some(_) if probe_count > previous_count => delay.record_reply(now),
+                Some(_) => {}
+            }
+        }
+        let is_open = fixture.delay.get_open_time() >= fixture.get_time(start_ms);
+        assert_eq!((probe_count, is_open), expected, "check at {start_ms} ms");
+    }
+}

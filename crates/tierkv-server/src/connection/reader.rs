@@ -22,6 +22,8 @@ const STALLED_READ_AHEAD_BYTES: usize = STREAMING_CAPACITY / 4;
 /// A check for a close, or a waiting delete, reads up to this much input. It is the largest default
 /// send buffer of Linux, and so the most that can precede the FIN of a closed socket.
 const CLOSE_CHECK_READ_AHEAD_BYTES: usize = 4 << 20;
+/// The limit of `stale_input_bytes`, so that repeated checks do not buffer a whole backfill.
+const MAX_STALE_INPUT_BYTES: usize = 64 << 20;
 
 pub(super) struct Reader {
     input: Input,
@@ -29,6 +31,9 @@ pub(super) struct Reader {
     /// How long the latest input waited until it was read.
     socket_wait: Duration,
     is_end_of_input: bool,
+    /// During a check for a close: the buffered input that may precede the close, and so does not
+    /// count against [`CLOSE_CHECK_READ_AHEAD_BYTES`].
+    stale_input_bytes: Option<usize>,
     /// That of the reply queue at the latest reply.
     last_indeterminate_sequence: Option<u64>,
 }
@@ -46,6 +51,7 @@ impl Reader {
             arrivals: ArrivalTracker::new(connect_time, transport.probe_socket()),
             socket_wait: Duration::ZERO,
             is_end_of_input: false,
+            stale_input_bytes: None,
             last_indeterminate_sequence: None,
         }
     }
@@ -105,14 +111,25 @@ impl Reader {
     }
 
     /// Returns whether a connection whose commands wait has read far enough ahead.
-    pub fn has_read_ahead(&self, session: &Session, is_memory_scarce: bool) -> bool {
+    pub fn has_read_ahead(&mut self, session: &Session, is_memory_scarce: bool) -> bool {
         // A client may send deletes and close. The first reply then discards those that it still holds.
         let needs_all_input = session.write_gate.needs_close_check() || self.input.is_delete_next();
         self.input.get_length()
             >= match needs_all_input && !is_memory_scarce {
-                true => CLOSE_CHECK_READ_AHEAD_BYTES,
+                true => self.compute_read_ahead_bytes(session),
                 false => STALLED_READ_AHEAD_BYTES,
             }
+    }
+
+    /// Returns the length of buffered input that shows an open socket. It is constant during a check.
+    fn compute_read_ahead_bytes(&mut self, session: &Session) -> usize {
+        if session.write_gate.needs_close_check() && self.stale_input_bytes.is_none() {
+            self.stale_input_bytes = Some(match self.arrivals.has_stale_input(Instant::now()) {
+                true => self.input.get_length().min(MAX_STALE_INPUT_BYTES),
+                false => 0,
+            });
+        }
+        CLOSE_CHECK_READ_AHEAD_BYTES + self.stale_input_bytes.unwrap_or(0)
     }
 
     /// Makes space for a read. Returns false if `limits` or the pool of `reservation` refuse it.
@@ -205,7 +222,7 @@ impl Reader {
             partial_request: arrival.time.min(arrival.latest_time) + write_timeout / 3,
             write: arrival.time + write_timeout,
         };
-        let input_end = self.find_input_end(transport);
+        let input_end = self.find_input_end(transport, session);
         transport.acknowledge_input();
         let now = Instant::now();
         self.arrivals.record_probe(transport.probe_socket(), now);
@@ -223,12 +240,13 @@ impl Reader {
         if is_finished {
             record_probe("server.close_checked");
             session.write_gate.finish_close_check();
+            self.stale_input_bytes = None;
         }
         is_finished
     }
 
-    fn find_input_end(&mut self, transport: &impl Transport) -> InputEnd {
-        if self.input.get_length() >= CLOSE_CHECK_READ_AHEAD_BYTES {
+    fn find_input_end(&mut self, transport: &impl Transport, session: &Session) -> InputEnd {
+        if self.input.get_length() >= self.compute_read_ahead_bytes(session) {
             InputEnd::BeyondSendBuffer
         } else if !self.arrivals.is_socket_empty() {
             InputEnd::Unread

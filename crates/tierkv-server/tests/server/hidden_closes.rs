@@ -108,3 +108,27 @@ async fn overtaken_write_gets_its_error_in_an_outage_and_delays_no_expiry() {
         }
     }
 }
+
+/// A partition delays the end of the value. The FIN follows a part of the next request.
+#[tokio::test(start_paused = true)]
+async fn write_larger_than_a_send_buffer_waits_for_its_fin() {
+    const VALUE_BYTES: usize = 5 << 20;
+    for (is_closed, expected) in [(true, ":0"), (false, ":1")] {
+        let node = start_single_node(ServerConfig::default()).await;
+        let input = encode_commands(
+            &["key", "other"].map(|key| format!("SET {key} {}", "x".repeat(VALUE_BYTES))),
+        );
+        let mut client = node.connect();
+        client.0.write_all(&input[..VALUE_BYTES - 100_000]).await.unwrap();
+        sleep(IDLE_TIME).await;
+        node.connect().call("DEL key").await;
+        client.0.write_all(&input[VALUE_BYTES - 100_000..VALUE_BYTES + 1000]).await.unwrap();
+        sleep(IDLE_TIME / 10).await;
+        match is_closed {
+            true => client.0.shutdown().await.unwrap(),
+            false => client.0.write_all(&input[VALUE_BYTES + 1000..]).await.unwrap(),
+        }
+        sleep(IDLE_TIME).await;
+        assert_eq!(node.connect().call("EXISTS key").await, expected);
+    }
+}
