@@ -11,6 +11,8 @@ use super::inputs::InputFile;
 use super::options::{Format, Mapping, Quoting};
 use super::text::{BUFFER_BYTES, MAX_ROW_BYTES, NOT_UTF_8, open_text};
 
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
 /// Retains the text that the parser has read. The parser accepts malformed quotes silently, has no
 /// size limit, and miscounts lines after a blank line or a CRLF.
 struct RecordingReader<R> {
@@ -84,6 +86,21 @@ fn has_valid_quotes(mut text: &[u8], record: &ByteRecord) -> bool {
     })
 }
 
+/// Returns the cells of `record` as column names. After a byte order mark, the parser keeps the quotes.
+fn list_names(record: &ByteRecord) -> impl Iterator<Item = &[u8]> {
+    record.iter().map(|cell| match cell.strip_prefix(BYTE_ORDER_MARK) {
+        Some([b'"', name @ .., b'"'] | name) => name,
+        None => cell.trim_ascii(),
+    })
+}
+
+/// Returns whether `record` has the names of `header` in another order, as that of a joined file may.
+fn is_reordered_header(record: &ByteRecord, header: &ByteRecord) -> bool {
+    record.len() == header.len()
+        && list_names(header).all(|name| list_names(record).any(|other| other == name))
+        && !list_names(record).eq(list_names(header))
+}
+
 struct Dialect<'a> {
     delimiter: u8,
     is_quoted: bool,
@@ -134,10 +151,10 @@ impl Dialect<'_> {
             record.len(),
             header.len()
         );
-        let cells = record.as_slice();
+        ensure!(!list_names(record).eq(list_names(header)), "the row repeats the header");
         ensure!(
-            cells.strip_prefix("\u{feff}".as_bytes()).unwrap_or(cells) != header.as_slice(),
-            "the row repeats the header"
+            !text.starts_with(BYTE_ORDER_MARK),
+            "the row starts with a byte order mark; pass joined files one by one"
         );
         ensure!(
             self.mapping.null.is_some() || !record.iter().any(|cell| cell == br"\N"),
@@ -206,6 +223,12 @@ pub fn read_csv(file: &InputFile, mapping: &Mapping, mapper: &mut RowMapper<'_>)
             table = Some((record.clone(), columns.with_context(|| format!("line {line}"))?));
             continue;
         };
+        // Skipping it would put the values of all later rows into the wrong fields.
+        ensure!(
+            !is_reordered_header(&record, header),
+            "line {line}: the row is a header with another order of the columns; \
+             pass joined files one by one"
+        );
         if let Err(cause) = dialect.check_row(text, &record, header) {
             mapper.chunks.add_bad_row(line, cause)?;
             continue;
