@@ -5,6 +5,8 @@
 //! because a write may apply once its upload has begun. See `journal/following-logs.md`.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use tierkv_format::id::get_log_prefix;
@@ -16,6 +18,7 @@ use tierkv_format::{
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_store::{Download, ListedName, Priority, Store};
 use tierkv_tree::LogContent;
+use tokio::time::{Instant, sleep};
 
 use crate::error::EngineError;
 use crate::log_reader::LogReader;
@@ -24,6 +27,9 @@ use crate::manifest::{read_head, read_pair_head};
 /// An owner has at most this many unpublished uploads.
 const DOWNLOAD_CONCURRENCY: usize = 16;
 const MAX_HEAD_READ_COUNT: usize = 8;
+/// A takeover that has published nothing for this long counts as ended. The next one lists the logs again.
+const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(10);
+const TAKEOVER_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Returns the batch of the log segment `id` if it follows `manifest`.
 fn find_following_batch(id: SegmentId, manifest: &Manifest) -> Option<u64> {
@@ -165,6 +171,24 @@ async fn read_upload(
     Ok(Some((LogContent { entry, records: decoded.records, damaged: Vec::new() }, metadata)))
 }
 
+/// Returns the manifest that replaces `head` within [`TAKEOVER_TIMEOUT`]. A takeover that has already
+/// listed the logs does not adopt one that is stored afterwards, and only its activation shows that.
+async fn wait_for_takeover(
+    store: &Store,
+    head: &Manifest,
+) -> Result<Option<Arc<Manifest>>, EngineError> {
+    let deadline = Instant::now() + TAKEOVER_TIMEOUT;
+    loop {
+        let latest = read_head(store, head.namespace as NamespaceId).await?.manifest;
+        if *latest != *head {
+            return Ok(Some(latest));
+        } else if Instant::now() >= deadline {
+            return Ok(None);
+        }
+        sleep(TAKEOVER_POLL_INTERVAL).await;
+    }
+}
+
 /// Returns the head, extended by the logs that its next owner must adopt.
 pub async fn read_head_with_following_logs(
     reader: &LogReader,
@@ -181,6 +205,16 @@ pub async fn read_head_with_following_logs(
             };
             let error = match read_tail.await {
                 Ok(tail) => {
+                    // A takeover seals the stream before it lists the logs.
+                    if !tail.following_logs.is_empty()
+                        && (read_pair_head::<StreamManifest>(store, attachment.stream).await?)
+                            .manifest
+                            .is_sealed
+                        && let Some(latest) = wait_for_takeover(store, &head).await?
+                    {
+                        head = latest;
+                        continue;
+                    }
                     let mut manifest = Manifest::clone(&head);
                     tail.append_to(&mut manifest);
                     return Ok(manifest);
@@ -200,6 +234,13 @@ pub async fn read_head_with_following_logs(
             let (following, mut manifest) = (following?, Manifest::clone(&head));
             if let Some(id) = following.later_owner_log {
                 return Err(EngineError::for_later_owner_log(namespace, id));
+            }
+            if !following.logs.is_empty()
+                && head.owner_epoch.is_some()
+                && let Some(latest) = wait_for_takeover(store, &head).await?
+            {
+                head = latest;
+                continue;
             }
             following.append_to(&mut manifest);
             return Ok(manifest);

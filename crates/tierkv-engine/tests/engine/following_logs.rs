@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use tierkv_engine::{EngineError, StoredSnapshot};
 use tierkv_format::id::get_manifest_key;
 use tierkv_runtime::instrument::plant_bug;
@@ -10,6 +11,9 @@ use tierkv_store::{Fault, FaultRule, Method};
 use tokio::time::Instant;
 
 use crate::harness::{Cluster, Node, sleep_seconds};
+use crate::streams::{
+    NAMESPACE_COUNT, crash_process, get_key, start_attached_process, start_process,
+};
 
 fn read_bytes(cluster: &Cluster, key: &str) -> Bytes {
     cluster.backend.read_object(key).unwrap().bytes
@@ -159,6 +163,46 @@ async fn log_that_is_stored_after_the_next_activation_is_never_adopted() {
         cluster.take_over().await.get("key").await
     })
     .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn snapshot_omits_a_log_that_is_stored_too_late_for_a_running_takeover() {
+    for (is_attached, delay_seconds) in (2..9).flat_map(|each| [(false, each), (true, each)]) {
+        let cluster = Cluster::create_with_namespaces(5, NAMESPACE_COUNT).await;
+        let nodes = match is_attached {
+            true => start_attached_process(&cluster).await,
+            false => start_process(&cluster, 0..1).await,
+        };
+        let delay = Fault::DelayedApply(Duration::from_secs(delay_seconds));
+        let delay = FaultRule::new(delay).with_method(Method::Put);
+        nodes[0].client.set_client_faults([refuse_swaps(), delay]);
+        let key = get_key(&nodes[0], 1);
+        let _tickets = Vec::from_iter(
+            nodes.iter().map(|node| node.submit_write(&get_key(node, 1), Some("late"), None)),
+        );
+        sleep_seconds(1).await;
+        crash_process(nodes);
+        let (engine, client) = cluster.create_engine();
+        let latency = Fault::Latency(Duration::from_millis(1500));
+        client.set_client_faults([FaultRule::new(latency).with_method(Method::Put)]);
+        let context = cluster.create_engine().0.get_tree_context().clone();
+        let count_rows = async |index: u64| {
+            tokio::time::sleep(Duration::from_millis(250 * index)).await;
+            let snapshot = StoredSnapshot::open(context.clone(), 0).await.unwrap();
+            let deadline = Instant::now() + Duration::from_secs(10);
+            snapshot.scan(0, 1 << 20, deadline).await.unwrap().0.len()
+        };
+        let (successor, row_counts) = tokio::join!(
+            cluster.activate_namespace(&engine, &client, 0),
+            join_all((0..40).map(count_rows))
+        );
+        let has_late_write = successor.unwrap().get(&key).await.is_some();
+        assert_eq!(
+            row_counts.into_iter().max(),
+            Some(usize::from(is_attached) + usize::from(has_late_write)),
+            "is_attached {is_attached}, delay_seconds {delay_seconds}"
+        );
+    }
 }
 
 #[tokio::test(start_paused = true)]
