@@ -1,9 +1,9 @@
 # A redis-py pipeline that took over 3 s to send restored deleted keys when its slot returned
 
 - ID: v-clients-5, w-clients-2
-- State: partly fixed
+- State: fixed
 - Found by: an independent model tester of the clients
-- Test: `long_redis_py_pipeline_is_redirected_to_its_end_although_its_slot_arrives` and the expected failure `redis_py_pipeline_that_stalls_while_its_slot_arrives_does_not_undo_its_delete` in `crates/tierkv-server/tests/server/libraries.rs`
+- Test: `long_redis_py_pipeline_is_redirected_to_its_end_although_its_slot_arrives`, `redis_py_pipeline_that_stalls_while_its_slot_arrives_does_not_undo_its_delete` and `write_that_the_successor_redirects_during_the_move_does_not_undo_its_delete` in `crates/tierkv-server/tests/server/libraries.rs`
 
 ## Symptom
 
@@ -16,8 +16,9 @@ The node repeated the redirect of the `SET` for only 3 s, a limit for multiplexe
 ## Fix
 
 redis-py never multiplexes, so its redirects are repeated until it pauses for 50 ms, or for ten minutes.
-Still open: a stall of the link between two commands looks like that pause. A record at the redirecting node would cover it, but would remain when the write is resent elsewhere, and refuse later writes; it was not built.
+A stall of the link between two commands looks like that pause (w-clients-2). So in a planned move, the owner returns to its successor the records of the writes that the successor has redirected
+and that are not resent yet. From then on the successor records its own redirects. It refuses such a write after a direct one. [A failover](shared-redis-py-splits-pipeline-in-failover.md) loses these records.
 
 ## Cost
 
-Other refusals, such as a failed wait for an owner, also last to the end of such a pipeline.
+Other refusals, such as a failed wait for an owner, also last to the end of such a pipeline. Each planned move sends at least one more datagram.

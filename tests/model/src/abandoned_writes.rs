@@ -10,6 +10,7 @@ const MAX_MOVE_COUNT: u8 = 4;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Defect {
     ConnectionOutlivesFailover,
+    MoveForgetsFailover,
     ConnectionOutlivesFailure,
     ConnectionAgeFromAccept,
     NoDeadline,
@@ -204,8 +205,9 @@ impl AbandonedWrites {
             steps.add(1 - state.owner, description, |state| {
                 (state.owner, state.move_count) = (1 - state.owner, state.move_count + 1);
                 if state.owner == 0 {
-                    state.is_after_failover = is_failover && is_connected;
-                    state.predates_failover = is_failover && knows_connection;
+                    state.is_after_failover |= is_failover && is_connected;
+                    state.predates_failover &= !self.has_defect(Defect::MoveForgetsFailover);
+                    state.predates_failover |= is_failover && knows_connection;
                     state.has_later_activation = self.may_have_been_sent(state);
                 } else {
                     state.is_declared_failed = is_failover;

@@ -13,6 +13,7 @@ pub fn list_cases() -> Vec<Case> {
         use abandoned_writes::Defect::*;
         &[
             ConnectionOutlivesFailover,
+            MoveForgetsFailover,
             ConnectionOutlivesFailure,
             ConnectionAgeFromAccept,
             NoDeadline,

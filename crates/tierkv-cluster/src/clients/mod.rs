@@ -140,7 +140,14 @@ pub(crate) fn handle_request(
             Body::Outcome(clients.write_order.record_redirect(origin, &write))
         }
         RequestKind::OvertakenWrites(list) => {
-            Body::Outcome(clients.write_order.record_overtaken_writes(origin, &list.writes))
+            let (order, node) = (&clients.write_order, &clients.node);
+            Body::Outcome(match list.namespace {
+                None => order.record_overtaken_writes(origin, &list.writes),
+                Some(number) => {
+                    let namespace = node.parse_namespace(number)?;
+                    order.record_returned_writes(node.key, namespace, &list.returned_writes)
+                }
+            })
         }
     }))
 }

@@ -6,6 +6,7 @@
 //! through a different node. The redirect has corrected the client's map, so a retry is in order.
 //! Threads that share a redis-py client split a pipeline in the same way, in any move. redis-py
 //! resends in the pipeline's order, so only a direct write that ran can overtake one of its writes.
+//! A direct write that equals a redirected one shows by arriving before its turn.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -36,6 +37,8 @@ const REPORT_CONCURRENCY: usize = 64;
 const MAX_REPORT_KEY_COUNT: usize = 128;
 /// The number of overtaken writes that fit one datagram.
 const MAX_TRANSFER_WRITE_COUNT: usize = 44;
+/// The same for returned writes.
+const MAX_RETURNED_WRITE_COUNT: usize = 28;
 const MAX_TRACKED_KEY_COUNT: usize = 64 * 1024;
 const MAX_TRACKED_REDIRECT_COUNT: usize = 64 * 1024;
 const MAX_KEY_REDIRECT_COUNT: usize = 8 * 1024;
@@ -58,6 +61,9 @@ struct RedirectedWrite {
     digest: u64,
     /// The sender and the number of its request, which a duplicated datagram repeats.
     report_id: (NodeKey, u64),
+    /// As in [`WriteSummary`].
+    client_id: Option<u64>,
+    sequence: u64,
     is_unordered: bool,
     /// A direct write is among the causes of `is_unordered`.
     has_direct_write: bool,
@@ -65,6 +71,12 @@ struct RedirectedWrite {
     /// resent in order, or the namespace has moved.
     has_pipeline_ended: bool,
     time: Instant,
+}
+
+impl RedirectedWrite {
+    fn get_connection(&self) -> Option<(NodeKey, u64)> {
+        self.client_id.map(|client_id| (self.report_id.0, client_id))
+    }
 }
 
 struct KeyWrites {
@@ -84,16 +96,37 @@ impl KeyWrites {
         self.replacement_time.is_some_and(|time| is_recent(time, write.time))
     }
 
-    /// Removes a redirected write with `digest`, and prefers one whose pipeline has not ended.
+    /// Removes a redirected write with `digest`. It prefers one that is next among those of its
+    /// connection, and then one whose pipeline has not ended. Any other overtakes those before it.
     fn take_resent_write(
         &mut self,
         digest: u64,
         has_ordered_resends: bool,
     ) -> Option<RedirectedWrite> {
+        let mut next_sequences = BTreeMap::new();
+        for write in self.redirected.iter().filter(|write| !write.has_pipeline_ended) {
+            if let Some(connection) = write.get_connection() {
+                let sequence = next_sequences.entry(connection).or_insert(write.sequence);
+                *sequence = write.sequence.min(*sequence);
+            }
+        }
+        let is_early = |write: &RedirectedWrite| {
+            (write.get_connection().and_then(|connection| next_sequences.get(&connection)))
+                .is_some_and(|sequence| *sequence < write.sequence)
+        };
         let matches =
             self.redirected.iter().enumerate().filter(|(_, write)| write.digest == digest);
-        let (index, _) = matches.min_by_key(|(_, write)| write.has_pipeline_ended)?;
+        let (index, _) =
+            matches.min_by_key(|(_, write)| (is_early(write), write.has_pipeline_ended))?;
         let resent = self.redirected.remove(index);
+        if is_early(&resent) {
+            let connection = resent.get_connection();
+            for write in &mut self.redirected {
+                if write.get_connection() == connection && write.sequence < resent.sequence {
+                    write.has_direct_write = !write.has_pipeline_ended;
+                }
+            }
+        }
         if has_ordered_resends && !resent.has_direct_write {
             for write in self.redirected.iter_mut().filter(|write| write.digest == digest) {
                 write.has_pipeline_ended = !write.has_direct_write;
@@ -112,6 +145,10 @@ struct RecentWrites {
     redirect_count: usize,
     /// The keys of the direct writes that were left out because `keys` was full.
     overflow_keys: KeyFilter,
+    /// When the owner of each namespace last stopped its writes for a move to this node.
+    transfer_times: BTreeMap<NamespaceId, Instant>,
+    /// The number of redirects that were recorded without a report of their own.
+    unreported_count: u64,
     resend_time: Option<Instant>,
     sweep_time: Option<Instant>,
 }
@@ -122,6 +159,8 @@ impl Default for RecentWrites {
             keys: BTreeMap::new(),
             redirect_count: 0,
             overflow_keys: KeyFilter::new(PIPELINE_DURATION),
+            transfer_times: BTreeMap::new(),
+            unreported_count: 0,
             resend_time: None,
             sweep_time: None,
         }
@@ -184,6 +223,49 @@ impl RecentWrites {
             && self.keys.len() < MAX_TRACKED_KEY_COUNT + MAX_TRACKED_REDIRECT_COUNT
     }
 
+    /// Returns the writes at `positions` that `source` has redirected, and that may still be resent in order.
+    fn list_pending_writes(
+        &self,
+        positions: RangeInclusive<Position>,
+        source: NodeKey,
+    ) -> Vec<WriteSummary> {
+        let mut pending = Vec::new();
+        for (&position, key) in self.keys.range(positions) {
+            for write in &key.redirected {
+                let RedirectedWrite { digest, client_id, sequence, .. } = *write;
+                if write.get_connection().is_some_and(|(node, _)| node == source)
+                    && !write.has_pipeline_ended
+                    && !write.has_direct_write
+                {
+                    let positions = vec![position];
+                    pending.push(WriteSummary { positions, digest, client_id, sequence });
+                }
+            }
+        }
+        pending
+    }
+
+    /// Records a write that `local_key`, this node, has redirected. Returns whether there was room for it.
+    fn record_own_redirect(
+        &mut self,
+        local_key: NodeKey,
+        write: &WriteSummary,
+        now: Instant,
+    ) -> bool {
+        let is_recorded = |position| {
+            self.keys.get(position).is_some_and(|key| {
+                key.redirected.iter().any(|other| {
+                    (other.report_id.0, other.client_id, other.sequence)
+                        == (local_key, write.client_id, write.sequence)
+                })
+            })
+        };
+        write.positions.iter().all(is_recorded) || {
+            self.unreported_count += 1;
+            self.record_redirect((local_key, self.unreported_count), write, now)
+        }
+    }
+
     /// Returns the overtaken writes at `positions`, and keeps the others from causing a conflict if
     /// their namespace returns.
     fn hand_over_writes(
@@ -229,6 +311,8 @@ impl RecentWrites {
                 let overtaken = RedirectedWrite {
                     digest: write.digest,
                     report_id,
+                    client_id: None,
+                    sequence: 0,
                     is_unordered: true,
                     has_direct_write: true,
                     has_pipeline_ended: false,
@@ -264,6 +348,8 @@ impl RecentWrites {
             key.redirected.push(RedirectedWrite {
                 digest: write.digest,
                 report_id,
+                client_id: write.client_id,
+                sequence: write.sequence,
                 is_unordered: key.other_source_time.is_some_and(|time| is_recent(time, now)),
                 has_direct_write: key.direct_write_time.is_some_and(|time| is_recent(time, now)),
                 has_pipeline_ended: false,
@@ -334,6 +420,18 @@ impl WriteOrder {
         let report_id = (origin.sender.key, origin.number);
         self.writes.lock().record_overtaken_writes(report_id, writes, Instant::now())
     }
+
+    /// Records that `namespace` moves to this node, `local_key`, which has redirected `writes`.
+    pub fn record_returned_writes(
+        &self,
+        local_key: NodeKey,
+        namespace: NamespaceId,
+        writes: &[WriteSummary],
+    ) -> bool {
+        let (mut recent, now) = (self.writes.lock(), Instant::now());
+        recent.transfer_times.insert(namespace, now);
+        writes.iter().all(|write| recent.record_own_redirect(local_key, write, now))
+    }
 }
 
 impl ClientSupport<'_> {
@@ -364,6 +462,22 @@ impl ClientSupport<'_> {
             .is_some_and(|time| time.elapsed() < Self::SLOT_MAP_LIFETIME + PIPELINE_DURATION)
     }
 
+    /// The same for ioredis, which a planned move does not make split a pipeline.
+    pub fn has_crashed_recently(self, namespace: NamespaceId) -> bool {
+        let crash_time = self.0.history.lock().get_namespace(namespace).crash_time;
+        (crash_time.max(self.get_failure_time()))
+            .is_some_and(|time| time.elapsed() < Self::SLOT_MAP_LIFETIME + PIPELINE_DURATION)
+    }
+
+    /// Records a write that this node redirects, if the owner of `namespace` has already stopped its
+    /// writes for a move to this node. Returns false if there was no room for it.
+    pub fn record_redirect_in_move(self, namespace: NamespaceId, write: &WriteSummary) -> bool {
+        let (mut recent, now) = (self.0.write_order.writes.lock(), Instant::now());
+        write.client_id.is_none()
+            || !recent.transfer_times.get(&namespace).is_some_and(|time| is_recent(*time, now))
+            || recent.record_own_redirect(self.0.node.key, write, now)
+    }
+
     /// Returns whether the node at `address` has recorded the write, so that it may be redirected.
     pub async fn report_redirected_write(self, address: &str, write: &WriteSummary) -> bool {
         let clients = self.0;
@@ -374,7 +488,7 @@ impl ClientSupport<'_> {
                 .list_peers(|peer| peer.is_live() && peer.address == address)
                 .pop()?;
             for positions in write.positions.chunks(MAX_REPORT_KEY_COUNT) {
-                let part = WriteSummary { positions: positions.to_vec(), digest: write.digest };
+                let part = WriteSummary { positions: positions.to_vec(), ..*write };
                 let body = RequestKind::RedirectedWrite(part).into();
                 clients.transport.get_outcome(&peer, body, REPORT_ATTEMPTS).await?.then_some(())?;
             }
@@ -383,7 +497,8 @@ impl ClientSupport<'_> {
         timeout(REPORT_TIMEOUT, report).await == Ok(Some(()))
     }
 
-    /// Tells `successor` which resent writes of `namespace` it must refuse.
+    /// Tells `successor` which resent writes of `namespace` it must refuse, and which of its own
+    /// redirects are still to be resent.
     pub(crate) async fn transfer_overtaken_writes(
         self,
         namespace: NamespaceId,
@@ -391,12 +506,28 @@ impl ClientSupport<'_> {
     ) {
         let clients = self.0;
         let positions = clients.node.slot_map.get_positions(namespace);
-        let writes = clients.write_order.writes.lock().hand_over_writes(positions, Instant::now());
+        let (returned, writes) = {
+            let mut recent = clients.write_order.writes.lock();
+            recent.transfer_times.remove(&namespace);
+            let returned = recent.list_pending_writes(positions.clone(), successor);
+            (returned, recent.hand_over_writes(positions, Instant::now()))
+        };
         let Some(peer) = clients.membership.get_member(successor) else { return };
+        let overtaken_lists = (writes.chunks(MAX_TRANSFER_WRITE_COUNT))
+            .map(|part| OvertakenWrites { writes: part.to_vec(), ..Default::default() });
+        let mut returned_parts = Vec::from_iter(returned.chunks(MAX_RETURNED_WRITE_COUNT));
+        if returned_parts.is_empty() && has_client_requests(clients) {
+            returned_parts.push(&[]);
+        }
+        let returned_lists = returned_parts.into_iter().map(|part| OvertakenWrites {
+            returned_writes: part.to_vec(),
+            namespace: Some(namespace.into()),
+            ..Default::default()
+        });
+        let lists = Vec::from_iter(overtaken_lists.chain(returned_lists));
         let transfer = async {
-            for part in writes.chunks(MAX_TRANSFER_WRITE_COUNT) {
-                let body =
-                    RequestKind::OvertakenWrites(OvertakenWrites { writes: part.to_vec() }).into();
+            for list in lists {
+                let body = RequestKind::OvertakenWrites(list).into();
                 clients.transport.get_outcome(&peer, body, REPORT_ATTEMPTS).await?.then_some(())?;
             }
             Some(())
@@ -426,7 +557,7 @@ mod tests {
     const INCREMENT: WriteArrival = WriteArrival { is_increment: true, ..REPLACEMENT };
 
     fn create_write(position: Position, digest: u64) -> WriteSummary {
-        WriteSummary { positions: vec![position], digest }
+        WriteSummary { positions: vec![position], digest, ..Default::default() }
     }
 
     #[test]

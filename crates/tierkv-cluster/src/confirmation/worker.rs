@@ -51,7 +51,7 @@ struct GuardState {
     /// The first three fields repeat those of the owned namespace, which saves two pointer loads.
     namespace: Arc<Namespace>,
     activation_time: Instant,
-    is_after_failover: bool,
+    failover_time: Option<Instant>,
     /// An earlier coverage of `confirmation`. If it is outdated, a confirmation is joined, which resets it.
     coverage: AtomicU64,
     confirmation: Arc<ConfirmationState>,
@@ -77,10 +77,10 @@ impl NamespaceGuard {
         self.0.activation_time
     }
 
-    /// Returns whether this node took the namespace from another that did not release it.
+    /// Returns when this or an earlier owner last took the namespace from a node that did not release it.
     #[inline]
-    pub fn is_after_failover(&self) -> bool {
-        self.0.is_after_failover
+    pub fn get_failover_time(&self) -> Option<Instant> {
+        self.0.failover_time
     }
 
     /// Returns whether a planned move waits for this guard.
@@ -380,7 +380,7 @@ impl WorkerState {
                 Route::Local(NamespaceGuard(Arc::new(GuardState {
                     namespace: owned.namespace.clone(),
                     activation_time: owned.activation_time,
-                    is_after_failover: owned.is_after_failover,
+                    failover_time: owned.failover_time,
                     coverage: AtomicU64::new(Coverage::NONE.0),
                     confirmation: ConfirmationState::new(owned.clone(), self.queue.clone()),
                     pin: (!is_moving).then(|| owned.create_pin()),

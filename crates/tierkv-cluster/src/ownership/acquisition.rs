@@ -294,10 +294,12 @@ impl NamespaceManager {
             .filter(|member| member.key != ownership.node.key && !member.is_terminated())?;
         let mut attempts = ownership.transport.get_probe_attempts();
         attempts.count = if member.is_failed { 2 } else { 2 * attempts.count };
-        ownership
-            .transport
-            .get_report(&member, Body::Inspect(self.namespace.into()), attempts)
-            .await
+        let request = Body::Inspect(self.namespace.into());
+        let report = ownership.transport.get_report(&member, request, attempts).await?;
+        if let Some(age_ms) = report.failover_age_ms {
+            ownership.failover_times.adopt_age(self.namespace, age_ms);
+        }
+        Some(report)
     }
 
     async fn take_over(
@@ -350,10 +352,12 @@ impl NamespaceManager {
                     .await
                     .is_ok());
         let start_time = Instant::now();
-        let is_after_failover = !head.manifest.is_released
-            && !is_owner_read_only
-            && (head.manifest.owner.as_ref())
-                .is_some_and(|owner| owner.node_id != ownership.node.config.node_id);
+        if (head.manifest.owner.as_ref())
+            .is_some_and(|owner| owner.node_id != ownership.node.config.node_id)
+        {
+            let is_failover = !head.manifest.is_released && !is_owner_read_only;
+            ownership.failover_times.record_claim(namespace, is_failover);
+        }
         let claim = match is_owner_read_only {
             true => handover::claim_from_read_only_owner(ownership, head, warm_cache).await?,
             false => ownership.node.engine.claim(head).await?,
@@ -394,7 +398,8 @@ impl NamespaceManager {
         }
         let activated = published.start_namespace(ownership.witness_table.get_clock_ms(namespace));
         activated.wait_for_ledger().await;
-        let owned = Arc::new(OwnedNamespace::new(activated, &witnesses, is_after_failover));
+        let failover_time = ownership.failover_times.record_activation(namespace);
+        let owned = Arc::new(OwnedNamespace::new(activated, &witnesses, failover_time));
         let is_installed = ownership.routes.update(namespace, |entry| {
             // A revocation may have overtaken the activation's reply.
             let is_current = ownership.witness_table.get_epoch(namespace) <= epoch

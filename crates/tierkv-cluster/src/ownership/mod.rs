@@ -3,6 +3,7 @@
 
 mod acquisition;
 mod evidence;
+mod failover_times;
 mod handover;
 mod latest_commits;
 mod move_limiter;

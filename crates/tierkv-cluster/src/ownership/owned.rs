@@ -79,8 +79,8 @@ pub(crate) struct OwnedNamespace {
     /// All writes are published, and no further one is accepted.
     pub(super) is_read_only: AtomicBool,
     pub activation_time: Instant,
-    /// The previous owner was another node, and did not release the namespace.
-    pub is_after_failover: bool,
+    /// When this or an earlier owner last took the namespace from a node that did not release it.
+    pub failover_time: Option<Instant>,
     /// Each worker's guards share one receiver.
     pub(super) pins: watch::Sender<()>,
 }
@@ -89,12 +89,12 @@ impl OwnedNamespace {
     pub fn new(
         namespace: Arc<Namespace>,
         witnesses: &[Arc<Member>],
-        is_after_failover: bool,
+        failover_time: Option<Instant>,
     ) -> Self {
         Self {
             namespace,
             activation_time: Instant::now(),
-            is_after_failover,
+            failover_time,
             plan: Mutex::new(Arc::new(WitnessPlan::new(witnesses, witnesses))),
             has_witnesses: AtomicBool::new(!witnesses.is_empty()),
             is_moving: AtomicBool::new(false),

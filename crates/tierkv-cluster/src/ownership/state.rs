@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use tierkv_format::NamespaceId;
 use tokio::sync::Semaphore;
 
+use super::failover_times::FailoverTimes;
 use super::latest_commits::LatestCommits;
 use super::move_limiter::MoveLimiter;
 use super::owned::{OwnedNamespace, WitnessPlan};
@@ -32,6 +33,7 @@ pub(crate) struct Ownership {
     plan_version: AtomicU64,
     pub(super) witness_table: WitnessTable,
     pub(super) latest_commits: LatestCommits,
+    pub(super) failover_times: FailoverTimes,
     pub(super) supersessions: Supersessions,
     pub(super) standby_namespaces: Mutex<Vec<NamespaceId>>,
     pub(super) acquisitions: Semaphore,
@@ -57,6 +59,7 @@ impl Ownership {
             plan_version: AtomicU64::new(0),
             witness_table: WitnessTable::new(namespace_count),
             latest_commits: LatestCommits::new(namespace_count),
+            failover_times: FailoverTimes::new(namespace_count),
             supersessions: Supersessions::default(),
             standby_namespaces: Mutex::default(),
             acquisitions: Semaphore::new(ACQUISITION_CONCURRENCY),

@@ -94,6 +94,7 @@ impl Ownership {
         NamespaceReport {
             latest_commit_sequence: latest_commit.sequence,
             latest_commit_ms: latest_commit.time_ms,
+            failover_age_ms: self.failover_times.get_age_ms(namespace),
             process_id: self.node.process_id,
             disk_id: self.node.disk_id,
             uptime_ms: self.node.start_time.elapsed().as_millis() as u64,

@@ -35,6 +35,12 @@ pub(crate) enum RequestKind {
 pub(crate) struct OvertakenWrites {
     #[prost(message, repeated, tag = "1")]
     pub writes: Vec<OvertakenWrite>,
+    /// Writes that the recipient has redirected, and that are neither resent nor overtaken yet.
+    #[prost(message, repeated, tag = "2")]
+    pub returned_writes: Vec<WriteSummary>,
+    /// The sender has started its last write of this namespace.
+    #[prost(uint32, optional, tag = "3")]
+    pub namespace: Option<u32>,
 }
 
 /// A redirected write that is not resent yet, although a direct write of its key has run.
@@ -87,4 +93,10 @@ pub struct WriteSummary {
     /// A keyed hash of the arguments.
     #[prost(fixed64, tag = "2")]
     pub digest: u64,
+    /// The connection at the sender, if its client resends redirected writes in order.
+    #[prost(uint64, optional, tag = "3")]
+    pub client_id: Option<u64>,
+    /// The write's index among the commands of that connection.
+    #[prost(uint64, tag = "4")]
+    pub sequence: u64,
 }

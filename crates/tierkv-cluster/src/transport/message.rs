@@ -256,6 +256,9 @@ pub(crate) struct NamespaceReport {
     pub latest_commit_sequence: u64,
     #[prost(uint64, tag = "24")]
     pub latest_commit_ms: u64,
+    /// The time since the latest failover that it knows of.
+    #[prost(uint64, optional, tag = "25")]
+    pub failover_age_ms: Option<u64>,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]

@@ -441,14 +441,13 @@ impl WriteGate {
     }
 }
 
-/// Returns whether a write may have been abandoned before the failover that activated `guard`, and
+/// Returns whether a write may have been abandoned before the latest failover of `guard`'s namespace, and
 /// delayed by the fault that caused it (A1).
 #[inline]
 fn may_predate_failover(guard: &NamespaceGuard, arrival: &Arrival) -> bool {
-    guard.is_after_failover()
-        && arrival.proven_open_time < guard.get_activation_time()
-        && arrival.time < guard.get_activation_time() + FAILOVER_FENCE_DURATION
-        && !is_bug_planted("connections_outlive_failover")
+    guard.get_failover_time().is_some_and(|time| {
+        arrival.proven_open_time < time && arrival.time < time + FAILOVER_FENCE_DURATION
+    }) && !is_bug_planted("connections_outlive_failover")
 }
 
 /// Returns the latest arrival in `history` of a write that an abandoned write of `kind` must not follow.

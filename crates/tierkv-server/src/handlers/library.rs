@@ -39,7 +39,12 @@ impl Library {
     /// command for a crashed node to a random other node.
     #[inline]
     pub fn splits_pipelines(self) -> bool {
-        self == Self::Glide || self.splits_pipelines_in_any_move()
+        self == Self::Glide || self.splits_pipelines_in_any_move() || self.splits_only_after_crash()
+    }
+
+    /// Returns whether it takes a lost connection behind a redirect to split a pipeline.
+    pub fn splits_only_after_crash(self) -> bool {
+        self == Self::IoRedis
     }
 
     /// Returns whether another thread can update its slot map between two commands of a pipeline.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tierkv_cluster::{WriteArrival, WriteSummary};
+use tierkv_format::NamespaceId;
 
 use super::{Flow, HandlerResult, Session, get_common_slot};
 use crate::connection::{Cost, OperationResult, ReleaseCondition, Request, Routing, WriteKind};
@@ -22,9 +23,14 @@ impl Session {
         let namespace = worker.server.slot_map.get_namespace(slot);
         let support = worker.server.cluster.get_client_support();
         // redis-py reloads its slot map only after an error, so the map can have any age.
-        if !self.library.splits_pipelines_in_any_move()
-            && !support.has_owner_changed_recently(namespace)
-        {
+        let may_be_split = match self.library.splits_only_after_crash() {
+            true => support.has_crashed_recently(namespace),
+            false => {
+                self.library.splits_pipelines_in_any_move()
+                    || support.has_owner_changed_recently(namespace)
+            }
+        };
+        if !may_be_split {
             return self.start_other_command(request);
         }
         let failure = match self.router.route_command(request.batch, slot) {
@@ -32,14 +38,16 @@ impl Session {
             Routing::Local(_) => None,
             Routing::Refused(failure) => Some(failure),
         };
-        let write = summarize_write(&worker.server, request);
+        let sequence = self.replies.get_next_sequence();
+        let client_id = self.library.resends_in_order().then_some(self.client_id);
+        let write =
+            WriteSummary { client_id, sequence, ..summarize_write(&worker.server, request) };
         let label = CommandLabel::new(request, Some(slot));
         let arrival = WriteArrival {
             is_increment: WriteKind::from_command(request.command.id) == WriteKind::Increment,
             is_refused: failure.is_some(),
             has_ordered_resends: self.library.resends_in_order(),
         };
-        let sequence = self.replies.get_next_sequence();
         match failure {
             None if self.order_checked_sequence == Some(sequence) => {
                 return self.start_other_command(request);
@@ -59,8 +67,10 @@ impl Session {
             {
                 let cost = Cost { request_bytes: size_of_val(&*write.positions), read_count: 0 };
                 // The router already knows this redirect, as it does that of an immediate reply.
-                let (condition, report) =
-                    (ReleaseCondition::Immediate, report_redirect(worker, write, redirect));
+                let (condition, report) = (
+                    ReleaseCondition::Immediate,
+                    report_redirect(worker, namespace, write, redirect),
+                );
                 self.replies.push_operation_with_condition(label, condition, cost, report);
             }
             Some(failure) => self.replies.push_failure(label, failure),
@@ -77,21 +87,20 @@ fn summarize_write(server: &Server, request: &Request<'_>) -> WriteSummary {
     }
     let digest = *hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes");
     let positions = request.hash_keys(server.key_hasher).map(|key| key.position).collect();
-    WriteSummary { positions, digest: u64::from_le_bytes(digest) }
+    WriteSummary { positions, digest: u64::from_le_bytes(digest), ..Default::default() }
 }
 
 async fn report_redirect(
     worker: Arc<Worker>,
+    namespace: NamespaceId,
     write: WriteSummary,
     redirect: Redirect,
 ) -> OperationResult {
+    let support = worker.server.cluster.get_client_support();
+    // The owner's transfer has the write if the report precedes it, and otherwise precedes the reply.
     if let Redirect::Moved(address) | Redirect::StaleMoved(address) = &redirect
-        && !worker
-            .server
-            .cluster
-            .get_client_support()
-            .report_redirected_write(address, &write)
-            .await
+        && !(support.report_redirected_write(address, &write).await
+            && support.record_redirect_in_move(namespace, &write))
     {
         return Err(match redirect {
             // It is withheld too, which makes the client pause and so ends the repetition.

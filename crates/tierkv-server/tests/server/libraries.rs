@@ -179,6 +179,33 @@ async fn connection_from_before_a_failover_writes_after_a_read_or_after_six_seco
 }
 
 #[tokio::test(start_paused = true)]
+async fn connection_from_before_a_failover_cannot_write_after_a_further_move() {
+    for (is_older_than_failover, delay_ms, expected) in
+        [(true, 0, "-TRYAGAIN"), (false, 0, "+OK"), (true, 6000, "+OK")]
+    {
+        let deployment = Deployment::default();
+        let [crashed, nodes @ ..] = deployment.start_nodes::<4>().await;
+        let key = crashed.find_owned_key();
+        let mut clients = nodes.each_ref().map(Node::connect);
+        disconnect_node(&deployment, &crashed, &nodes);
+        let find_owner_index = || nodes.iter().position(|node| is_owner(node, &key));
+        wait_until(|| find_owner_index().is_some()).await;
+        let first_index = find_owner_index().unwrap();
+        sleep(Duration::from_millis(delay_ms + 20)).await;
+        if !is_older_than_failover {
+            clients = nodes.each_ref().map(Node::connect);
+        }
+        assert_eq!(nodes[first_index].connect().call(&format!("DEL {key}")).await, ":0");
+        let wait_for_move = wait_until(|| find_owner_index().is_some_and(|i| i != first_index));
+        tokio::join!(nodes[first_index].cluster.shut_down(), async {
+            wait_for_move.await;
+            let client = &mut clients[find_owner_index().unwrap()];
+            client.check_pipeline(&[(&format!("SET {key} 1"), expected)]).await;
+        });
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn watched_transaction_is_aborted_instead_of_redirected() {
     let [node, _successor] = Deployment::default().start_nodes().await;
     let key = node.find_owned_key();
@@ -220,6 +247,38 @@ async fn glide_pipeline_that_is_split_over_nodes_fails_and_one_that_is_whole_suc
         );
         assert_eq!(owner.run_pipeline(&pipeline).await, ["+OK", ":1"]);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn ioredis_pipeline_that_is_split_fails_only_after_a_crash() {
+    for (has_crashed, expected) in [(true, "-UNAVAILABLE"), (false, "+OK")] {
+        let deployment = Deployment::default();
+        let [former, mut nodes @ ..] = deployment.start_nodes::<3>().await;
+        let key = former.find_owned_key();
+        match has_crashed {
+            true => disconnect_node(&deployment, &former, &nodes),
+            false => former.cluster.shut_down().await,
+        }
+        wait_until(|| nodes.iter().any(|node| is_owner(node, &key))).await;
+        nodes.sort_by_key(|node| !is_owner(node, &key));
+        let (write, delete) = (format!("SET {key} 1"), format!("DEL {key}"));
+        connect_as(&nodes[1], "ioredis").await.check_pipeline(&[(&write, "-MOVED")]).await;
+        let steps = [(&*delete, ":0"), (&write, expected)];
+        connect_as(&nodes[0], "ioredis").await.check_steps(false, &steps).await;
+    }
+}
+
+/// Known issue: journal/bugs/slow-split-pipeline-outlasts-order-check.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "+OK, not -UNAVAILABLE")]
+async fn split_redis_py_pipeline_that_takes_eight_seconds_to_send_fails() {
+    let [owner, other] = Deployment::default().start_nodes().await;
+    let key = owner.find_owned_key();
+    let (write, mut client) = (format!("SET {key} 1"), connect_as(&owner, "redis-py").await);
+    client.check_pipeline(&[(&format!("DEL {key}"), ":0")]).await;
+    sleep(Duration::from_secs(8)).await;
+    connect_as(&other, "redis-py").await.check_pipeline(&[(&write, "-MOVED")]).await;
+    client.check_pipeline(&[(&write, "-UNAVAILABLE")]).await;
 }
 
 /// A null reply would say that the transaction has not run, which only the new owner can know.
@@ -624,9 +683,7 @@ async fn busy_redis_py_connection_writes_to_a_slot_that_has_returned() {
     client.check_steps(false, &[(&write, "-TRYAGAIN"), (&write, "+OK")]).await;
 }
 
-/// Known issue: journal/bugs/long-pipeline-outlasts-redirect.md
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "+OK, not -UNAVAILABLE")]
 async fn redis_py_pipeline_that_stalls_while_its_slot_arrives_does_not_undo_its_delete() {
     let [former, successor] = Deployment::default().start_nodes().await;
     let key = former.find_owned_key();
@@ -636,6 +693,77 @@ async fn redis_py_pipeline_that_stalls_while_its_slot_arrives_does_not_undo_its_
     former.cluster.drain().await.unwrap();
     sleep(Duration::from_millis(250)).await;
     client.check_steps(false, &[(&delete, ":0"), (&write, "-UNAVAILABLE")]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_that_the_successor_redirects_during_the_move_does_not_undo_its_delete() {
+    let deployment = Deployment::default();
+    let [former, successor] = deployment.start_nodes().await;
+    let key = former.find_owned_key();
+    let latency = Fault::Latency(Duration::from_millis(200));
+    deployment.backend.set_faults([FaultRule::new(latency)]);
+    let mut keys = Vec::new();
+    let redirect_writes = async {
+        loop {
+            let key = format!("{key}{}", keys.len());
+            let mut client = connect_as(&successor, "redis-py").await;
+            if !client.call(&format!("SET {key} 1")).await.starts_with("-MOVED") {
+                break;
+            }
+            keys.push(key);
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::join!(former.cluster.drain(), redirect_writes).0.unwrap();
+    assert!(keys.len() > 10, "{} writes were redirected", keys.len());
+    let mut client = connect_as(&successor, "redis-py").await;
+    for key in keys {
+        let (write, delete) = (format!("SET {key} 1"), format!("DEL {key}"));
+        client.check_steps(false, &[(&delete, ":0"), (&write, "-UNAVAILABLE")]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_that_was_resent_before_its_slot_arrives_refuses_no_later_write() {
+    let [former, successor] = Deployment::default().start_nodes().await;
+    let key = former.find_owned_key();
+    let (write, delete) = (format!("SET {key} 1"), format!("DEL {key}"));
+    let mut client = connect_as(&successor, "redis-py").await;
+    client.check_pipeline(&[(&write, "-MOVED")]).await;
+    connect_as(&former, "redis-py").await.check_pipeline(&[(&write, "+OK")]).await;
+    former.cluster.drain().await.unwrap();
+    client.check_steps(false, &[(&delete, ":1"), (&write, "+OK")]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn direct_write_that_equals_a_later_redirected_one_overtakes_the_earlier_ones() {
+    let [owner, other] = Deployment::default().start_nodes().await;
+    for (is_split, expected, deleted_count) in [(true, "-UNAVAILABLE", ":0"), (false, "+OK", ":1")]
+    {
+        let key = format!("{}{is_split}", owner.find_owned_key());
+        let (write, delete) = (format!("SET {key} 1"), format!("DEL {key}"));
+        let redirects = [(write.as_str(), "-MOVED"), (&delete, "-MOVED"), (&write, "-MOVED")];
+        connect_as(&other, "redis-py").await.check_pipeline(&redirects).await;
+        let mut client = connect_as(&owner, "redis-py").await;
+        if is_split {
+            client.check_pipeline(&[(&delete, ":0")]).await;
+        }
+        let steps = [(write.as_str(), expected), (&delete, deleted_count), (&write, expected)];
+        client.check_steps(false, &steps).await;
+    }
+}
+
+/// Known issue: journal/bugs/equal-direct-write-passes-as-resend.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "+OK, not -UNAVAILABLE")]
+async fn direct_write_that_equals_the_first_redirected_one_is_no_resend() {
+    let [owner, other] = Deployment::default().start_nodes().await;
+    let key = owner.find_owned_key();
+    let (write, delete) = (format!("SET {key} 1"), format!("DEL {key}"));
+    connect_as(&other, "redis-py").await.check_pipeline(&[(&write, "-MOVED")]).await;
+    let mut client = connect_as(&owner, "redis-py").await;
+    client.check_pipeline(&[(&write, "+OK"), (&delete, ":1")]).await;
+    client.check_pipeline(&[(&write, "-UNAVAILABLE")]).await;
 }
 
 /// Sends input for 10 s without a pause.

@@ -1,0 +1,25 @@
+# A split redis-py pipeline that repeats a write restored its deleted key
+
+- ID: x-clients-1
+- State: partly fixed
+- Found by: an independent model tester of the clients
+- Test: `direct_write_that_equals_a_later_redirected_one_overtakes_the_earlier_ones` and the expected failure `direct_write_that_equals_the_first_redirected_one_is_no_resend` in `crates/tierkv-server/tests/server/libraries.rs`
+
+## Symptom
+
+Threads shared a cluster client in a rolling restart. After 91 of 744 pipelines of `SET`, `DEL`, `SET`, `DEL`, the key existed, and no command had failed.
+
+## Cause
+
+The [order check](shared-redis-py-splits-pipeline.md) knows a resend by its arguments. It took the last `DEL`, which came directly, for the resend of the first.
+
+## Fix
+
+redis-py resends in order. So a report now names the write's connection and its index there, and a write that arrives before its turn overtakes the earlier ones, which are then refused.
+
+Still open: the direct part starts with the same writes of the key as the redirected part, as in `SET k 1` | `SET k 1`, `DEL k`. The owner then sees the same requests as from a client that
+resends its whole pipeline and later sets the key again, so no rule at the owner can refuse only the former.
+
+## Cost
+
+Each resend takes time in proportion to the waiting writes of its key.
