@@ -1,21 +1,22 @@
-# A split redis-py pipeline that takes over 5 s to send can undo its `DEL`
+# A split redis-py pipeline that is slow to send can undo its `DEL`
 
-- ID: x-clients-5
+- ID: x-clients-5, x-clients-7
 - State: open
 - Found by: an independent model tester of the clients
-- Test: the expected failure `split_redis_py_pipeline_that_takes_eight_seconds_to_send_fails` in `crates/tierkv-server/tests/server/libraries.rs`
+- Test: the expected failures `split_redis_py_pipeline_that_takes_eight_seconds_to_send_fails` and `split_redis_py_pipeline_whose_slot_returns_during_the_send_fails` in `crates/tierkv-server/tests/server/libraries.rs`
 
 ## Symptom
 
 Two threads shared a cluster client on a link of 50 Mbit/s while a node joined. After 3 of 4 pipelines of 45 MB the deleted key existed. With 10 MB, each got `UNAVAILABLE`.
+With 18 MB, the key existed in 5 of 5 runs if the new node stopped again during the send.
 
 ## Cause
 
-redis-py sends to one node after the other. The [order check](shared-redis-py-splits-pipeline.md) counts a direct write for only 5 s before a redirect.
+redis-py sends to one node after the other. The [order check](shared-redis-py-splits-pipeline.md) counts a direct write for only 5 s before a redirect, and only within one ownership.
 
 ## Fix
 
-None.
+If the slot returns to its former owner, no fix exists: the `SET` is not redirected, and equals a new write after the `DEL`.
 
 ## Cost
 

@@ -281,6 +281,18 @@ async fn split_redis_py_pipeline_that_takes_eight_seconds_to_send_fails() {
     client.check_pipeline(&[(&write, "-UNAVAILABLE")]).await;
 }
 
+/// Known issue: journal/bugs/slow-split-pipeline-outlasts-order-check.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "+OK, not -UNAVAILABLE")]
+async fn split_redis_py_pipeline_whose_slot_returns_during_the_send_fails() {
+    let [interim, former] = Deployment::default().start_nodes().await;
+    let key = interim.find_owned_key();
+    connect_as(&interim, "redis-py").await.check_pipeline(&[(&format!("DEL {key}"), ":0")]).await;
+    interim.cluster.drain().await.unwrap();
+    let mut client = connect_as(&former, "redis-py").await;
+    client.check_pipeline(&[(&format!("SET {key} 1"), "-UNAVAILABLE")]).await;
+}
+
 /// A null reply would say that the transaction has not run, which only the new owner can know.
 #[tokio::test(start_paused = true)]
 async fn lost_watch_is_an_error_for_a_transaction_with_a_request_id() {

@@ -17,7 +17,9 @@ use tierkv_simulation::{Report, run_scenario};
 use tierkv_store::{Fault, Method};
 use tokio::time::sleep;
 
-use crate::stage::{SECOND, Stage, check_rule, create_parameters, create_rule, expect_success};
+use crate::stage::{
+    SECOND, Stage, check_rule, check_scenario, create_parameters, create_rule, expect_success,
+};
 
 const SEED_COUNT: u64 = 60;
 
@@ -153,17 +155,20 @@ fn late_write_reaches_the_successor_of_a_failed_owner() {
 
 #[test]
 fn late_write_reaches_an_owner_that_returned_from_a_partition() {
-    async fn run(world: Arc<World>) {
+    async fn run<const PARTITION_SECONDS: u32>(world: Arc<World>) {
         let (mut stage, rows) = (Stage::start(world.clone()).await, Rows::new(&world, 0, 1));
         let mut connections = [open_connection(&world, stage.owner).await];
         stage.isolate_owner();
         stage.wait_for_successor().await.unwrap();
         rows.retry_and_delete(&mut stage.client).await;
+        sleep(PARTITION_SECONDS * SECOND).await;
         world.network.heal();
         world.wait_until("the failback", || world.find_owner(0) == Some(stage.owner)).await;
         deliver_late(&mut stage, &rows, &mut connections).await;
     }
-    check_rule("connections_outlive_failure", create_parameters(3), run);
+    check_scenario(create_parameters(3), run::<0>);
+    // A1 refuses the write too, until 6 s after the failover.
+    check_rule("connections_outlive_failure", create_parameters(3), run::<6>);
 }
 
 /// No node fails: only the client's packets are lost, and its FIN follows the retransmission.
