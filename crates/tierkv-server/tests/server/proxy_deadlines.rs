@@ -131,3 +131,21 @@ async fn expiry_in_an_outage_does_not_wait_for_the_timeout_of_a_later_write() {
     assert!(replies.iter().all(|reply| reply.starts_with("-INDETERMINATE")), "{replies:?}");
     assert!(start_time.elapsed() < Duration::from_millis(4600), "{:?}", start_time.elapsed());
 }
+
+#[tokio::test(start_paused = true)]
+async fn cold_read_behind_an_expiry_in_an_outage_ends_within_five_seconds() {
+    let deployment = create_cold_deployment();
+    let [entry, owner, _other] = start_distant_nodes(&deployment, 1).await;
+    let (tag, mut client) = (owner.find_owned_key(), entry.connect_to_port(Port::Proxy));
+    client.call(&format!("SET {tag}cold {}", "v".repeat(100_000))).await;
+    sleep(Duration::from_secs(5)).await;
+    deployment.backend.set_faults([FaultRule::new(Fault::Timeout)]);
+    client.send(&[format!("SET {tag} 1")]).await;
+    sleep(Duration::from_millis(5)).await;
+    let (start_time, expiry) = (Instant::now(), format!("EXPIRE {tag} 900"));
+    client.send(&[expiry, format!("GET {tag}absent"), format!("GET {tag}cold")]).await;
+    let replies = client.receive_replies(4).await;
+    let codes = Vec::from_iter(replies.iter().filter_map(|reply| reply.split(' ').next()));
+    assert_eq!(codes, ["-INDETERMINATE", "-INDETERMINATE", "$null", "-UNAVAILABLE"]);
+    assert!(start_time.elapsed() < Duration::from_millis(4900), "{:?}", start_time.elapsed());
+}

@@ -89,6 +89,7 @@ struct Part {
     epoch: u64,
     /// It is a plain read, and no entry round has failed for it.
     allows_entry_round: bool,
+    admission_time: Instant,
     /// Since when a plain read has waited for an owner or for other reads of its slot.
     wait_start_time: Option<Instant>,
     /// An attempt has found no owner.
@@ -175,20 +176,21 @@ impl Part {
     }
 
     /// Discounts the wait so far, which the connection's own writes or large replies have caused.
-    fn restart_wait(&mut self) {
+    fn restart_wait(&mut self, start_time: Instant) {
         if self.is_write() {
             return;
         }
-        let now = Instant::now();
-        self.wait_start_time = self.wait_start_time.map(|_| now);
+        self.wait_start_time = self.wait_start_time.map(|_| start_time);
         let hold_timeout = self.wait_start_time.map_or(HOLD_TIMEOUT, |_| READ_HOLD_TIMEOUT);
-        self.hold_deadline = self.read_deadline.into_iter().fold(now + hold_timeout, Instant::min);
+        self.hold_deadline =
+            self.read_deadline.into_iter().fold(start_time + hold_timeout, Instant::min);
     }
 
     /// Starts all timeouts of a read again, because it has waited for a write of its connection.
-    fn restart_timeouts(&mut self) {
-        self.read_deadline = self.read_timeout.map(|timeout| Instant::now() + timeout);
-        self.restart_wait();
+    /// At most `max_discount` of the time since its admission is discounted.
+    fn restart_timeouts(&mut self, now: Instant, max_discount: Option<Duration>) {
+        self.read_deadline = self.read_timeout.map(|timeout| now + timeout);
+        self.restart_wait(max_discount.map_or(now, |limit| now.min(self.admission_time + limit)));
     }
 
     fn record_result(&self, result: &OperationResult) {
@@ -389,6 +391,7 @@ impl Dispatcher {
                 protocol,
                 epoch: 0,
                 allows_entry_round: is_plain_read,
+                admission_time: batch.start_time,
                 wait_start_time: is_plain_read.then_some(batch.start_time),
                 was_held: false,
                 is_postponed: false,
@@ -441,7 +444,7 @@ impl Dispatcher {
                     self.limit_replies(&parts, &mut response.results, replies, unsent_bytes);
                     let decide = |(mut part, result): (Part, CommandResult)| {
                         if has_answer && result.outcome() == Outcome::Deferred {
-                            part.restart_wait();
+                            part.restart_wait(Instant::now());
                         }
                         let decision = self.decide_result(&mut part, result, send_time, gate);
                         (part, decision)
@@ -555,7 +558,7 @@ impl Dispatcher {
             let epoch = worker.server.links.get_epoch(namespace);
             for mut part in self.queues.take_group(slot, |read| read.sequence < end_sequence) {
                 if std::mem::take(&mut part.is_postponed) && !has_found_no_owner {
-                    part.restart_wait();
+                    part.restart_wait(now);
                 }
                 if let Some(write) = &mut part.write {
                     write.arrival = arrivals.refresh_arrival(write.arrival);
@@ -728,9 +731,14 @@ impl Dispatcher {
             if let (first, Decision::Finish(_)) = &group[0]
                 && first.is_write()
             {
+                // While commits time out, a read must not delay the later replies beyond 5 s.
+                let (now, write_timeout) =
+                    (Instant::now(), self.worker.server.config.write_timeout.get());
+                let max_discount = (self.commit_timeout_time)
+                    .and_then(|time| (now < time + write_timeout).then_some(write_timeout));
                 let waiting_parts = self.queues.list_waiting_commands(first.slot);
                 let parts = group.iter_mut().map(|(part, _)| part).chain(waiting_parts);
-                parts.for_each(Part::restart_timeouts);
+                parts.for_each(|part| part.restart_timeouts(now, max_discount));
             }
         }
         let mut decisions = decisions.into_iter().rev().peekable();
