@@ -4,7 +4,6 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 
 | State | ID | Bug |
 |---|---|---|
-| open | churn-1 | [After churn on 40 nodes, `verify` still counts a few unreferenced objects](churn-leaves-unreferenced-objects.md) |
 | open | g-tools-4 | [A delete without a stored request ID blocks the replay of `AsyncClient`](delete-without-id-blocks-replay.md) |
 | open | K18 | [A node that lacks CPU time fails pipelined writes instead of slowing them](writes-fail-without-cpu-time.md) |
 | open | K19 | [A failover takes over 2 s with 480 namespaces on three nodes and a link of 1 Gbit/s](slow-failover-with-many-namespaces.md) |
@@ -17,11 +16,9 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | open | test-core-8 | [An outage during the commit of a bulk import ends the reads of rows that only RAM cached](outage-during-ingest-commit.md) |
 | open | test-endpoint-3 | [In a graceful restart, a redirected redis-py write gets `UNAVAILABLE` if another client has just written its key](order-check-refuses-independent-writes.md) |
 | open | tiers-5 | [On a cold node, one lost small segment makes most of its namespace `CORRUPT`](lost-segment-hides-older-keys.md) |
-| open | tools-2 | [An import without `--bulk` replaces writes that are acknowledged while it runs](plain-import-replaces-concurrent-writes.md) |
-| open | v-operator-3 | [The import of an export drops rows that were deleted and written again during the export](restore-drops-rewritten-rows.md) |
-| open | v-operator-4 | [If a key's last row has expired, an import keeps its earlier row](expired-last-row-keeps-earlier-row.md) |
+| open | x-clients-2 | [A rolling restart fails concurrent calls of a node-redis cluster client](node-redis-reload-fails-commands.md) |
+| open | x-clients-5, x-clients-7 | [A split redis-py pipeline that is slow to send can undo its `DEL`](slow-split-pipeline-outlasts-order-check.md) |
 | partly fixed | clients-3, test-python-1, test-python-2, test-python-5, test-python-6 | [One task's flush took the failure of another task's write](flush-takes-other-error.md) |
-| partly fixed | cluster-2 | [After a machine was suspended, acknowledged writes with a TTL expired at once](ttl-after-suspension.md) |
 | partly fixed | cluster-7 | [Nodes that were cut off took namespaces from healthy ones](cut-off-nodes-take-namespaces.md) |
 | partly fixed | K2, f-server-1, f-server-2, f-server-3, f-server-4 | [An abandoned write can restore a deleted key or replace a later write if its close is hidden](abandoned-write-with-hidden-close.md) |
 | partly fixed | K7 | [A paused or cut-off node served deleted values after `node forget` or `repair --apply`](forgotten-node-serves-stale-reads.md) |
@@ -30,19 +27,16 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | partly fixed | K11 | [Real damage keeps the damage from wrong 404s from being withdrawn](real-damage-blocks-withdrawal.md) |
 | partly fixed | K14 | [Writes kept failing on an HTTP store that accepts connections slowly](slow-accepts-stop-writes.md) |
 | partly fixed | K15 | [A cold start under request caps has late reads and stalled takeovers](cold-start-under-request-caps.md) |
-| partly fixed | K22 | [With a short erasure deadline, a late PUT outlives `complete`](late-upload-outlives-erasure.md) |
 | partly fixed | K26 | [Password guesses were not limited across connections, and the default ledger key is in the bucket](unlimited-guesses-of-passwords-and-deleted-keys.md) |
 | partly fixed | operator-8, tiers-2 | [A restore test with a node's usual cache directory later blocked the live cluster](rollback-guard-shared-with-copy.md) |
 | partly fixed | slow-prefix | [Slow log uploads of some namespaces fail writes to the node's other namespaces](slow-namespace-delays-stream.md) |
 | partly fixed | t-clients-5, g-server-2, g-server-3 | [The health check of redis-py lost its `WATCH`](health-check-loses-watch.md) |
 | partly fixed | t-clients-11, g-server-1 | [In an outage, a node closed a connection inside a long pipeline, and redis-py doubled its increments](expired-write-closes-inside-pipeline.md) |
 | partly fixed | test-cluster-4 | [A restart with wiped disks on the same machines needed an operator](proof-of-exit-is-lost.md) |
-| partly fixed | test-endpoint-2, t-operator-9, f-tools-1, f-tools-2, g-tools-3 | [`migrate` recorded expired and unsupported keys as deleted](migration-records-false-deletes.md) |
-| partly fixed | test-last-1, test-last-2, t-operator-10 | [`migrate` records no delete if the key's copy has expired or expires within a second](migration-misses-deletes-near-expiry.md) |
 | partly fixed | test-scan-4 | [redis-py 7 lost its `WATCH` in a graceful stop if the application repeated a refused read](repeated-read-loses-watch.md) |
 | partly fixed | test-tools-3, test-core-4 | [`ERASURE` said `complete` while a later value of the key was stored](erasure-complete-with-later-value.md) |
 | partly fixed | test-upgrade-3 | [During an upgrade from 0.1.0, one crash with a lost disk blocks the next failover, although `status` reports convergence](replaced-witness-blocks-failover-in-upgrade.md) |
-| partly fixed | v-clients-5, w-clients-2 | [A redis-py pipeline that took over 3 s to send restored deleted keys when its slot returned](long-pipeline-outlasts-redirect.md) |
+| partly fixed | x-clients-1 | [A split redis-py pipeline that repeats a write restored its deleted key](equal-direct-write-passes-as-resend.md) |
 | no fix exists | commit-7 | [On MinIO, a death during a manifest upload delays failover by 30 s](minio-locks-manifest-during-upload.md) |
 | no fix exists | K10 | [A stock client resends a write whose reply was lost, and it applies twice](clients-resend-writes.md) |
 | no fix exists | K10 | [The cluster client of node-redis sends a `DEL` after a later concurrent `GET`](node-redis-reorders-calls.md) |
@@ -69,6 +63,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | bulk-18 | [`migrate` reordered the fields of hashes](migration-reorders-fields.md) |
 | fixed | bulk-19 | [`upgrade` after `ledger-key` let running nodes use the bucket's key](upgrade-ignores-ledger-key.md) |
 | fixed | bulk-20 | [A wide hash stopped a restore on small nodes](wide-hash-stalls-restore.md) |
+| fixed | churn-1 | [After churn on 40 nodes, `verify` still counted a few unreferenced objects](churn-leaves-unreferenced-objects.md) |
 | fixed | clients-1 | [Forked Python workers created equal request IDs, so acknowledged writes were dropped](forked-request-ids.md) |
 | fixed | clients-2 | [After a Python transaction with HINCRBYFLOAT, calls got other commands' replies](float-transaction-replies.md) |
 | fixed | clients-4 | [The replay after a failed flush restored an erased key](replay-after-user-reload.md) |
@@ -79,6 +74,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | clients-12, server-7 | [A healthy node refused pipelined writes that each need a commit](short-serial-pipeline-expires.md) |
 | fixed | clients-13, test-python-10 | [After a join, execute_batch passed its 30 s limit](batch-resent-serially.md) |
 | fixed | cluster-1, history-2 | [An abandoned or paused `FLUSHALL` ran at any later time, and deleted acknowledged writes](abandoned-flushall.md) |
+| fixed | cluster-2 | [After a machine was suspended, acknowledged writes with a TTL expired at once](ttl-after-suspension.md) |
 | fixed | cluster-3 | [A node with a new disk served a restored bucket while its peers remembered later manifests](new-disk-serves-restored-bucket.md) |
 | fixed | cluster-4 | [An expired key returned when only its owner restarted with a slow clock](expired-key-returns-after-owner-restart.md) |
 | fixed | cluster-5 | [A sole survivor never declared two dead nodes failed](sole-survivor-never-takes-over.md) |
@@ -136,6 +132,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | K13 | [Writes timed out for minutes after an outage that filled the queues](writes-time-out-after-outage.md) |
 | fixed | K16 | [`APPEND` and `SETRANGE` of cold large rows passed `memory_limit` and the queue limit](cold-large-rows-exceed-memory-limit.md) |
 | fixed | K17 | [A node that could not lock its cache directory saved no rollback guard, and blocked erasure and moves](unlockable-cache-directory.md) |
+| fixed | K22 | [With a short erasure deadline, a late PUT outlives `complete`](late-upload-outlives-erasure.md) |
 | fixed | K23 | [An import restored fields that `MULTI`, `DEL`, `HSET`, `EXEC` had removed](import-restores-fields-of-replaced-row.md) |
 | fixed | K24 | [A cross-slot `DEL` on the endpoint applied in part](partial-cross-slot-delete.md) |
 | fixed | K25 | [An export that outlasted `gc_grace` failed](export-outlasts-gc-grace.md) |
@@ -143,6 +140,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | late-reads-1 | [In a cold start, a read on the endpoint took 4.5 s](endpoint-reads-exceed-two-seconds.md) |
 | fixed | late-reads-2 | [On an isolated node, a pipeline of reads failed after about 3 s](reads-wait-in-sequence.md) |
 | fixed | late-reads-3 | [Over a broken link between two nodes, the endpoint failed a command after 3 s](connect-outlasts-hold.md) |
+| fixed | late-write-1 | [A planned move ended the refusal of writes from before a failover](move-forgets-failover.md) |
 | fixed | leads-1 | [aclose returned normally and dropped a submitted ERASE](aclose-drops-waiting-submit.md) |
 | fixed | leads-2 | [submit raised another write's request ID, so its repeat was acknowledged but not applied](submit-raises-other-request-id.md) |
 | fixed | leads-3 | [A queued `FLUSHALL` started after its connection had closed](flushall-starts-after-close.md) |
@@ -231,12 +229,14 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | test-damage-3 | [An export of a backup older than `ledger_retention`, at the cluster's own URL, restored deleted keys](export-of-backup-outlasts-ledger.md) |
 | fixed | test-damage-4 | [`repair --drop-damaged` always failed if a restored segment's damage filter was lost](repair-fails-on-filter-of-restored-segment.md) |
 | fixed | test-endpoint-1 | [After a short outage, an endpoint connection's pipelined cold reads kept failing](shedding-outlasts-outage.md) |
+| fixed | test-endpoint-2, t-operator-9, f-tools-1, f-tools-2, g-tools-3 | [`migrate` recorded expired and unsupported keys as deleted](migration-records-false-deletes.md) |
 | fixed | test-endpoint-4 | [The endpoint refused the writes of a pipeline whose large replies were read late](slow-reader-loses-small-writes.md) |
 | fixed | test-endpoint-5 | [`migrate` skipped all keys of a node of an earlier release](migration-skips-keys-of-earlier-node.md) |
 | fixed | test-endpoint-6, f-tools-4 | [`migrate --resume` restored followed deletes if the source had returned to an older state](migration-copies-rolled-back-source.md) |
 | fixed | test-endpoint-7 | [An endpoint pipeline with large replies ran one write per commit](endpoint-serializes-writes.md) |
 | fixed | test-final-1 | [A read could see half of a multi-key `DEL` that followed a `PERSIST`](read-sees-part-of-multi-key-delete.md) |
 | fixed | test-final-2 | [A resumed import repeated a split transaction over an acknowledged write](resumed-import-repeats-split-transaction.md) |
+| fixed | test-last-1, test-last-2, t-operator-10 | [`migrate` records no delete if the key's copy has expired or expires within a second](migration-misses-deletes-near-expiry.md) |
 | fixed | test-order-1 | [Reads of a hash with field TTLs ran one for each commit, and stalled their connection](sliding-window-stalls-connection.md) |
 | fixed | test-order-2 | [In an outage, each pipelined endpoint read of a renewed key took its own `read_timeout`](endpoint-reads-time-out-serially.md) |
 | fixed | test-order-3 | [A read that waited for a commit could order a later write before an expiry](waiting-read-reverses-expiry.md) |
@@ -287,6 +287,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | tiers-1 | [Failed downloads during a warm-up marked a partial cache file as complete](warm-up-marks-partial-cache-file-complete.md) |
 | fixed | tiers-3 | [A slow cache disk during a warm-up stopped compaction, and then all writes](slow-disk-stops-compaction.md) |
 | fixed | tiers-4 | [A damaged segment was not republished although the SSD held its lost rows](segment-not-republished-from-cached-rows.md) |
+| fixed | tools-2 | [An import without `--bulk` replaced writes that were acknowledged while it ran](plain-import-replaces-concurrent-writes.md) |
 | fixed | tools-3 | [The `ONCE` examples reported a refused repeat as the outcome of the write](once-examples-hide-unknown-outcome.md) |
 | fixed | tools-4 | [The test of a bulk import across a restart failed at times](former-owner-test-is-flaky.md) |
 | fixed | u-clients-1 | [A delete by `EXPIRE 0` overtook a failed submit, whose replay restored the key](past-expiry-overtakes-failed-submit.md) |
@@ -300,6 +301,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | v-clients-1 | [In a graceful restart, a resent `SET` of a shared redis-py client undid its `DEL`](second-move-loses-order-check.md) |
 | fixed | v-clients-3 | [After a move, a redis-py 7 client with one thread got `UNAVAILABLE` for a repeated value](order-check-keeps-second-redirect.md) |
 | fixed | v-clients-4 | [In a graceful stop, a redis-py pipeline with over 1,024 writes of one key failed](order-check-limits-writes-of-one-key.md) |
+| fixed | v-clients-5, w-clients-2 | [A redis-py pipeline that took over 3 s to send restored deleted keys when its slot returned](long-pipeline-outlasts-redirect.md) |
 | fixed | v-clients-6 | [Changing a user made redis-py apply a pipeline twice](user-reload-repeats-pipeline.md) |
 | fixed | v-clients-7 | [`execute_batch` could never run one hexadecimal digest in 7,000](digest-of-batch-expires.md) |
 | fixed | v-clients-8 | [A redis-py pipeline got `UNAVAILABLE` if its namespace returned to a node within 5 s](order-check-outlives-ownership.md) |
@@ -307,4 +309,16 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | v-core-2 | [An abandoned write that TCP resent within 200 ms undid a later write](fast-retransmission-hides-close.md) |
 | fixed | v-core-3 | [A write that waited in the node ran without a proof of its client](held-write-without-proof.md) |
 | fixed | v-core-4 | [An abandoned write of over 4 MiB skipped the check for a close](large-write-skips-close-check.md) |
+| fixed | v-operator-3 | [The import of an export dropped rows that were deleted and written again during the export](restore-drops-rewritten-rows.md) |
+| fixed | v-operator-4 | [If a key's last row had expired, an import kept its earlier row](expired-last-row-keeps-earlier-row.md) |
 | fixed | w-clients-1 | [A slot's owner refused the writes of a redis-py client that never paused](repeated-redirect-refuses-writes.md) |
+| fixed | w-tools-1 | [After a restore without `nodes/`, a node with another cache directory made `ERASURE` say `complete`](erasure-complete-after-lost-registrations.md) |
+| fixed | w-tools-2 | [A `configure` between a restore and the start lost a stricter erasure deadline](configure-after-restore-loses-settings.md) |
+| fixed | x-clients-3, x-clients-4 | [After a crash or a pause, the `SET` of an ioredis pipeline undid its `DEL`](ioredis-splits-pipeline-after-crash.md) |
+| fixed | x-core-1 | [With `CLIENT READTIMEOUT`, the endpoint failed cached reads of a distant owner](client-read-timeout-fails-cached-reads.md) |
+| fixed | x-core-2 | [In an outage, a read of a renewed key failed the cached reads beside it on the endpoint](queued-renewal-fails-cached-reads.md) |
+| fixed | x-core-3 | [In an outage, the endpoint answered an `EXPIRE` after 5.5 s](endpoint-expiry-exceeds-five-seconds.md) |
+| fixed | x-core-4 | [Pipelined reads on the endpoint took 3.7 times `memory_limit`](endpoint-reads-exceed-memory-limit.md) |
+| fixed | x-core-5 | [A rolling restart failed the reads of a long pipeline on the endpoint](deferred-reads-get-no-hold.md) |
+| fixed | x-operator-3 | [An import of joined CSV files swapped fields or stored a header](joined-csv-files-swap-fields.md) |
+| fixed | x-operator-4 | [An export beside a failover held writes that never applied](export-holds-unadopted-log.md) |
