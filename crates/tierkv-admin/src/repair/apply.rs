@@ -115,6 +115,8 @@ impl Admin {
         plan.continuation.following.append_to(&mut manifest);
         if plan.is_rollback(options) {
             add_attachments(&mut manifest, streams_with_data);
+            // A copy that does not mirror deletions has every object that erasure has deleted.
+            manifest.erased_before_ms = 0;
         }
         // Any number of batches may be lost with a stream. Their keys are all uncertain.
         if plan.is_rollback(options)

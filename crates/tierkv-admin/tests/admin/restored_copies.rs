@@ -3,6 +3,7 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use tierkv_admin::RepairOptions;
+use tierkv_engine::ErasureState;
 
 use crate::bucket::{Bucket, KEY_COUNT};
 use crate::failed_reads::read_manifest;
@@ -49,6 +50,47 @@ async fn erasure_waits_for_streams_that_are_newer_than_the_copy() {
     tokio::time::sleep(bucket.erasure_deadline).await;
     assert!(owner.namespace.is_erased(receipt_ms));
     assert_eq!(bucket.list_stream_keys("/log/").len(), 0);
+}
+
+/// A copy that does not mirror deletions has the newest manifests, and the objects that erasure deleted.
+#[tokio::test(start_paused = true)]
+async fn receipt_is_pending_until_the_erased_objects_of_an_incremental_copy_are_gone() {
+    let has_marker = |bucket: &Bucket| {
+        let objects = bucket.take_snapshot();
+        objects.values().any(|bytes| bytes.windows(6).any(|window| window == b"MARKER"))
+    };
+    for uses_stream in [false, true] {
+        let mut bucket = Bucket::create().await;
+        bucket.erasure_deadline = Duration::from_secs(64);
+        let owner = match uses_stream {
+            true => bucket.write_to_stream(5, &mut vec![None; KEY_COUNT]).await,
+            false => bucket.start_owner(1 << 20).await,
+        };
+        owner.submit_write("key", Some("MARKER".into())).wait().await.unwrap();
+        let mut copy = bucket.take_snapshot();
+        assert_eq!(bucket.list_stream_keys("/log/").is_empty(), !uses_stream);
+        owner.namespace.flush_memtable().await.unwrap();
+        copy.extend(bucket.take_snapshot());
+        let receipt = owner.erase_key("key").await;
+        tokio::time::sleep(bucket.erasure_deadline).await;
+        assert_eq!(owner.check_erasure("key", &receipt).await, ErasureState::Complete);
+        assert!(!has_marker(&bucket));
+        drop(owner);
+
+        copy.extend(bucket.take_snapshot());
+        for (key, bytes) in copy {
+            bucket.backend.write_object(&key, bytes);
+        }
+        accept_rollback(&bucket).await;
+        let owner = bucket.start_owner(1 << 20).await;
+        assert!(has_marker(&bucket));
+        for _ in 0..bucket.erasure_deadline.as_secs() * 10 {
+            let is_complete = owner.check_erasure("key", &receipt).await == ErasureState::Complete;
+            assert!(!is_complete || !has_marker(&bucket), "the erased value is stored");
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        assert_eq!(owner.check_erasure("key", &receipt).await, ErasureState::Complete);
+    }
 }
 
 #[tokio::test(start_paused = true)]
