@@ -8,7 +8,7 @@ use crate::manifest::Manifest;
 /// Limits the size of the manifest. Earlier batches have no branch ID.
 const MAX_BRANCH_COUNT: usize = 512;
 
-/// The consecutive batches that one activation or repair has added.
+/// The consecutive batches that one activation or repair has added, or that precede the ledger.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, prost::Message)]
 pub struct Branch {
     #[prost(uint64, tag = "1")]
@@ -18,13 +18,19 @@ pub struct Branch {
     pub id: u64,
 }
 
+impl Branch {
+    pub fn from_nonce(first_batch: u64, nonce: u64) -> Self {
+        Self { first_batch, id: (nonce >> 1).max(1) }
+    }
+}
+
 impl Manifest {
     /// Gives the batches after `last_batch` an ID that is derived from `nonce`.
     pub fn start_branch(&mut self, nonce: u64) {
         let Some(ledger) = &mut self.ledger else { return };
         let (branches, first_batch) = (&mut ledger.branches, self.last_batch + 1);
         branches.retain(|branch| branch.first_batch < first_batch);
-        branches.push(Branch { first_batch, id: (nonce >> 1).max(1) });
+        branches.push(Branch::from_nonce(first_batch, nonce));
         branches.drain(..branches.len().saturating_sub(MAX_BRANCH_COUNT));
     }
 

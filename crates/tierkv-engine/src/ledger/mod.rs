@@ -263,7 +263,8 @@ impl Namespace {
         // A queued deletion may lack its entry, so the floor must follow its commit.
         let floor_batch = self.wait_for_queued_writes().await?;
         let now_ms = self.wait_for_deletion_time().await;
-        self.ledger.timeline.lock().set_floor(now_ms + 1, floor_batch);
+        let nonce = self.get_published().nonce;
+        self.ledger.timeline.lock().set_floor(now_ms + 1, floor_batch, nonce);
         self.publish_barrier().await
     }
 

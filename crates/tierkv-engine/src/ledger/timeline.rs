@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
 use tierkv_format::Manifest;
+use tierkv_format::history::Branch;
 use tierkv_format::ledger::{CommitTime, LedgerEntry, LedgerInfo, TrackedImport};
 use tierkv_runtime::instrument::is_bug_planted;
 
@@ -151,8 +152,8 @@ impl Timeline {
     }
 
     /// Declares that every deletion that becomes visible from `floor_ms` on, or follows `floor_batch`,
-    /// has an entry.
-    pub fn set_floor(&mut self, floor_ms: u64, floor_batch: u64) {
+    /// has an entry. A new ledger derives the ID of its first branch from `nonce`.
+    pub fn set_floor(&mut self, floor_ms: u64, floor_batch: u64, nonce: u64) {
         // A FLUSHALL that precedes the ledger has no known time, and is below the floor.
         let cleared_batch =
             self.get_visible_ms(self.cleared_batch).map_or(0, |_| self.cleared_batch);
@@ -160,6 +161,8 @@ impl Timeline {
         let info = self.info.get_or_insert(LedgerInfo {
             cleared_batch,
             key_fingerprint,
+            // It includes the batches before the ledger, in which a copy may already differ.
+            branches: vec![Branch::from_nonce(1, nonce)],
             ..LedgerInfo::default()
         });
         (info.floor_ms, info.start_ms) = (Some(floor_ms), floor_ms);

@@ -427,6 +427,37 @@ async fn export_of_another_or_an_unknown_branch_includes_no_delete() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn copies_that_are_upgraded_separately_share_no_branch() {
+    let cluster = create_cluster(FeatureSet::EMPTY).await;
+    cluster.take_over().await.set("key", "value").await;
+    let read_object = |key: String| (cluster.backend.read_object(&key).unwrap().bytes, key);
+    let backup = Vec::from_iter(cluster.list_objects("").into_iter().map(read_object));
+    let mut branch_ids = Vec::new();
+    for _ in 0..2 {
+        for key in cluster.list_objects("") {
+            cluster.backend.remove_object(&key);
+        }
+        for (bytes, key) in &backup {
+            cluster.backend.write_object(key, bytes.clone());
+        }
+        let node = cluster.take_over().await;
+        node.delete("before").await;
+        let record = ClusterRecord { features: FeatureSet::STABLE, ..cluster.record.clone() };
+        node.engine.adopt_cluster_record(&record).unwrap();
+        sleep_seconds(3).await;
+        node.delete("after").await;
+        let branch_id = node.namespace.find_branch_id(3);
+        drop(node);
+        let node = cluster.take_over().await;
+        assert_ne!(branch_id, 0, "the batch after the upgrade has no branch");
+        assert_eq!([1, 2, 3].map(|batch| node.namespace.find_branch_id(batch)), [branch_id; 3]);
+        assert_ne!(node.namespace.find_branch_id(4), branch_id);
+        branch_ids.push(branch_id);
+    }
+    assert_ne!(branch_ids[0], branch_ids[1]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn owner_checks_the_branch_of_an_ingest_itself() {
     let (_cluster, node, export) = export_rewritten_row().await;
     let record = Record::new(node.hash_key("rewritten"), RecordKind::String, Expiry::NEVER, b"");
