@@ -595,6 +595,55 @@ async def test_no_delete_overtakes_a_refused_submit(
         await client.write(("ERASE", "stopped"))
 
 
+@pytest.fixture
+def sending_allowed(monkeypatch: pytest.MonkeyPatch) -> asyncio.Event:
+    """Every pipeline waits for this event."""
+    event = asyncio.Event()
+    run_pipeline = PipelinePool.run_pipeline
+
+    async def wait_and_run(pool: PipelinePool, *arguments: Any) -> None:
+        await event.wait()
+        await run_pipeline(pool, *arguments)
+
+    monkeypatch.setattr(PipelinePool, "run_pipeline", wait_and_run)
+    return event
+
+
+async def test_no_delete_overtakes_a_submit_that_timed_out(
+    url: str, sending_allowed: asyncio.Event
+) -> None:
+    command, request_id = ("SET", "timed out", 1), tierkv.create_request_id()
+    async with tierkv.AsyncClient(url, max_pending_writes=1) as client:
+        await client.submit(("INCR", "timed out:other"))
+        with pytest.raises(asyncio.TimeoutError):
+            await asyncio.wait_for(client.submit(command, request_id=request_id), 0.01)
+        sending_allowed.set()
+        with pytest.raises(tierkv.IndeterminateError, match="was not sent"):
+            await client.write(("ERASE", "timed out"))
+        await client.submit(command, request_id=request_id)
+        await client.flush()
+        await client.write(("ERASE", "timed out"))
+        assert await client.fetch([("EXISTS", "timed out")], timeout=30) == [0]
+
+
+async def test_a_cancelled_submit_does_not_block_an_earlier_one(
+    url: str, sending_allowed: asyncio.Event
+) -> None:
+    async with tierkv.AsyncClient(url, max_pending_writes=1) as client:
+        await client.submit(("INCR", "waiting:other"))
+        earlier, later = (
+            asyncio.create_task(client.submit(command, request_id=tierkv.create_request_id()))
+            for command in [("SET", "waiting", 1), ("ERASE", "waiting")]
+        )
+        await asyncio.sleep(0)
+        later.cancel()
+        await asyncio.wait([later])
+        sending_allowed.set()
+        await (await earlier)
+        with pytest.raises(tierkv.IndeterminateError, match="was not sent"):
+            await client.write(("SET", "waiting", 2))
+
+
 async def test_a_client_with_too_many_failed_submits_refuses_all_writes(
     url: str, batch_errors: list[Exception], monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -145,7 +145,6 @@ class BatchWriter:
             frames = [("MULTI",), once, *commands, ("EXEC",)]
         request = self._pool.pack_commands(frames)
         commutation_class = _get_commutation_class(commands, names)
-        is_admitted = await self._acquire_capacity(_CapacityWaiter(keys, submission is not None))
         is_delete = any(map(may_delete, commands))
         is_replayed = submission is not None and submission.has_stored_id
         write = _Write(
@@ -163,10 +162,14 @@ class BatchWriter:
             submission,
             submission is None or is_replayed or is_delete,
         )
+        waiter, is_admitted = _CapacityWaiter(keys, submission is not None), False
+        try:
+            is_admitted = await self._acquire_capacity(waiter)
+        finally:
+            # The stream's replay repeats a refused or cancelled submit too.
+            if is_replayed and not is_admitted:
+                self._remember_unqueued_write(write)
         if not is_admitted:
-            # The stream's replay repeats a refused submit too.
-            if is_replayed:
-                self._failed_writes.append_write(write.copy_position(is_withheld=True))
             error = NotSentError(request_id)
             if submission is not None:
                 self._reports.record_refusal(submission.task, error)
@@ -249,6 +252,11 @@ class BatchWriter:
         finally:
             if not is_admitted:
                 self._capacity.release()
+
+    def _remember_unqueued_write(self, write: _Write) -> None:
+        self._has_overflowed |= self._failed_writes.is_overflowing()
+        if not self._has_overflowed:
+            self._failed_writes.append_write(write.copy_position(is_withheld=True))
 
     async def _wait_for_queued_writes(self) -> None:
         for write in list(self._queue):

@@ -114,8 +114,8 @@ def resolve_applied_reply(error: Exception, marker_reply: Any) -> Exception:
 class FailedWrites:
     def __init__(self, max_count: int) -> None:
         self._max_count = max_count
-        # Both are in the order of `sequence`.
         self._positions: dict[Identity, Position] = {}
+        # The positions of each key are in the order of `sequence`.
         self._positions_by_key: dict[bytes, dict[Identity, Position]] = {}
         # An ordered set of the latest replayed writes whose result was an error.
         self._rejected_identities: dict[Identity, None] = {}
@@ -134,11 +134,17 @@ class FailedWrites:
         return [position for position in self._positions.values() if position.is_replayed]
 
     def append_write(self, position: Position) -> None:
-        """Add `position`, whose `sequence` must be the highest, unless it is a repeat."""
+        """Add `position`, unless it is a repeat."""
         if position.identity not in self._positions:
             self._positions[position.identity] = position
             for key in position.keys:
-                self._positions_by_key.setdefault(key, {})[position.identity] = position
+                positions = self._positions_by_key.setdefault(key, {})
+                last = next(reversed(positions.values()), position)
+                positions[position.identity] = position
+                # A submit can be cancelled while an earlier one still waits for capacity.
+                if last.sequence > position.sequence:
+                    items = sorted(positions.items(), key=lambda item: item[1].sequence)
+                    self._positions_by_key[key] = dict(items)
 
     def add_writes(self, positions: Iterable[Position]) -> None:
         """Add the replayed writes among `positions`, and the others that precede such a write."""
