@@ -238,6 +238,8 @@ impl<'a> ChangeFeed<'a> {
             | Events { has_expired_field: true, field_delete_count: 0, .. } => {
                 MirroredDeletes::LastingData
             }
+            // The copy also loses the expired field, so the field of the HDEL is unknown.
+            Events { has_expired_field: true, .. } => MirroredDeletes::Key,
             Events { is_evicted: false, .. } if may_lack_events && is_changed && is_absent => {
                 MirroredDeletes::Key
             }
@@ -299,8 +301,9 @@ impl<'a> ChangeFeed<'a> {
                 (events.has_expired_field, self.field_expiry_key) = (true, Some(key))
             }
             Some("evicted") => events.is_evicted = true,
-            // The expiry of the last field removes the key.
-            Some("del") if field_expiry_key == Some(key) => {}
+            // The expiry of the last field removes the key. A DEL of the other fields has the same
+            // events, and counts because their copy lasts.
+            Some("del") if field_expiry_key == Some(key) => events.is_expired = true,
             _ => events.is_deleted = true,
         }
         Ok(())

@@ -86,6 +86,38 @@ fn delete_counts_whatever_the_state_of_its_copy() {
 
 #[test]
 #[ignore = "needs valkey-server on PATH"]
+fn hdel_of_a_rewritten_field_counts_although_another_field_expires() {
+    let (source, fixture) = (Valkey::start(&[]), Fixture::start());
+    run_commands(&source, &["HSET key a 1 b 2 lock 1"]);
+    let migration = fixture.start_migration(&source, &[]);
+    finish_migration(&fixture, migration, || {
+        run_commands(&source, &["HDEL key a", "HSET key a 3", "HPEXPIRE key 0 FIELDS 1 lock"]);
+    });
+    assert_older_import(&fixture, &[("key", "a=3 b=2")]);
+}
+
+#[test]
+#[ignore = "needs valkey-server on PATH"]
+fn del_after_a_field_expiry_counts_unlike_the_expiry_of_the_last_field() {
+    let (source, fixture) = (Valkey::start(&[]), Fixture::start());
+    run_commands(&source, &["HSET deleted a 1 lock 1", "HSETEX expired EX 1000 FIELDS 1 a 1"]);
+    let migration = fixture.start_migration(&source, &[]);
+    finish_migration(&fixture, migration, || {
+        // In a transaction, no invalidation message separates the two events.
+        let mut connection = redis::Client::open(format!("redis://{}", source.address)).unwrap();
+        let mut writes = redis::pipe();
+        writes.atomic().cmd("HPEXPIRE").arg(("deleted", 0, "FIELDS", 1, "lock")).del("deleted");
+        writes.hset("deleted", "a", 3).exec(&mut connection).unwrap();
+        fixture.run_command("HPEXPIRE expired 1 FIELDS 1 a");
+        run_commands(&source, &["HPEXPIRE expired 1 FIELDS 1 a"]);
+        wait_for_absence(&source, "expired");
+        run_commands(&source, &["HSET expired a 3"]);
+    });
+    assert_older_import(&fixture, &[("deleted", "a=3"), ("expired", "a=old b=old")]);
+}
+
+#[test]
+#[ignore = "needs valkey-server on PATH"]
 fn expiry_eviction_and_changes_of_another_database_are_no_deletes() {
     let (source, fixture) = (Valkey::start(&[]), Fixture::start());
     run_commands(&source, &["HSET evicted a 1", "EXPIRE evicted 1000"]);
