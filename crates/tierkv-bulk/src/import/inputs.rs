@@ -38,6 +38,8 @@ pub struct InputFile {
     pub is_export: bool,
     /// Whether the file is part of an export of the target cluster.
     pub is_own_export: bool,
+    /// Whether some file under the same path argument has content.
+    pub may_be_empty: bool,
     modification_time: SystemTime,
 }
 
@@ -83,6 +85,7 @@ impl InputFile {
             snapshot: None,
             is_export: false,
             is_own_export: false,
+            may_be_empty: false,
             modification_time: metadata.modified()?,
         })
     }
@@ -243,9 +246,13 @@ pub fn open_inputs(options: &ImportOptions, target: &Target) -> Result<Vec<Input
         } else {
             vec![root.clone()]
         };
+        let first_index = files.len();
         for path in paths {
             files.push(open_file(&path, root).with_context(|| describe_failure(&path))?);
         }
+        // Spark writes an empty JSON Lines file for a partition without rows.
+        let has_content = files[first_index..].iter().any(|file| file.content_length > 0);
+        files[first_index..].iter_mut().for_each(|file| file.may_be_empty = has_content);
     }
     Ok(files)
 }

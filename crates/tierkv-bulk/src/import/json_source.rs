@@ -78,7 +78,10 @@ pub fn read_json_lines(
         let length = (&mut reader).take(MAX_ROW_BYTES as u64).read_until(b'\n', &mut bytes)?;
         ensure!(length < MAX_ROW_BYTES, "line {line} exceeds {MAX_ROW_BYTES} bytes");
         if length == 0 {
-            ensure!(offset > 0, "the file is empty");
+            ensure!(
+                offset > 0 || (file.content_length == 0 && file.may_be_empty),
+                "the file is empty"
+            );
             break;
         }
         ensure!(

@@ -86,3 +86,15 @@ fn last_row_of_a_key_wins_although_it_has_expired() {
         fixture.assert_hash("expiring", "v=old");
     }
 }
+
+#[test]
+fn empty_json_lines_file_has_no_rows_if_its_directory_has_data() {
+    let fixture = Fixture::start();
+    fixture.write_file("parts/part-0.jsonl", "");
+    fixture.write_file("parts/part-2.jsonl", "");
+    fixture.assert_import_fails("parts", "the file is empty");
+    fixture.write_file("parts/part-1.jsonl", r#"{"key":"row","a":1}"#);
+    fixture.assert_import_fails("parts/part-0.jsonl parts/part-1.jsonl", "the file is empty");
+    fixture.run_import("parts");
+    fixture.assert_hash("row", "a=1");
+}
