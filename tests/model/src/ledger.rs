@@ -1,5 +1,5 @@
-//! Imports of older copies of one key, beside deletes, an upgrade, retention, takeovers and a lost
-//! entry (L1-L5). The manifest is an atomic register here.
+//! Imports of older copies of one key, beside deletes, an upgrade, retention, takeovers, a lost
+//! entry and a migration (L1-L5). The manifest is an atomic register here.
 
 use crate::checker::{ENVIRONMENT, Protocol, Steps, find_first_violation};
 
@@ -23,6 +23,8 @@ pub enum Defect {
     IgnoreFloorBatch,
     IgnoreBranch,
     IncludeEntriesOfOtherBranch,
+    IgnoreMigrationFloor,
+    MigrationKeepsFloorBatch,
 }
 
 pub const DEFECTS: &[Defect] = {
@@ -43,6 +45,8 @@ pub const DEFECTS: &[Defect] = {
         IgnoreFloorBatch,
         IgnoreBranch,
         IncludeEntriesOfOtherBranch,
+        IgnoreMigrationFloor,
+        MigrationKeepsFloorBatch,
     ]
 };
 
@@ -74,6 +78,8 @@ pub struct State {
     /// The owner's floor, which is at or ahead of the published one.
     floor: Option<u8>,
     published_floor: Option<u8>,
+    /// 0 until a migration has ended.
+    migration_floor: u8,
     source_time: Option<u8>,
     has_source_row: bool,
     /// A delete became visible after the source read its row.
@@ -115,6 +121,7 @@ impl Ledger {
             || state.is_other_branch_accepted
                 && self.has_defect(Defect::IncludeEntriesOfOtherBranch);
         (state.floor.is_some_and(|floor| floor <= cutoff) || self.has_defect(Defect::IgnoreFloor))
+            && (state.migration_floor <= cutoff || self.has_defect(Defect::IgnoreMigrationFloor))
             && !(state.has_source_batch && lacks_batch)
             && (!state.is_source_diverged || self.has_defect(Defect::IgnoreBranch))
             && !has_queued_entry
@@ -234,6 +241,15 @@ impl Ledger {
         });
     }
 
+    /// The whole migration is one step, so no import runs before its cutover.
+    fn finish_migration(&self, state: &mut State) {
+        (state.is_present, state.is_source_row_deleted) = (false, state.has_source_row);
+        state.migration_floor = state.time + 1;
+        if !self.has_defect(Defect::MigrationKeepsFloorBatch) {
+            state.raise_floor_batch();
+        }
+    }
+
     fn take_over(&self, state: &mut State) {
         state.queue.clear();
         state.floor = state.published_floor;
@@ -261,6 +277,11 @@ impl Protocol for Ledger {
         }
         if !state.queue.is_empty() {
             steps.add(0, "publishes a batch", |state| self.publish_operation(state));
+        }
+        if state.queue.is_empty() && state.migration_floor == 0 {
+            steps.add(ENVIRONMENT, "a migration misses a delete", |state| {
+                self.finish_migration(state)
+            });
         }
         self.add_source_steps(steps);
         self.add_floor_steps(steps);
