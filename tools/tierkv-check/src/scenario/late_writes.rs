@@ -1,11 +1,10 @@
 //! Writes that arrive after a failover, on connections from before it, as retransmissions do.
 
-use std::net::SocketAddr;
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use rustix::process::Signal;
-use serde_json::Value;
 use tierkv_bench::topology::get_tag_slot;
 use tierkv_testkit::client::Reply;
 
@@ -22,7 +21,7 @@ const KEY: &str = "late-write-probe";
 struct Attempt {
     key_count: i64,
     has_failback: bool,
-    /// The paused node was handing over a namespace, so the key may have moved without a failover.
+    /// The node had stopped the writes of the key's namespace before its pause, so no failover was due.
     has_planned_move: bool,
 }
 
@@ -51,10 +50,24 @@ pub fn check_late_writes(
     Ok(())
 }
 
-fn count_handovers(target: &Target, address: SocketAddr) -> anyhow::Result<u64> {
-    let status = target.connect(address)?.fetch_status()?;
-    let count = status.pointer("/cluster/statistics/handovers_total");
-    count.and_then(Value::as_u64).context("the status lacks handovers_total")
+fn fetch_key_namespace(target: &Target) -> anyhow::Result<u64> {
+    let status = target.connect(target.addresses[0])?.fetch_status()?;
+    let slot = u64::from(get_tag_slot(KEY.as_bytes()));
+    (status["cluster"]["namespaces"].as_array().into_iter().flatten())
+        .find(|entry| entry["slots"]["end"].as_u64() >= Some(slot))
+        .and_then(|entry| entry["namespace"].as_u64())
+        .context("the status lacks the namespace of the key")
+}
+
+/// Returns whether the last ownership event of `namespace` in `log_file` ended its writes.
+fn has_stopped_writes(log_file: &Path, namespace: u64) -> anyhow::Result<bool> {
+    let log = std::fs::read_to_string(log_file)?;
+    let suffix = format!(" a namespace namespace={namespace} ");
+    let last_event = log.lines().rev().find_map(|line| {
+        let event = line.split_once(&suffix)?.0.rsplit_once(": ")?.1;
+        ["serving", "stopped serving", "stopped the writes of"].contains(&event).then_some(event)
+    });
+    Ok(last_event.is_some_and(|event| event != "serving"))
 }
 
 /// Pauses the owner of a key, and deletes the key on its successor. Neither the successor nor, once
@@ -64,8 +77,7 @@ fn send_late_writes(
     target: &Target,
     deployment: &Deployment,
 ) -> anyhow::Result<Attempt> {
-    let handover_counts = target.addresses.iter().map(|address| count_handovers(target, *address));
-    let handover_counts = handover_counts.collect::<anyhow::Result<Vec<_>>>()?;
+    let namespace = fetch_key_namespace(target)?;
     target.wait_until_settled()?;
     let find_owner = |address| {
         Some(target.fetch_topology(address).ok()?.get_owner(get_tag_slot(KEY.as_bytes())))
@@ -95,9 +107,9 @@ fn send_late_writes(
     for connection in &mut connections {
         let _ = connection.execute(&["SET", KEY, "1"]);
     }
+    let has_planned_move = has_stopped_writes(&deployment.nodes[index].log_file, namespace);
     deployment.send_signal(index, Signal::CONT);
     ensure!(is_deleted, "no successor acknowledged DEL within {RECOVERY_TIMEOUT:?}");
-    let has_planned_move = count_handovers(target, paused)? > handover_counts[index];
     let has_failback =
         wait_until(FAILBACK_TIMEOUT, || run_command(Some(paused), "EXISTS").is_some());
     let _ = paused_connection.execute(&["SET", KEY, "1"]);
@@ -108,5 +120,28 @@ fn send_late_writes(
         key_count.is_some()
     });
     let key_count = key_count.context("no node answered EXISTS")?;
-    Ok(Attempt { key_count, has_failback, has_planned_move })
+    Ok(Attempt { key_count, has_failback, has_planned_move: has_planned_move? })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_last_event_of_the_namespace_counts() {
+        let log_file = tempfile::NamedTempFile::new().unwrap();
+        let mut log = String::new();
+        for (event, namespace, expected) in [
+            ("stopped the writes of", 12, false),
+            ("serving", 1, false),
+            ("stopped the writes of", 1, true),
+            ("serving", 12, true),
+            ("stopped serving", 1, true),
+            ("serving", 1, false),
+        ] {
+            log += &format!("INFO module: {event} a namespace namespace={namespace} epoch=1\n");
+            std::fs::write(log_file.path(), &log).unwrap();
+            assert_eq!(has_stopped_writes(log_file.path(), 1).unwrap(), expected, "{log}");
+        }
+    }
 }
