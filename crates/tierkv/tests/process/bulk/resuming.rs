@@ -4,10 +4,11 @@ use std::io::Write;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
+use redis::Commands;
 use rustix::process::Signal;
 use serde_json::json;
 
-use super::{Fixture, create_import, format_summary};
+use super::{Fixture, connect, create_import, format_summary};
 use crate::harness::{Cluster, Process, WAIT_TIMEOUT, run_to_success, wait_until};
 
 const STATE_FILE: &str = "tierkv-import-state.json";
@@ -132,6 +133,35 @@ fn resumed_plain_import_keeps_the_writes_since_its_first_start() {
     fixture.assert_hash("{tag}4999", "v=written");
     fixture.assert_import_fails("rows.csv", "rows that were not imported: 1");
     fixture.assert_hash("{tag}4999", "v=new");
+}
+
+/// The store fails once the owner tracks the import, which is killed while its first chunk is queued.
+#[test]
+fn resumed_plain_import_keeps_a_key_deleted_that_it_had_written() {
+    const ROW_COUNT: usize = 12_000;
+    const ARGUMENTS: &str = "- --format csv";
+    let fixture = Fixture::start();
+    // One hash tag makes each chunk one transaction of 4,096 rows.
+    let rows: String = (0..ROW_COUNT).map(|index| format!("{{tag}}{index},1\n")).collect();
+    let text = format!("key,v\n{rows}");
+    let mut import = fixture.start_piped_import(ARGUMENTS);
+    fixture.cluster.store.set_faults(json!([{"fault": "unavailable", "methods": ["PUT"]}]));
+    import.child.stdin.take().unwrap().write_all(text.as_bytes()).unwrap();
+    wait_until("the first chunk is queued", || {
+        fixture.cluster.sum_statistic("/engine/queue_bytes") > 100_000
+    });
+    drop(import);
+    fixture.cluster.store.set_faults(json!([]));
+    let mut connection = connect(&fixture.cluster);
+    wait_until("the first chunk applies", || connection.exists("{tag}7").unwrap_or(false));
+    assert!(connection.del::<_, bool>("{tag}7").unwrap());
+
+    fixture.write_file("rows.csv", text);
+    let mut command = create_import(&fixture.cluster, fixture.directory.path(), ARGUMENTS);
+    command.stdin(std::fs::File::open(fixture.directory.path().join("rows.csv")).unwrap());
+    assert_eq!(run_to_success(&mut command), format_summary(ROW_COUNT, 0, 0));
+    fixture.assert_hash("{tag}7", "");
+    assert_eq!(fixture.run_command("DBSIZE"), redis::Value::Int(ROW_COUNT as i64 - 1));
 }
 
 #[test]
