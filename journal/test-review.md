@@ -1,7 +1,7 @@
 # Review of changed tests and promises
 
-An independent model reviewer, who wrote none of these changes, compared each with the version before it. A second one reviewed the changes after 5ee787a, and a third those after 8c62348. The last commit reviewed is f52cf7e.
-The verdicts on Rust tests come from reading. The first reviewer restored a6c708e in 68c10f5, which the second checked.
+An independent model reviewer, who wrote none of these changes, compared each with the version before it. A second one reviewed the changes after 5ee787a, a third those after 8c62348, and a fourth those after f52cf7e. The last commit reviewed is 2a9037ed.
+Unless stated, the verdicts on Rust tests come from reading. The first reviewer restored a6c708e in 68c10f5, which the second checked.
 
 ## Changes up to 0d1a70d
 
@@ -115,3 +115,39 @@ Every new test has a check that can fail, except where an expected failure is no
 | `test_client_limits.py` | Three expected failures of `mark_known_issue`, one of them new, also pass if their bug does not show. They cannot fail CI at random, but a fix or a lost trigger goes unnoticed. 5a4f68d made the two in `test_redis_py_watches.py` strict |
 | `test_overload.py` | The same for its two expected failures, which depend on timing |
 | `bulk_import_fails_if_a_former_owner_took_writes_since_its_start` | It can fail on an overloaded machine: if the import is stopped before `main` and the restart takes over 10 s, the import counts from `main` and succeeds |
+
+## Changes after f52cf7e
+
+The verdicts come from reading, unless they say otherwise. Moved helpers, new signatures and added cases are omitted.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Engine, cluster and admin harnesses; simulation; `tierkv check`; process, `erasure.rs`; alerts (eebbbeaa) | `late_upload_window` is 0 | As strict: deadlines under an hour had no such wait, and the two tests with a deadline of one hour set the default. The wait itself has only directed tests |
+| `tierkv check`, late writes (2c24a32e) | A failed attempt was repeated if the paused node had handed over any namespace, even before or after its pause | Restored: only if its log shows that it had stopped the writes of that key before the pause. A1 and A2 do not apply then. A failure after a real failover is final |
+| The same, and simulation's `abandoned_writes.rs` (3054654c) | A1 now outlasts a failback, and so hides a defect of A2 for 6 s | As strict in the simulation: the former scenario still runs, and a longer one must detect the planted bug. `tierkv check` isolates A2 only if the failback comes later |
+| Process, `resumed_import_keeps_a_key_deleted_that_it_had_written` (ac1cc0c9) | It passes `--replace-concurrent-writes` | Restored: a second test kills and resumes an import with the default options |
+| Server, `arrivals_tests.rs` (49673c79) | Requests that need no probe are 30 ms apart, instead of up to 90 ms | **Weaker**, as [the fix's cost](bugs/fast-retransmission-hides-close.md): a write after 32 ms of idle time needs a system call. The interval of 100 ms is still exact |
+| `test_overload.py` (626179cf) | The test of slow accepts must pass, and its clients reconnect | Stricter: the 90% and the 12 s are unchanged, each disconnection counts as a failure, and all nodes stay under load |
+| Cache, two tests on a real disk (6a2879de) | The clock is frozen | As strict: the same assertions, which a read of over 50 ms made fail |
+| Process, `bulk/resuming.rs` (3852f228) | The import is stopped only once it has reached `main` | As strict, and it ends the defect in the previous table. `write_before_the_ingests_are_open_wins` still stops it at once |
+| Compatibility generator | Ledger entries and an open ingest | Stricter. No stored bucket changed |
+| Process, `bulk/migration_deletes.rs` (40006cbc) | Two expected failures must pass, by a refusal of the older import | Stricter than before, and **weaker** than their assertions: the import fails instead of omitting the deleted row |
+| The same, and `migration_guards.rs` | Older imports pass `--accept-lost-deletes` | **Weaker**, as [the fix's cost](bugs/migration-records-false-deletes.md): an expiry in the source now refuses them. The rows are still exact, and plain deletes must leave the floor |
+| Engine, `ledger.rs` (1145fcc2) | The expected failure of a diverged copy was deleted | As strict: a process test must refuse that export in both kinds of import, and the engine must ignore another branch's batch |
+| Server, `slow_stores.rs` (69ae35e2) | An expected failure must now pass | Stricter: the same rows of 1 MiB. Rows of 4 MiB are a new expected failure |
+| Server, `import.rs` | A mirror's `KEYDELETED` needs `TRUSTSOURCE` before its source can restore the key | Stricter: the former commands are still sent |
+| Six more expected failures: `libraries.rs`, `expiry.rs`, `ledger.rs`, `store_assumptions.rs`, `resuming.rs`, `test_async_failures.py` | They must now pass | Stricter: the plain import's test checks more, and the others have the same body |
+| Tree harness | It deletes what `list_removed_objects` names | As strict: a new test compares the bucket with the named objects |
+| Ledger model; model of abandoned writes | Diverged copies, moves after a failover, an inactive client; four more defects | Stricter |
+
+Each of these tests was run with its fix undone, and failed at the assertion on its bug:
+`connection_from_before_a_failover_cannot_write_after_a_further_move`, `redis_py_pipeline_that_stalls_while_its_slot_arrives_does_not_undo_its_delete`,
+`write_that_the_successor_redirects_during_the_move_does_not_undo_its_delete`, `direct_write_that_equals_a_later_redirected_one_overtakes_the_earlier_ones`,
+`ioredis_pipeline_that_is_split_fails_only_after_a_crash`, `snapshot_omits_a_log_that_is_stored_too_late_for_a_running_takeover` (with and without a stream), and the three of g-server-4 and v-core-1.
+
+| Test | Defect |
+|---|---|
+| `long_endpoint_pipeline_is_held_again_after_an_earlier_hold_has_timed_out` | It also passes without `HOLD_RETENTION` in `backlog.rs`, as do the other tests of failures, pipelines and the endpoint |
+| `test_writes_recover_on_a_store_that_accepts_connections_slowly` | It allows 12 s of real time for a recovery that [took up to 11 s](bugs/slow-accepts-stop-writes.md) beside a compiler |
+| `last_row_of_a_key_wins_although_it_has_expired` | It fails if an export takes over 5 s to read the key |
+| `slow_reply_lengthens_no_ttl` | It allows 1 s of real time for the error of a copied expiry time |
