@@ -1,9 +1,9 @@
 # After a crash or a pause, the `SET` of an ioredis pipeline undid its `DEL`
 
-- ID: x-clients-3, x-clients-4
+- ID: x-clients-3, x-clients-4, y-clients-1
 - State: fixed
 - Found by: an independent model tester of the clients
-- Test: `ioredis_pipeline_that_is_split_fails_only_after_a_crash` in `crates/tierkv-server/tests/server/libraries.rs`
+- Test: `ioredis_pipeline_that_is_split_fails_only_after_a_crash` and `ioredis_write_fails_if_a_later_one_of_its_pipeline_was_resent_first` in `crates/tierkv-server/tests/server/libraries.rs`
 
 ## Symptom
 
@@ -17,6 +17,7 @@ The order check did not cover ioredis.
 ## Fix
 
 For two minutes after a crash, its writes are checked like those of GLIDE.
+That alone left 13 of 77,920 keys (y-clients-1), because the `DEL` counted as the resend of its own redirect. So a resend that [arrives before its turn](equal-direct-write-passes-as-resend.md) overtakes the earlier writes too.
 
 ## Cost
 

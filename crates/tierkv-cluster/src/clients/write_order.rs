@@ -124,6 +124,7 @@ impl KeyWrites {
             for write in &mut self.redirected {
                 if write.get_connection() == connection && write.sequence < resent.sequence {
                     write.has_direct_write = !write.has_pipeline_ended;
+                    write.is_unordered |= write.has_direct_write;
                 }
             }
         }

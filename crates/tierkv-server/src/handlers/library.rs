@@ -57,6 +57,11 @@ impl Library {
         self == Self::RedisPy
     }
 
+    /// Returns whether its resends arrive in the pipeline's order, unless a connection is lost.
+    pub fn starts_resends_in_order(self) -> bool {
+        self.resends_in_order() || self == Self::IoRedis
+    }
+
     /// Returns whether each call has a connection to itself until all of its replies have arrived.
     pub fn awaits_pipelines(self) -> bool {
         self == Self::RedisPy

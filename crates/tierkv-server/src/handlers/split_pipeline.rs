@@ -39,7 +39,7 @@ impl Session {
             Routing::Refused(failure) => Some(failure),
         };
         let sequence = self.replies.get_next_sequence();
-        let client_id = self.library.resends_in_order().then_some(self.client_id);
+        let client_id = self.library.starts_resends_in_order().then_some(self.client_id);
         let write =
             WriteSummary { client_id, sequence, ..summarize_write(&worker.server, request) };
         let label = CommandLabel::new(request, Some(slot));

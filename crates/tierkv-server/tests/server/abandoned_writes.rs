@@ -335,6 +335,21 @@ async fn expired_write_does_not_close_the_connection_inside_its_pipeline() {
     }
 }
 
+/// redis-py reads no reply until it has sent its whole pipeline, and resends that after a close.
+///
+/// Known issue: journal/bugs/expired-write-closes-inside-pipeline.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the node takes the whole pipeline")]
+async fn pipeline_whose_errors_exceed_scarce_buffers_is_not_interrupted() {
+    let config = ServerConfig { client_buffer_bytes: 4 << 20, ..ServerConfig::default() };
+    let node = start_single_node(config).await;
+    let mut client = node.connect();
+    node.cut_off_store();
+    let pipeline = Vec::from_iter((0..400_000).map(|key| format!("INCR {key}")));
+    let result = client.0.write_all(&encode_commands(&pipeline)).await;
+    result.expect("the node takes the whole pipeline");
+}
+
 /// A multiplexed client never pauses for long enough to end its pipeline.
 #[tokio::test(start_paused = true)]
 async fn expired_write_closes_a_connection_whose_client_keeps_sending() {

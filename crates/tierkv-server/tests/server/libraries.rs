@@ -268,6 +268,30 @@ async fn ioredis_pipeline_that_is_split_fails_only_after_a_crash() {
     }
 }
 
+/// The owner refuses the connection after the redirects, so ioredis sends each write to a random node.
+#[tokio::test(start_paused = true)]
+async fn ioredis_write_fails_if_a_later_one_of_its_pipeline_was_resent_first() {
+    let deployment = Deployment::default();
+    let [crashed, mut nodes @ ..] = deployment.start_nodes::<3>().await;
+    let tag = crashed.find_owned_key();
+    disconnect_node(&deployment, &crashed, &nodes);
+    wait_until(|| nodes.iter().any(|node| is_owner(node, &tag))).await;
+    nodes.sort_by_key(|node| !is_owner(node, &tag));
+    for is_split in [true, false] {
+        let (write, delete) = (format!("SET {tag}{is_split} 1"), format!("DEL {tag}{is_split}"));
+        let mut other = connect_as(&nodes[1], "ioredis").await;
+        other.check_pipeline(&[(&write, "-MOVED"), (&delete, "-MOVED")]).await;
+        let mut owner = connect_as(&nodes[0], "ioredis").await;
+        if is_split {
+            owner.check_pipeline(&[(&delete, ":0")]).await;
+            other.check_pipeline(&[(&write, "-MOVED")]).await;
+            owner.check_pipeline(&[(&write, "-UNAVAILABLE")]).await;
+        } else {
+            owner.check_pipeline(&[(&write, "+OK"), (&delete, ":1")]).await;
+        }
+    }
+}
+
 /// Known issue: journal/bugs/slow-split-pipeline-outlasts-order-check.md
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "+OK, not -UNAVAILABLE")]
