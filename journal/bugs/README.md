@@ -314,11 +314,18 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | w-clients-1 | [A slot's owner refused the writes of a redis-py client that never paused](repeated-redirect-refuses-writes.md) |
 | fixed | w-tools-1 | [After a restore without `nodes/`, a node with another cache directory made `ERASURE` say `complete`](erasure-complete-after-lost-registrations.md) |
 | fixed | w-tools-2 | [A `configure` between a restore and the start lost a stricter erasure deadline](configure-after-restore-loses-settings.md) |
-| fixed | x-clients-3, x-clients-4 | [After a crash or a pause, the `SET` of an ioredis pipeline undid its `DEL`](ioredis-splits-pipeline-after-crash.md) |
+| fixed | x-clients-3, x-clients-4, y-clients-1 | [After a crash or a pause, the `SET` of an ioredis pipeline undid its `DEL`](ioredis-splits-pipeline-after-crash.md) |
+| fixed | x-clients-6 | [`AsyncClient` forgot a submit that a timeout cancelled, so its replay restored an erased key](cancelled-submit-is-forgotten.md) |
 | fixed | x-core-1 | [With `CLIENT READTIMEOUT`, the endpoint failed cached reads of a distant owner](client-read-timeout-fails-cached-reads.md) |
 | fixed | x-core-2 | [In an outage, a read of a renewed key failed the cached reads beside it on the endpoint](queued-renewal-fails-cached-reads.md) |
 | fixed | x-core-3 | [In an outage, the endpoint answered an `EXPIRE` after 5.5 s](endpoint-expiry-exceeds-five-seconds.md) |
 | fixed | x-core-4 | [Pipelined reads on the endpoint took 3.7 times `memory_limit`](endpoint-reads-exceed-memory-limit.md) |
 | fixed | x-core-5 | [A rolling restart failed the reads of a long pipeline on the endpoint](deferred-reads-get-no-hold.md) |
+| fixed | x-operator-1 | [After the restore of an incremental copy, `ERASURE` said `complete` while objects held the erased values](erasure-complete-after-incremental-copy.md) |
+| fixed | x-operator-2 | [`migrate` missed the `HDEL` of a rewritten field if another field expired in the same round](migration-misses-hdel-beside-field-expiry.md) |
 | fixed | x-operator-3 | [An import of joined CSV files swapped fields or stored a header](joined-csv-files-swap-fields.md) |
 | fixed | x-operator-4 | [An export beside a failover held writes that never applied](export-holds-unadopted-log.md) |
+| fixed | x-operator-5 | [`migrate` ignored a `DEL` that directly followed the expiry of one field of its hash](migration-misses-del-after-field-expiry.md) |
+| fixed | x-operator-6 | [An export of a diverged copy from before `upgrade` passed the history check, and restored erased keys](export-of-copy-from-before-upgrade.md) |
+| fixed | x-operator-empty-part | [One empty JSON Lines file made `import` reject its directory](empty-json-lines-part-fails-import.md) |
+| fixed | x-operator-late-upload-window | [The manual listed `late_upload_window` as changeable on a running node](late-upload-window-listed-as-changeable.md) |
