@@ -130,22 +130,49 @@ pub fn import_files(
     let tracker = (!options.replace_concurrent_writes)
         .then(|| OwnerClient::new(connect, address, generations::fetch_slot_map(&sender.owners)?))
         .transpose()?;
-    let result = (tracker.iter().filter(|_| !is_resumed))
-        .try_for_each(|tracker| tracker.begin_write_tracking(job_id, options.process_start_time))
-        .context(
-            "nothing was imported; a new import would replace the writes before its own start, and \
-             with --replace-concurrent-writes also later ones",
-        )
+    let result = (tracker.iter())
+        .try_for_each(|tracker| ensure_write_tracking(tracker, options, &mut state))
         .and_then(|()| tokio::runtime::Handle::current().block_on(sources.copy_sources()))
         .and_then(|()| send_files(options, &mut sender, &mut state));
     // An import that wrote nothing leaves no state, which would refuse the corrected command.
-    if result.is_ok() || !(is_resumed || sender.may_have_written()) {
+    let has_ended = result.is_ok() || !(is_resumed || sender.may_have_written());
+    if has_ended {
         state.remove_file()?;
-        if let Some(Err(error)) = tracker.map(|tracker| tracker.end_write_tracking(job_id)) {
-            eprintln!("Some owners keep recording writes until this import expires: {error:#}");
-        }
+    }
+    if (has_ended || state.is_tracking_incomplete)
+        && let Some(Err(error)) = tracker.map(|tracker| tracker.end_write_tracking(job_id))
+    {
+        eprintln!("Some owners keep recording writes until this import expires: {error:#}");
     }
     result.map(|()| state.summary)
+}
+
+/// Fails unless all owners record the writes since the first start of the import. The job ID is saved
+/// first, so that the same command never starts a new import after a kill.
+fn ensure_write_tracking(
+    tracker: &OwnerClient<'_>,
+    options: &ImportOptions,
+    state: &mut ImportState,
+) -> Result<()> {
+    if state.is_started {
+        ensure!(
+            !state.is_tracking_incomplete,
+            "the import was interrupted before all owners recorded the writes since its start; delete {} to \
+             start a new import, which would replace the writes since the first start",
+            options.state_file.display()
+        );
+        return Ok(());
+    }
+    state.is_tracking_incomplete = true;
+    state.save_progress()?;
+    tracker
+        .begin_write_tracking(state.id.get_tracked_job_id(), options.process_start_time)
+        .context(
+            "nothing was imported; a new import would replace the writes before its own start, and \
+         with --replace-concurrent-writes also later ones",
+        )?;
+    state.is_tracking_incomplete = false;
+    state.save_progress()
 }
 
 fn send_files(
@@ -156,7 +183,8 @@ fn send_files(
     let files = open_inputs(options, &sender.fetch_target()?)?;
     expired_rows::refuse_expiring_overlap(&files)?;
     // Verifying the files can take hours, so the cluster's time is read afterwards.
-    if !state.is_started {
+    let is_resumed = state.has_inputs();
+    if !is_resumed {
         state.id.start_ms = sender.fetch_target()?.unix_ms;
     }
     state.check_inputs(&files)?;
@@ -178,7 +206,7 @@ fn send_files(
     )?;
     let progress = ProgressBar::new(files.iter().map(|file| file.content_length).sum())
         .with_style(ProgressStyle::with_template("{wide_bar} {percent}% {msg} ETA {eta}")?);
-    if state.is_started {
+    if is_resumed {
         progress.suspend(|| eprintln!("Resuming after {} rows.", state.summary.row_count));
     }
 

@@ -81,6 +81,9 @@ pub struct ImportState {
     /// The positions of the keys that were written between the start of the process and those ingests.
     #[serde(default)]
     pub early_writes: BTreeSet<Position>,
+    /// Some owners may not record the writes since the start of an import without `--bulk`.
+    #[serde(default)]
+    pub is_tracking_incomplete: bool,
     #[serde(default)]
     generations: Generations,
     #[serde(default)]
@@ -116,6 +119,7 @@ impl ImportState {
             namespace_summaries: BTreeMap::new(),
             ingest_ids: BTreeMap::new(),
             early_writes: BTreeSet::new(),
+            is_tracking_incomplete: false,
             generations: Generations::new(),
             release: RELEASE.into(),
             fingerprint: compute_fingerprint((

@@ -121,6 +121,47 @@ fn write_while_a_plain_import_copies_its_input_wins() {
 }
 
 #[test]
+fn plain_import_that_is_killed_before_its_first_row_keeps_the_writes_since_its_first_start() {
+    let fixture = Fixture::start();
+    let import = fixture.start_piped_import("- --format csv");
+    fixture.run_command("HSET concurrent v written");
+    drop(import);
+    std::thread::sleep(CLOCK_TICK);
+    fixture.write_file("rows.csv", "key,v\nconcurrent,new\nother,new\n");
+    let output = create_import(&fixture.cluster, fixture.directory.path(), "- --format csv")
+        .stdin(std::fs::File::open(fixture.directory.path().join("rows.csv")).unwrap())
+        .output()
+        .unwrap();
+    fixture.assert_hash("concurrent", "v=written");
+    fixture.assert_hash("other", "v=new");
+    assert_eq!(output.status.code(), Some(1));
+    assert!(!fixture.directory.path().join(STATE_FILE).exists());
+}
+
+#[test]
+fn plain_import_that_is_killed_before_all_owners_track_writes_does_not_resume() {
+    let fixture = Fixture::start();
+    fixture.write_file("rows.csv", "key,v\nconcurrent,new\n");
+    let state_file = fixture.directory.path().join(STATE_FILE);
+    // TRACK waits for a manifest swap.
+    let fault = json!({"fault": "unavailable", "methods": ["PUT"], "key_contains": "/n000"});
+    fixture.cluster.store.set_faults(json!([fault]));
+    let command = create_import(&fixture.cluster, fixture.directory.path(), "rows.csv");
+    let import = Process::spawn(command).unwrap();
+    wait_until("the import saves its state", || state_file.exists());
+    drop(import);
+    fixture.cluster.store.set_faults(json!([]));
+    fixture.run_command("HSET concurrent v written");
+    for _ in 0..2 {
+        fixture.assert_import_fails("rows.csv", "would replace the writes since the first start");
+    }
+    fixture.assert_hash("concurrent", "v=written");
+    std::fs::remove_file(state_file).unwrap();
+    fixture.run_import("rows.csv");
+    fixture.assert_hash("concurrent", "v=new");
+}
+
+#[test]
 fn resumed_plain_import_keeps_the_writes_since_its_first_start() {
     let fixture = Fixture::start();
     // The hash tag ends the first chunk after 4,096 rows, and the bad row stops the second.
