@@ -24,6 +24,30 @@ pub fn list_source_batches(files: &[InputFile]) -> SourceBatches {
         .collect()
 }
 
+/// An ingest with a branch ID ignores the deletes through its batch for all rows of the namespace. So this
+/// sets the ID to 0 unless each of `files` includes those deletes, and returns whether it did.
+/// `is_exact` is the result of [`super::branches::check_branches`].
+pub fn clear_unshared_branches(
+    source_batches: &mut SourceBatches,
+    files: &[InputFile],
+    is_exact: bool,
+) -> bool {
+    let mut has_cleared_branch = false;
+    for (namespace, (batch, branch_id)) in source_batches {
+        let is_shared = files.iter().all(|file| {
+            file.snapshot.is_some_and(|snapshot| {
+                is_exact
+                    || snapshot.namespace != *namespace
+                    || (snapshot.last_batch, snapshot.branch_id) == (*batch, Some(*branch_id))
+            })
+        });
+        if !is_shared {
+            (*branch_id, has_cleared_branch) = (0, true);
+        }
+    }
+    has_cleared_branch
+}
+
 /// Sends a row with `get_options` of each namespace to its owner. The row has expired, so it changes nothing.
 pub fn send_expired_rows<Options: ToRedisArgs>(
     owners: &OwnerMap<'_>,

@@ -82,8 +82,8 @@ impl ImportSummary {
         ensure!(
             !self.has_uncertain_deletes || self.deleted_row_count + self.deleted_field_count == 0,
             "some of the {} dropped rows and {} dropped fields may have been written again after their \
-             delete, because the export is not one snapshot of a history that the cluster can verify; \
-             compare those keys with the export's files",
+             delete, because the input is not one snapshot of a history that the cluster can verify; \
+             import the newest export by itself, or compare those keys with its files",
             self.deleted_row_count,
             self.deleted_field_count
         );

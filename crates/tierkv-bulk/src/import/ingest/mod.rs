@@ -27,7 +27,7 @@ use super::branches::check_branches;
 use super::inputs::{InputFile, open_inputs};
 use super::options::ImportOptions;
 use super::sender::Sender;
-use super::source_time::list_source_batches;
+use super::source_time::{clear_unshared_branches, list_source_batches};
 use super::staging::StagedSources;
 use super::state::ImportState;
 use super::summary::ImportSummary;
@@ -120,7 +120,7 @@ pub fn ingest_files(
             "--bulk needs one source time for all files; import each export by itself, and name its own directory"
         );
         state.check_inputs(&files)?;
-        let source_batches = list_source_batches(&files);
+        let mut source_batches = list_source_batches(&files);
         job.check_source_batches(&ingests, source, &source_batches)?;
         let namespace_count = job.cluster.namespace_count;
         let is_exact =
@@ -128,7 +128,8 @@ pub fn ingest_files(
         // The builder takes the lowest batch of a namespace for all of its rows.
         let has_later_export = (files.iter().filter_map(|file| file.snapshot))
             .any(|snapshot| snapshot.last_batch > source_batches[&snapshot.namespace].0);
-        summary.has_uncertain_deletes = !is_exact || has_later_export;
+        let has_cleared_branch = clear_unshared_branches(&mut source_batches, &files, is_exact);
+        summary.has_uncertain_deletes = !is_exact || has_later_export || has_cleared_branch;
         let is_cleared = source_batches
             .iter()
             .any(|(namespace, (batch, _))| state.get_cleared_batch(*namespace) > *batch);

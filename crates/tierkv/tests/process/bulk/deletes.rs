@@ -61,6 +61,35 @@ fn export_restores_the_rows_that_were_rewritten_just_before_its_snapshot() {
 }
 
 #[test]
+fn source_beside_a_newer_export_restores_no_deleted_key_or_field() {
+    let fixture = Fixture::start();
+    for key in ["erased", "deleted", "reduced"] {
+        fixture.run_command(&format!("HSET {key} a 1 b 2"));
+    }
+    let source_time = format_source_time(SystemTime::now());
+    fixture.write_file("old.csv", "key,a,b\nerased,1,2\ndeleted,1,2\nreduced,1,2\n");
+    for command in ["ERASE erased", "DEL deleted", "HDEL reduced a"] {
+        fixture.run_command(command);
+    }
+    fixture.run_export();
+    let assert_deleted = || {
+        fixture.assert_hash("erased", "");
+        fixture.assert_hash("deleted", "");
+        fixture.assert_hash("reduced", "b=2");
+    };
+    for paths in ["old.csv export", "export old.csv"] {
+        let arguments = format!("{paths} {source_time}");
+        fixture.run_import(&arguments);
+        assert_deleted();
+        fixture.assert_bulk_import_fails(
+            &format!("{arguments} --replace"),
+            "may have been written again",
+        );
+        assert_deleted();
+    }
+}
+
+#[test]
 fn rerun_restores_no_erased_key() {
     let fixture = Fixture::start();
     fixture.write_file("rows.csv", "key,v\na,1\n,2\n");

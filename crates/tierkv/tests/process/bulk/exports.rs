@@ -122,12 +122,19 @@ fn export_of_a_copy_with_writes_of_its_own_is_refused() {
     fixture.assert_import_fails("export", "is not the cluster's batch");
     fixture.assert_bulk_import_fails("export", "is not the cluster's batch");
     fixture.assert_hash("{a}deleted", "");
+    let mut export = fixture.cluster.store.create_command(&["export", "--output", "own-export"]);
+    crate::harness::run_to_success(export.current_dir(&fixture.directory));
 
     // The number of the delete's batch is below the export's last batch, which does not include it.
     let arguments = format!("export --accept-lost-deletes --source-time {start_time}");
     fixture.assert_import_fails(&arguments, "may have been written again");
     fixture.assert_bulk_import_fails(&arguments, "may have been written again");
     fixture.assert_hash("{a}other", "a=2");
+    fixture.assert_hash("{a}deleted", "");
+
+    // An export of the original includes the delete, which still applies to the rows of the copy.
+    let arguments = format!("own-export {arguments}");
+    fixture.assert_bulk_import_fails(&arguments, "may have been written again");
     fixture.assert_hash("{a}deleted", "");
 }
 
