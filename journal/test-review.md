@@ -1,6 +1,6 @@
 # Review of changed tests and promises
 
-An independent model reviewer, who wrote none of these changes, compared each with the version before it. A second one reviewed the changes after 5ee787a, a third those after 8c62348, and a fourth those after f52cf7e. The last commit reviewed is 2a9037ed.
+An independent model reviewer, who wrote none of these changes, compared each with the version before it. A second one reviewed the changes after 5ee787a, a third those after 8c62348, and a fourth those after f52cf7e. The last commit reviewed is 5a547981.
 Unless stated, the verdicts on Rust tests come from reading. The first reviewer restored a6c708e in 68c10f5, which the second checked.
 
 ## Changes up to 0d1a70d
@@ -138,16 +138,16 @@ The verdicts come from reading, unless they say otherwise. Moved helpers, new si
 | Server, `import.rs` | A mirror's `KEYDELETED` needs `TRUSTSOURCE` before its source can restore the key | Stricter: the former commands are still sent |
 | Six more expected failures: `libraries.rs`, `expiry.rs`, `ledger.rs`, `store_assumptions.rs`, `resuming.rs`, `test_async_failures.py` | They must now pass | Stricter: the plain import's test checks more, and the others have the same body |
 | Tree harness | It deletes what `list_removed_objects` names | As strict: a new test compares the bucket with the named objects |
-| Ledger model; model of abandoned writes | Diverged copies, moves after a failover, an inactive client; four more defects | Stricter |
+| Ledger model; model of abandoned writes | Diverged copies, moves after a failover, an inactive client, a migration; six more defects | Stricter |
 
 Each of these tests was run with its fix undone, and failed at the assertion on its bug:
 `connection_from_before_a_failover_cannot_write_after_a_further_move`, `redis_py_pipeline_that_stalls_while_its_slot_arrives_does_not_undo_its_delete`,
 `write_that_the_successor_redirects_during_the_move_does_not_undo_its_delete`, `direct_write_that_equals_a_later_redirected_one_overtakes_the_earlier_ones`,
 `ioredis_pipeline_that_is_split_fails_only_after_a_crash`, `snapshot_omits_a_log_that_is_stored_too_late_for_a_running_takeover` (with and without a stream), and the three of g-server-4 and v-core-1.
+None of them needed `HOLD_RETENTION`, which now has a unit test that fails without it.
 
 | Test | Defect |
 |---|---|
-| `long_endpoint_pipeline_is_held_again_after_an_earlier_hold_has_timed_out` | It also passes without `HOLD_RETENTION` in `backlog.rs`, as do the other tests of failures, pipelines and the endpoint |
-| `test_writes_recover_on_a_store_that_accepts_connections_slowly` | It allows 12 s of real time for a recovery that [took up to 11 s](bugs/slow-accepts-stop-writes.md) beside a compiler |
+| `test_writes_recover_on_a_store_that_accepts_connections_slowly` | It allows 12 s of real time for a recovery that [took up to 11 s](bugs/slow-accepts-stop-writes.md) beside a compiler. It passed six of six runs on a busy machine |
 | `last_row_of_a_key_wins_although_it_has_expired` | It fails if an export takes over 5 s to read the key |
 | `slow_reply_lengthens_no_ttl` | It allows 1 s of real time for the error of a copied expiry time |

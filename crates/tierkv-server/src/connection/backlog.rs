@@ -75,3 +75,25 @@ impl Backlog {
         (!waited.is_zero()).then_some(now + remaining)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn hold_shortens_the_load_deadline_only_within_its_retention() {
+        let (read_timeout, hold_duration) = (Duration::from_millis(1500), Duration::from_secs(1));
+        for (delay_ms, expected) in [(1900, Some(read_timeout - hold_duration)), (2100, None)] {
+            let mut backlog = Backlog::default();
+            for (duration, is_held) in
+                [(hold_duration, true), (Duration::from_millis(delay_ms), false)]
+            {
+                backlog.record_stall(Instant::now(), is_held);
+                tokio::time::advance(duration).await;
+                backlog.record_resumption(Instant::now());
+            }
+            let deadline = backlog.get_load_deadline(read_timeout, None);
+            assert_eq!(deadline.map(|time| time - Instant::now()), expected, "{delay_ms} ms");
+        }
+    }
+}
