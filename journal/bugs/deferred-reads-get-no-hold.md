@@ -3,7 +3,7 @@
 - ID: x-core-5
 - State: fixed
 - Found by: an independent model tester of the core
-- Test: `deferred_read_waits_for_the_next_owner` and `read_behind_large_replies_waits_for_the_next_owner` in `crates/tierkv-server/tests/server/proxy_deadlines.rs`
+- Test: `deferred_read_waits_for_the_next_owner`, `read_behind_large_replies_waits_for_the_next_owner` and `read_in_flight_behind_a_large_reply_waits_for_a_new_link` in `crates/tierkv-server/tests/server/proxy_deadlines.rs`
 
 ## Symptom
 
@@ -16,6 +16,7 @@ A read's wait for an owner ended 1.8 s after its admission, even if it had spent
 ## Fix
 
 Whenever the wait of a read starts again, so does its wait for an owner.
+A read can also be in flight for seconds on a slow link. So its first hold counts from the latest response of over 64 KiB to earlier commands of its connection.
 
 ## Cost
 

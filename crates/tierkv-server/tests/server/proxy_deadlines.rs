@@ -149,3 +149,42 @@ async fn cold_read_behind_an_expiry_in_an_outage_ends_within_five_seconds() {
     assert_eq!(codes, ["-INDETERMINATE", "-INDETERMINATE", "$null", "-UNAVAILABLE"]);
     assert!(start_time.elapsed() < Duration::from_millis(4900), "{:?}", start_time.elapsed());
 }
+
+#[tokio::test(start_paused = true)]
+async fn read_in_flight_behind_a_large_reply_waits_for_a_new_link() {
+    let deployment = create_cold_deployment();
+    let [entry, owner, other] = start_distant_nodes(&deployment, 1).await;
+    let (key, large_key) = (owner.find_owned_key(), other.find_owned_key());
+    let mut client = entry.connect_to_port(Port::Proxy);
+    client.call(&format!("SET {large_key} {}", "v".repeat(100_000))).await;
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(client.call(&format!("GET {key}")).await, "$null");
+    let slow_tables = FaultRule::new(Fault::Latency(Duration::from_millis(800)));
+    other.backend.set_client_faults([slow_tables.with_key("/table/")]);
+    deployment.network.block_streams(entry.peer_address, owner.peer_address);
+    client.send(&[format!("GET {large_key}"), format!("GET {key}")]).await;
+    sleep(Duration::from_millis(1900)).await;
+    deployment.network.heal();
+    let replies = client.receive_replies(2).await;
+    assert!(replies[0].len() > 100_000, "{}", replies[0]);
+    assert_eq!(replies[1], "$null");
+}
+
+/// Known issue: journal/bugs/endpoint-read-behind-limit-exceeds-five-seconds.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the replies took over 5 s")]
+async fn cold_read_behind_the_read_limit_in_an_outage_ends_within_five_seconds() {
+    let deployment = create_cold_deployment();
+    let [entry, owner, _other] = start_distant_nodes(&deployment, 1).await;
+    let (tag, mut client) = (owner.find_owned_key(), entry.connect_to_port(Port::Proxy));
+    client.call(&format!("SET {tag}cold {}", "v".repeat(100_000))).await;
+    sleep(Duration::from_secs(5)).await;
+    deployment.backend.set_faults([FaultRule::new(Fault::Timeout)]);
+    client.send(&[format!("SET {tag} 1")]).await;
+    sleep(Duration::from_millis(5)).await;
+    let (expiry, cold_read) = (format!("EXPIRE {tag} 900"), format!("GET {tag}cold"));
+    let absent_reads = vec![format!("GET {tag}absent"); 600];
+    client.send(&[vec![expiry], absent_reads, vec![cold_read]].concat()).await;
+    let replies = timeout(Duration::from_secs(5), client.receive_replies(603)).await;
+    replies.expect("the replies took over 5 s");
+}

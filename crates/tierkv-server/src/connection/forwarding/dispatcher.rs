@@ -259,6 +259,8 @@ pub(crate) struct Dispatcher {
     last_hold_time: Option<Instant>,
     /// When an owner last answered `INDETERMINATE`.
     commit_timeout_time: Option<Instant>,
+    /// The lowest sequence number and the time of the latest response over [`LARGE_REPLY_BYTES`].
+    last_large_response: Option<(u64, Instant)>,
 }
 
 impl Dispatcher {
@@ -278,6 +280,7 @@ impl Dispatcher {
             hold_failure_time: None,
             last_hold_time: None,
             commit_timeout_time: None,
+            last_large_response: None,
         }
     }
 
@@ -438,6 +441,12 @@ impl Dispatcher {
                         .any(|result| result.reply.starts_with(b"-INDETERMINATE"))
                     {
                         self.commit_timeout_time = Some(Instant::now());
+                    }
+                    let reply_bytes: usize =
+                        response.results.iter().map(|result| result.reply.len()).sum();
+                    if reply_bytes > LARGE_REPLY_BYTES {
+                        let first_sequence = parts.iter().map(|part| part.sequence).min();
+                        self.last_large_response = first_sequence.zip(Some(Instant::now()));
                     }
                     // A response that defers commands for its size has answered others.
                     let has_answer = response.results.iter().any(is_answered);
@@ -744,6 +753,14 @@ impl Dispatcher {
         let mut decisions = decisions.into_iter().rev().peekable();
         while let Some((mut part, decision)) = decisions.next() {
             part.renew_timeouts(self.worker.server.config.write_timeout.get());
+            // On a slow link, a read can be in flight for seconds behind earlier large replies.
+            if let (Decision::Hold, Some((sequence, time))) = (&decision, self.last_large_response)
+                && !part.was_held
+                && sequence < part.sequence
+                && part.wait_start_time.is_some_and(|start_time| start_time < time)
+            {
+                part.restart_wait(time);
+            }
             let slot = part.slot;
             match decision {
                 Decision::Finish(result) => self.finish_part(part, result, replies),

@@ -1,0 +1,20 @@
+# In an outage, a busy endpoint connection with cold reads and writes gets replies after up to 6 s
+
+- ID: x-core-3b
+- State: open
+- Found by: a developer, with an independent model tester's streaming load
+- Test: `cold_read_behind_the_read_limit_in_an_outage_ends_within_five_seconds` in `crates/tierkv-server/tests/server/proxy_deadlines.rs`, an expected failure
+
+## Symptom
+
+One connection streams writes with their `EXPIRE`s, cached reads and cold reads without waiting. In an outage, some of its replies took 5.4 to 5.5 s. The limit is 5 s.
+Connections without cold reads kept the limit.
+
+## Cause
+
+Reads wait for up to 4.5 s behind the writes of their slot. Once 512 do, later commands are not admitted, and a cold read among those then gets all of `read_timeout`. Later replies wait for it.
+The test shows this chain. It is not proven to be the only one in the streaming load.
+
+## Fix
+
+None yet. [The limit of 4.8 s](endpoint-expiry-exceeds-five-seconds.md) counts from a read's admission, and applies only if it then waits behind a write.
