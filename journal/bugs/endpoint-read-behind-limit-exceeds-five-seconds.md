@@ -1,9 +1,9 @@
-# In an outage, a busy endpoint connection with cold reads and writes gets replies after up to 6 s
+# In an outage, a busy endpoint connection with cold reads and writes got replies after up to 6 s
 
 - ID: x-core-3b
-- State: open
+- State: fixed
 - Found by: a developer, with an independent model tester's streaming load
-- Test: `cold_read_behind_the_read_limit_in_an_outage_ends_within_five_seconds` in `crates/tierkv-server/tests/server/proxy_deadlines.rs`, an expected failure
+- Test: `cold_read_behind_the_read_limit_in_an_outage_ends_within_five_seconds` in `crates/tierkv-server/tests/server/proxy_deadlines.rs`
 
 ## Symptom
 
@@ -17,4 +17,8 @@ The test shows this chain. It is not proven to be the only one in the streaming 
 
 ## Fix
 
-None yet. [The limit of 4.8 s](endpoint-expiry-exceeds-five-seconds.md) counts from a read's admission, and applies only if it then waits behind a write.
+While commits time out, a read that has waited for admission for over `write_timeout` ends its load 4.8 s after its arrival, like [one behind a write](endpoint-expiry-exceeds-five-seconds.md).
+
+## Cost
+
+For `write_timeout` after an `INDETERMINATE`, such cold reads of the connection have less time, or none. Cached reads are not affected.

@@ -170,9 +170,7 @@ async fn read_in_flight_behind_a_large_reply_waits_for_a_new_link() {
     assert_eq!(replies[1], "$null");
 }
 
-/// Known issue: journal/bugs/endpoint-read-behind-limit-exceeds-five-seconds.md
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the replies took over 5 s")]
 async fn cold_read_behind_the_read_limit_in_an_outage_ends_within_five_seconds() {
     let deployment = create_cold_deployment();
     let [entry, owner, _other] = start_distant_nodes(&deployment, 1).await;

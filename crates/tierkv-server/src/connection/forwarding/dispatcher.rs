@@ -370,6 +370,15 @@ impl Dispatcher {
             };
         let mut backlog = batch.backlog;
         backlog.record_stall(batch.start_time, false);
+        // The wait for admission counts like one behind writes. It shortens only loads.
+        if let Some(max_discount) = self.get_max_discount(batch.start_time)
+            && batch.arrival.time + max_discount < batch.start_time
+        {
+            let timeout = self.worker.server.config.read_timeout.get();
+            let deadline = batch.arrival.time + max_discount + UNCOUNTED_WAIT + timeout;
+            let backlog_deadline = backlog.get_load_deadline(timeout, replies.last_load_failure);
+            backlog.forwarded_deadline = backlog_deadline.into_iter().chain([deadline]).min();
+        }
         stored_positions.sort_unstable_by_key(|position| get_position_slot(*position));
         let count_positions = |end_slot: u16| {
             stored_positions.partition_point(|position| get_position_slot(*position) < end_slot)
@@ -480,6 +489,13 @@ impl Dispatcher {
             self.apply_decisions(decisions, replies);
         }
         Ok(has_progress)
+    }
+
+    /// Returns how much of a read's wait behind writes is discounted, if that is limited at `now`.
+    /// While commits time out, a read must not delay the later replies beyond 5 s.
+    fn get_max_discount(&self, now: Instant) -> Option<Duration> {
+        let write_timeout = self.worker.server.config.write_timeout.get();
+        (now < self.commit_timeout_time? + write_timeout).then_some(write_timeout)
     }
 
     fn get_window_state(&self, replies: &ReplyQueue, unsent_bytes: usize) -> WindowState {
@@ -740,11 +756,8 @@ impl Dispatcher {
             if let (first, Decision::Finish(_)) = &group[0]
                 && first.is_write()
             {
-                // While commits time out, a read must not delay the later replies beyond 5 s.
-                let (now, write_timeout) =
-                    (Instant::now(), self.worker.server.config.write_timeout.get());
-                let max_discount = (self.commit_timeout_time)
-                    .and_then(|time| (now < time + write_timeout).then_some(write_timeout));
+                let now = Instant::now();
+                let max_discount = self.get_max_discount(now);
                 let waiting_parts = self.queues.list_waiting_commands(first.slot);
                 let parts = group.iter_mut().map(|(part, _)| part).chain(waiting_parts);
                 parts.for_each(|part| part.restart_timeouts(now, max_discount));
