@@ -16,8 +16,8 @@ A read's wait for an owner ended 1.8 s after its admission, even if it had spent
 ## Fix
 
 Whenever the wait of a read starts again, so does its wait for an owner.
-A read can also be in flight for seconds on a slow link. So its first hold counts from the latest response of over 64 KiB to earlier commands of its connection.
+A read can also be in flight for seconds on a slow link. So its first hold counts from the connection's latest response of over 64 KiB.
 
 ## Cost
 
-Without an owner, such a read fails up to 1.8 s later.
+Without an owner, such a read fails up to 1.8 s later. Beside such responses, the read of an owner that stays silent fails after up to 2.9 s.

@@ -13,7 +13,7 @@ Connections without cold reads kept the limit.
 ## Cause
 
 Reads wait for up to 4.5 s behind the writes of their slot. Once 512 do, later commands are not admitted, and a cold read among those then gets all of `read_timeout`. Later replies wait for it.
-The test shows this chain. It is not proven to be the only one in the streaming load.
+The test shows this chain. It is not proven to be the only one: after the fix, three runs on a loaded machine had maxima of 4.87, 5.09 and 5.62 s. In the last, the cluster port took 5.51 s too.
 
 ## Fix
 

@@ -259,8 +259,8 @@ pub(crate) struct Dispatcher {
     last_hold_time: Option<Instant>,
     /// When an owner last answered `INDETERMINATE`.
     commit_timeout_time: Option<Instant>,
-    /// The lowest sequence number and the time of the latest response over [`LARGE_REPLY_BYTES`].
-    last_large_response: Option<(u64, Instant)>,
+    /// When a response last had over [`LARGE_REPLY_BYTES`] of replies.
+    large_response_time: Option<Instant>,
 }
 
 impl Dispatcher {
@@ -280,7 +280,7 @@ impl Dispatcher {
             hold_failure_time: None,
             last_hold_time: None,
             commit_timeout_time: None,
-            last_large_response: None,
+            large_response_time: None,
         }
     }
 
@@ -454,8 +454,7 @@ impl Dispatcher {
                     let reply_bytes: usize =
                         response.results.iter().map(|result| result.reply.len()).sum();
                     if reply_bytes > LARGE_REPLY_BYTES {
-                        let first_sequence = parts.iter().map(|part| part.sequence).min();
-                        self.last_large_response = first_sequence.zip(Some(Instant::now()));
+                        self.large_response_time = Some(Instant::now());
                     }
                     // A response that defers commands for its size has answered others.
                     let has_answer = response.results.iter().any(is_answered);
@@ -766,10 +765,9 @@ impl Dispatcher {
         let mut decisions = decisions.into_iter().rev().peekable();
         while let Some((mut part, decision)) = decisions.next() {
             part.renew_timeouts(self.worker.server.config.write_timeout.get());
-            // On a slow link, a read can be in flight for seconds behind earlier large replies.
-            if let (Decision::Hold, Some((sequence, time))) = (&decision, self.last_large_response)
+            // On a slow link, a read can be in flight for seconds behind its connection's large replies.
+            if let (Decision::Hold, Some(time)) = (&decision, self.large_response_time)
                 && !part.was_held
-                && sequence < part.sequence
                 && part.wait_start_time.is_some_and(|start_time| start_time < time)
             {
                 part.restart_wait(time);
