@@ -33,6 +33,12 @@ pub enum ClusterError {
     ClusterDeleted,
     #[error("the registration of node {node_id} is unusable: {reason}")]
     Registration { node_id: String, reason: String },
+    #[error(
+        "node {0} found registrations lost, so erasure waits through it for the cache directories of \
+         unregistered nodes. Destroy every cache directory that no registered node uses, run `tierkv node \
+         forget {0} --former-caches`, and repeat this command; `--keep-cache` unblocks only takeovers and repair"
+    )]
+    UnregisteredCaches(String),
     #[error("no other node can take over this node's namespaces")]
     NoSuccessor,
     #[error("{remaining_count} namespaces are not handed over yet; the drain continues")]

@@ -94,8 +94,9 @@ pub(crate) async fn register_process(
                 cache_location != 0 && !has_no_former_cache,
             )
             .with_exited_predecessors(&exited_process_ids);
-        if let Registration::Intact(member, _) = &mut successor {
+        if let Registration::Intact(member, details) = &mut successor {
             member.has_abandoned_cache |= has_unregistered_cache;
+            details.has_unregistered_cache |= has_unregistered_cache;
         }
         successor
     };

@@ -33,7 +33,8 @@ use crate::transport::{
 const LATENCY_FACTOR: u32 = 4;
 
 /// Records that the node `node_id` is certainly dead and that its disks are gone. Takeovers and
-/// erasures then no longer wait for it. Refuses a node that answers through `network` or `store`.
+/// erasures then no longer wait for it. Refuses a node that answers through `network` or `store`, and
+/// one whose registration makes erasure wait for the directories of other nodes.
 ///
 /// A node that is cut off from both can serve stale reads, if its witnesses are unreachable too.
 pub async fn forget_node(
@@ -44,12 +45,15 @@ pub async fn forget_node(
     node_id: &str,
 ) -> Result<(), ClusterError> {
     let forget = |registration: &Registration| {
+        if registration.has_unregistered_cache() {
+            return Err(ClusterError::UnregisteredCaches(node_id.into()));
+        }
         let (mut member, details) = get_last_record(env, node_id, registration);
         if member.state != NodeState::Forgotten {
             member.state = NodeState::Forgotten;
             member.generation = (member.generation + 1).max(env.get_unix_ms());
         }
-        Registration::Intact(member, details)
+        Ok(Registration::Intact(member, details))
     };
     update_stopped_node(env, store, cluster_record, network, node_id, forget).await
 }
@@ -75,7 +79,7 @@ pub async fn forget_all_processes(
         // A lost record may have named any directory.
         member.has_abandoned_cache |= registration.get_member().is_none();
         details.mark_predecessors_exited();
-        Registration::Intact(member, details)
+        Ok(Registration::Intact(member, details))
     };
     update_stopped_node(env, store, cluster_record, network, node_id, record_stop).await
 }
@@ -87,7 +91,7 @@ async fn update_stopped_node(
     cluster_record: &ClusterRecord,
     network: &dyn Network,
     node_id: &str,
-    change: impl Fn(&Registration) -> Registration,
+    change: impl Fn(&Registration) -> Result<Registration, ClusterError>,
 ) -> Result<(), ClusterError> {
     validate_name("node_id", node_id)?;
     clear_unusable_registration(store, node_id).await?;
@@ -101,7 +105,7 @@ async fn update_stopped_node(
     }
     let decide = |registration: &Registration| {
         ensure_unchanged(node_id, checked, registration)
-            .map(|()| change(legacy_registration.as_ref().unwrap_or(registration)))
+            .and_then(|()| change(legacy_registration.as_ref().unwrap_or(registration)))
     };
     update_registration(env, store, node_id, None, decide).await.map(drop)
 }

@@ -72,6 +72,14 @@ impl Registration {
             && member.disk_id != disk_id
     }
 
+    /// Returns whether erasure waits, through this registration, for directories of lost registrations.
+    pub fn has_unregistered_cache(&self) -> bool {
+        let Self::Intact(member, details) = self else { return false };
+        member.state != NodeState::Forgotten
+            && member.has_abandoned_cache
+            && details.has_unregistered_cache
+    }
+
     pub fn list_exited_predecessors(&self) -> Vec<u64> {
         let Self::Intact(_, details) = self else { return Vec::new() };
         let exited = details.predecessors.iter().filter(|process| process.has_exited);
@@ -133,6 +141,7 @@ impl Registration {
             let is_moved = inherit_or_compare(&mut member.cache_location, old.cache_location);
             let is_replaced = inherit_or_compare(&mut details.cache_id, old_details.cache_id);
             member.has_abandoned_cache |= old.has_abandoned_cache || is_moved || is_replaced;
+            details.has_unregistered_cache = self.has_unregistered_cache();
         }
         Self::Intact(member, details)
     }

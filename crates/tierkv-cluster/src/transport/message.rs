@@ -346,6 +346,10 @@ pub(crate) struct RegistrationDetails {
     /// The fingerprint of the process's `ledger_key_file`.
     #[prost(fixed64, optional, tag = "7")]
     pub ledger_key_fingerprint: Option<u64>,
+    /// The abandoned cache also stands for the directories of other nodes, whose registrations are lost.
+    /// It applies only while the member has an abandoned cache.
+    #[prost(bool, tag = "8")]
+    pub has_unregistered_cache: bool,
 }
 
 impl RegistrationDetails {

@@ -89,6 +89,30 @@ async fn erasure_waits_for_the_nodes_that_the_manifests_name_after_the_loss_of_n
 }
 
 #[tokio::test(start_paused = true)]
+async fn forgetting_the_first_node_after_the_loss_of_nodes_confirms_no_other_directory() {
+    for is_restarted in [false, true] {
+        let cluster = start_cluster(1).await;
+        shut_down_nodes(&cluster, 1).await;
+        replace_registrations(&cluster, Vec::new());
+        cluster.start_nodes([0]).await;
+        cluster.start_nodes([1]).await;
+        if is_restarted {
+            cluster.shut_down_node(0).await;
+            cluster.start_nodes([0]).await;
+        }
+        cluster.shut_down_node(0).await;
+        let error = cluster.forget_node(0).await.unwrap_err().to_string();
+        assert!(error.contains("node0 --former-caches"), "{error}");
+        assert!(!does_erasure_complete(&cluster).await);
+
+        let store = cluster.backend.create_store(&cluster.env);
+        forget_former_caches(&cluster.env, &store, "node0").await.unwrap();
+        cluster.forget_node(0).await.unwrap();
+        assert!(does_erasure_complete(&cluster).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn erasure_waits_for_the_former_directory_of_a_node_that_joined_after_the_copy() {
     for is_replaced in [false, true] {
         for is_killed in [false, true] {
