@@ -1,9 +1,9 @@
 # A redis-py pipeline that took over 3 s to send restored deleted keys when its slot returned
 
-- ID: v-clients-5, w-clients-2
+- ID: v-clients-5, w-clients-2, y-clients-2
 - State: fixed
 - Found by: an independent model tester of the clients
-- Test: `long_redis_py_pipeline_is_redirected_to_its_end_although_its_slot_arrives`, `redis_py_pipeline_that_stalls_while_its_slot_arrives_does_not_undo_its_delete` and `write_that_the_successor_redirects_during_the_move_does_not_undo_its_delete` in `crates/tierkv-server/tests/server/libraries.rs`
+- Test: `long_redis_py_pipeline_is_redirected_to_its_end_although_its_slot_arrives`, `redis_py_pipeline_that_stalls_while_its_slot_arrives_does_not_undo_its_delete`, `equal_writes_are_resent_without_an_error_although_their_slot_arrives` and `write_that_the_successor_redirects_during_the_move_does_not_undo_its_delete` in `crates/tierkv-server/tests/server/libraries.rs`
 
 ## Symptom
 
@@ -18,6 +18,7 @@ The node repeated the redirect of the `SET` for only 3 s, a limit for multiplexe
 redis-py never multiplexes, so its redirects are repeated until it pauses for 50 ms, or for ten minutes.
 A stall of the link between two commands looks like that pause (w-clients-2). So in a planned move, the owner returns to its successor the records of the writes that the successor has redirected
 and that are not resent yet. From then on the successor records its own redirects. It refuses such a write after a direct one. [A failover](shared-redis-py-splits-pipeline-in-failover.md) loses these records.
+The first version omitted the records of repeated equal writes, so their resends counted as direct and failed the next write (y-clients-2).
 
 ## Cost
 

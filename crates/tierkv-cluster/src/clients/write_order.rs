@@ -38,7 +38,7 @@ const MAX_REPORT_KEY_COUNT: usize = 128;
 /// The number of overtaken writes that fit one datagram.
 const MAX_TRANSFER_WRITE_COUNT: usize = 44;
 /// The same for returned writes.
-const MAX_RETURNED_WRITE_COUNT: usize = 28;
+const MAX_RETURNED_WRITE_COUNT: usize = 26;
 const MAX_TRACKED_KEY_COUNT: usize = 64 * 1024;
 const MAX_TRACKED_REDIRECT_COUNT: usize = 64 * 1024;
 const MAX_KEY_REDIRECT_COUNT: usize = 8 * 1024;
@@ -233,13 +233,16 @@ impl RecentWrites {
         let mut pending = Vec::new();
         for (&position, key) in self.keys.range(positions) {
             for write in &key.redirected {
-                let RedirectedWrite { digest, client_id, sequence, .. } = *write;
                 if write.get_connection().is_some_and(|(node, _)| node == source)
-                    && !write.has_pipeline_ended
                     && !write.has_direct_write
                 {
-                    let positions = vec![position];
-                    pending.push(WriteSummary { positions, digest, client_id, sequence });
+                    pending.push(WriteSummary {
+                        positions: vec![position],
+                        digest: write.digest,
+                        client_id: write.client_id,
+                        sequence: write.sequence,
+                        has_pipeline_ended: write.has_pipeline_ended,
+                    });
                 }
             }
         }
@@ -353,7 +356,7 @@ impl RecentWrites {
                 sequence: write.sequence,
                 is_unordered: key.other_source_time.is_some_and(|time| is_recent(time, now)),
                 has_direct_write: key.direct_write_time.is_some_and(|time| is_recent(time, now)),
-                has_pipeline_ended: false,
+                has_pipeline_ended: write.has_pipeline_ended,
                 time: now,
             });
             true

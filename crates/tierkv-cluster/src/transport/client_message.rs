@@ -99,4 +99,7 @@ pub struct WriteSummary {
     /// The write's index among the commands of that connection.
     #[prost(uint64, tag = "4")]
     pub sequence: u64,
+    /// In a returned write: it may never be resent, so no direct write overtakes it.
+    #[prost(bool, tag = "5")]
+    pub has_pipeline_ended: bool,
 }

@@ -760,6 +760,40 @@ async fn write_that_the_successor_redirects_during_the_move_does_not_undo_its_de
 }
 
 #[tokio::test(start_paused = true)]
+async fn equal_writes_are_resent_without_an_error_although_their_slot_arrives() {
+    let [former, successor] = Deployment::default().start_nodes().await;
+    let key = former.find_owned_key();
+    let (write, delete) = (format!("SET {key} 1"), format!("DEL {key}"));
+    let redirects = [&write, &write, &write, &delete].map(|command| (command.as_str(), "-MOVED"));
+    connect_as(&successor, "redis-py").await.check_pipeline(&redirects).await;
+    connect_as(&former, "redis-py").await.check_pipeline(&[(&write, "+OK")]).await;
+    former.cluster.drain().await.unwrap();
+    let resends = [(write.as_str(), "+OK"), (&write, "+OK"), (&delete, ":1")];
+    connect_as(&successor, "redis-py").await.check_steps(false, &resends).await;
+}
+
+/// Known issue: journal/bugs/glide-write-fails-after-two-moves.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "not +OK")]
+async fn glide_write_succeeds_at_a_node_that_regains_its_slot_at_once() {
+    let deployment = Deployment::default();
+    let [interim, restarted] = deployment.start_nodes().await;
+    let key = restarted.find_owned_key();
+    restarted.cluster.shut_down().await;
+    let write = format!("SET {key} 1");
+    let mut client = connect_as(&interim, "GlideJS").await;
+    let restarted = deployment.start_node(1).await;
+    while is_owner(&interim, &key) && client.call(&write).await == "+OK" {
+        sleep(Duration::from_millis(100)).await;
+    }
+    wait_until(|| is_owner(&restarted, &key)).await;
+    deployment.start_node(2).await.cluster.shut_down().await;
+    restarted.cluster.drain().await.unwrap();
+    connect_as(&restarted, "GlideJS").await.check_pipeline(&[(&write, "-MOVED")]).await;
+    connect_as(&interim, "GlideJS").await.check_pipeline(&[(&write, "+OK")]).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn write_that_was_resent_before_its_slot_arrives_refuses_no_later_write() {
     let [former, successor] = Deployment::default().start_nodes().await;
     let key = former.find_owned_key();
