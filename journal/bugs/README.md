@@ -18,6 +18,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | open | tiers-5 | [On a cold node, one lost small segment makes most of its namespace `CORRUPT`](lost-segment-hides-older-keys.md) |
 | open | x-clients-2 | [A rolling restart fails concurrent calls of a node-redis cluster client](node-redis-reload-fails-commands.md) |
 | open | x-clients-5, x-clients-7 | [A split redis-py pipeline that is slow to send can undo its `DEL`](slow-split-pipeline-outlasts-order-check.md) |
+| open | y-clients-3 | [A GLIDE write gets `UNAVAILABLE` if its namespace returns to a node within 5 s](glide-write-fails-after-two-moves.md) |
 | partly fixed | clients-3, test-python-1, test-python-2, test-python-5, test-python-6 | [One task's flush took the failure of another task's write](flush-takes-other-error.md) |
 | partly fixed | cluster-7 | [Nodes that were cut off took namespaces from healthy ones](cut-off-nodes-take-namespaces.md) |
 | partly fixed | K2, f-server-1, f-server-2, f-server-3, f-server-4 | [An abandoned write can restore a deleted key or replace a later write if its close is hidden](abandoned-write-with-hidden-close.md) |
@@ -301,7 +302,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | v-clients-1 | [In a graceful restart, a resent `SET` of a shared redis-py client undid its `DEL`](second-move-loses-order-check.md) |
 | fixed | v-clients-3 | [After a move, a redis-py 7 client with one thread got `UNAVAILABLE` for a repeated value](order-check-keeps-second-redirect.md) |
 | fixed | v-clients-4 | [In a graceful stop, a redis-py pipeline with over 1,024 writes of one key failed](order-check-limits-writes-of-one-key.md) |
-| fixed | v-clients-5, w-clients-2 | [A redis-py pipeline that took over 3 s to send restored deleted keys when its slot returned](long-pipeline-outlasts-redirect.md) |
+| fixed | v-clients-5, w-clients-2, y-clients-2 | [A redis-py pipeline that took over 3 s to send restored deleted keys when its slot returned](long-pipeline-outlasts-redirect.md) |
 | fixed | v-clients-6 | [Changing a user made redis-py apply a pipeline twice](user-reload-repeats-pipeline.md) |
 | fixed | v-clients-7 | [`execute_batch` could never run one hexadecimal digest in 7,000](digest-of-batch-expires.md) |
 | fixed | v-clients-8 | [A redis-py pipeline got `UNAVAILABLE` if its namespace returned to a node within 5 s](order-check-outlives-ownership.md) |
@@ -319,6 +320,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | x-core-1 | [With `CLIENT READTIMEOUT`, the endpoint failed cached reads of a distant owner](client-read-timeout-fails-cached-reads.md) |
 | fixed | x-core-2 | [In an outage, a read of a renewed key failed the cached reads beside it on the endpoint](queued-renewal-fails-cached-reads.md) |
 | fixed | x-core-3 | [In an outage, the endpoint answered an `EXPIRE` after 5.5 s](endpoint-expiry-exceeds-five-seconds.md) |
+| fixed | x-core-3b | [In an outage, a busy endpoint connection with cold reads and writes got replies after up to 6 s](endpoint-read-behind-limit-exceeds-five-seconds.md) |
 | fixed | x-core-4 | [Pipelined reads on the endpoint took 3.7 times `memory_limit`](endpoint-reads-exceed-memory-limit.md) |
 | fixed | x-core-5 | [A rolling restart failed the reads of a long pipeline on the endpoint](deferred-reads-get-no-hold.md) |
 | fixed | x-operator-1 | [After the restore of an incremental copy, `ERASURE` said `complete` while objects held the erased values](erasure-complete-after-incremental-copy.md) |
@@ -329,3 +331,6 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | x-operator-6 | [An export of a diverged copy from before `upgrade` passed the history check, and restored erased keys](export-of-copy-from-before-upgrade.md) |
 | fixed | x-operator-empty-part | [One empty JSON Lines file made `import` reject its directory](empty-json-lines-part-fails-import.md) |
 | fixed | x-operator-late-upload-window | [The manual listed `late_upload_window` as changeable on a running node](late-upload-window-listed-as-changeable.md) |
+| fixed | y-tools-1 | [A bulk import of an export beside another source restored deleted and erased keys](bulk-import-shares-export-batch.md) |
+| fixed | y-tools-2 | [A plain import that was killed before its first row replaced the writes since its first start](plain-import-killed-before-first-row.md) |
+| fixed | y-tools-3 | [After a restore without `nodes/`, forgetting the first node made `ERASURE` say `complete`](forget-confirms-unregistered-caches.md) |
