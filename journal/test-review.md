@@ -1,6 +1,6 @@
 # Review of changed tests and promises
 
-An independent model reviewer, who wrote none of these changes, compared each with the version before it. A second one reviewed the changes after 5ee787a, a third those after 8c62348, and a fourth those after f52cf7e. The last commit reviewed is 5a547981.
+An independent model reviewer, who wrote none of these changes, compared each with the version before it. A second one reviewed the changes after 5ee787a, a third those after 8c62348, and a fourth those after f52cf7e. The last commit reviewed is 9b282f19.
 Unless stated, the verdicts on Rust tests come from reading. The first reviewer restored a6c708e in 68c10f5, which the second checked.
 
 ## Changes up to 0d1a70d
@@ -151,3 +151,4 @@ None of them needed `HOLD_RETENTION`, which now has a unit test that fails witho
 | `test_writes_recover_on_a_store_that_accepts_connections_slowly` | It allows 12 s of real time for a recovery that [took up to 11 s](bugs/slow-accepts-stop-writes.md) beside a compiler. It passed six of six runs on a busy machine |
 | `last_row_of_a_key_wins_although_it_has_expired` | It fails if an export takes over 5 s to read the key |
 | `slow_reply_lengthens_no_ttl` | It allows 1 s of real time for the error of a copied expiry time |
+| `glide_write_succeeds_at_a_node_that_regains_its_slot_at_once` | This expected failure accepts any reply but `OK`, not only the error of its bug |
