@@ -22,4 +22,4 @@ A lost FIN within those 64 ms, or without output to acknowledge, remains a [hidd
 
 ## Cost
 
-With TLS or behind an unacknowledged reply, such a write waits for a round trip, or 40 ms for a delayed acknowledgement.
+With TLS, contended pipelines of `SET` and `WAIT` take 10 to 45% longer, and 50 to 85% at a round trip of 80 ms. With TLS or behind an unacknowledged reply, such a write waits for a round trip, or 40 ms for a delayed acknowledgement.

@@ -17,7 +17,7 @@ The order check did not cover ioredis.
 ## Fix
 
 For two minutes after a crash, its writes are checked like those of GLIDE.
-That alone left 13 of 77,920 keys (y-clients-1), because the `DEL` counted as the resend of its own redirect. So a resend that [arrives before its turn](equal-direct-write-passes-as-resend.md) overtakes the earlier writes too.
+That alone left 13 of 77,920 keys (y-clients-1), because the `DEL` counted as the resend of its own redirect. So a resend that [arrives before its turn](equal-direct-write-passes-as-resend.md) overtakes the earlier writes too. Then 0 of 78,331 keys returned, and 162 pipelines failed.
 
 ## Cost
 

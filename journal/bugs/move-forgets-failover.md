@@ -9,6 +9,8 @@
 
 A key failed over, was deleted, and moved on within 6 s. Its new owner accepted a `SET` on a connection from before the failover.
 
+In one run, the failover scenario found a deleted key after its late writes. That run left no logs. Its pause may instead have fallen into a planned move, which the scenario now detects.
+
 ## Cause
 
 Rule A1 asked only how the current activation had come about. A node also forgot the failover if it had to repeat its own activation.

@@ -16,6 +16,7 @@ redis-py sends to one node after the other. The [order check](shared-redis-py-sp
 
 ## Fix
 
+A window of 60 s was built and rejected. It covered the pipeline of 8 s, but refused a pipeline that was not split, 6 s after a direct write of its key. Any window only moves the limit.
 If the slot returns to its former owner, no fix exists: the `SET` is not redirected, and equals a new write after the `DEL`.
 
 ## Cost
