@@ -20,4 +20,4 @@ A read can also be in flight for seconds on a slow link. So its first hold count
 
 ## Cost
 
-Without an owner, such a read fails up to 1.8 s later. Beside such responses, the read of an owner that stays silent fails after up to 2.9 s.
+Without an owner, such a read fails up to 1.8 s later. Beside such responses, the read of an owner that stays silent [fails after up to 2.9 s](late-read-error-beside-large-replies.md).

@@ -1,6 +1,6 @@
 # In an outage, the endpoint answered an `EXPIRE` after 5.5 s
 
-- ID: x-core-3
+- ID: x-core-3, y-core-5
 - State: fixed
 - Found by: an independent model tester of the core
 - Test: `expiry_in_an_outage_does_not_wait_for_the_timeout_of_a_later_write` and `cold_read_behind_an_expiry_in_an_outage_ends_within_five_seconds` in `crates/tierkv-server/tests/server/proxy_deadlines.rs`

@@ -22,3 +22,4 @@ While the client buffers are exhausted, or the connection exceeds its share, rep
 
 A connection gets at most 8 MiB of replies for each round trip between nodes: 512 KiB once an eighth of the client buffers is used, and 64 KiB or one reply when it is restricted.
 A write behind unread replies of its slot can then expire, as on the cluster port. The first responses to a pipeline, of about 1 MiB each, are in memory briefly before the window applies.
+The owner's loads [can still exceed the limit](forwarded-loads-exceed-memory-limit.md).

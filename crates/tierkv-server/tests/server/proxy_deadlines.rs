@@ -186,3 +186,65 @@ async fn cold_read_behind_the_read_limit_in_an_outage_ends_within_five_seconds()
     let replies = timeout(Duration::from_secs(5), client.receive_replies(603)).await;
     replies.expect("the replies took over 5 s");
 }
+
+#[tokio::test(start_paused = true)]
+async fn cold_read_does_not_separate_a_write_from_its_expiry() {
+    for is_same_slot in [false, true] {
+        let deployment = create_cold_deployment();
+        let [node] = deployment.start_nodes().await;
+        let mut client = node.connect_to_port(Port::Proxy);
+        let tag = if is_same_slot { "{row}" } else { "{other}" };
+        client.call(&format!("SET {tag}cold {}", "v".repeat(100_000))).await;
+        sleep(Duration::from_secs(5)).await;
+        deployment.backend.set_faults([FaultRule::new(Fault::Timeout)]);
+        client.send(&["SET row 1".to_owned(), format!("SET {tag}warm 1")]).await;
+        sleep(Duration::from_millis(20)).await;
+        client.send(&["GET {row}absent", &format!("GET {tag}cold"), "EXPIRE row 900"]).await;
+        let replies = timeout(Duration::from_secs(5), client.receive_replies(5)).await.unwrap();
+        assert_eq!(replies[2], "$null");
+        deployment.backend.set_faults([]);
+        sleep(Duration::from_secs(60)).await;
+        let ttl = node.connect().call("TTL row").await;
+        assert!(ttl.starts_with(":8"), "{ttl} after {replies:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn client_read_timeout_does_not_count_the_wait_for_the_client() {
+    const READ_COUNT: usize = 40;
+    let deployment = create_cold_deployment();
+    let [node] = deployment.start_nodes().await;
+    let mut client = node.connect_to_port(Port::Proxy);
+    client.call("SETRANGE {t}cold 100000 x").await;
+    client.call(&format!("SETRANGE {{t}}large {} x", 1 << 20)).await;
+    sleep(Duration::from_secs(5)).await;
+    client.call("CLIENT READTIMEOUT 1500").await;
+    client.send(&["GET {t}large"; READ_COUNT]).await;
+    sleep(Duration::from_millis(1)).await;
+    // It is admitted behind the reads of its slot, whose unread replies then postpone it.
+    client.send(&["GET {t}cold"]).await;
+    sleep(Duration::from_secs(3)).await;
+    let replies = client.receive_replies(READ_COUNT + 1).await;
+    assert_eq!(replies.iter().find(|reply| reply.starts_with('-')), None);
+}
+
+/// Known issue: journal/bugs/late-read-error-beside-large-replies.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the read took over 2 s")]
+async fn read_of_a_silent_owner_beside_a_large_reply_fails_within_two_seconds() {
+    let deployment = create_cold_deployment();
+    let [entry, owner, other] = start_distant_nodes(&deployment, 1).await;
+    let (key, large_key) = (owner.find_owned_key(), other.find_owned_key());
+    let mut client = entry.connect_to_port(Port::Proxy);
+    client.call(&format!("SET {large_key} {}", "v".repeat(100_000))).await;
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(client.call(&format!("GET {key}")).await, "$null");
+    let slow_tables = FaultRule::new(Fault::Latency(Duration::from_millis(800)));
+    other.backend.set_client_faults([slow_tables.with_key("/table/")]);
+    deployment.network.block_streams(entry.peer_address, owner.peer_address);
+    let start_time = Instant::now();
+    let replies = client.run_pipeline(&[format!("GET {large_key}"), format!("GET {key}")]).await;
+    assert!(replies[0].len() > 100_000 && replies[1].starts_with("-UNAVAILABLE"));
+    let duration = start_time.elapsed();
+    assert!(duration <= Duration::from_secs(2), "the read took over 2 s: {duration:?}");
+}

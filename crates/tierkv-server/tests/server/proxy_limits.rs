@@ -239,3 +239,41 @@ async fn connection_whose_reads_wait_for_the_client_closes_after_client_timeout(
     sleep(ServerConfig::default().client_timeout + Duration::from_secs(2)).await;
     assert_eq!(node.server.get_statistics().counters.client_timeouts_total, 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn read_only_transactions_of_many_connections_stay_within_the_client_buffers() {
+    let (node, reads) = start_node_with_reads(60_000, 400).await;
+    let commands = Vec::from_iter(reads.iter().flat_map(|read| ["MULTI", read, "EXEC"]));
+    let mut clients = Vec::from_iter((0..80).map(|_| node.connect_to_port(Port::Proxy)));
+    for client in &mut clients {
+        client.send(&commands).await;
+    }
+    sleep(Duration::from_millis(500)).await;
+    let buffer_bytes = node.server.get_statistics().client_buffer_bytes;
+    assert!(buffer_bytes < 96 << 20, "{buffer_bytes}");
+    let replies = clients[0].receive_replies(commands.len()).await;
+    for (index, transaction) in replies.chunks(3).enumerate() {
+        let reply = &transaction[2];
+        assert!(reply.ends_with(&format!("\0{}]", index % 100)), "{index}: {reply:.100}");
+    }
+}
+
+/// Known issue: journal/bugs/forwarded-loads-exceed-memory-limit.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the replies exceeded the client buffers")]
+async fn forwarded_loads_of_many_connections_stay_within_the_client_buffers() {
+    let mut deployment = crate::pipelines::create_cold_deployment();
+    deployment.server_config.client_buffer_bytes = 16 << 20;
+    let [node] = deployment.start_nodes().await;
+    node.connect().call("SETRANGE cold 60000 x").await;
+    sleep(Duration::from_secs(5)).await;
+    let mut clients = Vec::from_iter((0..8).map(|_| node.connect_to_port(Port::Proxy)));
+    for client in &mut clients {
+        client.send(&["GET cold"; 400]).await;
+    }
+    for _ in 0..500 {
+        sleep(Duration::from_millis(1)).await;
+        let buffer_bytes = node.server.get_statistics().client_buffer_bytes;
+        assert!(buffer_bytes < 24 << 20, "the replies exceeded the client buffers: {buffer_bytes}");
+    }
+}

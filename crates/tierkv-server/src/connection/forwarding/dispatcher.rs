@@ -186,7 +186,7 @@ impl Part {
             self.read_deadline.into_iter().fold(start_time + hold_timeout, Instant::min);
     }
 
-    /// Starts all timeouts of a read again, because it has waited for a write of its connection.
+    /// Starts all timeouts of a read again, because it has waited for its client or for a write of it.
     /// At most `max_discount` of the time since its admission is discounted.
     fn restart_timeouts(&mut self, now: Instant, max_discount: Option<Duration>) {
         self.read_deadline = self.read_timeout.map(|timeout| now + timeout);
@@ -508,8 +508,9 @@ impl Dispatcher {
         }
     }
 
-    /// Updates the read window with `results`. While it is restricted, the plain reads that have left it
-    /// lose their replies, and are repeated. They are the last ones of their slots, so the order holds.
+    /// Updates the read window with `results`. While it is restricted, the reads that have left it lose
+    /// their replies and are repeated, unless their message has a write or a watch. They are the last ones
+    /// of their slots, so the order holds.
     fn limit_replies(
         &mut self,
         parts: &[Part],
@@ -522,7 +523,8 @@ impl Dispatcher {
         self.read_window
             .record_replies(reads.map(|(part, result)| part.cost.read_count * result.reply.len()));
         let window = self.get_window_state(replies, unsent_bytes);
-        if window.is_restricted && parts.iter().all(|part| part.wait_start_time.is_some()) {
+        if window.is_restricted && parts.iter().all(|part| !part.is_write() && part.watch.is_none())
+        {
             for (part, result) in parts.iter().zip(results) {
                 let has_data = is_answered(result) && !result.reply.starts_with(b"-UNAVAILABLE");
                 if has_data && part.sequence >= window.end_sequence {
@@ -539,6 +541,19 @@ impl Dispatcher {
             || (!window.is_restricted
                 && self.queues.list_waiting_commands(slot).any(|part| part.is_write()));
         if is_unlimited { u64::MAX } else { window.end_sequence }
+    }
+
+    /// Returns when the reads of `slot` must end, so that a renewed expiry command behind them can still
+    /// start (F6). It is `None` unless `read_timeout` from `now` would exceed that time.
+    fn find_expiry_deadline(&mut self, slot: u16, now: Instant) -> Option<Instant> {
+        let config = &self.worker.server.config;
+        let write_timeout = config.write_timeout.get();
+        let get_deadline = |part: &mut Part| {
+            let is_renewed = part.renew_timeouts(write_timeout);
+            Some(part.write.as_ref().filter(|_| is_renewed)?.arrival.time + write_timeout * 5 / 6)
+        };
+        let deadline = self.queues.list_waiting_commands(slot).filter_map(get_deadline).min();
+        deadline.filter(|time| *time < now + config.read_timeout.get()).map(|time| time.max(now))
     }
 
     /// Marks the leading reads of `slot` from `end_sequence` on as postponed. Returns whether that
@@ -568,7 +583,7 @@ impl Dispatcher {
         let write_timeout = worker.server.config.write_timeout.get();
         // Reads and writes are separate messages, so that no read waits for another slot's commit.
         // A response waits for its slowest read, so only reads with similar deadlines share a message.
-        let mut messages = BTreeMap::<(u64, bool, Option<u128>), (Arc<Link>, Vec<Part>)>::new();
+        let mut messages = BTreeMap::<_, (Arc<Link>, Vec<Part>, Option<Instant>)>::new();
         let (mut unsent, mut group, mut expired) = (Vec::new(), Vec::new(), Vec::new());
         let window = self.get_window_state(replies, unsent_bytes);
         let has_found_no_owner =
@@ -582,7 +597,7 @@ impl Dispatcher {
             let epoch = worker.server.links.get_epoch(namespace);
             for mut part in self.queues.take_group(slot, |read| read.sequence < end_sequence) {
                 if std::mem::take(&mut part.is_postponed) && !has_found_no_owner {
-                    part.restart_wait(now);
+                    part.restart_timeouts(now, None);
                 }
                 if let Some(write) = &mut part.write {
                     write.arrival = arrivals.refresh_arrival(write.arrival);
@@ -618,8 +633,14 @@ impl Dispatcher {
                 (None, _) => unsent.extend(group.drain(..).map(|part| (part, Decision::Hold))),
                 (Some(link), Some(first)) => {
                     let wait_class = first.get_counted_wait(now).map(|wait| wait.as_millis() / 100);
-                    let message = messages.entry((link.id, first.is_write(), wait_class));
-                    message.or_insert((link, Vec::new())).1.append(&mut group);
+                    let expiry_deadline =
+                        if first.is_write() { None } else { self.find_expiry_deadline(slot, now) };
+                    let expiry_class = expiry_deadline.map(|time| (time - now).as_millis() / 100);
+                    let (_, parts, deadline) = messages
+                        .entry((link.id, first.is_write(), wait_class, expiry_class))
+                        .or_insert((link, Vec::new(), None));
+                    parts.append(&mut group);
+                    *deadline = deadline.iter().copied().chain(expiry_deadline).min();
                 }
             }
         }
@@ -627,10 +648,13 @@ impl Dispatcher {
             self.finish_part(part, result, replies);
         }
         self.apply_decisions(unsent, replies);
-        for (link, parts) in messages.into_values() {
+        for (link, parts, expiry_deadline) in messages.into_values() {
             let longest_wait = parts.iter().filter_map(|part| part.get_counted_wait(now)).max();
             let deadline = (longest_wait.filter(|_| !parts[0].is_write()))
-                .map(|wait| now + worker.server.config.read_timeout.get().saturating_sub(wait));
+                .map(|wait| now + worker.server.config.read_timeout.get().saturating_sub(wait))
+                .into_iter()
+                .chain(expiry_deadline)
+                .min();
             let encode = |part| self.encode_part(part, &link, replies, now, deadline);
             let (client_id, commands) = (self.client_id, parts.iter().map(encode).collect());
             let commit_timeout_us =
