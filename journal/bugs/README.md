@@ -18,6 +18,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | open | tiers-5 | [On a cold node, one lost small segment makes most of its namespace `CORRUPT`](lost-segment-hides-older-keys.md) |
 | open | x-clients-2 | [A rolling restart fails concurrent calls of a node-redis cluster client](node-redis-reload-fails-commands.md) |
 | open | x-clients-5, x-clients-7 | [A split redis-py pipeline that is slow to send can undo its `DEL`](slow-split-pipeline-outlasts-order-check.md) |
+| open | x-core-5b | [On the endpoint, the read of a silent owner can fail after 2.9 s beside large replies](late-read-error-beside-large-replies.md) |
 | open | y-clients-3 | [A GLIDE write gets `UNAVAILABLE` if its namespace returns to a node within 5 s](glide-write-fails-after-two-moves.md) |
 | partly fixed | clients-3, test-python-1, test-python-2, test-python-5, test-python-6 | [One task's flush took the failure of another task's write](flush-takes-other-error.md) |
 | partly fixed | cluster-7 | [Nodes that were cut off took namespaces from healthy ones](cut-off-nodes-take-namespaces.md) |
@@ -38,6 +39,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | partly fixed | test-tools-3, test-core-4 | [`ERASURE` said `complete` while a later value of the key was stored](erasure-complete-with-later-value.md) |
 | partly fixed | test-upgrade-3 | [During an upgrade from 0.1.0, one crash with a lost disk blocks the next failover, although `status` reports convergence](replaced-witness-blocks-failover-in-upgrade.md) |
 | partly fixed | x-clients-1 | [A split redis-py pipeline that repeats a write restored its deleted key](equal-direct-write-passes-as-resend.md) |
+| partly fixed | y-core-4 | [Forwarded reads of large rows can take their owner beyond `memory_limit`](forwarded-loads-exceed-memory-limit.md) |
 | no fix exists | commit-7 | [On MinIO, a death during a manifest upload delays failover by 30 s](minio-locks-manifest-during-upload.md) |
 | no fix exists | K10 | [A stock client resends a write whose reply was lost, and it applies twice](clients-resend-writes.md) |
 | no fix exists | K10 | [The cluster client of node-redis sends a `DEL` after a later concurrent `GET`](node-redis-reorders-calls.md) |
@@ -319,7 +321,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | x-clients-6 | [`AsyncClient` forgot a submit that a timeout cancelled, so its replay restored an erased key](cancelled-submit-is-forgotten.md) |
 | fixed | x-core-1 | [With `CLIENT READTIMEOUT`, the endpoint failed cached reads of a distant owner](client-read-timeout-fails-cached-reads.md) |
 | fixed | x-core-2 | [In an outage, a read of a renewed key failed the cached reads beside it on the endpoint](queued-renewal-fails-cached-reads.md) |
-| fixed | x-core-3 | [In an outage, the endpoint answered an `EXPIRE` after 5.5 s](endpoint-expiry-exceeds-five-seconds.md) |
+| fixed | x-core-3, y-core-5 | [In an outage, the endpoint answered an `EXPIRE` after 5.5 s](endpoint-expiry-exceeds-five-seconds.md) |
 | fixed | x-core-3b | [In an outage, a busy endpoint connection with cold reads and writes got replies after up to 6 s](endpoint-read-behind-limit-exceeds-five-seconds.md) |
 | fixed | x-core-4 | [Pipelined reads on the endpoint took 3.7 times `memory_limit`](endpoint-reads-exceed-memory-limit.md) |
 | fixed | x-core-5 | [A rolling restart failed the reads of a long pipeline on the endpoint](deferred-reads-get-no-hold.md) |
@@ -331,6 +333,8 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | x-operator-6 | [An export of a diverged copy from before `upgrade` passed the history check, and restored erased keys](export-of-copy-from-before-upgrade.md) |
 | fixed | x-operator-empty-part | [One empty JSON Lines file made `import` reject its directory](empty-json-lines-part-fails-import.md) |
 | fixed | x-operator-late-upload-window | [The manual listed `late_upload_window` as changeable on a running node](late-upload-window-listed-as-changeable.md) |
+| fixed | y-core-1 | [On the endpoint, `CLIENT READTIMEOUT` ran while a read waited for its client](client-read-timeout-counts-postponed-wait.md) |
+| fixed | y-core-3 | [On the endpoint, a read between a write and its `EXPIRE` left the row without a TTL](read-separates-write-from-expiry.md) |
 | fixed | y-tools-1 | [A bulk import of an export beside another source restored deleted and erased keys](bulk-import-shares-export-batch.md) |
 | fixed | y-tools-2 | [A plain import that was killed before its first row replaced the writes since its first start](plain-import-killed-before-first-row.md) |
 | fixed | y-tools-3 | [After a restore without `nodes/`, forgetting the first node made `ERASURE` say `complete`](forget-confirms-unregistered-caches.md) |
