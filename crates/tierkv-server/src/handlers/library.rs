@@ -1,5 +1,7 @@
 //! The behaviours of client libraries on which replies depend. See `journal/client-retries.md`.
 
+use tierkv_commands::CommandId;
+
 /// The library that a connection named in `CLIENT SETINFO LIB-NAME`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) enum Library {
@@ -60,6 +62,12 @@ impl Library {
     /// Returns whether its resends arrive in the pipeline's order, unless a connection is lost.
     pub fn starts_resends_in_order(self) -> bool {
         self.resends_in_order() || self == Self::IoRedis
+    }
+
+    /// Returns whether it does not know the key of `command`, so that a redirect shows no split pipeline.
+    pub fn sends_to_any_node(self, command: CommandId) -> bool {
+        self == Self::IoRedis
+            && matches!(command, CommandId::Erase | CommandId::Import | CommandId::Once)
     }
 
     /// Returns whether each call has a connection to itself until all of its replies have arrived.

@@ -60,10 +60,11 @@ impl Session {
                 return self.start_other_command(request);
             }
             Some(Failure::Redirect(redirect))
-                if support.needs_redirect_report(
-                    namespace,
-                    self.library.splits_pipelines_in_any_move(),
-                ) =>
+                if !self.library.sends_to_any_node(request.command.id)
+                    && support.needs_redirect_report(
+                        namespace,
+                        self.library.splits_pipelines_in_any_move(),
+                    ) =>
             {
                 let cost = Cost { request_bytes: size_of_val(&*write.positions), read_count: 0 };
                 // The router already knows this redirect, as it does that of an immediate reply.

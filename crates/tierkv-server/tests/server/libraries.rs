@@ -268,6 +268,24 @@ async fn ioredis_pipeline_that_is_split_fails_only_after_a_crash() {
     }
 }
 
+/// ioredis does not know their keys, so it sends each of these to a random node.
+#[tokio::test(start_paused = true)]
+async fn redirected_extension_of_ioredis_succeeds_after_a_crash() {
+    let deployment = Deployment::default();
+    let [crashed, mut nodes @ ..] = deployment.start_nodes::<3>().await;
+    let key = crashed.find_owned_key();
+    disconnect_node(&deployment, &crashed, &nodes);
+    wait_until(|| nodes.iter().any(|node| is_owner(node, &key))).await;
+    nodes.sort_by_key(|node| !is_owner(node, &key));
+    let mut owner = connect_as(&nodes[0], "ioredis").await;
+    for write in [format!("ONCE {key} id SET {key} 2"), format!("ERASE {key}")] {
+        owner.check_pipeline(&[(&format!("SET {key} 1"), "+OK")]).await;
+        connect_as(&nodes[1], "ioredis").await.check_pipeline(&[(&write, "-MOVED")]).await;
+        let reply = owner.call(&write).await;
+        assert!(!reply.starts_with('-'), "{write}: {reply}");
+    }
+}
+
 /// The owner refuses the connection after the redirects, so ioredis sends each write to a random node.
 #[tokio::test(start_paused = true)]
 async fn ioredis_write_fails_if_a_later_one_of_its_pipeline_was_resent_first() {

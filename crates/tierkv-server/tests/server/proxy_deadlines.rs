@@ -248,3 +248,24 @@ async fn read_of_a_silent_owner_beside_a_large_reply_fails_within_two_seconds() 
     let duration = start_time.elapsed();
     assert!(duration <= Duration::from_secs(2), "the read took over 2 s: {duration:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn pipeline_with_large_replies_waits_once_for_a_missing_owner() {
+    const READ_COUNT: usize = 9000;
+    let deployment = Deployment::default();
+    let [entry, owner, stopped] = start_distant_nodes(&deployment, 1).await;
+    let keys = [owner.find_owned_key(), stopped.find_owned_key()];
+    let mut client = entry.connect_to_port(Port::Proxy);
+    client.call(&format!("SET {} {}", keys[0], "x".repeat(2000))).await;
+    sleep(Duration::from_secs(5)).await;
+    deployment.backend.set_faults([FaultRule::new(Fault::Unavailable).with_method(Method::Put)]);
+    let addresses = [entry.peer_address, owner.peer_address];
+    deployment.network.partition(&[stopped.peer_address], &addresses);
+    sleep(Duration::from_secs(2)).await;
+    let get_read = |index: usize| format!("GET {}", keys[usize::from(index.is_multiple_of(3))]);
+    let reads = Vec::from_iter((0..READ_COUNT).map(get_read));
+    let start_time = Instant::now();
+    let replies = client.run_pipeline(&reads).await;
+    assert_eq!(replies.iter().filter(|reply| reply.len() > 2000).count(), READ_COUNT / 3 * 2);
+    assert!(start_time.elapsed() < Duration::from_secs(3), "{:?}", start_time.elapsed());
+}

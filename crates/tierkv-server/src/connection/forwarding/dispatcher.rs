@@ -792,6 +792,7 @@ impl Dispatcher {
             // On a slow link, a read can be in flight for seconds behind its connection's large replies.
             if let (Decision::Hold, Some(time)) = (&decision, self.large_response_time)
                 && !part.was_held
+                && !self.has_hold_timed_out()
                 && part.wait_start_time.is_some_and(|start_time| start_time < time)
             {
                 part.restart_wait(time);

@@ -1,0 +1,22 @@
+# After a crash, a fifth of ioredis's awaited `ERASE` and `ONCE` commands failed
+
+- ID: z-clients-1
+- State: fixed
+- Found by: an independent model tester of the fixes
+- Test: `redirected_extension_of_ioredis_succeeds_after_a_crash` in `crates/tierkv-server/tests/server/libraries.rs`
+
+## Symptom
+
+For two minutes after a crash, 23 of 100 `ERASE` commands got `UNAVAILABLE` after an awaited `SET` of their key.
+
+## Cause
+
+ioredis does not know the key of these commands, and sends each to a random node. [Its order check](ioredis-splits-pipeline-after-crash.md) took that for a split pipeline.
+
+## Fix
+
+Their redirects are not reported. They still count as direct writes, so a resent `SET` cannot undo an `ERASE`.
+
+## Cost
+
+As without the check, a resent `ERASE`, `ONCE` or `IMPORT` can run after a later write of its pipeline. Await these commands.
