@@ -64,6 +64,7 @@ struct RedirectedWrite {
     /// As in [`WriteSummary`].
     client_id: Option<u64>,
     sequence: u64,
+    has_ordered_resends: bool,
     is_unordered: bool,
     /// A direct write is among the causes of `is_unordered`.
     has_direct_write: bool,
@@ -233,7 +234,8 @@ impl RecentWrites {
         let mut pending = Vec::new();
         for (&position, key) in self.keys.range(positions) {
             for write in &key.redirected {
-                if write.get_connection().is_some_and(|(node, _)| node == source)
+                if write.has_ordered_resends
+                    && write.report_id.0 == source
                     && !write.has_direct_write
                 {
                     pending.push(WriteSummary {
@@ -241,6 +243,7 @@ impl RecentWrites {
                         digest: write.digest,
                         client_id: write.client_id,
                         sequence: write.sequence,
+                        has_ordered_resends: true,
                         has_pipeline_ended: write.has_pipeline_ended,
                     });
                 }
@@ -317,6 +320,7 @@ impl RecentWrites {
                     report_id,
                     client_id: None,
                     sequence: 0,
+                    has_ordered_resends: false,
                     is_unordered: true,
                     has_direct_write: true,
                     has_pipeline_ended: false,
@@ -354,6 +358,7 @@ impl RecentWrites {
                 report_id,
                 client_id: write.client_id,
                 sequence: write.sequence,
+                has_ordered_resends: write.has_ordered_resends,
                 is_unordered: key.other_source_time.is_some_and(|time| is_recent(time, now)),
                 has_direct_write: key.direct_write_time.is_some_and(|time| is_recent(time, now)),
                 has_pipeline_ended: write.has_pipeline_ended,
@@ -384,7 +389,7 @@ impl RecentWrites {
                 let has_conflict =
                     if has_ordered_resends { resent.has_direct_write } else { resent.is_unordered };
                 is_unordered |= has_conflict && (!is_increment || has_replacement);
-            } else if is_refused && has_ordered_resends {
+            } else if is_refused && write.client_id.is_some() {
                 continue;
             } else if self.keys.len() < MAX_TRACKED_KEY_COUNT || self.keys.contains_key(position) {
                 self.record_write(*position, None, now);
@@ -477,7 +482,7 @@ impl ClientSupport<'_> {
     /// writes for a move to this node. Returns false if there was no room for it.
     pub fn record_redirect_in_move(self, namespace: NamespaceId, write: &WriteSummary) -> bool {
         let (mut recent, now) = (self.0.write_order.writes.lock(), Instant::now());
-        write.client_id.is_none()
+        !write.has_ordered_resends
             || !recent.transfer_times.get(&namespace).is_some_and(|time| is_recent(*time, now))
             || recent.record_own_redirect(self.0.node.key, write, now)
     }

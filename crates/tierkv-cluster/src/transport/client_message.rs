@@ -102,4 +102,7 @@ pub struct WriteSummary {
     /// In a returned write: it may never be resent, so no direct write overtakes it.
     #[prost(bool, tag = "5")]
     pub has_pipeline_ended: bool,
+    /// Only a direct write can overtake it, so a record from a second node causes no conflict.
+    #[prost(bool, tag = "6")]
+    pub has_ordered_resends: bool,
 }

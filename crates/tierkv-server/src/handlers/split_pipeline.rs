@@ -40,13 +40,14 @@ impl Session {
         };
         let sequence = self.replies.get_next_sequence();
         let client_id = self.library.starts_resends_in_order().then_some(self.client_id);
-        let write =
-            WriteSummary { client_id, sequence, ..summarize_write(&worker.server, request) };
+        let has_ordered_resends = self.library.resends_in_order();
+        let summary = summarize_write(&worker.server, request);
+        let write = WriteSummary { client_id, sequence, has_ordered_resends, ..summary };
         let label = CommandLabel::new(request, Some(slot));
         let arrival = WriteArrival {
             is_increment: WriteKind::from_command(request.command.id) == WriteKind::Increment,
             is_refused: failure.is_some(),
-            has_ordered_resends: self.library.resends_in_order(),
+            has_ordered_resends,
         };
         match failure {
             None if self.order_checked_sequence == Some(sequence) => {

@@ -268,6 +268,21 @@ async fn ioredis_pipeline_that_is_split_fails_only_after_a_crash() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn only_write_of_ioredis_succeeds_in_a_planned_move_after_a_crash() {
+    let deployment = Deployment::default();
+    let [crashed, mut nodes @ ..] = deployment.start_nodes::<3>().await;
+    let key = crashed.find_owned_key();
+    disconnect_node(&deployment, &crashed, &nodes);
+    wait_until(|| nodes.iter().any(|node| is_owner(node, &key))).await;
+    nodes.sort_by_key(|node| !is_owner(node, &key));
+    let ([former, successor], write) = (&nodes, format!("SET {key} 1"));
+    connect_as(successor, "ioredis").await.check_pipeline(&[(&write, "-MOVED")]).await;
+    former.cluster.drain().await.unwrap();
+    connect_as(former, "ioredis").await.check_pipeline(&[(&write, "-MOVED")]).await;
+    connect_as(successor, "ioredis").await.check_pipeline(&[(&write, "+OK")]).await;
+}
+
 /// ioredis does not know their keys, so it sends each of these to a random node.
 #[tokio::test(start_paused = true)]
 async fn redirected_extension_of_ioredis_succeeds_after_a_crash() {
