@@ -14,6 +14,7 @@ import tierkv
 from cluster import run_cluster
 from tierkv import batch_writer, pipeline_pool
 from tierkv.errors import NotSentError
+from tierkv.failed_writes import FailedWrites, Position
 from tierkv.pipeline_pool import PipelinePool
 from tools.launcher import HOST
 
@@ -642,6 +643,28 @@ async def test_a_cancelled_submit_does_not_block_an_earlier_one(
         await (await earlier)
         with pytest.raises(tierkv.IndeterminateError, match="was not sent"):
             await client.write(("SET", "waiting", 2))
+
+
+def test_out_of_order_cancellations_are_sorted_once() -> None:
+    write_count, comparison_count = 1000, 0
+
+    class CountedSequence(int):
+        def __lt__(self, other: int) -> bool:
+            nonlocal comparison_count
+            comparison_count += 1
+            return super().__lt__(other)
+
+    def create_position(index: int) -> Position:
+        identity = (b"key", str(index))
+        return Position(CountedSequence(index), identity, {b"key"}, index, True, None, False)
+
+    failed_writes = FailedWrites(write_count)
+    positions = [create_position(index) for index in range(write_count)]
+    for position in reversed(positions):
+        failed_writes.append_write(position)
+    for _ in range(10):
+        assert failed_writes.find_blockers([positions[3]]) == {positions[3]: positions[:3]}
+    assert comparison_count < 5 * write_count
 
 
 async def test_a_client_with_too_many_failed_submits_refuses_all_writes(

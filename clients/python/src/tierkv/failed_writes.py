@@ -115,8 +115,9 @@ class FailedWrites:
     def __init__(self, max_count: int) -> None:
         self._max_count = max_count
         self._positions: dict[Identity, Position] = {}
-        # The positions of each key are in the order of `sequence`.
+        # The positions of each key are in the order of `sequence`, except for `_unsorted_keys`.
         self._positions_by_key: dict[bytes, dict[Identity, Position]] = {}
+        self._unsorted_keys: set[bytes] = set()
         # An ordered set of the latest replayed writes whose result was an error.
         self._rejected_identities: dict[Identity, None] = {}
 
@@ -143,8 +144,7 @@ class FailedWrites:
                 positions[position.identity] = position
                 # A submit can be cancelled while an earlier one still waits for capacity.
                 if last.sequence > position.sequence:
-                    items = sorted(positions.items(), key=lambda item: item[1].sequence)
-                    self._positions_by_key[key] = dict(items)
+                    self._unsorted_keys.add(key)
 
     def add_writes(self, positions: Iterable[Position]) -> None:
         """Add the replayed writes among `positions`, and the others that precede such a write."""
@@ -159,7 +159,7 @@ class FailedWrites:
             if position.is_replayed or position.keys & kept_keys:
                 kept_keys |= position.keys
                 kept.append(position)
-        self._positions, self._positions_by_key = {}, {}
+        self._positions, self._positions_by_key, self._unsorted_keys = {}, {}, set()
         for position in reversed(kept):
             self.append_write(position)
 
@@ -175,6 +175,13 @@ class FailedWrites:
             del self._positions_by_key[key][identity]
             if not self._positions_by_key[key]:
                 del self._positions_by_key[key]
+                self._unsorted_keys.discard(key)
+
+    def _sort_positions(self, key: bytes) -> None:
+        if key in self._unsorted_keys:
+            self._unsorted_keys.remove(key)
+            items = sorted(self._positions_by_key[key].items(), key=lambda item: item[1].sequence)
+            self._positions_by_key[key] = dict(items)
 
     def find_blockers(self, batch: Sequence[Position]) -> dict[Position, list[Position]]:
         """Return the first failed writes that must have run before each write of `batch`.
@@ -192,6 +199,7 @@ class FailedWrites:
             earlier: list[Position] = []
             for key in write.keys:
                 if (key, write.task) not in conflicts:
+                    self._sort_positions(key)
                     failed = self._positions_by_key.get(key, {}).values()
                     others = (other for other in failed if other.conflicts_with(write))
                     conflicts[key, write.task] = list(islice(others, _MAX_BLOCKERS_PER_KEY))
