@@ -210,6 +210,28 @@ async fn cold_read_does_not_separate_a_write_from_its_expiry() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn expiry_behind_a_long_pipeline_fails_none_of_its_reads() {
+    let mut deployment = create_cold_deployment();
+    deployment.engine_config.memtable_bytes = 4 << 20;
+    let [node] = deployment.start_nodes().await;
+    let mut client = node.connect_to_port(Port::Proxy);
+    client.run_pipeline(&["SETRANGE {row}cold 100000 x", "SETRANGE {row}filler 5000000 x"]).await;
+    sleep(Duration::from_secs(5)).await;
+    let slow_tables = FaultRule::new(Fault::Latency(Duration::from_millis(200)));
+    deployment.backend.set_faults([slow_tables.with_key("/table/")]);
+    // `row` stays in its memtable, so each read of it fills a response and defers the later commands.
+    client.call("SETRANGE row 1100000 x").await;
+    let mut commands = vec!["SETRANGE row 0 x"];
+    commands.extend(["GET {row}cold", "GET row"].repeat(20));
+    commands.push("EXPIRE row 900");
+    let start_time = Instant::now();
+    let replies = client.run_pipeline(&commands).await;
+    assert_eq!(replies.iter().find(|reply| reply.starts_with('-')), None);
+    assert_eq!(replies.last().unwrap(), ":1");
+    assert!(start_time.elapsed() > Duration::from_secs(3), "it ended within write_timeout");
+}
+
+#[tokio::test(start_paused = true)]
 async fn client_read_timeout_does_not_count_the_wait_for_the_client() {
     const READ_COUNT: usize = 40;
     let deployment = create_cold_deployment();

@@ -545,12 +545,18 @@ impl Dispatcher {
 
     /// Returns when the reads of `slot` must end, so that a renewed expiry command behind them can still
     /// start (F6). It is `None` unless `read_timeout` from `now` would exceed that time.
-    fn find_expiry_deadline(&mut self, slot: u16, now: Instant) -> Option<Instant> {
+    fn find_expiry_deadline(
+        &mut self,
+        slot: u16,
+        arrivals: &ArrivalTracker,
+        now: Instant,
+    ) -> Option<Instant> {
         let config = &self.worker.server.config;
         let write_timeout = config.write_timeout.get();
         let get_deadline = |part: &mut Part| {
             let is_renewed = part.renew_timeouts(write_timeout);
-            Some(part.write.as_ref().filter(|_| is_renewed)?.arrival.time + write_timeout * 5 / 6)
+            let arrival = part.write.as_ref().filter(|_| is_renewed)?.arrival;
+            Some(arrivals.refresh_arrival(arrival).time + write_timeout * 5 / 6)
         };
         let deadline = self.queues.list_waiting_commands(slot).filter_map(get_deadline).min();
         deadline.filter(|time| *time < now + config.read_timeout.get()).map(|time| time.max(now))
@@ -633,8 +639,11 @@ impl Dispatcher {
                 (None, _) => unsent.extend(group.drain(..).map(|part| (part, Decision::Hold))),
                 (Some(link), Some(first)) => {
                     let wait_class = first.get_counted_wait(now).map(|wait| wait.as_millis() / 100);
-                    let expiry_deadline =
-                        if first.is_write() { None } else { self.find_expiry_deadline(slot, now) };
+                    let expiry_deadline = if first.is_write() {
+                        None
+                    } else {
+                        self.find_expiry_deadline(slot, arrivals, now)
+                    };
                     let expiry_class = expiry_deadline.map(|time| (time - now).as_millis() / 100);
                     let (_, parts, deadline) = messages
                         .entry((link.id, first.is_write(), wait_class, expiry_class))
