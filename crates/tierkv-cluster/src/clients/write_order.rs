@@ -450,7 +450,11 @@ impl ClientSupport<'_> {
     /// Returns whether [`Self::report_redirected_write`] must precede a redirect in `namespace`.
     ///
     /// A recent map may name a peer that is down. One that recorded its stop may have been killed since.
-    pub fn needs_redirect_report(self, namespace: NamespaceId, splits_in_any_move: bool) -> bool {
+    pub fn needs_redirect_report(
+        self,
+        namespace: NamespaceId,
+        splits_between_live_nodes: bool,
+    ) -> bool {
         let has_dead_node = || {
             let peers = self.0.membership.list_peers(|peer| !peer.is_live());
             let history = self.0.history.lock();
@@ -459,7 +463,7 @@ impl ClientSupport<'_> {
                 .chain(history.get_namespace(namespace).crash_time)
                 .any(|time| time.elapsed() < Self::SLOT_MAP_LIFETIME)
         };
-        has_client_requests(self.0) && (splits_in_any_move || has_dead_node())
+        has_client_requests(self.0) && (splits_between_live_nodes || has_dead_node())
     }
 
     /// Returns whether GLIDE's writes in `namespace` must pass [`Self::is_write_in_order`]. A process
@@ -474,7 +478,9 @@ impl ClientSupport<'_> {
     /// The same for ioredis, which a planned move does not make split a pipeline.
     pub fn has_crashed_recently(self, namespace: NamespaceId) -> bool {
         let crash_time = self.0.history.lock().get_namespace(namespace).crash_time;
-        (crash_time.max(self.get_failure_time()))
+        // A node that was declared failed has seen no other node fail.
+        let recovery_time = self.0.membership.get_incarnation().get_start_time();
+        (crash_time.max(self.get_failure_time()).max(recovery_time))
             .is_some_and(|time| time.elapsed() < Self::SLOT_MAP_LIFETIME + PIPELINE_DURATION)
     }
 

@@ -64,7 +64,8 @@ impl Session {
                 if !self.library.sends_to_any_node(request.command.id)
                     && support.needs_redirect_report(
                         namespace,
-                        self.library.splits_pipelines_in_any_move(),
+                        self.library.splits_pipelines_in_any_move()
+                            || self.library.splits_only_after_crash(),
                     ) =>
             {
                 let cost = Cost { request_bytes: size_of_val(&*write.positions), read_count: 0 };

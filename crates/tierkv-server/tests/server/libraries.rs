@@ -269,6 +269,24 @@ async fn ioredis_pipeline_that_is_split_fails_only_after_a_crash() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn ioredis_pipeline_that_a_recovered_node_redirects_is_checked() {
+    let deployment = Deployment::default();
+    let [recovered, nodes @ ..] = deployment.start_nodes::<3>().await;
+    let (owner, key) = (&nodes[0], nodes[0].find_owned_key());
+    // It still receives from its peers, so it sees no failure, like a paused process.
+    for node in &nodes {
+        deployment.network.block_link(recovered.peer_address, node.peer_address);
+    }
+    wait_until(|| recovered.cluster.get_incarnation().get_start_time().is_some()).await;
+    deployment.network.heal();
+    sleep(Duration::from_secs(10)).await;
+    let (write, delete) = (format!("SET {key} 1"), format!("DEL {key}"));
+    connect_as(&recovered, "ioredis").await.check_pipeline(&[(&write, "-MOVED")]).await;
+    let steps = [(&*delete, ":0"), (&write, "-UNAVAILABLE")];
+    connect_as(owner, "ioredis").await.check_steps(false, &steps).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn only_write_of_ioredis_succeeds_in_a_planned_move_after_a_crash() {
     let deployment = Deployment::default();
     let [crashed, mut nodes @ ..] = deployment.start_nodes::<3>().await;
