@@ -22,18 +22,18 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | open | y-clients-3 | [A GLIDE write gets `UNAVAILABLE` if its namespace returns to a node within 5 s](glide-write-fails-after-two-moves.md) |
 | partly fixed | clients-3, test-python-1, test-python-2, test-python-5, test-python-6 | [One task's flush took the failure of another task's write](flush-takes-other-error.md) |
 | partly fixed | cluster-7 | [Nodes that were cut off took namespaces from healthy ones](cut-off-nodes-take-namespaces.md) |
-| partly fixed | K2, f-server-1, f-server-2, f-server-3, f-server-4 | [An abandoned write can restore a deleted key or replace a later write if its close is hidden](abandoned-write-with-hidden-close.md) |
-| partly fixed | K7 | [A paused or cut-off node served deleted values after `node forget` or `repair --apply`](forgotten-node-serves-stale-reads.md) |
-| partly fixed | K9 | [A manifest that is lost with its log, or an old one put back over a claim, undoes writes](restored-manifest-undoes-writes.md) |
 | partly fixed | K10, test-damage-1, test-damage-2, t-clients-13 | [After a crash, GLIDE and ioredis send a transaction without its `WATCH`](clients-lose-watch-after-crash.md) |
 | partly fixed | K11 | [Real damage keeps the damage from wrong 404s from being withdrawn](real-damage-blocks-withdrawal.md) |
 | partly fixed | K14 | [Writes kept failing on an HTTP store that accepts connections slowly](slow-accepts-stop-writes.md) |
 | partly fixed | K15 | [A cold start under request caps has late reads and stalled takeovers](cold-start-under-request-caps.md) |
+| partly fixed | K2, f-server-1, f-server-2, f-server-3, f-server-4 | [An abandoned write can restore a deleted key or replace a later write if its close is hidden](abandoned-write-with-hidden-close.md) |
 | partly fixed | K26 | [Password guesses were not limited across connections, and the default ledger key is in the bucket](unlimited-guesses-of-passwords-and-deleted-keys.md) |
+| partly fixed | K7 | [A paused or cut-off node served deleted values after `node forget` or `repair --apply`](forgotten-node-serves-stale-reads.md) |
+| partly fixed | K9 | [A manifest that is lost with its log, or an old one put back over a claim, undoes writes](restored-manifest-undoes-writes.md) |
 | partly fixed | operator-8, tiers-2 | [A restore test with a node's usual cache directory later blocked the live cluster](rollback-guard-shared-with-copy.md) |
 | partly fixed | slow-prefix | [Slow log uploads of some namespaces fail writes to the node's other namespaces](slow-namespace-delays-stream.md) |
-| partly fixed | t-clients-5, g-server-2, g-server-3 | [The health check of redis-py lost its `WATCH`](health-check-loses-watch.md) |
 | partly fixed | t-clients-11, g-server-1 | [In an outage, a node closed a connection inside a long pipeline, and redis-py doubled its increments](expired-write-closes-inside-pipeline.md) |
+| partly fixed | t-clients-5, g-server-2, g-server-3 | [The health check of redis-py lost its `WATCH`](health-check-loses-watch.md) |
 | partly fixed | test-cluster-4 | [A restart with wiped disks on the same machines needed an operator](proof-of-exit-is-lost.md) |
 | partly fixed | test-scan-4 | [redis-py 7 lost its `WATCH` in a graceful stop if the application repeated a refused read](repeated-read-loses-watch.md) |
 | partly fixed | test-tools-3, test-core-4 | [`ERASURE` said `complete` while a later value of the key was stored](erasure-complete-with-later-value.md) |
@@ -41,20 +41,13 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | partly fixed | x-clients-1 | [A split redis-py pipeline that repeats a write restored its deleted key](equal-direct-write-passes-as-resend.md) |
 | partly fixed | y-core-4 | [Forwarded reads of large rows can take their owner beyond `memory_limit`](forwarded-loads-exceed-memory-limit.md) |
 | no fix exists | commit-7 | [On MinIO, a death during a manifest upload delays failover by 30 s](minio-locks-manifest-during-upload.md) |
+| no fix exists | ioredis-order-1 | [After a crash, the cluster client of ioredis reorders concurrent calls](ioredis-reorders-calls.md) |
 | no fix exists | K10 | [A stock client resends a write whose reply was lost, and it applies twice](clients-resend-writes.md) |
 | no fix exists | K10 | [The cluster client of node-redis sends a `DEL` after a later concurrent `GET`](node-redis-reorders-calls.md) |
 | no fix exists | t-clients-9 | [The asyncio cluster client of redis-py 7 repeats answered writes](asyncio-cluster-repeats-writes.md) |
 | no fix exists | tools-1 | [A request ID that is reused after its reply is erased gets `APPLIED`](reused-request-id-after-erasure.md) |
 | no fix exists | v-clients-2 | [In a failover, a resent `SET` of a shared redis-py client can undo its `DEL`](shared-redis-py-splits-pipeline-in-failover.md) |
 | fixed | bulk-1 | [After `FLUSHALL` and a bulk import, rows read as nil, writes destroyed them, and deletes did not stick](ingested-rows-vanish-after-flushall.md) |
-| fixed | bulk-2 | [An export of a bucket backup restored erased keys](export-of-backup-restores-erased-keys.md) |
-| fixed | bulk-3, f-tools-7 | [A bulk import replaced writes that were acknowledged after it started](bulk-import-replaces-early-writes.md) |
-| fixed | bulk-4 | [Two imports in one directory lost or exchanged rows](concurrent-imports-share-sources.md) |
-| fixed | bulk-5 | [`migrate --resume` removed most keys without `--accept-removals`](migration-resume-removes-most-keys.md) |
-| fixed | bulk-6 | [`migrate` missed a failover or a moved slot](migration-misses-topology-change.md) |
-| fixed | bulk-7 | [A delete counted as up to 24 s later, so a restore dropped live keys](delete-time-lost-before-flush.md) |
-| fixed | bulk-8 | [An import that resumed after `FLUSHALL` skipped most rows](import-resumes-after-flushall.md) |
-| fixed | bulk-9 | [Files with hexadecimal names were read out of order](import-misorders-hexadecimal-names.md) |
 | fixed | bulk-10 | [A delete that `migrate` followed did not stick](migrated-deletes-return.md) |
 | fixed | bulk-11 | [The 0.1.0 importer accepted a new export, and restored erased keys](old-importer-accepts-new-export.md) |
 | fixed | bulk-12 | [After a takeover with an unreadable log, a bulk import dropped live keys](ingest-drops-rows-after-unreadable-log.md) |
@@ -65,17 +58,25 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | bulk-17 | [After a `FLUSHALL`, `migrate` copied nothing and reported all keys as copied](migration-reports-dropped-rows-as-copied.md) |
 | fixed | bulk-18 | [`migrate` reordered the fields of hashes](migration-reorders-fields.md) |
 | fixed | bulk-19 | [`upgrade` after `ledger-key` let running nodes use the bucket's key](upgrade-ignores-ledger-key.md) |
+| fixed | bulk-2 | [An export of a bucket backup restored erased keys](export-of-backup-restores-erased-keys.md) |
 | fixed | bulk-20 | [A wide hash stopped a restore on small nodes](wide-hash-stalls-restore.md) |
+| fixed | bulk-3, f-tools-7 | [A bulk import replaced writes that were acknowledged after it started](bulk-import-replaces-early-writes.md) |
+| fixed | bulk-4 | [Two imports in one directory lost or exchanged rows](concurrent-imports-share-sources.md) |
+| fixed | bulk-5 | [`migrate --resume` removed most keys without `--accept-removals`](migration-resume-removes-most-keys.md) |
+| fixed | bulk-6 | [`migrate` missed a failover or a moved slot](migration-misses-topology-change.md) |
+| fixed | bulk-7 | [A delete counted as up to 24 s later, so a restore dropped live keys](delete-time-lost-before-flush.md) |
+| fixed | bulk-8 | [An import that resumed after `FLUSHALL` skipped most rows](import-resumes-after-flushall.md) |
+| fixed | bulk-9 | [Files with hexadecimal names were read out of order](import-misorders-hexadecimal-names.md) |
 | fixed | churn-1 | [After churn on 40 nodes, `verify` still counted a few unreferenced objects](churn-leaves-unreferenced-objects.md) |
 | fixed | clients-1 | [Forked Python workers created equal request IDs, so acknowledged writes were dropped](forked-request-ids.md) |
+| fixed | clients-10 | [A cross-slot `MGET` ignored the reply and memory limits](split-read-ignores-reply-limit.md) |
+| fixed | clients-12, server-7 | [A healthy node refused pipelined writes that each need a commit](short-serial-pipeline-expires.md) |
+| fixed | clients-13, test-python-10 | [After a join, execute_batch passed its 30 s limit](batch-resent-serially.md) |
 | fixed | clients-2 | [After a Python transaction with HINCRBYFLOAT, calls got other commands' replies](float-transaction-replies.md) |
 | fixed | clients-4 | [The replay after a failed flush restored an erased key](replay-after-user-reload.md) |
 | fixed | clients-6 | [A graceful stop of the entry node interrupted pipelines, and redis-py doubled increments](drain-interrupts-pipeline.md) |
 | fixed | clients-8 | [Client on redis-py 8 and the GLIDE example stopped retrying, and lost the request ID](unreachable-cluster-ends-retries.md) |
 | fixed | clients-9, test-python-8 | [aclose hung at the end of asyncio.run](aclose-hangs-at-shutdown.md) |
-| fixed | clients-10 | [A cross-slot `MGET` ignored the reply and memory limits](split-read-ignores-reply-limit.md) |
-| fixed | clients-12, server-7 | [A healthy node refused pipelined writes that each need a commit](short-serial-pipeline-expires.md) |
-| fixed | clients-13, test-python-10 | [After a join, execute_batch passed its 30 s limit](batch-resent-serially.md) |
 | fixed | cluster-1, history-2 | [An abandoned or paused `FLUSHALL` ran at any later time, and deleted acknowledged writes](abandoned-flushall.md) |
 | fixed | cluster-2 | [After a machine was suspended, acknowledged writes with a TTL expired at once](ttl-after-suspension.md) |
 | fixed | cluster-3 | [A node with a new disk served a restored bucket while its peers remembered later manifests](new-disk-serves-restored-bucket.md) |
@@ -120,17 +121,13 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | g-tools-2 | [A complete receipt became `pending` again if a later value's TTL outlasted `ledger_retention`](receipt-pending-after-retention.md) |
 | fixed | g-tools-5 | [`migrate --resume` restored a deleted key that the source renamed away and back](migration-restores-renamed-key.md) |
 | fixed | g-tools-6 | [`migrate` failed if the source's `timeout` closed an idle connection](migration-fails-on-idle-timeout.md) |
+| fixed | history-10 | [An abandoned write restored its key after a `FLUSHALL` that another node had received](abandoned-write-after-flushall.md) |
 | fixed | history-3 | [An abandoned `DEL` deleted a later `SET` after a failover, or after many other writes](abandoned-delete-after-failover.md) |
 | fixed | history-4, clients-5, test-core-5 | [In an outage the endpoint took an `HSET` and refused its `EXPIRE`](endpoint-separates-expire.md) |
 | fixed | history-5, server-3, clients-7 | [The exact repeat of an applied `ONCE` transaction was refused as a reused ID](reset-connection-shortens-transaction.md) |
 | fixed | history-8, cluster-8, clients-11, test-order-2 | [On the endpoint, cold reads took 3 to 9 s to fail in an outage](endpoint-cold-read-deadline.md) |
 | fixed | history-9, leads-18 | [`DBSIZE` omitted the keys of a draining node, or counted them twice](dbsize-across-drain.md) |
-| fixed | history-10 | [An abandoned write restored its key after a `FLUSHALL` that another node had received](abandoned-write-after-flushall.md) |
 | fixed | K1 | [After a short client partition, an abandoned `DEL` deleted a later acknowledged `SET`](delayed-delete-after-partition.md) |
-| fixed | K4 | [Cluster-port `SCAN` and `DBSIZE` omitted keys with a stale slot map](scan-trusts-stale-slot-map.md) |
-| fixed | K5 | [With an unreachable owner, `SCAN` listed expired keys and omitted live ones](scan-judges-without-owner.md) |
-| fixed | K6 | [A replaced owner that still ran without the store served deleted values](replaced-owner-serves-stale-reads.md) |
-| fixed | K8 | [An expired key returned when its owner and witnesses restarted with slower clocks](expired-key-returns-after-full-restart.md) |
 | fixed | K12 | [`CORRUPT` outlasted wrong 404s by seconds](corrupt-outlasts-wrong-replies.md) |
 | fixed | K13 | [Writes timed out for minutes after an outage that filled the queues](writes-time-out-after-outage.md) |
 | fixed | K16 | [`APPEND` and `SETRANGE` of cold large rows passed `memory_limit` and the queue limit](cold-large-rows-exceed-memory-limit.md) |
@@ -140,18 +137,15 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | K24 | [A cross-slot `DEL` on the endpoint applied in part](partial-cross-slot-delete.md) |
 | fixed | K25 | [An export that outlasted `gc_grace` failed](export-outlasts-gc-grace.md) |
 | fixed | K27 | [A node exited if it restarted during an outage or wrong 404s](node-exits-at-start-in-outage.md) |
+| fixed | K4 | [Cluster-port `SCAN` and `DBSIZE` omitted keys with a stale slot map](scan-trusts-stale-slot-map.md) |
+| fixed | K5 | [With an unreachable owner, `SCAN` listed expired keys and omitted live ones](scan-judges-without-owner.md) |
+| fixed | K6 | [A replaced owner that still ran without the store served deleted values](replaced-owner-serves-stale-reads.md) |
+| fixed | K8 | [An expired key returned when its owner and witnesses restarted with slower clocks](expired-key-returns-after-full-restart.md) |
 | fixed | late-reads-1 | [In a cold start, a read on the endpoint took 4.5 s](endpoint-reads-exceed-two-seconds.md) |
 | fixed | late-reads-2 | [On an isolated node, a pipeline of reads failed after about 3 s](reads-wait-in-sequence.md) |
 | fixed | late-reads-3 | [Over a broken link between two nodes, the endpoint failed a command after 3 s](connect-outlasts-hold.md) |
 | fixed | late-write-1 | [A planned move ended the refusal of writes from before a failover](move-forgets-failover.md) |
 | fixed | leads-1 | [aclose returned normally and dropped a submitted ERASE](aclose-drops-waiting-submit.md) |
-| fixed | leads-2 | [submit raised another write's request ID, so its repeat was acknowledged but not applied](submit-raises-other-request-id.md) |
-| fixed | leads-3 | [A queued `FLUSHALL` started after its connection had closed](flushall-starts-after-close.md) |
-| fixed | leads-4 | [One transaction made a log that nothing could download, so its namespace never opened again](log-above-download-limit.md) |
-| fixed | leads-5 | [`--trust-logs` gave up every attached namespace for one flipped bit](trust-logs-gives-up-attached-namespaces.md) |
-| fixed | leads-6 | [`--trust-logs` ignored a gap in the logs of a stream, and erased keys returned](trust-logs-ignores-stream-gap.md) |
-| fixed | leads-8 | [After the runbook's deletion of a registration, `ERASURE` said `complete` while a cache held the values](erasure-after-deleted-registration.md) |
-| fixed | leads-9 | [One failing object stopped the scrubber, so a recoverable loss became permanent](failing-object-stops-scrubber.md) |
 | fixed | leads-10 | [`--accept-rollback` on a live copy undid writes from before the copy](rollback-discards-stream-tail.md) |
 | fixed | leads-11 | [A `clock_skewed` survivor never returned](skewed-survivor-never-returns.md) |
 | fixed | leads-12 | [An upload that needed over 10 s blocked its namespace's writes for good](large-upload-never-finishes.md) |
@@ -161,6 +155,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | leads-16 | [`--trust-logs` lost writes if listings omitted entries](trust-logs-trusts-incomplete-listings.md) |
 | fixed | leads-17 | [Two lost segments over one range were never recorded, and compaction kept failing](overlapping-lost-segments-not-recorded.md) |
 | fixed | leads-19 | [With `scaleReads`, an ioredis pipeline read a value after its `DEL`](redirected-read-passes-write.md) |
+| fixed | leads-2 | [submit raised another write's request ID, so its repeat was acknowledged but not applied](submit-raises-other-request-id.md) |
 | fixed | leads-20 | [A Delta Lake partition was imported with its removed files](import-accepts-table-partition.md) |
 | fixed | leads-21 | [A single node whose clocks ran fast destroyed a live counter in an outage](fast-clock-in-outage.md) |
 | fixed | leads-22 | [A split `MSET` answered `ERR` and set a key](split-mset-error-applies.md) |
@@ -170,7 +165,15 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | leads-26 | [An outage during `migrate` lengthened TTLs](migration-outage-lengthens-ttls.md) |
 | fixed | leads-27 | [A node whose drain timed out did not exit](timed-out-drain-never-exits.md) |
 | fixed | leads-28 | [`CONFIG SET` shrank the row cache](reload-shrinks-row-cache.md) |
+| fixed | leads-3 | [A queued `FLUSHALL` started after its connection had closed](flushall-starts-after-close.md) |
+| fixed | leads-4 | [One transaction made a log that nothing could download, so its namespace never opened again](log-above-download-limit.md) |
+| fixed | leads-5 | [`--trust-logs` gave up every attached namespace for one flipped bit](trust-logs-gives-up-attached-namespaces.md) |
+| fixed | leads-6 | [`--trust-logs` ignored a gap in the logs of a stream, and erased keys returned](trust-logs-ignores-stream-gap.md) |
+| fixed | leads-8 | [After the runbook's deletion of a registration, `ERASURE` said `complete` while a cache held the values](erasure-after-deleted-registration.md) |
+| fixed | leads-9 | [One failing object stopped the scrubber, so a recoverable loss became permanent](failing-object-stops-scrubber.md) |
 | fixed | operator-1 | [Plain `repair --apply` made an intact run unreadable for good](plain-repair-loses-intact-run.md) |
+| fixed | operator-10 | [Beside a 0.1.0 node, `FLUSHALL` replied `OK` and cleared one node](flushall-in-mixed-cluster.md) |
+| fixed | operator-11 | [`tierkv dev` deleted unrelated directories named `node-NUMBER`](dev-deletes-unrelated-directory.md) |
 | fixed | operator-2 | [`--drop-damaged` dropped intact logs that its plan did not name](drop-damaged-drops-intact-logs.md) |
 | fixed | operator-3 | [For a truncated table, `verify` and the plan listed a fraction of what was dropped](verify-understates-truncated-table.md) |
 | fixed | operator-4 | [A repeated `repair --trust-logs` revived a deleted key](repeated-repair-revives-deleted-key.md) |
@@ -178,41 +181,39 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | operator-6, f-tools-3, f-tools-8 | [After a restore, `ERASURE` said `complete` while the bytes existed](erasure-complete-after-restore.md) |
 | fixed | operator-7 | [A torn newest manifest blocked a namespace while `verify` passed and `repair` did nothing](torn-manifest-is-not-repaired.md) |
 | fixed | operator-9 | [One node's flags relaxed the cluster's default erasure deadline and retention](node-relaxes-default-settings.md) |
-| fixed | operator-10 | [Beside a 0.1.0 node, `FLUSHALL` replied `OK` and cleared one node](flushall-in-mixed-cluster.md) |
-| fixed | operator-11 | [`tierkv dev` deleted unrelated directories named `node-NUMBER`](dev-deletes-unrelated-directory.md) |
 | fixed | order-check-1 | [In a rolling restart, the pipeline of a redis-py client with one thread got `UNAVAILABLE`](order-check-counts-redirected-writes.md) |
 | fixed | reading-1 | [A state file of an earlier release was refused with a misleading cause](import-state-of-earlier-release.md) |
 | fixed | reading-2 | [A takeover discarded the commit times of a stream](takeover-discards-commit-times.md) |
 | fixed | server-1 | [A key whose TTL was renewed twice read as expired, and then returned](twice-renewed-key-reads-as-expired.md) |
+| fixed | server-10 | [`backfill_percent` could not be changed live](backfill-percent-not-live.md) |
+| fixed | server-11 | [`DBSIZE` and `SCAN` got `OOM` on an idle node of 256 MiB](scan-needs-all-client-buffers.md) |
+| fixed | server-12 | [An existing cache directory kept mode 0755](cache-directory-mode.md) |
+| fixed | server-13 | [An error text could hold a key](error-repeats-misplaced-key.md) |
 | fixed | server-4 | [One large transaction stalled a thread for up to 50 s](long-transaction-stalls-thread.md) |
 | fixed | server-5 | [Unread replies to forwarded writes took three times `memory_limit`](forwarded-write-replies-unbounded.md) |
 | fixed | server-6 | [A lone client that half-closed got false refusals](half-close-false-refusals.md) |
 | fixed | server-8 | [A connection that streamed blank lines outlived the `AUTH` deadline](blank-lines-outlive-auth-deadline.md) |
 | fixed | server-9 | [A removed user's connection stayed open](removed-user-stays-connected.md) |
-| fixed | server-10 | [`backfill_percent` could not be changed live](backfill-percent-not-live.md) |
-| fixed | server-11 | [`DBSIZE` and `SCAN` got `OOM` on an idle node of 256 MiB](scan-needs-all-client-buffers.md) |
-| fixed | server-12 | [An existing cache directory kept mode 0755](cache-directory-mode.md) |
-| fixed | server-13 | [An error text could hold a key](error-repeats-misplaced-key.md) |
 | fixed | simulation-replay | [Some simulation seeds did not replay identically](simulation-replays-differ.md) |
 | fixed | t-clients-1, t-clients-3, f-server-5 | [A redis-py write undid its `DEL` if it was resent after 5 s, or two minutes after a move](late-resend-passes-order-check.md) |
+| fixed | t-clients-10 | [A healthy endpoint refused the writes of a pipeline whose reads each wait for a commit](endpoint-fails-waiting-pipeline.md) |
+| fixed | t-clients-12 | [A drain cut a pipeline whose sending paused for 100 ms](drain-cuts-paused-pipeline.md) |
 | fixed | t-clients-2 | [The endpoint reported an owner's `OOM` as `EXECABORT`](endpoint-hides-error-behind-execabort.md) |
 | fixed | t-clients-6 | [A transaction that was refused as too large applied in a replay, after an erasure](refused-transaction-applies-in-replay.md) |
 | fixed | t-clients-7 | [Idle watches on the endpoint took an owner past its memory limit](forwarded-watches-hold-client-buffers.md) |
 | fixed | t-clients-8 | [Refused writes of a connection's last written key bypassed its limits](refused-writes-bypass-connection-limits.md) |
-| fixed | t-clients-10 | [A healthy endpoint refused the writes of a pipeline whose reads each wait for a commit](endpoint-fails-waiting-pipeline.md) |
-| fixed | t-clients-12 | [A drain cut a pipeline whose sending paused for 100 ms](drain-cuts-paused-pipeline.md) |
 | fixed | t-history-1 | [One failed load failed all later transactions on its key](failed-load-fails-later-writes.md) |
 | fixed | t-history-2, t-history-3, f-cluster-3 | [Two clients saw a write and an expiry in opposite orders](expiry-passes-multi-key-request.md) |
 | fixed | t-history-4 | [On the endpoint, an outage separated a write from its `EXPIRE` if that had a request ID](request-id-separates-expiry.md) |
 | fixed | t-history-5 | [Under CPU overload, the endpoint took an `HSET` and refused its `EXPIRE`](stalled-endpoint-separates-expire.md) |
 | fixed | t-operator-1 | [The uploads of a failed repair held erased values after `complete`](failed-repair-outlives-erasure.md) |
+| fixed | t-operator-11 | [After a clock dispute, a restore dropped keys that were deleted and written again](dispute-makes-old-deletes-recent.md) |
 | fixed | t-operator-2 | [`import` accepted keys such as `1.2345678E7`](import-accepts-java-float-keys.md) |
 | fixed | t-operator-3, f-tools-6 | [After a repair, a restore dropped keys that were deleted and written again](repair-makes-old-deletes-recent.md) |
 | fixed | t-operator-4 | [After `configure` shortened the erasure deadline, a paused bulk importer uploaded erased rows](shortened-deadline-outruns-importer.md) |
 | fixed | t-operator-5 | [A restore silently undid later `configure` commands](restore-reverts-settings.md) |
 | fixed | t-operator-6 | [After a delete of over 65,536 fields, an import dropped the whole row](many-field-deletes-drop-row.md) |
 | fixed | t-operator-7 | [A backup on which a restore had been tested passed the rollback guard, so erased keys returned](tested-backup-passes-rollback-guard.md) |
-| fixed | t-operator-11 | [After a clock dispute, a restore dropped keys that were deleted and written again](dispute-makes-old-deletes-recent.md) |
 | fixed | test-clients-1 | [redis-py 7 lost its `WATCH` in a graceful stop, and `EXEC` restored a deleted key](redis-py-loses-watch.md) |
 | fixed | test-clients-3, test-python-3, test-python-4, test-scan-1 | [AsyncClient.write overtook a failed submit, so the replay restored an erased key](write-overtakes-failed-submit.md) |
 | fixed | test-clients-4 | [With TLS or `QUIT`, an abandoned write destroyed a later acknowledged one](trailing-bytes-hide-close-time.md) |
@@ -270,13 +271,6 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | test-scan-8 | [`migrate --compare` counted each extra key once for each node](migration-counts-keys-per-node.md) |
 | fixed | test-scan-9 | [`DBSIZE` stayed `UNAVAILABLE` in a cluster that had shrunk to one node](dbsize-after-shrinking.md) |
 | fixed | test-tools-1 | [Plain `repair --apply` gave up a lost stream, and erased keys returned](plain-repair-gives-up-lost-stream.md) |
-| fixed | test-tools-2 | [A restored namespace that was refused was later served without a repair](evacuation-defeats-rollback-guard.md) |
-| fixed | test-tools-4 | [After a lossy repair, compaction discarded every intact `DEL` entry](new-floor-discards-ledger-entries.md) |
-| fixed | test-tools-5 | [`migrate` from a disconnected replica exited 0 with stale keys](migration-from-disconnected-replica.md) |
-| fixed | test-tools-6 | [With `--replace`, an earlier row won if all fields of the last were deleted](replace-keeps-earlier-row.md) |
-| fixed | test-tools-7 | [A refused wide row was applied in part](wide-row-applies-in-part.md) |
-| fixed | test-tools-8 | [An export that another program had saved again was imported as a table](resaved-export-imported-as-table.md) |
-| fixed | test-tools-9 | [Text keys such as `42.0` passed in Parquet and JSON Lines](typed-text-keys-unchecked.md) |
 | fixed | test-tools-10 | [Malformed UTF-16 was imported with replacement characters](malformed-utf-16-imported.md) |
 | fixed | test-tools-11 | [The advised `--accept-lost-deletes` failed until the state file was deleted](accept-lost-deletes-cannot-resume.md) |
 | fixed | test-tools-12 | [`migrate` ignored the source's other databases](migration-ignores-other-databases.md) |
@@ -285,6 +279,13 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | test-tools-15 | [A paused bulk importer uploaded erased rows after their receipts were complete](paused-importer-uploads-erased-rows.md) |
 | fixed | test-tools-16 | [An export beside a bulk commit was no snapshot](export-mixes-states-across-ingest.md) |
 | fixed | test-tools-17 | [After `repair --reset-clock`, earlier receipts stayed `pending`](receipt-pending-after-clock-reset.md) |
+| fixed | test-tools-2 | [A restored namespace that was refused was later served without a repair](evacuation-defeats-rollback-guard.md) |
+| fixed | test-tools-4 | [After a lossy repair, compaction discarded every intact `DEL` entry](new-floor-discards-ledger-entries.md) |
+| fixed | test-tools-5 | [`migrate` from a disconnected replica exited 0 with stale keys](migration-from-disconnected-replica.md) |
+| fixed | test-tools-6 | [With `--replace`, an earlier row won if all fields of the last were deleted](replace-keeps-earlier-row.md) |
+| fixed | test-tools-7 | [A refused wide row was applied in part](wide-row-applies-in-part.md) |
+| fixed | test-tools-8 | [An export that another program had saved again was imported as a table](resaved-export-imported-as-table.md) |
+| fixed | test-tools-9 | [Text keys such as `42.0` passed in Parquet and JSON Lines](typed-text-keys-unchecked.md) |
 | fixed | test-upgrade-1 | [After a temporary downgrade, the rollback guard ignored the numbers that the earlier release had saved](rollback-guard-ignores-downgrade.md) |
 | fixed | test-upgrade-2 | [After many restarts, a replacement forgot that its 0.1.0 predecessor may run, which then served deleted keys](restarts-drop-running-predecessor.md) |
 | fixed | tiers-1 | [Failed downloads during a warm-up marked a partial cache file as complete](warm-up-marks-partial-cache-file-complete.md) |
@@ -338,3 +339,8 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | y-tools-1 | [A bulk import of an export beside another source restored deleted and erased keys](bulk-import-shares-export-batch.md) |
 | fixed | y-tools-2 | [A plain import that was killed before its first row replaced the writes since its first start](plain-import-killed-before-first-row.md) |
 | fixed | y-tools-3 | [After a restore without `nodes/`, forgetting the first node made `ERASURE` say `complete`](forget-confirms-unregistered-caches.md) |
+| fixed | z-clients-1 | [After a crash, a fifth of ioredis's awaited `ERASE` and `ONCE` commands failed](order-check-refuses-ioredis-extensions.md) |
+| fixed | z-clients-3 | [In a planned move after a crash, ioredis's only write of a key got `UNAVAILABLE`](ioredis-write-conflicts-with-itself.md) |
+| fixed | z-clients-4 | [On the endpoint, a long pipeline waited again and again for a missing owner](large-replies-renew-failed-hold.md) |
+| fixed | z-clients-5 | [A node that had just returned redirected ioredis writes without the order check](ioredis-redirect-is-not-reported.md) |
+| fixed | z-core-1 | [On the endpoint, an `EXPIRE` at the end of a long pipeline failed the reads before it](expiry-fails-reads-of-long-pipeline.md) |

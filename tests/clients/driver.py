@@ -8,6 +8,7 @@ examples/once or the Python package, which also provides `batch` and `transactio
 All but the Rust driver also have `fetch`, which reads any slots at once; `scan`, whose one command is
 a pattern; and `background`, which does not wait for the reply. A name can have these suffixes:
 `/standalone` for a non-cluster client, `/replicas` to read from replicas, and `/default-timeout` (GLIDE).
+The JavaScript driver's `settle` sends like `fetch`, and returns whether each command succeeded.
 """
 
 import json

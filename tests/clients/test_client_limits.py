@@ -70,6 +70,33 @@ def test_concurrent_calls_keep_their_order(cluster: Cluster, library: str) -> No
         check_result(driver.send("fetch", ["DEL", key], ["GET", key]), [1, None])
 
 
+@pytest.mark.parametrize("has_crash", [False, mark_known_issue("ioredis-reorders-calls", True)])
+def test_concurrent_ioredis_calls_keep_their_order(cluster: Cluster, has_crash: bool) -> None:
+    keys = [f"{{retried:{has_crash}}}{index}" for index in range(200)]
+    commands = [command for key in keys for command in (["SET", key, "secret"], ["DEL", key])]
+    with redis.RedisCluster(HOST, cluster.ports[0]) as client:
+        owner = client.get_node_from_key(keys[0])
+        assert owner
+    owner_index = cluster.ports.index(owner.port)
+    with start_driver("ioredis", cluster.ports) as driver:
+        send_until_acknowledged(driver, ["DEL", keys[0]])
+        crash = threading.Timer(0.1, cluster.stop_node, [owner_index, signal.SIGKILL])
+        if has_crash:
+            cluster.nodes[owner_index].send_signal(signal.SIGSTOP)
+            crash.start()
+        results = driver.send("settle", *commands)
+        if has_crash:
+            crash.join()
+            cluster.start_node(owner_index)
+            cluster.wait_until_converged()
+        pairs = zip(keys, results[::2], results[1::2], strict=True)
+        deleted_keys = [key for key, is_set, is_deleted in pairs if is_set and is_deleted]
+        assert has_crash or deleted_keys == keys
+        send_until_acknowledged(driver, ["GET", keys[0]])
+        values = driver.send("fetch", *(["GET", key] for key in deleted_keys))
+        check_result(values.count("secret"), 0)
+
+
 @pytest.mark.parametrize("is_reply_lost", [False, mark_known_issue("clients-resend-writes", True)])
 @pytest.mark.parametrize("library", ["redis-py-7", "redis-py-8", "ioredis"])
 def test_increment_applies_once(cluster: Cluster, library: str, is_reply_lost: bool) -> None:

@@ -94,6 +94,10 @@ const modes = {
     return null;
   },
   fetch: (commands) => Promise.all(commands.map((command) => sendCommand(command))),
+  settle: async (commands) => {
+    const results = await Promise.allSettled(commands.map((command) => sendCommand(command)));
+    return results.map(({ status }) => status === "fulfilled");
+  },
   scan: async ([[pattern]]) => {
     const keys = [];
     for await (const page of scanKeys(pattern)) keys.push(...page);

@@ -1,0 +1,26 @@
+# After a crash, the cluster client of ioredis reorders concurrent calls
+
+- ID: ioredis-order-1
+- State: no fix exists
+- Found by: a developer, from the lead of an independent model tester of the clients
+- Test: the expected failure `test_concurrent_ioredis_calls_keep_their_order` in `tests/clients/test_client_limits.py`
+
+## Symptom
+
+`Promise.all([set(key), del(key)])` succeeded and left the key set, for 138 of 170,625 keys in a run with 7 kills.
+
+## Cause
+
+ioredis 6.2.0 resends each call of a closed connection to a random node, which can be the crashed one. If the `SET` is refused there again, the `DEL` reaches a running node at least 100 ms before it.
+All 13 traced keys took that path.
+
+## Fix
+
+None exists in a server. The first node that sees either command receives `DEL`, then `SET`, often on one connection, exactly as from a program that called them in that order.
+A node cannot remove the crashed one from a slot map that the client already holds.
+
+Await each call, or use `pipeline()`, `multi()`, or the plain client on the endpoint.
+
+## Cost
+
+None.
