@@ -80,6 +80,11 @@ impl Registration {
             && details.has_unregistered_cache
     }
 
+    /// Returns whether `node forget` wrote this record in place of a lost one, so that it has no address.
+    pub fn is_placeholder(&self) -> bool {
+        self.get_member().is_some_and(|member| member.address.is_empty())
+    }
+
     pub fn list_exited_predecessors(&self) -> Vec<u64> {
         let Self::Intact(_, details) = self else { return Vec::new() };
         let exited = details.predecessors.iter().filter(|process| process.has_exited);
@@ -109,8 +114,9 @@ impl Registration {
         is_cache_tracked: bool,
     ) -> Self {
         let Self::Intact(old, old_details) = self else {
-            // The lost record may have named another directory.
+            // The lost record may have named another directory, or stood for those of other nodes.
             member.has_abandoned_cache = is_cache_tracked && *self != Self::Missing;
+            details.has_unregistered_cache = member.has_abandoned_cache;
             return Self::Intact(member, details);
         };
         member.joined_ms = old.joined_ms;
@@ -141,7 +147,8 @@ impl Registration {
             let is_moved = inherit_or_compare(&mut member.cache_location, old.cache_location);
             let is_replaced = inherit_or_compare(&mut details.cache_id, old_details.cache_id);
             member.has_abandoned_cache |= old.has_abandoned_cache || is_moved || is_replaced;
-            details.has_unregistered_cache = self.has_unregistered_cache();
+            details.has_unregistered_cache =
+                self.has_unregistered_cache() || (self.is_placeholder() && old.has_abandoned_cache);
         }
         Self::Intact(member, details)
     }

@@ -112,6 +112,47 @@ async fn forgetting_the_first_node_after_the_loss_of_nodes_confirms_no_other_dir
     }
 }
 
+/// Returns a cluster in which node 0 found `nodes/` lost, has stopped, and has a damaged registration.
+async fn damage_first_registration_after_loss() -> TestCluster {
+    let cluster = start_cluster(1).await;
+    shut_down_nodes(&cluster, 1).await;
+    replace_registrations(&cluster, Vec::new());
+    cluster.start_nodes([0]).await;
+    cluster.start_nodes([1]).await;
+    shut_down_nodes(&cluster, 1).await;
+    cluster.backend.write_object("nodes/node0", "torn");
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_that_replaces_its_damaged_registration_keeps_the_wait_for_unregistered_caches() {
+    for is_stop_recorded in [false, true] {
+        let cluster = damage_first_registration_after_loss().await;
+        if is_stop_recorded {
+            cluster.forget_all_processes(0).await;
+        }
+        cluster.start_nodes([0]).await;
+        cluster.shut_down_node(0).await;
+        let error = cluster.forget_node(0).await.unwrap_err().to_string();
+        assert!(error.contains("node0 --former-caches"), "{error}");
+        assert!(!does_erasure_complete(&cluster).await);
+
+        confirm_destroyed_caches(&cluster).await;
+        cluster.forget_node(0).await.unwrap();
+        assert!(does_erasure_complete(&cluster).await);
+    }
+}
+
+/// Known issue: journal/bugs/forget-of-damaged-registration-ends-wait.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the erasure ignores unregistered caches")]
+async fn forgetting_a_damaged_registration_keeps_the_wait_for_unregistered_caches() {
+    let cluster = damage_first_registration_after_loss().await;
+    let result = cluster.forget_node(0).await;
+    let is_complete = does_erasure_complete(&cluster).await;
+    assert!(!is_complete, "the erasure ignores unregistered caches after {result:?}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn erasure_waits_for_the_former_directory_of_a_node_that_joined_after_the_copy() {
     for is_replaced in [false, true] {
