@@ -3,7 +3,7 @@
 //! The lost registrations may have named cache directories that no node uses now. A process that cannot
 //! exclude that registers with an abandoned cache, so that erasure waits for an operator's confirmation.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tierkv_cache::CacheDirectory;
@@ -42,8 +42,7 @@ pub(super) async fn detect_unregistered_caches(
     if config.cache_location == 0 {
         return Ok(false);
     }
-    let is_registry_lost = matches!(previous, Registration::Missing | Registration::Damaged)
-        && is_registry_lost(engine.get_store(), history).await?;
+    let is_registry_lost = !is_registered(previous) && is_registry_lost(engine, history).await?;
     let exited_process_ids = load_exited_processes(directory).await;
     let lacks_stop = |member: &Member| {
         !member.is_terminated() && exited_process_ids.contains(&member.process_id)
@@ -60,20 +59,31 @@ pub(super) async fn detect_unregistered_caches(
             let (env, store) = (engine.get_env(), engine.get_store());
             replace_lost_registration(env, store, &node_id, Default::default()).await.map(drop)
         };
-        let mut node_ids = list_named_nodes(engine).await;
+        let mut node_ids = list_named_nodes(engine).await?;
         node_ids.remove(&config.node_id);
         stream::iter(node_ids).map(Ok).try_for_each_concurrent(READ_CONCURRENCY, replace).await?;
     }
     Ok(is_registry_lost || has_unregistered_cache)
 }
 
-/// Returns whether the cluster has been in use, although no registration is intact.
-async fn is_registry_lost(store: &Store, history: DirectoryHistory) -> Result<bool, ClusterError> {
+/// Returns whether a node has written `registration`, and is not forgotten.
+fn is_registered(registration: &Registration) -> bool {
+    registration.get_member().is_some_and(|member| member.state != NodeState::Forgotten)
+        && !registration.is_placeholder()
+}
+
+/// Returns whether the cluster has been in use, although no node is registered and the forgotten nodes
+/// do not account for that use.
+async fn is_registry_lost(
+    engine: &Engine,
+    history: DirectoryHistory,
+) -> Result<bool, ClusterError> {
+    let store = engine.get_store();
     // Repeated listings would not agree while many nodes start.
     let entries = store.list_all(PREFIX, Priority::Commit).await?;
     let node_ids =
         entries.iter().filter_map(|entry| parse_node_id(entry.key.strip_prefix(PREFIX)?));
-    if is_any_registered(store, node_ids.collect()).await? {
+    if read_forgotten_registrations(store, node_ids.collect()).await?.is_none() {
         return Ok(false);
     }
     let is_used = !history.is_new
@@ -82,19 +92,47 @@ async fn is_registry_lost(store: &Store, history: DirectoryHistory) -> Result<bo
             Err(EngineError::Store(error)) => return Err(error.into()),
             Err(_) => true,
         };
-    // In a new cluster, the owner may have registered since the first listing.
-    Ok(is_used && !is_any_registered(store, list_node_ids(store).await?).await?)
+    if !is_used {
+        return Ok(false);
+    }
+    let named_node_ids = list_named_nodes(engine).await?;
+    // An owner or witness may have registered since the first listing.
+    let Some(forgotten) = read_forgotten_registrations(store, list_node_ids(store).await?).await?
+    else {
+        return Ok(false);
+    };
+    let is_unknown_process = |id| !forgotten.values().any(|record| names_process(record, id));
+    Ok(forgotten.is_empty()
+        || named_node_ids.iter().any(|node_id| !forgotten.contains_key(node_id))
+        || history.last_process_id.is_some_and(is_unknown_process))
 }
 
-async fn is_any_registered(store: &Store, node_ids: Vec<String>) -> Result<bool, ClusterError> {
-    for node_id in node_ids {
-        match read_registration(store, &node_id).await {
-            Ok(Registration::Intact(..)) => return Ok(true),
-            Ok(_) | Err(ClusterError::Registration { .. }) => {}
-            Err(error) => return Err(error),
+/// Returns the registrations of the forgotten nodes among `node_ids`, or `None` if another of them is
+/// registered. A placeholder counts as neither.
+async fn read_forgotten_registrations(
+    store: &Store,
+    node_ids: Vec<String>,
+) -> Result<Option<BTreeMap<String, Registration>>, ClusterError> {
+    let mut forgotten = BTreeMap::new();
+    let mut reads = node_ids
+        .into_iter()
+        .map(|node_id| async move { (read_registration(store, &node_id).await, node_id) });
+    // The first read usually decides, but a cluster can have many forgotten nodes.
+    let first_result = stream::iter(reads.next()).buffered(1);
+    let mut results = first_result.chain(stream::iter(reads).buffered(READ_CONCURRENCY));
+    while let Some((result, node_id)) = results.next().await {
+        let registration = match result {
+            Err(ClusterError::Registration { .. }) => continue,
+            result => result?,
+        };
+        if is_registered(&registration) {
+            return Ok(None);
+        }
+        if registration.get_member().is_some() && !registration.is_placeholder() {
+            forgotten.insert(node_id, registration);
         }
     }
-    Ok(false)
+    Ok(Some(forgotten))
 }
 
 /// Returns whether a peer has used a cache directory for which no registration makes erasure wait.
@@ -122,13 +160,17 @@ async fn check_known_peers(
     Ok(results.contains(&true))
 }
 
-/// Returns the owners and witnesses in the readable heads. The operator's confirmation covers all others.
-async fn list_named_nodes(engine: &Engine) -> BTreeSet<String> {
+/// Returns the owners and witnesses in the usable heads. The operator's confirmation covers all others.
+async fn list_named_nodes(engine: &Engine) -> Result<BTreeSet<String>, ClusterError> {
     let list_nodes = |namespace| async move {
-        let Ok(head) = read_head(engine.get_store(), namespace).await else { return Vec::new() };
+        let head = match read_head(engine.get_store(), namespace).await {
+            Ok(head) => head,
+            Err(EngineError::Store(error)) => return Err(error.into()),
+            Err(_) => return Ok(BTreeSet::new()),
+        };
         let owner = head.manifest.owner.iter().map(|owner| &owner.node_id);
-        owner.chain(&head.manifest.witnesses).filter_map(|name| parse_node_id(name)).collect()
+        Ok(owner.chain(&head.manifest.witnesses).filter_map(|name| parse_node_id(name)).collect())
     };
     let namespaces = stream::iter(0..engine.get_cluster_record().namespace_count);
-    namespaces.map(list_nodes).buffered(READ_CONCURRENCY).flat_map(stream::iter).collect().await
+    namespaces.map(list_nodes).buffered(READ_CONCURRENCY).try_concat().await
 }

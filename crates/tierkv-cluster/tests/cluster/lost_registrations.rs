@@ -154,6 +154,65 @@ async fn forgetting_a_damaged_registration_keeps_the_wait_for_unregistered_cache
 }
 
 #[tokio::test(start_paused = true)]
+async fn forgetting_a_lost_registration_does_not_hide_the_loss_of_nodes() {
+    for keeps_cache in [false, true] {
+        let cluster = start_cluster(1).await;
+        shut_down_nodes(&cluster, 1).await;
+        replace_registrations(&cluster, vec![("nodes/node0".into(), "torn".into())]);
+        match keeps_cache {
+            true => cluster.forget_all_processes(0).await,
+            false => cluster.forget_node(0).await.unwrap(),
+        }
+        cluster.start_nodes([1]).await;
+        cluster.forget_node(0).await.unwrap();
+        assert!(!does_erasure_complete(&cluster).await, "keeps_cache: {keeps_cache}");
+        confirm_destroyed_caches(&cluster).await;
+        assert!(does_erasure_complete(&cluster).await, "keeps_cache: {keeps_cache}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn forgotten_node_does_not_hide_the_loss_of_later_registrations() {
+    for evidence in ["manifest", "directory"] {
+        let cluster = start_cluster(1).await;
+        shut_down_nodes(&cluster, 1).await;
+        let registrations = list_registrations(&cluster);
+        let last_index = usize::from(evidence == "manifest");
+        cluster.start_nodes([last_index]).await;
+        sleep(5 * SECOND).await;
+        cluster.shut_down_node(last_index).await;
+        replace_registrations(&cluster, registrations);
+        cluster.forget_node(0).await.unwrap();
+        if evidence == "manifest" {
+            cluster.start_nodes([2]).await;
+            assert!(!does_erasure_complete(&cluster).await, "the erasure ignores node 1");
+            cluster.forget_node(1).await.unwrap();
+        } else {
+            cluster.start_nodes([0]).await;
+        }
+        assert!(!does_erasure_complete(&cluster).await, "evidence: {evidence}");
+        confirm_destroyed_caches(&cluster).await;
+        assert!(does_erasure_complete(&cluster).await, "evidence: {evidence}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn erasure_needs_no_confirmation_after_all_nodes_were_forgotten() {
+    for (indexes, reuses_directory) in [(0..2, false), (2..5, false), (2..3, true)] {
+        let cluster = start_cluster(2).await;
+        shut_down_nodes(&cluster, 2).await;
+        for index in 0..2 {
+            cluster.forget_node(index).await.unwrap();
+        }
+        if reuses_directory {
+            cluster.get_disk(2).restore_snapshot(cluster.get_disk(0).take_snapshot());
+        }
+        cluster.start_nodes(indexes.clone()).await;
+        assert!(does_erasure_complete(&cluster).await, "indexes: {indexes:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn erasure_waits_for_the_former_directory_of_a_node_that_joined_after_the_copy() {
     for is_replaced in [false, true] {
         for is_killed in [false, true] {
