@@ -291,3 +291,22 @@ async fn pipeline_with_large_replies_waits_once_for_a_missing_owner() {
     assert_eq!(replies.iter().filter(|reply| reply.len() > 2000).count(), READ_COUNT / 3 * 2);
     assert!(start_time.elapsed() < Duration::from_secs(3), "{:?}", start_time.elapsed());
 }
+
+#[tokio::test(start_paused = true)]
+async fn cached_read_behind_a_refused_write_does_not_wait_for_a_later_write() {
+    let deployment = Deployment::default();
+    let [node] = deployment.start_nodes().await;
+    let mut client = node.connect_to_port(Port::Proxy);
+    client.call("SET cached 1").await;
+    deployment.backend.set_faults([FaultRule::new(Fault::Timeout)]);
+    let start_time = Instant::now();
+    client.send(&["SET {cached}first 1"]).await;
+    sleep(Duration::from_millis(100)).await;
+    client.send(&["SET {cached}refused 1", "GET cached"]).await;
+    sleep(Duration::from_millis(2800)).await;
+    client.send(&["SET {cached}last 1"]).await;
+    let replies = client.receive_replies(3).await;
+    assert!(replies[1].starts_with("-UNAVAILABLE") && replies[2] == "$1", "{replies:?}");
+    assert!(start_time.elapsed() < Duration::from_secs(5), "{:?}", start_time.elapsed());
+    assert!(client.receive_replies(1).await[0].starts_with("-INDETERMINATE"));
+}

@@ -623,6 +623,10 @@ impl Dispatcher {
                     None => group.push(Part { epoch, ..part }),
                 }
             }
+            // A refusal can leave reads in front, whose response must not wait for a later write.
+            if let Some(index @ 1..) = group.iter().position(Part::is_write) {
+                group.drain(index..).rev().for_each(|part| self.queues.restore_command(slot, part));
+            }
             // A queued message cannot be withdrawn, so a repeated one must not wait for a late connection.
             let hold_deadline =
                 group.first().filter(|part| part.was_held).map(|part| part.hold_deadline);
