@@ -9,6 +9,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | open | K19 | [A failover takes over 2 s with 480 namespaces on three nodes and a link of 1 Gbit/s](slow-failover-with-many-namespaces.md) |
 | open | K20 | [A rolling restart and growth fail a few writes](planned-moves-fail-writes.md) |
 | open | K21 | [A cluster of 1,000 nodes never became stable](thousand-nodes-are-unstable.md) |
+| open | q-clients-2 | [A large batch of redirected writes fails in part](large-redirected-batch-fails.md) |
 | open | simulation-1599 | [Lost segments in dozens of runs stop the writes of their namespace](many-damaged-runs-stop-writes.md) |
 | open | t-clients-4 | [A read of a shared redis-py client can miss the delete before it in its pipeline](shared-redis-py-reads-before-its-write.md) |
 | open | test-clients-5 | [With `scaleReads: "slave"`, an ioredis pipeline that starts with a read gets `UNAVAILABLE` for its writes](ioredis-pipeline-on-replica-port.md) |
@@ -182,6 +183,8 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | operator-7 | [A torn newest manifest blocked a namespace while `verify` passed and `repair` did nothing](torn-manifest-is-not-repaired.md) |
 | fixed | operator-9 | [One node's flags relaxed the cluster's default erasure deadline and retention](node-relaxes-default-settings.md) |
 | fixed | order-check-1 | [In a rolling restart, the pipeline of a redis-py client with one thread got `UNAVAILABLE`](order-check-counts-redirected-writes.md) |
+| fixed | q-clients-1 | [After a crash, the write behind `ONCE` or `ERASE` in a redirected ioredis pipeline failed](ioredis-write-fails-behind-extension.md) |
+| fixed | q-core-1 | [In an outage, a cached read on the endpoint waited for the commit of a later write](read-waits-for-later-write-in-outage.md) |
 | fixed | reading-1 | [A state file of an earlier release was refused with a misleading cause](import-state-of-earlier-release.md) |
 | fixed | reading-2 | [A takeover discarded the commit times of a stream](takeover-discards-commit-times.md) |
 | fixed | server-1 | [A key whose TTL was renewed twice read as expired, and then returned](twice-renewed-key-reads-as-expired.md) |
@@ -340,6 +343,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | y-tools-2 | [A plain import that was killed before its first row replaced the writes since its first start](plain-import-killed-before-first-row.md) |
 | fixed | y-tools-3 | [After a restore without `nodes/`, forgetting the first node made `ERASURE` say `complete`](forget-confirms-unregistered-caches.md) |
 | fixed | z-clients-1 | [After a crash, a fifth of ioredis's awaited `ERASE` and `ONCE` commands failed](order-check-refuses-ioredis-extensions.md) |
+| fixed | z-clients-2 | [Cancelling many waiting submits of one key blocked the event loop of `AsyncClient`](cancelled-submits-block-event-loop.md) |
 | fixed | z-clients-3 | [In a planned move after a crash, ioredis's only write of a key got `UNAVAILABLE`](ioredis-write-conflicts-with-itself.md) |
 | fixed | z-clients-4 | [On the endpoint, a long pipeline waited again and again for a missing owner](large-replies-renew-failed-hold.md) |
 | fixed | z-clients-5 | [A node that had just returned redirected ioredis writes without the order check](ioredis-redirect-is-not-reported.md) |

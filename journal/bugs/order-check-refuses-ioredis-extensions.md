@@ -15,7 +15,7 @@ ioredis does not know the key of these commands, and sends each to a random node
 
 ## Fix
 
-Their redirects are not reported. They still count as direct writes, so a resent `SET` cannot undo an `ERASE`.
+The check never refuses them. It [still records them](ioredis-write-fails-behind-extension.md), so a resent `SET` cannot undo an `ERASE`.
 
 ## Cost
 

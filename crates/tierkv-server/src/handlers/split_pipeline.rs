@@ -53,7 +53,9 @@ impl Session {
             None if self.order_checked_sequence == Some(sequence) => {
                 return self.start_other_command(request);
             }
-            _ if !support.is_write_in_order(&write, arrival) => {
+            _ if !support.is_write_in_order(&write, arrival)
+                && !self.library.sends_to_any_node(request.command.id) =>
+            {
                 self.replies.push_failure(label, Failure::unavailable(UNORDERED_WRITE_ERROR));
             }
             None => {
@@ -61,12 +63,11 @@ impl Session {
                 return self.start_other_command(request);
             }
             Some(Failure::Redirect(redirect))
-                if !self.library.sends_to_any_node(request.command.id)
-                    && support.needs_redirect_report(
-                        namespace,
-                        self.library.splits_pipelines_in_any_move()
-                            || self.library.splits_only_after_crash(),
-                    ) =>
+                if support.needs_redirect_report(
+                    namespace,
+                    self.library.splits_pipelines_in_any_move()
+                        || self.library.splits_only_after_crash(),
+                ) =>
             {
                 let cost = Cost { request_bytes: size_of_val(&*write.positions), read_count: 0 };
                 // The router already knows this redirect, as it does that of an immediate reply.

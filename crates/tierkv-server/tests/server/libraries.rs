@@ -289,11 +289,7 @@ async fn ioredis_pipeline_that_a_recovered_node_redirects_is_checked() {
 #[tokio::test(start_paused = true)]
 async fn only_write_of_ioredis_succeeds_in_a_planned_move_after_a_crash() {
     let deployment = Deployment::default();
-    let [crashed, mut nodes @ ..] = deployment.start_nodes::<3>().await;
-    let key = crashed.find_owned_key();
-    disconnect_node(&deployment, &crashed, &nodes);
-    wait_until(|| nodes.iter().any(|node| is_owner(node, &key))).await;
-    nodes.sort_by_key(|node| !is_owner(node, &key));
+    let (nodes, key) = start_nodes_with_crash(&deployment).await;
     let ([former, successor], write) = (&nodes, format!("SET {key} 1"));
     connect_as(successor, "ioredis").await.check_pipeline(&[(&write, "-MOVED")]).await;
     former.cluster.drain().await.unwrap();
@@ -305,17 +301,50 @@ async fn only_write_of_ioredis_succeeds_in_a_planned_move_after_a_crash() {
 #[tokio::test(start_paused = true)]
 async fn redirected_extension_of_ioredis_succeeds_after_a_crash() {
     let deployment = Deployment::default();
-    let [crashed, mut nodes @ ..] = deployment.start_nodes::<3>().await;
-    let key = crashed.find_owned_key();
-    disconnect_node(&deployment, &crashed, &nodes);
-    wait_until(|| nodes.iter().any(|node| is_owner(node, &key))).await;
-    nodes.sort_by_key(|node| !is_owner(node, &key));
+    let (nodes, key) = start_nodes_with_crash(&deployment).await;
     let mut owner = connect_as(&nodes[0], "ioredis").await;
     for write in [format!("ONCE {key} id SET {key} 2"), format!("ERASE {key}")] {
         owner.check_pipeline(&[(&format!("SET {key} 1"), "+OK")]).await;
         connect_as(&nodes[1], "ioredis").await.check_pipeline(&[(&write, "-MOVED")]).await;
         let reply = owner.call(&write).await;
         assert!(!reply.starts_with('-'), "{write}: {reply}");
+    }
+}
+
+/// Returns the owner of the key after a crash, the other running node, and the key.
+async fn start_nodes_with_crash(deployment: &Deployment) -> ([Node; 2], String) {
+    let [crashed, mut nodes @ ..] = deployment.start_nodes::<3>().await;
+    let key = crashed.find_owned_key();
+    disconnect_node(deployment, &crashed, &nodes);
+    wait_until(|| nodes.iter().any(|node| is_owner(node, &key))).await;
+    nodes.sort_by_key(|node| !is_owner(node, &key));
+    (nodes, key)
+}
+
+#[tokio::test(start_paused = true)]
+async fn ioredis_write_beside_an_extension_fails_only_if_it_is_overtaken() {
+    for is_overtaken in [false, true] {
+        let deployment = Deployment::default();
+        let ([owner, other], key) = start_nodes_with_crash(&deployment).await;
+        let (erase, write) = (format!("ERASE {key}"), format!("SET {key} 1"));
+        let mut redirects = [(&*erase, "-MOVED"), (&write, "-MOVED")];
+        redirects.rotate_left(is_overtaken.into());
+        connect_as(&other, "ioredis").await.check_pipeline(&redirects).await;
+        let replies = connect_as(&owner, "ioredis").await.run_pipeline(&[erase, write]).await;
+        let expected = if is_overtaken { "-UNAVAILABLE" } else { "+OK" };
+        assert!(!replies[0].starts_with('-') && replies[1].starts_with(expected), "{replies:?}");
+    }
+}
+
+/// Known issue: journal/bugs/large-redirected-batch-fails.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "did not accept a redirect")]
+async fn large_ioredis_batch_is_redirected_after_a_crash() {
+    let deployment = Deployment::default();
+    let ([_owner, other], key) = start_nodes_with_crash(&deployment).await;
+    let writes = Vec::from_iter((0..9000).map(|index| format!("HSET {key} {index} 1")));
+    for reply in connect_as(&other, "ioredis").await.run_pipeline(&writes).await {
+        assert!(reply.starts_with("-MOVED"), "{reply}");
     }
 }
 

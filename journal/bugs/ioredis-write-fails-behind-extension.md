@@ -1,0 +1,22 @@
+# After a crash, the write behind `ONCE` or `ERASE` in a redirected ioredis pipeline failed
+
+- ID: q-clients-1
+- State: fixed
+- Found by: an independent model tester of the clients
+- Test: `ioredis_write_beside_an_extension_fails_only_if_it_is_overtaken` in `crates/tierkv-server/tests/server/libraries.rs`
+
+## Symptom
+
+With a stale slot map, the `EXPIRE` behind a `ONCE` got `UNAVAILABLE`, although both were resent in order. No release had this bug.
+
+## Cause
+
+[An earlier fix](order-check-refuses-ioredis-extensions.md) stopped reporting the redirects of these commands, so each resend counted as a direct write that had overtaken the rest of its pipeline.
+
+## Fix
+
+Their redirects are reported like any other. Only the refusal is left out.
+
+## Cost
+
+For two minutes after a crash, each such redirect takes a round trip to the owner.

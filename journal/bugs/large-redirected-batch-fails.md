@@ -1,0 +1,21 @@
+# A large batch of redirected writes fails in part
+
+- ID: q-clients-2
+- State: open
+- Found by: an independent model tester of the clients
+- Test: the expected failure `large_ioredis_batch_is_redirected_after_a_crash` in `crates/tierkv-server/tests/server/libraries.rs`
+
+## Symptom
+
+Within two minutes of a crash, an ioredis client with a stale slot map pipelined 80,000 writes, and 9,703 got `UNAVAILABLE`. 30,000 passed on loopback. No reply was wrong.
+
+## Cause
+
+The [order check](ioredis-splits-pipeline-after-crash.md) reports each redirect to the owner, 64 at a time, and fails a write whose report takes over 1 s with its wait.
+The owner records at most 65,536 redirects, and 8,192 of one key; the test exceeds that limit. The same code serves GLIDE and redis-py.
+
+## Fix
+
+None was built. A longer wait would exceed the 5 s limit of a reply, and would leave the owner's limits. Without the check, which `6855737` does not apply to ioredis, deleted keys return.
+
+Send the failed writes again, or use the endpoint.
