@@ -126,6 +126,7 @@ pub fn import_files(
 ) -> Result<ImportSummary> {
     let mut sender = Sender::new(address, connect)?.with_max_rate(options.max_rate);
     let mut state = ImportState::open(options, &sender.fetch_target()?, None)?;
+    state.check_locations(&sources.list_locations(options)?)?;
     let (is_resumed, job_id) = (state.is_started, state.id.get_tracked_job_id());
     let tracker = (!options.replace_concurrent_writes)
         .then(|| OwnerClient::new(connect, address, generations::fetch_slot_map(&sender.owners)?))
@@ -161,6 +162,9 @@ fn ensure_write_tracking(
              start a new import, which would replace the writes since the first start",
             options.state_file.display()
         );
+        if !state.has_inputs() {
+            eprintln!("Resuming before the first row. The writes since the first start are kept.");
+        }
         return Ok(());
     }
     state.is_tracking_incomplete = true;

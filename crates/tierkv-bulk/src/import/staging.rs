@@ -90,6 +90,22 @@ impl StagedSources {
         Ok(())
     }
 
+    /// Returns the absolute path or URL of each source, or `-` for standard input. It reads none.
+    pub(super) fn list_locations(&self, options: &ImportOptions) -> Result<Vec<PathBuf>> {
+        let get_location = |(index, path): (usize, &PathBuf)| {
+            let location = match self.sources.get(&index) {
+                Some(RemoteSource::StandardInput) => "-".into(),
+                Some(RemoteSource::Objects { store, key, .. }) => {
+                    format!("{}/{key}", store.get_location()).into()
+                }
+                // `open_inputs` reports a missing file.
+                None => path.canonicalize().or_else(|_| std::path::absolute(path))?,
+            };
+            Ok(location.components().collect())
+        };
+        options.paths.iter().enumerate().map(get_location).collect()
+    }
+
     /// Returns the source time of the first path. It needs no copy, and reads at most one manifest.
     pub(super) async fn read_source_time_ms(&self, options: &ImportOptions) -> Result<u64> {
         let path = &options.paths[0];

@@ -90,6 +90,9 @@ pub struct ImportState {
     release: String,
     /// A digest of the cluster and the options. A resumed import must cut the same chunks.
     fingerprint: String,
+    /// A digest of the sources' locations, for an import without `--bulk`.
+    #[serde(default)]
+    location_fingerprint: String,
     /// `None` until the inputs are verified.
     input_fingerprint: Option<String>,
     /// Whether the state file exists.
@@ -130,6 +133,7 @@ impl ImportState {
                 options.replace_concurrent_writes,
                 bulk,
             )),
+            location_fingerprint: String::new(),
             input_fingerprint: None,
             is_started: false,
             path: path.into(),
@@ -161,6 +165,20 @@ impl ImportState {
 
     pub fn has_inputs(&self) -> bool {
         self.input_fingerprint.is_some()
+    }
+
+    /// Records `locations`, or fails if an earlier attempt recorded others. Once the inputs are
+    /// verified, [`Self::check_inputs`] compares their contents instead, so the files may move.
+    pub fn check_locations(&mut self, locations: &[PathBuf]) -> Result<()> {
+        let fingerprint = compute_fingerprint(locations);
+        ensure!(
+            !self.is_started || self.has_inputs() || self.location_fingerprint == fingerprint,
+            "{} belongs to an unfinished import of other paths; finish that import, pass another \
+             --state-file, or delete the file to start again",
+            self.path.display()
+        );
+        self.location_fingerprint = fingerprint;
+        Ok(())
     }
 
     /// Records `files`, or fails if an earlier attempt recorded others.

@@ -139,6 +139,33 @@ fn plain_import_that_is_killed_before_its_first_row_keeps_the_writes_since_its_f
 }
 
 #[test]
+fn plain_import_that_is_killed_before_its_first_row_resumes_only_with_the_same_sources() {
+    let fixture = Fixture::start();
+    let (store, text) = (&fixture.cluster.store, "key,v\nconcurrent,new\nother,new\n");
+    let [arguments, other_arguments] = ["source/first.csv", "source/second.csv"].map(|key| {
+        store.write_object(key, text.into());
+        format!("{} --format csv", fixture.format_object_arguments(key))
+    });
+    fixture.write_file("rows.csv", text);
+    store.set_faults(json!([{"fault": "unavailable", "key_contains": "source/"}]));
+    let command = create_import(&fixture.cluster, fixture.directory.path(), &arguments);
+    let import = Process::spawn(command).unwrap();
+    let copy_directory = fixture.directory.path().join(format!("{STATE_FILE}.sources"));
+    wait_until("the import downloads its input", || copy_directory.exists());
+    drop(import);
+    store.set_faults(json!([]));
+    fixture.run_command("HSET concurrent v written");
+    for other_arguments in [&other_arguments, "rows.csv --format csv", "- --format csv"] {
+        fixture.assert_import_fails(other_arguments, "an unfinished import of other paths");
+    }
+    fixture.assert_hash("other", "");
+    fixture.assert_import_fails(&arguments, "1 rows were not imported");
+    fixture.assert_hash("concurrent", "v=written");
+    fixture.assert_hash("other", "v=new");
+    assert_eq!(fixture.run_import(&other_arguments), format_summary(2, 0, 0));
+}
+
+#[test]
 fn plain_import_that_is_killed_before_all_owners_track_writes_does_not_resume() {
     let fixture = Fixture::start();
     fixture.write_file("rows.csv", "key,v\nconcurrent,new\n");
