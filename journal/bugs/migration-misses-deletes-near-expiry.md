@@ -23,7 +23,7 @@ To avoid [false deletes](migration-records-false-deletes.md), `mirror_row` ignor
 The source's events now decide, which fixes the first case, and a rewrite while `migrate` runs. Between two runs, a delete and a rewrite look like an overwrite, unless a string becomes a hash. `--resume` records each copy that it removes, whatever its TTL.
 
 The other deletes between two runs cannot be recorded. The source keeps no record of a deleted key, and compaction drops the expired copy, so at `--resume` neither side has even the key's name.
-So `--resume` raises a floor in every namespace, after its first round and at its end, and an import of older data gets `LOSTDELETES`.
+So `--resume` raises a floor in every namespace, before its first round and at its end, and an import of older data gets `LOSTDELETES`.
 
 It is a second floor, which mirrored rows ignore. With the ordinary one, the next `--resume` would need either a later source time, which copies keys that were erased in tierkv, or `ACCEPTLOST`, which hides a rollback.
 

@@ -29,7 +29,7 @@ Where the cause is unknown, the removal counts as a delete, because an import re
 
 The events cannot show three deletes. On Valkey, an expiry time in the past looks like an expiry if its key has no lasting copy, or if its field is written again before the next read. The third is a field that one `HDEL` removes beside another and that is written again before the next read.
 Counting all such events as deletes would drop the rows of expired keys again. So an expiry or `HDEL` without a delete of the whole key raises [the migration floor](migration-misses-deletes-near-expiry.md), as does any change of a source that refuses `CONFIG GET`.
-It rises at the first such event and at the cutover. An import in between is not refused, but a row that it restores fails the cutover's comparison.
+It rises [for each such event](migration-floor-misses-later-deletes.md), and at the cutover.
 
 ## Cost
 

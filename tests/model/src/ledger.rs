@@ -25,6 +25,8 @@ pub enum Defect {
     IncludeEntriesOfOtherBranch,
     IgnoreMigrationFloor,
     MigrationKeepsFloorBatch,
+    MigrationRowBeforeFloor,
+    MigrationRaisesOnlyAtFirstEvent,
 }
 
 pub const DEFECTS: &[Defect] = {
@@ -47,6 +49,8 @@ pub const DEFECTS: &[Defect] = {
         IncludeEntriesOfOtherBranch,
         IgnoreMigrationFloor,
         MigrationKeepsFloorBatch,
+        MigrationRowBeforeFloor,
+        MigrationRaisesOnlyAtFirstEvent,
     ]
 };
 
@@ -67,6 +71,19 @@ struct Entry {
     log_time: Option<u8>,
 }
 
+/// The progress of a migration with one hidden delete. It can be killed in each phase.
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
+enum MigrationPhase {
+    #[default]
+    Idle,
+    /// `has_older_source`: the source had read its clock and its row before the delete.
+    EventReceived {
+        has_older_source: bool,
+        is_floor_raised: bool,
+    },
+    RowApplied,
+}
+
 #[derive(Clone, Debug, Default, Hash, PartialEq)]
 pub struct State {
     time: u8,
@@ -78,8 +95,9 @@ pub struct State {
     /// The owner's floor, which is at or ahead of the published one.
     floor: Option<u8>,
     published_floor: Option<u8>,
-    /// 0 until a migration has ended.
+    /// 0 until a migration raises it.
     migration_floor: u8,
+    migration_phase: MigrationPhase,
     source_time: Option<u8>,
     has_source_row: bool,
     /// A delete became visible after the source read its row.
@@ -168,7 +186,10 @@ impl Ledger {
             ("evaluates FLUSHALL", Some(create_delete(self.has_defect(Defect::ClearHasNoEntry)))),
             ("evaluates IMPORT", is_importable.then_some(Operation::Import)),
         ] {
-            if let Some(operation) = operation {
+            let is_allowed = |operation: &_| {
+                *operation == Operation::Import || state.migration_phase == MigrationPhase::Idle
+            };
+            if let Some(operation) = operation.filter(is_allowed) {
                 steps.add(0, description, |state| {
                     state.queue.push(operation);
                     state.write_count += 1;
@@ -241,10 +262,50 @@ impl Ledger {
         });
     }
 
-    /// The whole migration is one step, so no import runs before its cutover.
+    /// A hidden delete applies to an older source once its row has applied, and to a later copy of
+    /// the cluster from the second raise on. To bound the states, the phases exclude clients' writes,
+    /// and beside those a whole migration is one step.
+    fn add_migration_steps(&self, steps: &mut Steps<'_, State>) {
+        use MigrationPhase::*;
+        if steps.state.migration_phase == Idle && steps.state.migration_floor == 0 {
+            steps.add(ENVIRONMENT, "a migration misses a delete", |state| {
+                self.finish_migration(state)
+            });
+        }
+        match steps.state.migration_phase {
+            Idle if steps.state.write_count > 0 => {}
+            Idle => steps.add(ENVIRONMENT, "an event hides a delete from a migration", |state| {
+                let has_older_source = state.has_source_row && state.source_time.is_some();
+                state.migration_phase = EventReceived { has_older_source, is_floor_raised: false };
+            }),
+            EventReceived { has_older_source, is_floor_raised: false }
+                if !self.has_defect(Defect::MigrationRowBeforeFloor) =>
+            {
+                steps.add(ENVIRONMENT, "the migration raises the floor", |state| {
+                    if state.migration_floor == 0
+                        || !self.has_defect(Defect::MigrationRaisesOnlyAtFirstEvent)
+                    {
+                        state.migration_floor = state.time + 1;
+                    }
+                    state.migration_phase =
+                        EventReceived { has_older_source, is_floor_raised: true };
+                })
+            }
+            EventReceived { has_older_source, .. } => {
+                steps.add(ENVIRONMENT, "the migration applies the row", |state| {
+                    state.is_source_row_deleted |= has_older_source;
+                    (state.is_present, state.migration_phase) = (false, RowApplied);
+                })
+            }
+            RowApplied => steps.add(ENVIRONMENT, "the migration raises the floor again", |state| {
+                self.finish_migration(state)
+            }),
+        }
+    }
+
     fn finish_migration(&self, state: &mut State) {
         (state.is_present, state.is_source_row_deleted) = (false, state.has_source_row);
-        state.migration_floor = state.time + 1;
+        (state.migration_floor, state.migration_phase) = (state.time + 1, MigrationPhase::Idle);
         if !self.has_defect(Defect::MigrationKeepsFloorBatch) {
             state.raise_floor_batch();
         }
@@ -278,10 +339,8 @@ impl Protocol for Ledger {
         if !state.queue.is_empty() {
             steps.add(0, "publishes a batch", |state| self.publish_operation(state));
         }
-        if state.queue.is_empty() && state.migration_floor == 0 {
-            steps.add(ENVIRONMENT, "a migration misses a delete", |state| {
-                self.finish_migration(state)
-            });
+        if state.queue.is_empty() {
+            self.add_migration_steps(steps);
         }
         self.add_source_steps(steps);
         self.add_floor_steps(steps);

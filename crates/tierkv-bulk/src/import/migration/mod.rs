@@ -11,7 +11,7 @@ mod reusable_connection;
 mod server;
 mod topology;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::mpsc::{Receiver, SyncSender, TryRecvError, sync_channel};
@@ -20,10 +20,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use tierkv_commands::{CommandError, MirroredDeletes};
+use tierkv_format::get_slot;
 use tierkv_format::hash::HashEntry;
 
 use self::changes::{ChangeFeed, Removals};
 pub use self::comparison::Comparison;
+use self::floor::FloorScheduler;
 use self::server::{Content, KeyScan, Keys, PIPELINE_KEY_COUNT, Row, RowReader, Server};
 use self::topology::Topology;
 use super::chunk::{ChunkBuilder, WriteMode};
@@ -71,6 +73,8 @@ pub struct Migration<'a> {
     target: Server<'a>,
     /// The outcomes of all imported rows.
     summary: Mutex<ImportSummary>,
+    /// This run may have missed a delete.
+    needs_floor: AtomicBool,
 }
 
 impl<'a> Migration<'a> {
@@ -86,6 +90,7 @@ impl<'a> Migration<'a> {
             topology: Topology::fetch(&source).context("cannot use the source")?,
             source,
             summary: Mutex::default(),
+            needs_floor: options.resume.into(),
             target: Server::discover(target.0, target.1)?,
         })
     }
@@ -111,57 +116,79 @@ impl<'a> Migration<'a> {
         for (node, feed, _) in &mut inputs {
             feed.enable_events(node, self.source.connect_reusable(node)?)?;
         }
+        // Any row can hide a delete since the earlier run.
+        if self.options.resume {
+            floor::raise_floors(&self.target.create_sender()?.owners)?;
+        }
         let progress = ProgressBar::no_length()
             .with_style(ProgressStyle::with_template("{human_pos} keys and changes copied")?);
         let incomplete_count = AtomicUsize::new(inputs.len());
-        let needs_floor = AtomicBool::new(false);
-        let copy_node =
-            |node: &str, mut feed: ChangeFeed<'_>, stale_keys: Receiver<Keys>| -> Result<()> {
-                let mut scan = KeyScan::new(self.source.connect_reusable(node)?, prefix);
-                let (mut reader, mut sender) =
-                    (RowReader::new(&self.source), self.target.create_sender()?);
-                let (mut connection, mut check_time) =
-                    (self.source.connect_reusable(node)?, Instant::now());
-                let mut is_complete = false;
-                loop {
-                    let start_time = Instant::now();
-                    let is_last_round = is_stopping.load(Ordering::SeqCst);
-                    ensure!(!is_last_round || is_complete, StoppedEarly);
-                    if is_last_round || check_time.elapsed() >= TOPOLOGY_CHECK_INTERVAL {
-                        self.topology.check_node(node, connection.get_connection()?)?;
-                        feed.check_events()?;
-                        check_time = Instant::now();
-                    }
-                    feed.is_last_round = is_last_round;
-                    let mut keys = feed.take_changed_keys()?;
-                    keys.extend(scan.take_keys(ROUND_KEY_COUNT)?);
-                    let reception = stale_keys.try_recv().map(|stale_keys| keys.extend(stale_keys));
-                    self.import_keys(node, &keys, &mut feed, &mut reader, &mut sender)?;
-                    // The process can be killed before its end.
-                    if (self.options.resume || feed.may_have_missed_delete)
-                        && !needs_floor.swap(true, Ordering::SeqCst)
-                    {
-                        floor::raise_floors(&sender.owners)?;
-                    }
-                    progress.inc(keys.len() as u64);
-                    // A failed search sets `is_stopping` before it disconnects.
-                    if !is_complete
-                        && scan.is_finished()
-                        && reception == Err(TryRecvError::Disconnected)
-                        && !is_stopping.load(Ordering::SeqCst)
-                    {
-                        is_complete = true;
-                        if incomplete_count.fetch_sub(1, Ordering::SeqCst) == 1 {
-                            progress.suspend(|| self.print_cutover_message());
-                        }
-                    }
-                    if is_last_round {
-                        return Ok(());
-                    }
-                    // A round that defers all of its keys waits for no commit either.
-                    std::thread::sleep(POLL_INTERVAL.saturating_sub(start_time.elapsed()));
+        let copy_node = |node: &str,
+                         mut feed: ChangeFeed<'_>,
+                         stale_keys: Receiver<Keys>|
+         -> Result<()> {
+            let mut scan = KeyScan::new(self.source.connect_reusable(node)?, prefix);
+            let (mut reader, mut sender) =
+                (RowReader::new(&self.source), self.target.create_sender()?);
+            let (mut connection, mut check_time) =
+                (self.source.connect_reusable(node)?, Instant::now());
+            let mut floors = FloorScheduler::new(&sender.owners)?;
+            let (mut is_scanned, mut is_complete) = (false, false);
+            loop {
+                let start_time = Instant::now();
+                let is_last_round = is_stopping.load(Ordering::SeqCst);
+                ensure!(!is_last_round || is_complete, StoppedEarly);
+                if is_last_round || check_time.elapsed() >= TOPOLOGY_CHECK_INTERVAL {
+                    self.topology.check_node(node, connection.get_connection()?)?;
+                    feed.check_events()?;
+                    check_time = Instant::now();
                 }
-            };
+                feed.is_last_round = is_last_round;
+                let mut keys = feed.take_changed_keys()?;
+                // The cutover message waits for the deferred keys.
+                let is_completing = is_scanned && !is_complete;
+                if is_last_round || is_completing || floors.is_raise_allowed(!is_scanned) {
+                    let mut ambiguous_keys = feed.take_ambiguous_keys();
+                    if is_last_round || !ambiguous_keys.is_empty() {
+                        // Scanned keys would add chunks, and each chunk can need a raise.
+                        keys.append(&mut ambiguous_keys);
+                        feed.includes_ambiguous_rows = true;
+                        self.import_keys(
+                            node,
+                            &keys,
+                            &mut feed,
+                            &mut reader,
+                            &mut sender,
+                            &mut floors,
+                        )?;
+                        feed.includes_ambiguous_rows = false;
+                        progress.inc(std::mem::take(&mut keys).len() as u64);
+                    }
+                    floors.raise_pending_floors(&sender.owners)?;
+                }
+                keys.extend(scan.take_keys(ROUND_KEY_COUNT)?);
+                let reception = stale_keys.try_recv().map(|stale_keys| keys.extend(stale_keys));
+                self.import_keys(node, &keys, &mut feed, &mut reader, &mut sender, &mut floors)?;
+                if self.options.resume && !is_scanned {
+                    floors.schedule_raise(keys.iter().map(|key| get_slot(key)));
+                }
+                floors.finish_round();
+                progress.inc(keys.len() as u64);
+                is_scanned = scan.is_finished() && reception == Err(TryRecvError::Disconnected);
+                // A failed search sets `is_stopping` before it disconnects.
+                if is_completing && !is_stopping.load(Ordering::SeqCst) {
+                    is_complete = true;
+                    if incomplete_count.fetch_sub(1, Ordering::SeqCst) == 1 {
+                        progress.suspend(|| self.print_cutover_message());
+                    }
+                }
+                if is_last_round {
+                    return Ok(());
+                }
+                // A round that defers all of its keys waits for no commit either.
+                std::thread::sleep(POLL_INTERVAL.saturating_sub(start_time.elapsed()));
+            }
+        };
         let stop_threads = |_: &anyhow::Error| is_stopping.store(true, Ordering::SeqCst);
         let results = std::thread::scope(|scope| {
             let search = scope
@@ -179,10 +206,12 @@ impl<'a> Migration<'a> {
             .into_iter()
             .filter_map(Result::err)
             .min_by_key(|error| error.is::<StoppedEarly>());
-        let result = match error {
-            None if needs_floor.into_inner() => self.raise_final_floors(),
-            error => error.map_or(Ok(()), Err),
-        };
+        let needs_floor = self.needs_floor.load(Ordering::SeqCst);
+        let floor_result = if needs_floor { self.raise_final_floors() } else { Ok(()) };
+        if let (Some(_), Err(floor_error)) = (&error, &floor_result) {
+            eprintln!("warning: the ledger's floor was not raised at the exit: {floor_error:#}");
+        }
+        let result = error.map_or(floor_result, Err);
         result.context("the copy is incomplete; repeat the command with --resume")
     }
 
@@ -328,6 +357,7 @@ impl<'a> Migration<'a> {
         feed: &mut ChangeFeed<'_>,
         reader: &mut RowReader<'_>,
         sender: &mut Sender<'_>,
+        floors: &mut FloorScheduler,
     ) -> Result<()> {
         if keys.is_empty() {
             return Ok(());
@@ -339,9 +369,13 @@ impl<'a> Migration<'a> {
         builder.start_file(0, 0, self.options.source_time_ms.unwrap_or(0));
         let (mirror_id, trusts_source) =
             (self.topology.get_mirror_id(node), self.options.trust_source);
+        let ambiguous_slots = &Mutex::new(BTreeSet::new());
         std::thread::scope(|scope| {
             let reading = scope.spawn(move || {
                 let mut add_row = |key: &[u8], row: Row, removals: Removals| {
+                    if removals.is_ambiguous {
+                        ambiguous_slots.lock().expect("no thread panics").insert(get_slot(key));
+                    }
                     if let Content::Unsupported(_) = row.content {
                         builder.add_bad_row(0, "its type is not supported")?;
                     }
@@ -358,13 +392,19 @@ impl<'a> Migration<'a> {
                 };
                 for keys in Vec::from_iter(keys).chunks(PIPELINE_KEY_COUNT) {
                     let keys = Keys::from_iter(keys.iter().copied().cloned());
-                    for (key, row, removals) in feed.read_rows(&keys, reader)? {
+                    for (key, row, removals) in feed.read_rows(keys, reader)? {
                         add_row(&key, row, removals)?;
                     }
                 }
                 builder.finish_chunk()
             });
             for chunk in chunks {
+                // The process can be killed as soon as a row has applied.
+                let slots = std::mem::take(&mut *ambiguous_slots.lock().expect("no thread panics"));
+                if !slots.is_empty() {
+                    self.needs_floor.store(true, Ordering::SeqCst);
+                    floors.raise_slot_floors(&sender.owners, slots)?;
+                }
                 let mut summary = ImportSummary::default();
                 let refused_rows = sender.send_chunk(&chunk, &mut summary, None)?;
                 ensure!(
