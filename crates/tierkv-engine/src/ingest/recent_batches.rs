@@ -22,12 +22,16 @@ struct VisibleBatch {
     number: u64,
     visible_time: Instant,
     positions: Arc<[Position]>,
+    /// The keys that only rows of tracked imports wrote. They are not in `positions`.
+    imported_positions: Box<[Position]>,
 }
 
 impl VisibleBatch {
     /// The queue can have twice the capacity that it uses.
     fn get_memory_bytes(&self) -> usize {
-        2 * size_of::<Self>() + size_of_val(&*self.positions)
+        2 * size_of::<Self>()
+            + size_of_val(&*self.positions)
+            + size_of_val(&*self.imported_positions)
     }
 }
 
@@ -53,9 +57,21 @@ impl RecentBatches {
     }
 
     /// Call it before the replies of batch `number` are released.
-    pub fn add_batch(&self, namespace: NamespaceId, number: u64, positions: Arc<[Position]>) {
+    pub fn add_batch(
+        &self,
+        namespace: NamespaceId,
+        number: u64,
+        positions: Arc<[Position]>,
+        imported_positions: Box<[Position]>,
+    ) {
         let state = &mut *self.state.lock();
-        let batch = VisibleBatch { namespace, number, visible_time: Instant::now(), positions };
+        let batch = VisibleBatch {
+            namespace,
+            number,
+            visible_time: Instant::now(),
+            positions,
+            imported_positions,
+        };
         state.memory_bytes += batch.get_memory_bytes();
         state.batches.push_back(batch);
         while state.memory_bytes > self.limit_bytes
@@ -73,12 +89,17 @@ impl RecentBatches {
         namespace: NamespaceId,
         since_time: Instant,
         last_batch: u64,
+        includes_imported: bool,
     ) -> Option<Vec<Position>> {
         let state = self.state.lock();
         let batches = state.batches.iter().rev();
         let positions = (batches.take_while(|batch| batch.visible_time >= since_time))
             .filter(|batch| batch.namespace == namespace && batch.number <= last_batch)
-            .flat_map(|batch| batch.positions.iter().copied());
+            .flat_map(|batch| {
+                let imported_positions =
+                    if includes_imported { &*batch.imported_positions } else { &[] };
+                batch.positions.iter().chain(imported_positions).copied()
+            });
         (state.discarded_time < Some(since_time))
             .then(|| positions.filter(|position| !is_request(*position)).collect())
     }
@@ -98,21 +119,23 @@ impl Namespace {
         since_uptime: Duration,
     ) -> Result<Vec<Position>, IngestError> {
         let ingest = self.find_open_ingest(ingest_id).ok_or(IngestError::Closed)?;
-        self.list_recent_writes(since_uptime, ingest.barrier_batch)
+        self.list_recent_writes(since_uptime, ingest.barrier_batch, true)
     }
 
     /// Returns the positions of the keys that were written from `since_uptime` on, through `last_batch`.
+    /// Rows of tracked imports count only if `includes_imported`.
     pub(crate) fn list_recent_writes(
         &self,
         since_uptime: Duration,
         last_batch: u64,
+        includes_imported: bool,
     ) -> Result<Vec<Position>, IngestError> {
         let recent_batches = &self.engine.recent_batches;
         let since_time = recent_batches.start_time + since_uptime.min(self.get_uptime());
         if self.ingests.takeover_time >= Some(since_time) {
             return Err(IngestError::UnknownWrites("the namespace has moved to another node"));
         }
-        (recent_batches.list_positions(self.id, since_time, last_batch))
+        (recent_batches.list_positions(self.id, since_time, last_batch, includes_imported))
             .ok_or(IngestError::UnknownWrites("the node has taken too many writes"))
     }
 }
@@ -129,13 +152,13 @@ mod tests {
             [(0, 1, [2, 4]), (1, 1, [6, 8]), (0, 2, [10, 11]), (0, 3, [12, 14])]
         {
             times.push(Instant::now());
-            recent_batches.add_batch(namespace, number, positions.into());
+            recent_batches.add_batch(namespace, number, positions.into(), Box::default());
             tokio::time::advance(Duration::from_millis(1)).await;
         }
-        assert_eq!(recent_batches.list_positions(0, times[0], 2), Some(vec![10, 2, 4]));
-        assert_eq!(recent_batches.list_positions(0, times[1], 3), Some(vec![12, 14, 10]));
-        recent_batches.add_batch(1, 2, [2; 90].into());
-        assert_eq!(recent_batches.list_positions(0, times[0], 3), None);
-        assert_eq!(recent_batches.list_positions(0, times[3], 3), Some(vec![12, 14]));
+        assert_eq!(recent_batches.list_positions(0, times[0], 2, true), Some(vec![10, 2, 4]));
+        assert_eq!(recent_batches.list_positions(0, times[1], 3, true), Some(vec![12, 14, 10]));
+        recent_batches.add_batch(1, 2, [2; 90].into(), Box::default());
+        assert_eq!(recent_batches.list_positions(0, times[0], 3, true), None);
+        assert_eq!(recent_batches.list_positions(0, times[3], 3, true), Some(vec![12, 14]));
     }
 }

@@ -78,7 +78,7 @@ impl Namespace {
         }
         self.wait_until_published(|_| self.ledger.timeline.lock().has_floor()).await?;
         // A refused import adds no entries.
-        self.list_recent_writes(since_uptime, 0)?;
+        self.list_recent_writes(since_uptime, 0, false)?;
         let lifetime = self.engine.get_settings().request_id_retention + PREPARATION_TIMEOUT;
         self.ledger.add_tracked_import(TrackedImport {
             job_id,
@@ -86,8 +86,12 @@ impl Namespace {
             expiry_ms: self.get_time_ms() + lifetime.as_millis() as u64,
         })?;
         let last_untracked_batch = self.wait_for_queued_writes().await?;
-        self.add_write_entries(self.list_recent_writes(since_uptime, last_untracked_batch)?)
-            .await?;
+        self.add_write_entries(self.list_recent_writes(
+            since_uptime,
+            last_untracked_batch,
+            false,
+        )?)
+        .await?;
         Ok(self.publish_barrier().await?)
     }
 

@@ -82,6 +82,8 @@ pub(crate) struct Batch {
     pub(super) start_ms: u64,
     /// One for each key.
     entries: Vec<Entry>,
+    /// By entry index, whether only rows of tracked imports wrote the key. A missing flag is false.
+    imported_flags: Vec<bool>,
     buffer: Vec<u8>,
     order: OnceLock<Order>,
     /// The part of `reservation` that is in use.
@@ -128,6 +130,7 @@ impl Batch {
             has_relative_expiry: false,
             start_ms,
             entries: Vec::new(),
+            imported_flags: Vec::new(),
             buffer: Vec::new(),
             order: OnceLock::new(),
             memory_bytes: 0,
@@ -211,11 +214,24 @@ impl Batch {
     }
 
     /// Adds `version` to this batch and to `index`. The caller has reserved [`get_memory_bytes`].
-    /// `changes` is the buffer of its transaction.
+    /// `changes` is the buffer of its transaction, which wrote only rows of tracked imports if `is_imported`.
     #[inline]
-    pub(super) fn add_version(&mut self, index: &RowIndex, mut version: Version, changes: &[u8]) {
+    pub(super) fn add_version(
+        &mut self,
+        index: &RowIndex,
+        mut version: Version,
+        changes: &[u8],
+        is_imported: bool,
+    ) {
         let difference = version.difference.take().filter(|difference| difference.is_complete);
+        let former_count = self.entries.len();
         let entry_index = self.write_version(index, version);
+        if let Some(flag) = self.imported_flags.get_mut(entry_index) {
+            *flag &= is_imported;
+        } else if is_imported && entry_index == former_count {
+            self.imported_flags.resize(entry_index, false);
+            self.imported_flags.push(true);
+        }
         let earlier = self.entries[entry_index].changes.take();
         self.unlogged_bytes -=
             earlier.as_ref().map_or(0, |earlier| earlier.unlogged_bytes as usize);
@@ -408,6 +424,19 @@ impl Batch {
     /// Returns the positions of the records, in order.
     pub fn list_positions(&self) -> Arc<[Position]> {
         self.get_order().positions.clone()
+    }
+
+    /// Returns the positions of the records that only rows of tracked imports wrote, and then the others.
+    pub fn partition_positions(&self) -> (Box<[Position]>, Arc<[Position]>) {
+        if self.imported_flags.is_empty() {
+            return (Box::default(), self.list_positions());
+        }
+        let filter_positions = |is_imported: bool| {
+            let flags = self.imported_flags.iter().copied().chain(std::iter::repeat(false));
+            (self.entries.iter().zip(flags))
+                .filter_map(move |(entry, flag)| (flag == is_imported).then_some(entry.position))
+        };
+        (filter_positions(true).collect(), filter_positions(false).collect())
     }
 
     /// Returns the records in record order.

@@ -17,6 +17,8 @@ pub(super) struct Deletions<'a> {
     has_deleted_field: bool,
     /// The transaction writes the rows of a tracked import, which add no entry.
     has_tracked_row: bool,
+    /// The part of [`Transaction::get_write_count`] that those rows made.
+    imported_write_count: usize,
     mirror_id: Option<u64>,
     source_error: Option<SourceError>,
 }
@@ -27,6 +29,7 @@ impl<'a> Deletions<'a> {
             ledger,
             has_deleted_field: false,
             has_tracked_row: false,
+            imported_write_count: 0,
             mirror_id: None,
             source_error: None,
         }
@@ -189,6 +192,18 @@ impl Transaction<'_> {
                 entry.is_none_or(|entry| entry.batch >= first_batch)
             },
         )
+    }
+
+    /// Attributes the writes since [`Self::get_write_count`] returned `start_count` to a row of a tracked import.
+    pub fn mark_imported_writes(&mut self, start_count: usize) {
+        self.deletions.imported_write_count += self.get_write_count() - start_count;
+    }
+
+    /// Returns whether there are writes, and rows of tracked imports made all of them.
+    #[inline]
+    pub(super) fn has_only_imported_writes(&self) -> bool {
+        let count = self.deletions.imported_write_count;
+        count > 0 && count == self.get_write_count()
     }
 
     pub fn delete(&mut self, key: Key<'_>) {

@@ -136,6 +136,7 @@ impl Writer {
             transaction.get(watch.key.view());
         }
         let reply = evaluate(transaction);
+        let is_imported = transaction.has_only_imported_writes();
         transaction.record_tracked_writes();
         if let Some(error) = transaction.limit_error.take() {
             return Err(error);
@@ -208,7 +209,7 @@ impl Writer {
         for version in versions {
             state.watches.mark_changed(version.get_key().position);
             let key = slot_queue.is_some().then(|| version.get_key().to_owned_key());
-            batch.add_version(state.inputs.get_index(), version, changes);
+            batch.add_version(state.inputs.get_index(), version, changes, is_imported);
             if let Some((slot_queue, key)) = slot_queue.as_mut().zip(key) {
                 slot_queue.update_record(&key, &state.inputs);
             }

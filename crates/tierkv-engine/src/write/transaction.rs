@@ -111,6 +111,8 @@ pub struct Transaction<'a> {
     changes: Vec<u8>,
     /// The memory that the written versions need in the write queue.
     memory_bytes: usize,
+    /// Counts each write, also of a key that is already written.
+    write_count: usize,
     queue_memory: &'a MemoryPool,
     /// The request has exceeded a limit, so it must fail as a whole.
     pub(super) limit_error: Option<WriteError>,
@@ -135,6 +137,7 @@ impl<'a> Transaction<'a> {
             index: HashTable::new(),
             changes: Vec::new(),
             memory_bytes: 0,
+            write_count: 0,
             queue_memory,
             limit_error: None,
             deletions: Deletions::new(ledger),
@@ -172,6 +175,7 @@ impl<'a> Transaction<'a> {
         written_length: Option<usize>,
     ) -> &mut Version {
         let is_written = written_length.is_some();
+        self.write_count += usize::from(is_written);
         self.memory_bytes += written_length.map_or(0, get_memory_bytes);
         if let Some(index) = index {
             let version = &mut self.versions[index];
@@ -209,6 +213,11 @@ impl<'a> Transaction<'a> {
     #[inline]
     pub(super) fn has_writes(&self) -> bool {
         self.memory_bytes > 0
+    }
+
+    #[inline]
+    pub fn get_write_count(&self) -> usize {
+        self.write_count
     }
 
     /// Short commands can create large rows, so the limit is checked before each write.
@@ -353,6 +362,7 @@ impl<'a> Transaction<'a> {
         if matches!(&patch, RecordPatch::Field(patch) if patch.get_new_length() > MAX_VALUE_BYTES) {
             return self.misuse.set(Some("a command wrote beyond a size limit"));
         }
+        self.write_count += 1;
         let version = &mut self.versions[index];
         self.memory_bytes -= version.get_memory_bytes();
         version.content = Content::Patched(version.content.take_record(), patch);

@@ -340,7 +340,13 @@ impl Writer {
         // Fencing empties the queue.
         let Some(batch) = state.queue.remove_visible_batch() else { return };
         assert_eq!(batch.number, number, "batches must be published in order");
-        self.context.engine.recent_batches.add_batch(namespace, number, batch.list_positions());
+        let (imported_positions, positions) = batch.partition_positions();
+        self.context.engine.recent_batches.add_batch(
+            namespace,
+            number,
+            positions,
+            imported_positions,
+        );
         self.context.rows.publish_batch(number, batch.list_positions(), batch.get_replay_bytes());
         state.expiry_dependencies.remove_batches(number);
         state.queued_clear_batch.take_if(|batch| *batch <= number);

@@ -73,7 +73,14 @@ fn import_row(
         (RowFilter::Keep { dropped_indexes }, Some(mirror_id)) => {
             mirror_row(&row, mirror_id, keyspace, &dropped_indexes)
         }
-        (RowFilter::Keep { dropped_indexes }, None) => row.write_row(keyspace, &dropped_indexes),
+        (RowFilter::Keep { dropped_indexes }, None) => {
+            let start_count = keyspace.transaction.get_write_count();
+            let outcome = row.write_row(keyspace, &dropped_indexes)?;
+            if row.job_id.is_some() {
+                keyspace.transaction.mark_imported_writes(start_count);
+            }
+            Ok(outcome)
+        }
         (RowFilter::Cleared, _) => Ok(ImportOutcome::Cleared),
         (RowFilter::Deleted, Some(_)) => {
             let has_delete = match row.mirrored_deletes {

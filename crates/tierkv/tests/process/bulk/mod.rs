@@ -14,6 +14,7 @@ mod parquet_files;
 mod resuming;
 mod sources;
 mod text_files;
+mod tracking;
 mod warming;
 mod wide_rows;
 
