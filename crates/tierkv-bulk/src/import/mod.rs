@@ -136,16 +136,21 @@ pub fn import_files(
         .and_then(|()| tokio::runtime::Handle::current().block_on(sources.copy_sources()))
         .and_then(|()| send_files(options, &mut sender, &mut state));
     // An import that wrote nothing leaves no state, which would refuse the corrected command.
-    let has_ended = result.is_ok() || !(is_resumed || sender.may_have_written());
-    if has_ended {
+    let is_abandoned = result.is_err() && !(is_resumed || sender.may_have_written());
+    if is_abandoned {
         state.remove_file()?;
+    } else if result.is_ok() {
+        // After a kill during UNTRACK, the same command skips all chunks, so it needs no tracking.
+        state.save_progress()?;
     }
-    if (has_ended || state.is_tracking_incomplete)
+    if (result.is_ok() || is_abandoned || state.is_tracking_incomplete)
         && let Some(Err(error)) = tracker.map(|tracker| tracker.end_write_tracking(job_id))
     {
         eprintln!("Some owners keep recording writes until this import expires: {error:#}");
     }
-    result.map(|()| state.summary)
+    result?;
+    state.remove_file()?;
+    Ok(state.summary)
 }
 
 /// Fails unless all owners record the writes since the first start of the import. The job ID is saved

@@ -189,6 +189,38 @@ fn plain_import_that_is_killed_before_all_owners_track_writes_does_not_resume() 
 }
 
 #[test]
+fn plain_import_that_is_killed_after_its_last_row_writes_no_row_again() {
+    const ARGUMENTS: &str = "- --format csv";
+    let (fixture, text) = (Fixture::start(), "key,v\n{b}row,imported\n");
+    let state_file = fixture.directory.path().join(STATE_FILE);
+    let mut import = fixture.start_piped_import(ARGUMENTS);
+    let state: serde_json::Value =
+        serde_json::from_slice(&std::fs::read(&state_file).unwrap()).unwrap();
+    let job_id = state["id"]["random"].as_u64().unwrap() >> 1;
+    // UNTRACK waits for a manifest swap, also in a namespace without a row.
+    let fault = json!({"fault": "unavailable", "methods": ["PUT"], "key_contains": "/n00002"});
+    fixture.cluster.store.set_faults(json!([fault]));
+    import.child.stdin.take().unwrap().write_all(text.as_bytes()).unwrap();
+    let mut expired_row = redis::cmd("IMPORT");
+    expired_row.arg(("{b}other", 0, "JOB", job_id, "PXAT", 1, "STRING", ""));
+    let mut connection = connect(&fixture.cluster);
+    wait_until("namespace 0 ends the job", || expired_row.exec(&mut connection).is_err());
+    assert!(import.child.try_wait().unwrap().is_none());
+    drop(import);
+    fixture.cluster.store.set_faults(json!([]));
+    fixture.assert_hash("{b}row", "v=imported");
+    fixture.run_command("HSET {b}row v written");
+    std::thread::sleep(CLOCK_TICK);
+
+    fixture.write_file("rows.csv", text);
+    let mut command = create_import(&fixture.cluster, fixture.directory.path(), ARGUMENTS);
+    command.stdin(std::fs::File::open(fixture.directory.path().join("rows.csv")).unwrap());
+    assert_eq!(run_to_success(&mut command), format_summary(1, 0, 0));
+    fixture.assert_hash("{b}row", "v=written");
+    assert!(!state_file.exists());
+}
+
+#[test]
 fn resumed_plain_import_keeps_the_writes_since_its_first_start() {
     let fixture = Fixture::start();
     // The hash tag ends the first chunk after 4,096 rows, and the bad row stops the second.
