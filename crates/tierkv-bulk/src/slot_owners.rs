@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Mutex;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
@@ -49,11 +51,17 @@ pub struct OwnerMap<'a> {
     owners: Mutex<BTreeMap<u16, String>>,
     /// Every node seen so far. The one that supplied `owners` is last.
     addresses: Mutex<VecDeque<String>>,
+    has_stalled: AtomicBool,
 }
 
 impl<'a> OwnerMap<'a> {
     pub fn fetch(connect: &'a Connect<'a>, address: &str) -> Result<Self> {
-        let map = Self { connect, owners: Mutex::default(), addresses: Mutex::default() };
+        let map = Self {
+            connect,
+            owners: Mutex::default(),
+            addresses: Mutex::default(),
+            has_stalled: false.into(),
+        };
         match map.load_owners(address) {
             Err(error) if error.to_string().contains("cluster support disabled") => {
                 bail!(
@@ -122,9 +130,17 @@ impl<'a> OwnerMap<'a> {
         loop {
             match self.query_owner(slot, command) {
                 Err(error) if is_transient(&error) && start_time.elapsed() < timeout => {}
-                result => return result,
+                result => {
+                    self.has_stalled.fetch_or(result.as_ref().is_err_and(is_transient), Relaxed);
+                    return result;
+                }
             }
         }
+    }
+
+    /// Returns whether a call of [`Self::query_with_retries`] has reached its timeout.
+    pub fn has_stalled(&self) -> bool {
+        self.has_stalled.load(Relaxed)
     }
 }
 

@@ -33,8 +33,9 @@ mod text;
 
 use std::sync::mpsc::sync_channel;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
+use tierkv_store::StoreError;
 
 use self::chunk::{BadRow, Chunk, ChunkBuilder, Origin};
 use self::columns::RowMapper;
@@ -46,11 +47,14 @@ pub use self::options::ImportOptions;
 use self::options::{Format, Mapping};
 use self::sender::Sender;
 pub use self::staging::StagedSources;
-use self::state::{ImportId, ImportState};
+use self::state::{ImportId, ImportState, Target};
 pub use self::state_lock::StateLock;
 pub use self::summary::ImportSummary;
 use crate::ingest::OwnerClient;
 use crate::slot_owners::Connect;
+
+const ABANDONED_MESSAGE: &str =
+    "nothing was imported; a new import would replace the writes before its own start";
 
 fn read_file(file: &InputFile, mapping: &Mapping, mapper: &mut RowMapper<'_>) -> Result<()> {
     file.check_unchanged()?;
@@ -125,7 +129,8 @@ pub fn import_files(
     connect: &Connect<'_>,
 ) -> Result<ImportSummary> {
     let mut sender = Sender::new(address, connect)?.with_max_rate(options.max_rate);
-    let mut state = ImportState::open(options, &sender.fetch_target()?, None)?;
+    let target = sender.fetch_target()?;
+    let mut state = ImportState::open(options, &target, None)?;
     state.check_locations(&sources.list_locations(options)?)?;
     let (is_resumed, job_id) = (state.is_started, state.id.get_tracked_job_id());
     let tracker = (!options.replace_concurrent_writes)
@@ -134,7 +139,17 @@ pub fn import_files(
     let result = (tracker.iter())
         .try_for_each(|tracker| ensure_write_tracking(tracker, options, &mut state))
         .and_then(|()| tokio::runtime::Handle::current().block_on(sources.copy_sources()))
-        .and_then(|()| send_files(options, &mut sender, &mut state));
+        .and_then(|()| send_files(options, &target, &mut sender, &mut state));
+    let is_unavailable = |error: &anyhow::Error| {
+        matches!(error.downcast_ref(), Some(StoreError::Unavailable { .. }))
+    };
+    let is_tracked = tracker.is_some() && !state.is_tracking_incomplete;
+    if let Err(error) = &result
+        && is_tracked
+        && (is_unavailable(error) || sender.owners.has_stalled())
+    {
+        bail!("{error:#}; run the same command again to resume the import");
+    }
     // An import that wrote nothing leaves no state, which would refuse the corrected command.
     let is_abandoned = result.is_err() && !(is_resumed || sender.may_have_written());
     if is_abandoned {
@@ -148,7 +163,13 @@ pub fn import_files(
     {
         eprintln!("Some owners keep recording writes until this import expires: {error:#}");
     }
-    result?;
+    result.map_err(|error| {
+        if is_abandoned && is_tracked {
+            anyhow::anyhow!("{error:#}; {ABANDONED_MESSAGE}")
+        } else {
+            error
+        }
+    })?;
     state.remove_file()?;
     Ok(state.summary)
 }
@@ -186,15 +207,16 @@ fn ensure_write_tracking(
 
 fn send_files(
     options: &ImportOptions,
+    target: &Target,
     sender: &mut Sender<'_>,
     state: &mut ImportState,
 ) -> Result<()> {
-    let files = open_inputs(options, &sender.fetch_target()?)?;
+    let files = open_inputs(options, target)?;
     expired_rows::refuse_expiring_overlap(&files)?;
     // Verifying the files can take hours, so the cluster's time is read afterwards.
     let is_resumed = state.has_inputs();
     if !is_resumed {
-        state.id.start_ms = sender.fetch_target()?.unix_ms;
+        state.id.start_ms = sender.fetch_unix_ms()?;
     }
     state.check_inputs(&files)?;
     state.check_generations(&sender.owners)?;

@@ -94,6 +94,13 @@ impl<'a> Sender<'a> {
         })
     }
 
+    /// Returns the cluster's time, through failovers and restarts.
+    pub fn fetch_unix_ms(&self) -> Result<u64> {
+        let (seconds, microseconds): (u64, u64) =
+            self.owners.query_with_retries(0, &redis::cmd("TIME"), STALL_TIMEOUT)?;
+        Ok(seconds * 1000 + microseconds / 1000)
+    }
+
     /// Returns the clock of the first node that answers.
     pub fn fetch_clock(&self) -> Result<ClusterClock> {
         let fetch =

@@ -31,7 +31,7 @@ use super::source_time::{clear_unshared_branches, list_source_batches};
 use super::staging::StagedSources;
 use super::state::ImportState;
 use super::summary::ImportSummary;
-use super::{print_bad_rows, read_chunks};
+use super::{ABANDONED_MESSAGE, print_bad_rows, read_chunks};
 use crate::ingest::{
     BusyPolicy, EXPIRED_ROW_EXPIRY, IngestJob, OpenIngests, OwnerClient, RecordSink,
 };
@@ -104,12 +104,8 @@ pub fn ingest_files(
             job.begin_ingests(&namespaces, source, policy, &mut ingests)?;
             state.ingest_ids =
                 ingests.iter().map(|(namespace, ingest)| (*namespace, ingest.id)).collect();
-            state.early_writes = (job
-                .owners
-                .fetch_early_writes(&ingests, options.process_start_time))
-            .context(
-                "nothing was imported; a new import would replace the writes before its own start",
-            )?;
+            state.early_writes =
+                job.owners.fetch_early_writes(&ingests, options.process_start_time)?;
             state.save_progress()?;
             state.check_generations(&sender.owners)?;
         }
@@ -191,7 +187,7 @@ pub fn ingest_files(
             job.abort_ingests(&ingests)
                 .with_context(|| format!("{error:#}; the abort failed too"))?;
             state.remove_file()?;
-            return Err(error);
+            bail!("{error:#}; {ABANDONED_MESSAGE}");
         }
     }
     state.remove_file()?;

@@ -265,6 +265,36 @@ fn resumed_plain_import_keeps_a_key_deleted_that_it_had_written() {
 }
 
 #[test]
+fn plain_import_survives_the_stop_of_its_seed_node_before_its_first_row() {
+    let cluster = Cluster::start(3, 3, "");
+    let mut fixture = Fixture { cluster, directory: tempfile::tempdir().unwrap() };
+    let text = "key,v\nconcurrent,new\nother,new\n";
+    let (_, errors) = run_plain_import_after(&mut fixture, "", text, |fixture| {
+        fixture.cluster.create_client().run_command(&["HSET", "concurrent", "v", "written"]);
+        fixture.cluster.stop_node(0);
+    });
+    for expected in ["stdin:2: the key was written", "1 rows were not imported"] {
+        assert!(errors.contains(expected), "{errors}");
+    }
+}
+
+#[test]
+fn plain_import_resumes_after_an_outage_of_its_source() {
+    let fixture = Fixture::start();
+    let store = &fixture.cluster.store;
+    store.write_object("source/rows.csv", "key,v\nconcurrent,new\nother,new\n".into());
+    let arguments = fixture.format_object_arguments("source/rows.csv");
+    store.set_faults(json!([{"fault": "unavailable", "key_contains": "source/"}]));
+    fixture.assert_import_fails(&arguments, "cannot download");
+    store.set_faults(json!([]));
+    fixture.run_command("HSET concurrent v written");
+    std::thread::sleep(CLOCK_TICK);
+    fixture.assert_import_fails(&arguments, "1 rows were not imported");
+    fixture.assert_hash("concurrent", "v=written");
+    fixture.assert_hash("other", "v=new");
+}
+
+#[test]
 fn second_import_with_the_same_state_file_is_refused() {
     let fixture = Fixture::start();
     fixture.import_standard_input("- --format csv", "key,v\na,1\n", || {
