@@ -3,11 +3,10 @@
 //! includes the deletes through its last batch, so they drop none of its rows.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::Mutex;
 
 use anyhow::{Context, Result, bail, ensure};
-use tierkv_format::SlotMap;
+use tierkv_format::{NamespaceId, SlotMap};
 
 use super::generations::CONCURRENT_REQUEST_COUNT;
 use super::inputs::InputFile;
@@ -37,21 +36,24 @@ fn check_branch_support(owners: &OwnerMap<'_>, namespace_count: u16) -> Result<(
     }
 }
 
-/// Returns whether the cluster has the last batch of each of its own exports among `files` in the same
-/// branch, and all rows of a file are of that batch. Only then does a dropped row precede its delete.
+/// Returns the namespaces in which a dropped row may follow its delete. It cannot if the cluster has the last
+/// batch of each of its own exports among `files` in the same branch, and all rows of a file are of that batch.
 /// It fails for another branch, unless `accepts_lost_deletes`.
 pub fn check_branches(
     owners: &OwnerMap<'_>,
     namespace_count: u16,
     files: &[InputFile],
     accepts_lost_deletes: bool,
-) -> Result<bool> {
+) -> Result<BTreeSet<NamespaceId>> {
     let is_described = |file: &InputFile| {
         file.snapshot
             .is_some_and(|snapshot| snapshot.branch_id.is_some() && !snapshot.has_later_rows)
     };
-    let is_exact =
-        AtomicBool::new(files.iter().filter(|file| file.is_own_export).all(is_described));
+    let unverified_namespaces =
+        Mutex::new(match files.iter().filter(|file| file.is_own_export).all(is_described) {
+            true => BTreeSet::new(),
+            false => (0..namespace_count).collect(),
+        });
     let snapshots = files.iter().filter_map(|file| file.snapshot);
     let branches = BTreeSet::from_iter(snapshots.filter_map(|snapshot| {
         Some((snapshot.namespace, snapshot.last_batch, snapshot.branch_id?))
@@ -77,9 +79,11 @@ pub fn check_branches(
              that were deleted since the copy. Pass --accept-lost-deletes, and for a copy also a \
              --source-time before it was taken"
             );
-            is_exact.fetch_and(batch == 0 || (stored_id == branch_id && branch_id != 0), Relaxed);
+            if batch != 0 && (stored_id != branch_id || branch_id == 0) {
+                unverified_namespaces.lock().expect("no thread panics").insert(namespace);
+            }
             Ok(())
         },
     )?;
-    Ok(is_exact.into_inner())
+    Ok(unverified_namespaces.into_inner().expect("no thread panics"))
 }

@@ -35,6 +35,7 @@ use std::sync::mpsc::sync_channel;
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
+use tierkv_format::SlotMap;
 use tierkv_store::StoreError;
 
 use self::chunk::{BadRow, Chunk, ChunkBuilder, Origin};
@@ -229,7 +230,8 @@ fn send_files(
             &source_time::list_source_batches(&files),
         )?;
     }
-    state.summary.has_uncertain_deletes |= !branches::check_branches(
+    let slot_map = SlotMap::new(state.get_namespace_count());
+    let unverified_namespaces = branches::check_branches(
         &sender.owners,
         state.get_namespace_count(),
         &files,
@@ -258,6 +260,9 @@ fn send_files(
             print_withheld_rows(std::mem::take(&mut sender.withheld_rows), &files, &progress);
             let mut refused_rows = result?;
             state.summary.add_counts(summary);
+            state.summary.has_uncertain_deletes |=
+                (std::mem::take(&mut sender.slots_with_deletions).iter())
+                    .any(|slot| unverified_namespaces.contains(&slot_map.get_namespace(*slot)));
             state.split_transactions.clear();
             bad_rows.append(&mut refused_rows);
         }

@@ -1,6 +1,6 @@
 //! Sending the transactions of a chunk to their owners, until each has applied exactly once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU32;
 use std::time::{Duration, Instant};
 
@@ -58,6 +58,8 @@ pub struct Sender<'a> {
     pub owners: OwnerMap<'a>,
     /// The rows that would have replaced a write since the start of the import, until the caller takes them.
     pub withheld_rows: Vec<Origin>,
+    /// The slots in which a delete has dropped a row or a field, until the caller takes them.
+    pub slots_with_deletions: BTreeSet<u16>,
     may_have_written: bool,
     /// Zero without a rate limit.
     time_per_row: Duration,
@@ -70,6 +72,7 @@ impl<'a> Sender<'a> {
             seed_address: address.into(),
             owners: OwnerMap::fetch(connect, address)?,
             withheld_rows: Vec::new(),
+            slots_with_deletions: BTreeSet::new(),
             may_have_written: false,
             time_per_row: Duration::ZERO,
         })
@@ -164,12 +167,16 @@ impl<'a> Sender<'a> {
             for (slot, outcome) in outcomes {
                 match outcome {
                     Outcome::Applied(replies) => {
+                        let former_count = summary.count_deletions();
                         refused_rows.extend(count_rows(
                             &chunk.transactions[&slot],
                             &replies,
                             summary,
                             &mut self.withheld_rows,
                         ));
+                        if summary.count_deletions() > former_count {
+                            self.slots_with_deletions.insert(slot);
+                        }
                         progress_time = Instant::now();
                     }
                     Outcome::Retry(error) => {

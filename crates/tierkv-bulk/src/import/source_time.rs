@@ -26,7 +26,7 @@ pub fn list_source_batches(files: &[InputFile]) -> SourceBatches {
 
 /// An ingest with a branch ID ignores the deletes through its batch for all rows of the namespace. So this
 /// sets the ID to 0 unless each of `files` includes those deletes, and returns whether it did.
-/// `is_exact` is the result of [`super::branches::check_branches`].
+/// `is_exact` means that [`super::branches::check_branches`] returned no namespace.
 pub fn clear_unshared_branches(
     source_batches: &mut SourceBatches,
     files: &[InputFile],

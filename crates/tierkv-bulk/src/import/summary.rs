@@ -66,6 +66,10 @@ impl ImportSummary {
         }
     }
 
+    pub(super) fn count_deletions(&self) -> u64 {
+        self.deleted_row_count + self.deleted_field_count
+    }
+
     pub fn check_success(&self) -> Result<()> {
         ensure!(
             self.flushed_row_count == 0,
@@ -80,7 +84,7 @@ impl ImportSummary {
             self.withheld_row_count
         );
         ensure!(
-            !self.has_uncertain_deletes || self.deleted_row_count + self.deleted_field_count == 0,
+            !self.has_uncertain_deletes || self.count_deletions() == 0,
             "some of the {} dropped rows and {} dropped fields may have been written again after their \
              delete, because the input is not one snapshot of a history that the cluster can verify; \
              import the newest export by itself, or compare those keys with its files",

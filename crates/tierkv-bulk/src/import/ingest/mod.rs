@@ -95,7 +95,7 @@ pub fn ingest_files(
             options.state_file.display()
         );
     }
-    let mut summary = ImportSummary::default();
+    let (mut summary, mut unverified_namespaces) = (ImportSummary::default(), BTreeSet::new());
     let mut run_import = || {
         if !is_resumed {
             let policy =
@@ -119,13 +119,14 @@ pub fn ingest_files(
         let mut source_batches = list_source_batches(&files);
         job.check_source_batches(&ingests, source, &source_batches)?;
         let namespace_count = job.cluster.namespace_count;
-        let is_exact =
+        unverified_namespaces =
             check_branches(&sender.owners, namespace_count, &files, options.accept_lost_deletes)?;
+        let is_exact = unverified_namespaces.is_empty();
         // The builder takes the lowest batch of a namespace for all of its rows.
         let has_later_export = (files.iter().filter_map(|file| file.snapshot))
             .any(|snapshot| snapshot.last_batch > source_batches[&snapshot.namespace].0);
         let has_cleared_branch = clear_unshared_branches(&mut source_batches, &files, is_exact);
-        summary.has_uncertain_deletes = !is_exact || has_later_export || has_cleared_branch;
+        summary.has_uncertain_deletes = has_later_export || has_cleared_branch;
         let is_cleared = source_batches
             .iter()
             .any(|(namespace, (batch, _))| state.get_cleared_batch(*namespace) > *batch);
@@ -191,7 +192,11 @@ pub fn ingest_files(
         }
     }
     state.remove_file()?;
-    state.namespace_summaries.values().for_each(|counts| summary.add_counts(*counts));
+    for (namespace, counts) in &state.namespace_summaries {
+        summary.add_counts(*counts);
+        summary.has_uncertain_deletes |=
+            counts.count_deletions() > 0 && unverified_namespaces.contains(namespace);
+    }
     Ok(summary)
 }
 

@@ -138,6 +138,34 @@ fn export_of_a_copy_with_writes_of_its_own_is_refused() {
     fixture.assert_hash("{a}deleted", "");
 }
 
+#[test]
+fn only_a_drop_in_a_namespace_with_unverified_history_fails_the_import() {
+    let mut fixture = Fixture::start();
+    for key in ["{b}verified", "{a}unverified"] {
+        fixture.run_command(&format!("HSET {key} a 1"));
+    }
+    fixture.cluster.stop_node(0);
+    let original = fixture.cluster.store.read_all_objects();
+    fixture.cluster.start_all_nodes();
+    fixture.run_command("HSET {a}other a 1");
+    fixture.run_export();
+    fixture.cluster.kill_all_nodes();
+    fixture.cluster.store.restore_objects(&original);
+    fixture.cluster.remove_cache_directories();
+    fixture.cluster.start_all_nodes();
+
+    let arguments = "export --accept-lost-deletes";
+    fixture.run_command("ERASE {b}verified");
+    for run_import in [Fixture::run_import, Fixture::run_bulk_import] {
+        assert_eq!(run_import(&fixture, arguments), format_summary(2, 1, 0));
+    }
+    for command in ["HDEL {a}unverified a", "DEL {a}unverified"] {
+        fixture.run_command(command);
+        fixture.assert_import_fails(arguments, "may have been written again");
+        fixture.assert_bulk_import_fails(arguments, "may have been written again");
+    }
+}
+
 /// Earlier importers refuse every version but 1.
 #[test]
 fn export_has_a_version_that_importers_without_the_ledger_refuse() {
