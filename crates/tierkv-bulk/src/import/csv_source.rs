@@ -8,7 +8,7 @@ use csv::ByteRecord;
 use super::cell::{Cell, CellType};
 use super::columns::{Columns, RowMapper};
 use super::inputs::InputFile;
-use super::options::{Format, Mapping, Quoting};
+use super::options::{Format, ImportOptions, Mapping, Quoting};
 use super::text::{BUFFER_BYTES, MAX_ROW_BYTES, NOT_UTF_8, open_text};
 
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
@@ -183,7 +183,12 @@ impl Dialect<'_> {
     }
 }
 
-pub fn read_csv(file: &InputFile, mapping: &Mapping, mapper: &mut RowMapper<'_>) -> Result<()> {
+pub fn read_csv(
+    file: &InputFile,
+    options: &ImportOptions,
+    mapper: &mut RowMapper<'_>,
+) -> Result<()> {
+    let mapping = &options.mapping;
     let is_csv = file.format == Format::Csv;
     let delimiter = mapping.delimiter.unwrap_or(if is_csv { b',' } else { b'\t' });
     let is_quoted = mapping.quoting.map_or(delimiter != b'\t', |quoting| quoting == Quoting::Csv);
@@ -225,9 +230,10 @@ pub fn read_csv(file: &InputFile, mapping: &Mapping, mapper: &mut RowMapper<'_>)
         };
         // Skipping it would put the values of all later rows into the wrong fields.
         ensure!(
-            !is_reordered_header(&record, header),
+            !is_reordered_header(&record, header)
+                || (options.accept_header_permutations && !text.starts_with(BYTE_ORDER_MARK)),
             "line {line}: the row is a header with another order of the columns; \
-             pass joined files one by one"
+             pass joined files one by one, or --accept-header-permutations if the row is data"
         );
         if let Err(cause) = dialect.check_row(text, &record, header) {
             mapper.chunks.add_bad_row(line, cause)?;

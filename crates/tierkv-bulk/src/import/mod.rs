@@ -44,8 +44,8 @@ use self::ingest::RowEncoder;
 pub use self::ingest::{BulkOptions, ingest_files};
 use self::inputs::{InputFile, open_inputs};
 pub use self::migration::{Comparison, Migration, MigrationOptions};
+use self::options::Format;
 pub use self::options::ImportOptions;
-use self::options::{Format, Mapping};
 use self::sender::Sender;
 pub use self::staging::StagedSources;
 use self::state::{ImportId, ImportState, Target};
@@ -57,11 +57,12 @@ use crate::slot_owners::Connect;
 const ABANDONED_MESSAGE: &str =
     "nothing was imported; a new import would replace the writes before its own start";
 
-fn read_file(file: &InputFile, mapping: &Mapping, mapper: &mut RowMapper<'_>) -> Result<()> {
+fn read_file(file: &InputFile, options: &ImportOptions, mapper: &mut RowMapper<'_>) -> Result<()> {
+    let mapping = &options.mapping;
     file.check_unchanged()?;
     match file.format {
         Format::Parquet => parquet_source::read_parquet(file, mapping, mapper),
-        Format::Csv | Format::Tsv => csv_source::read_csv(file, mapping, mapper),
+        Format::Csv | Format::Tsv => csv_source::read_csv(file, options, mapper),
         Format::Jsonl => json_source::read_json_lines(file, mapping, mapper),
     }?;
     file.check_unchanged()
@@ -87,7 +88,7 @@ fn read_chunks(
             files.iter().enumerate().try_for_each(|(file_index, file)| {
                 mapper.chunks.start_file(file_index, file.content_length, file.source_time_ms);
                 mapper.chunks.set_source_batch(file.snapshot);
-                read_file(file, &options.mapping, &mut mapper)
+                read_file(file, options, &mut mapper)
                     .with_context(|| format!("cannot import {}", file.path.display()))
             })?;
             mapper.chunks.finish_chunk()

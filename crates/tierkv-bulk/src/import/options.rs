@@ -91,6 +91,10 @@ pub struct ImportOptions {
     /// Import an export without a manifest, as tierkv 0.1.0 wrote. Missing or damaged files go unnoticed
     #[arg(long)]
     pub(super) accept_unverified_export: bool,
+    /// Import a CSV or TSV row that has the header's names in another order [default: stop, because it
+    /// may be the header of a joined file]
+    #[arg(long)]
+    pub(super) accept_header_permutations: bool,
     /// Records the progress, so that the same command resumes an interrupted import
     #[arg(long, value_name = "FILE", default_value = "tierkv-import-state.json")]
     pub(super) state_file: PathBuf,

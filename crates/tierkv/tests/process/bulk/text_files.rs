@@ -164,3 +164,16 @@ fn malformed_utf_16_is_refused() {
     fixture.run_import("rows.csv");
     fixture.assert_hash("a", "v=\u{1f600}");
 }
+
+#[test]
+fn permutation_of_the_header_is_imported_only_with_its_option() {
+    let fixture = Fixture::start();
+    let option = "--accept-header-permutations";
+    let arguments = format!("rows.csv --key-column 0 {option}");
+    fixture.write_file("rows.csv", "0,1\n\u{feff}1,0\n");
+    fixture.assert_import_fails(&arguments, "line 2: the row is a header with another order");
+    fixture.write_file("rows.csv", "0,1\n1,0\n2,0\n");
+    fixture.assert_import_fails("rows.csv --key-column 0", option);
+    assert_eq!(fixture.run_import(&arguments), format_summary(2, 0, 0));
+    fixture.assert_hash("1", "1=0");
+}
