@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tierkv_server::{Port, ServerConfig};
-use tierkv_store::Latency;
+use tierkv_store::{Fault, FaultRule, Latency};
 use tokio::time::sleep;
 
 use crate::client::Client;
@@ -276,4 +276,41 @@ async fn forwarded_loads_of_many_connections_stay_within_the_client_buffers() {
         let buffer_bytes = node.server.get_statistics().client_buffer_bytes;
         assert!(buffer_bytes < 24 << 20, "the replies exceeded the client buffers: {buffer_bytes}");
     }
+}
+
+/// Each client reads 4 MB through `entry`, and writes the slot of each row after its read.
+async fn check_read_write_pipelines(deployment: &Deployment, entry: &Node, client_count: usize) {
+    let (mut writer, mut commands) = (entry.connect_to_port(Port::Proxy), Vec::new());
+    let rows = Vec::from_iter((0..80).map(|index| format!("SETRANGE {index} 50000 x")));
+    writer.run_pipeline(&rows).await;
+    for index in 0..rows.len() {
+        commands.extend([format!("GET {index}"), format!("INCR {{{index}}}count")]);
+    }
+    deployment.backend.set_faults([FaultRule::new(Fault::Latency(Duration::from_millis(100)))]);
+    let mut clients = Vec::from_iter((0..client_count).map(|_| entry.connect_to_port(Port::Proxy)));
+    let pipelines = clients.iter_mut().map(|client| client.run_pipeline(&commands));
+    let replies = futures::future::join_all(pipelines).await;
+    assert_eq!(replies.iter().flatten().find(|reply| reply.starts_with('-')), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_behind_postponed_reads_get_their_whole_wait_for_an_owner() {
+    let mut deployment = Deployment::default();
+    deployment.server_config.client_buffer_bytes = 8 << 20;
+    let [entry, other] = deployment.start_nodes().await;
+    let drain = async {
+        sleep(Duration::from_millis(2500)).await;
+        other.cluster.drain().await.unwrap();
+    };
+    tokio::join!(check_read_write_pipelines(&deployment, &entry, 16), drain);
+}
+
+/// Known issue: journal/bugs/read-window-fails-writes.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "-UNAVAILABLE")]
+async fn writes_behind_postponed_reads_succeed_on_many_connections() {
+    let mut deployment = Deployment::default();
+    deployment.server_config.client_buffer_bytes = 32 << 20;
+    let [node] = deployment.start_nodes().await;
+    check_read_write_pipelines(&deployment, &node, 100).await;
 }

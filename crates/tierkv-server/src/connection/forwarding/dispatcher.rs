@@ -578,6 +578,17 @@ impl Dispatcher {
         is_slot_postponed
     }
 
+    /// Gives the writes behind a postponed read of `slot` their whole wait for an owner from `now`.
+    /// `write_timeout` still limits their age.
+    fn restart_postponed_holds(&mut self, slot: u16, now: Instant) {
+        let mut parts = self.queues.list_waiting_commands(slot);
+        if parts.next().is_some_and(|first| first.is_postponed) {
+            parts
+                .filter(|part| part.is_write())
+                .for_each(|part| part.hold_deadline = now + HOLD_TIMEOUT);
+        }
+    }
+
     fn send_ready_slots(
         &mut self,
         replies: &mut ReplyQueue,
@@ -598,6 +609,9 @@ impl Dispatcher {
             let end_sequence = self.get_read_limit(slot, window);
             if end_sequence < u64::MAX && self.postpone_reads(slot, end_sequence, replies) {
                 continue;
+            }
+            if !has_found_no_owner {
+                self.restart_postponed_holds(slot, now);
             }
             let namespace = worker.server.slot_map.get_namespace(slot);
             let epoch = worker.server.links.get_epoch(namespace);
