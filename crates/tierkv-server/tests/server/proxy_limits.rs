@@ -314,3 +314,28 @@ async fn writes_behind_postponed_reads_succeed_on_many_connections() {
     let [node] = deployment.start_nodes().await;
     check_read_write_pipelines(&deployment, &node, 100).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn read_window_does_not_separate_writes_from_their_expiries() {
+    const ROW_COUNT: usize = 80;
+    let mut deployment = Deployment::default();
+    deployment.server_config.client_buffer_bytes = 32 << 20;
+    let [node] = deployment.start_nodes().await;
+    let rows = Vec::from_iter((0..ROW_COUNT).map(|row| format!("SETRANGE {row} 50000 x")));
+    node.connect().run_pipeline(&rows).await;
+    deployment.backend.set_faults([FaultRule::new(Fault::Latency(Duration::from_millis(100)))]);
+    let run_client = async |index: usize| {
+        let mut client = node.connect_to_port(Port::Proxy);
+        client
+            .send(&Vec::from_iter((0..ROW_COUNT).map(|row| format!("INCR {{{row}}}{index}"))))
+            .await;
+        sleep(Duration::from_millis(20)).await;
+        let create_pair = |row| [format!("GET {row}"), format!("EXPIRE {{{row}}}{index} 600")];
+        client.send(&Vec::from_iter((0..ROW_COUNT).flat_map(create_pair))).await;
+        for _ in 0..3 * ROW_COUNT {
+            let reply = client.receive().await;
+            assert!(reply == ":1" || reply.len() > 50_000, "{reply}");
+        }
+    };
+    futures::future::join_all((0..60).map(run_client)).await;
+}
