@@ -9,7 +9,9 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | open | K19 | [A failover takes over 2 s with 480 namespaces on three nodes and a link of 1 Gbit/s](slow-failover-with-many-namespaces.md) |
 | open | K20 | [A rolling restart and growth fail a few writes](planned-moves-fail-writes.md) |
 | open | K21 | [A cluster of 1,000 nodes never became stable](thousand-nodes-are-unstable.md) |
-| open | q-clients-2 | [A large batch of redirected writes fails in part](large-redirected-batch-fails.md) |
+| open | q-clients-2, q-clients-3 | [A large batch of redirected writes fails in part](large-redirected-batch-fails.md) |
+| open | q-clients-4 | [While a crashed node is not forgotten, a rolling restart fails ioredis writes of a shared key](old-crash-refuses-ioredis-writes.md) |
+| open | q-tools-6 | [Nodes of `6855737` that stop in an outage, and return upgraded, make erasure wait for an operator](upgrade-after-outage-delays-erasure.md) |
 | open | simulation-1599 | [Lost segments in dozens of runs stop the writes of their namespace](many-damaged-runs-stop-writes.md) |
 | open | t-clients-4 | [A read of a shared redis-py client can miss the delete before it in its pipeline](shared-redis-py-reads-before-its-write.md) |
 | open | test-clients-5 | [With `scaleReads: "slave"`, an ioredis pipeline that starts with a read gets `UNAVAILABLE` for its writes](ioredis-pipeline-on-replica-port.md) |
@@ -21,6 +23,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | open | x-clients-5, x-clients-7 | [A split redis-py pipeline that is slow to send can undo its `DEL`](slow-split-pipeline-outlasts-order-check.md) |
 | open | x-core-5b | [On the endpoint, the read of a silent owner can fail after 2.9 s beside large replies](late-read-error-beside-large-replies.md) |
 | open | y-clients-3 | [A GLIDE write gets `UNAVAILABLE` if its namespace returns to a node within 5 s](glide-write-fails-after-two-moves.md) |
+| open | z-tools-2b | [After a restore without `nodes/`, forgetting a damaged registration can make `ERASURE` say `complete`](forget-of-damaged-registration-ends-wait.md) |
 | partly fixed | clients-3, test-python-1, test-python-2, test-python-5, test-python-6 | [One task's flush took the failure of another task's write](flush-takes-other-error.md) |
 | partly fixed | cluster-7 | [Nodes that were cut off took namespaces from healthy ones](cut-off-nodes-take-namespaces.md) |
 | partly fixed | K10, test-damage-1, test-damage-2, t-clients-13 | [After a crash, GLIDE and ioredis send a transaction without its `WATCH`](clients-lose-watch-after-crash.md) |
@@ -32,6 +35,8 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | partly fixed | K7 | [A paused or cut-off node served deleted values after `node forget` or `repair --apply`](forgotten-node-serves-stale-reads.md) |
 | partly fixed | K9 | [A manifest that is lost with its log, or an old one put back over a claim, undoes writes](restored-manifest-undoes-writes.md) |
 | partly fixed | operator-8, tiers-2 | [A restore test with a node's usual cache directory later blocked the live cluster](rollback-guard-shared-with-copy.md) |
+| partly fixed | q-core-2 | [With exhausted client buffers, the endpoint fails pipelines that read and then write a slot](read-window-fails-writes.md) |
+| partly fixed | q-core-3 | [With exhausted client buffers, the endpoint refused the `EXPIRE` of an applied write](read-window-separates-expiry.md) |
 | partly fixed | slow-prefix | [Slow log uploads of some namespaces fail writes to the node's other namespaces](slow-namespace-delays-stream.md) |
 | partly fixed | t-clients-11, g-server-1 | [In an outage, a node closed a connection inside a long pipeline, and redis-py doubled its increments](expired-write-closes-inside-pipeline.md) |
 | partly fixed | t-clients-5, g-server-2, g-server-3 | [The health check of redis-py lost its `WATCH`](health-check-loses-watch.md) |
@@ -185,6 +190,11 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | order-check-1 | [In a rolling restart, the pipeline of a redis-py client with one thread got `UNAVAILABLE`](order-check-counts-redirected-writes.md) |
 | fixed | q-clients-1 | [After a crash, the write behind `ONCE` or `ERASE` in a redirected ioredis pipeline failed](ioredis-write-fails-behind-extension.md) |
 | fixed | q-core-1 | [In an outage, a cached read on the endpoint waited for the commit of a later write](read-waits-for-later-write-in-outage.md) |
+| fixed | q-tools-1 | [A plain import that was killed after its last row wrote all rows again](plain-import-killed-after-last-row.md) |
+| fixed | q-tools-2 | [A restart or an outage before its first row ended a plain import](plain-import-ends-on-outage-before-first-row.md) |
+| fixed | q-tools-3 | [A CSV file with a permutation of its header as a row could not be imported](import-refuses-permutation-of-header.md) |
+| fixed | q-tools-4 | [The exact restore of a new export exited with status 1 after an upgrade](exact-restore-fails-after-upgrade.md) |
+| fixed | q-tools-5 | [A plain import withheld the rows whose keys another import wrote during its start](plain-import-withholds-rows-beside-another.md) |
 | fixed | reading-1 | [A state file of an earlier release was refused with a misleading cause](import-state-of-earlier-release.md) |
 | fixed | reading-2 | [A takeover discarded the commit times of a stream](takeover-discards-commit-times.md) |
 | fixed | server-1 | [A key whose TTL was renewed twice read as expired, and then returned](twice-renewed-key-reads-as-expired.md) |
@@ -348,3 +358,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | z-clients-4 | [On the endpoint, a long pipeline waited again and again for a missing owner](large-replies-renew-failed-hold.md) |
 | fixed | z-clients-5 | [A node that had just returned redirected ioredis writes without the order check](ioredis-redirect-is-not-reported.md) |
 | fixed | z-core-1 | [On the endpoint, an `EXPIRE` at the end of a long pipeline failed the reads before it](expiry-fails-reads-of-long-pipeline.md) |
+| fixed | z-tools-1 | [Without a clean cutover, the migration floor covered only the first hidden delete](migration-floor-misses-later-deletes.md) |
+| fixed | z-tools-2 | [A node that replaced its damaged registration lost the wait for unregistered caches](damaged-registration-loses-unregistered-caches.md) |
+| fixed | z-tools-3 | [After a restore, a forgotten node hid the loss of the other registrations](forgotten-node-hides-lost-registrations.md) |
+| fixed | z-tools-4 | [The import of another file adopted the job of an import that was killed before its first row](plain-import-adopts-job-of-other-sources.md) |

@@ -20,3 +20,7 @@ The owner records at most 65,536 redirects, and 8,192 of one key; the test excee
 None was built. An unlimited wait is unsafe: the owner remembers a direct write for 5 s, so a later report would miss it. It would also leave the owner's limits. Without the check, which `6855737` does not apply to ioredis, deleted keys return.
 
 Send the failed writes again, or use the endpoint.
+
+## Cost
+
+None.

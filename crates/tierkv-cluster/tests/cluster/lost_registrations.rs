@@ -1,6 +1,7 @@
 //! Erasure after a restore that has deleted `nodes/`, or has replaced it by an older copy.
 
 use futures::future::join_all;
+use tierkv_cache::CacheDirectory;
 use tierkv_cluster::{ClusterConfig, forget_former_caches};
 use tokio::time::sleep;
 
@@ -260,4 +261,36 @@ async fn erasure_waits_for_a_directory_that_a_node_used_only_after_the_copy() {
         cluster.wait_until_converged().await;
         assert!(!does_erasure_complete(&cluster).await, "order: {order:?}");
     }
+}
+
+/// Stops all nodes in an outage, and restarts them with the first `field_count` fields of each known node.
+async fn check_erasure_after_stop_in_outage(field_count: usize) {
+    let cluster = start_cluster(2).await;
+    sleep(5 * SECOND).await;
+    cluster.start_store_outage();
+    shut_down_nodes(&cluster, 2).await;
+    cluster.backend.set_faults([]);
+    let state_name = format!("nodes-{:016x}", cluster.read_current_record().cluster_id);
+    for index in 0..2 {
+        let directory = CacheDirectory::open(&cluster.env, cluster.get_disk(index)).await.unwrap();
+        let state = directory.read_state(&state_name).await.unwrap().unwrap();
+        let fields = Vec::from_iter(state.split(|byte| *byte == b' ').take(field_count));
+        directory.write_state(&state_name, &fields.join(&b' ')).await.unwrap();
+        drop(directory);
+        cluster.start_node(index).await;
+    }
+    cluster.wait_until_converged().await;
+    assert!(does_erasure_complete(&cluster).await, "the erasure waits for a confirmation");
+}
+
+#[tokio::test(start_paused = true)]
+async fn erasure_needs_no_confirmation_after_a_stop_in_an_outage() {
+    check_erasure_after_stop_in_outage(usize::MAX).await;
+}
+
+/// Known issue: journal/bugs/upgrade-after-outage-delays-erasure.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the erasure waits for a confirmation")]
+async fn erasure_needs_no_confirmation_after_an_earlier_release_stops_in_an_outage() {
+    check_erasure_after_stop_in_outage(3).await;
 }

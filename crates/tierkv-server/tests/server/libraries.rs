@@ -336,6 +336,24 @@ async fn ioredis_write_beside_an_extension_fails_only_if_it_is_overtaken() {
     }
 }
 
+/// Known issue: journal/bugs/old-crash-refuses-ioredis-writes.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "-UNAVAILABLE writes to this key were sent to different nodes")]
+async fn redirected_ioredis_write_succeeds_on_nodes_that_start_long_after_a_crash() {
+    let deployment = Deployment::default();
+    let [crashed, nodes @ ..] = deployment.start_nodes::<3>().await;
+    disconnect_node(&deployment, &crashed, &nodes);
+    let addresses = [8003, 8004].map(|port| ([127, 0, 0, 1], port).into());
+    deployment.network.partition(&[crashed.peer_address], &addresses);
+    sleep(Duration::from_secs(140)).await;
+    let (owner, other) = (deployment.start_node(3).await, deployment.start_node(4).await);
+    sleep(Duration::from_secs(30)).await;
+    let [first, second] = [1, 2].map(|value| format!("SET {} {value}", owner.find_owned_key()));
+    assert_eq!(connect_as(&owner, "ioredis").await.call(&first).await, "+OK");
+    connect_as(&other, "ioredis").await.check_pipeline(&[(&second, "-MOVED")]).await;
+    connect_as(&owner, "ioredis").await.check_pipeline(&[(&second, "+OK")]).await;
+}
+
 /// Known issue: journal/bugs/large-redirected-batch-fails.md
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "did not accept a redirect")]
