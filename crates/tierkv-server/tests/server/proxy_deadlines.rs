@@ -292,8 +292,9 @@ async fn pipeline_with_large_replies_waits_once_for_a_missing_owner() {
     assert!(start_time.elapsed() < Duration::from_secs(3), "{:?}", start_time.elapsed());
 }
 
-#[tokio::test(start_paused = true)]
-async fn cached_read_behind_a_refused_write_does_not_wait_for_a_later_write() {
+/// In an outage, one slot gets a write, a write that is refused, a cached read and `later_writes` 0.5 s after
+/// it, and a last write.
+async fn check_cached_read_behind_refused_write(later_writes: &[&str]) {
     let deployment = Deployment::default();
     let [node] = deployment.start_nodes().await;
     let mut client = node.connect_to_port(Port::Proxy);
@@ -303,10 +304,40 @@ async fn cached_read_behind_a_refused_write_does_not_wait_for_a_later_write() {
     client.send(&["SET {cached}first 1"]).await;
     sleep(Duration::from_millis(100)).await;
     client.send(&["SET {cached}refused 1", "GET cached"]).await;
-    sleep(Duration::from_millis(2800)).await;
+    sleep(Duration::from_millis(500)).await;
+    client.send(later_writes).await;
+    sleep(Duration::from_millis(2300)).await;
     client.send(&["SET {cached}last 1"]).await;
     let replies = client.receive_replies(3).await;
     assert!(replies[1].starts_with("-UNAVAILABLE") && replies[2] == "$1", "{replies:?}");
-    assert!(start_time.elapsed() < Duration::from_secs(5), "{:?}", start_time.elapsed());
+    assert!(
+        start_time.elapsed() < Duration::from_secs(5),
+        "the read took {:?}",
+        start_time.elapsed()
+    );
     assert!(client.receive_replies(1).await[0].starts_with("-INDETERMINATE"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn cached_read_behind_a_refused_write_does_not_wait_for_a_later_write() {
+    check_cached_read_behind_refused_write(&[]).await;
+    check_cached_read_behind_refused_write(&["SET {cached}old 1"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_write_behind_a_refused_write_does_not_wait_for_a_cold_read() {
+    let deployment = create_cold_deployment();
+    let [node] = deployment.start_nodes().await;
+    let mut client = node.connect_to_port(Port::Proxy);
+    client.call("SETRANGE cold 100000 x").await;
+    sleep(Duration::from_secs(5)).await;
+    deployment.backend.set_faults([FaultRule::new(Fault::Timeout)]);
+    client.send(&["SET {cold}first 1"]).await;
+    sleep(Duration::from_millis(100)).await;
+    client.send(&["SET {cold}refused 1", "GET cold"]).await;
+    sleep(Duration::from_millis(500)).await;
+    client.send(&["SET {cold}old 1"]).await;
+    let replies = client.receive_replies(4).await;
+    assert!(replies[3].starts_with("-INDETERMINATE"), "{replies:?}");
+    assert_eq!(client.call("PING").await, "+PONG");
 }

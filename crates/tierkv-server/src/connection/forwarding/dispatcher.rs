@@ -648,7 +648,12 @@ impl Dispatcher {
                 }
             }
             // A refusal can leave reads in front, whose response must not wait for a later write.
-            if let Some(index @ 1..) = group.iter().position(Part::is_write) {
+            // A write that could expire behind them stays, and its own deadline limits their wait.
+            let read_deadline = now + worker.server.config.read_timeout.get();
+            if let Some(index @ 1..) = group.iter().position(Part::is_write)
+                && let Some(write) = &group[index].write
+                && read_deadline < write.arrival.time + write_timeout * 5 / 6
+            {
                 group.drain(index..).rev().for_each(|part| self.queues.restore_command(slot, part));
             }
             // A queued message cannot be withdrawn, so a repeated one must not wait for a late connection.
