@@ -35,6 +35,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | partly fixed | K7 | [A paused or cut-off node served deleted values after `node forget` or `repair --apply`](forgotten-node-serves-stale-reads.md) |
 | partly fixed | K9 | [A manifest that is lost with its log, or an old one put back over a claim, undoes writes](restored-manifest-undoes-writes.md) |
 | partly fixed | operator-8, tiers-2 | [A restore test with a node's usual cache directory later blocked the live cluster](rollback-guard-shared-with-copy.md) |
+| partly fixed | p-serving-1 | [After a crash, a GLIDE pipeline that repeats a write restored its deleted key](equal-glide-write-passes-as-resend.md) |
 | partly fixed | q-core-2 | [With exhausted client buffers, the endpoint fails pipelines that read and then write a slot](read-window-fails-writes.md) |
 | partly fixed | q-core-3 | [With exhausted client buffers, the endpoint refused the `EXPIRE` of an applied write](read-window-separates-expiry.md) |
 | partly fixed | slow-prefix | [Slow log uploads of some namespaces fail writes to the node's other namespaces](slow-namespace-delays-stream.md) |
@@ -188,6 +189,8 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | operator-7 | [A torn newest manifest blocked a namespace while `verify` passed and `repair` did nothing](torn-manifest-is-not-repaired.md) |
 | fixed | operator-9 | [One node's flags relaxed the cluster's default erasure deadline and retention](node-relaxes-default-settings.md) |
 | fixed | order-check-1 | [In a rolling restart, the pipeline of a redis-py client with one thread got `UNAVAILABLE`](order-check-counts-redirected-writes.md) |
+| fixed | p-serving-2 | [After a crash, many concurrent ioredis `ERASE` and `ONCE` calls failed](ioredis-extension-fails-with-its-report.md) |
+| fixed | p-serving-3 | [In a store stall, a write behind an uncached read expired and closed its endpoint connection](write-expires-behind-cold-read.md) |
 | fixed | q-clients-1 | [After a crash, the write behind `ONCE` or `ERASE` in a redirected ioredis pipeline failed](ioredis-write-fails-behind-extension.md) |
 | fixed | q-core-1 | [In an outage, a cached read on the endpoint waited for the commit of a later write](read-waits-for-later-write-in-outage.md) |
 | fixed | q-tools-1 | [A plain import that was killed after its last row wrote all rows again](plain-import-killed-after-last-row.md) |

@@ -15,7 +15,7 @@ With a stale slot map, the `EXPIRE` behind a `ONCE` got `UNAVAILABLE`, although 
 
 ## Fix
 
-Their redirects are reported like any other. Only the refusal is left out.
+Their redirects are reported like any other. Only the refusal is left out, [also if the report fails](ioredis-extension-fails-with-its-report.md).
 
 ## Cost
 

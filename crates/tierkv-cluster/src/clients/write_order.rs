@@ -1,7 +1,7 @@
 //! Detects a redirected write that would run out of order. See `journal/client-retries.md`.
 //!
 //! While its slot map names a crashed node, Valkey GLIDE sends each command of a pipeline to a random
-//! node, and resends the redirected ones in any order. So a node tells the owner of each such write
+//! node, and resends the nodes' parts in any order. So a node tells the owner of each such write
 //! before it redirects it. The owner refuses the resent write if another write of its key came
 //! through a different node. The redirect has corrected the client's map, so a retry is in order.
 //! Threads that share a redis-py client split a pipeline in the same way, in any move. redis-py
@@ -51,7 +51,7 @@ type Source = Option<NodeKey>;
 #[derive(Clone, Copy)]
 pub struct WriteArrival {
     pub is_increment: bool,
-    /// This node does not run the write.
+    /// This node does not run the write, and need not remember it if it becomes the owner.
     pub is_refused: bool,
     /// The client resends redirected writes one at a time, in the pipeline's order.
     pub has_ordered_resends: bool,
@@ -389,7 +389,7 @@ impl RecentWrites {
                 let has_conflict =
                     if has_ordered_resends { resent.has_direct_write } else { resent.is_unordered };
                 is_unordered |= has_conflict && (!is_increment || has_replacement);
-            } else if is_refused && write.client_id.is_some() {
+            } else if is_refused {
                 continue;
             } else if self.keys.len() < MAX_TRACKED_KEY_COUNT || self.keys.contains_key(position) {
                 self.record_write(*position, None, now);

@@ -59,9 +59,9 @@ impl Library {
         self == Self::RedisPy
     }
 
-    /// Returns whether its resends arrive in the pipeline's order, unless a connection is lost.
-    pub fn starts_resends_in_order(self) -> bool {
-        self.resends_in_order() || self == Self::IoRedis
+    /// Returns whether a pipeline's first attempt can reach several nodes that all redirect it.
+    pub fn splits_among_random_nodes(self) -> bool {
+        self == Self::Glide
     }
 
     /// Returns whether it does not know the key of `command`, so that a redirect shows no split pipeline.

@@ -39,23 +39,22 @@ impl Session {
             Routing::Refused(failure) => Some(failure),
         };
         let sequence = self.replies.get_next_sequence();
-        let client_id = self.library.starts_resends_in_order().then_some(self.client_id);
+        let client_id = Some(self.client_id);
         let has_ordered_resends = self.library.resends_in_order();
         let summary = summarize_write(&worker.server, request);
         let write = WriteSummary { client_id, sequence, has_ordered_resends, ..summary };
         let label = CommandLabel::new(request, Some(slot));
         let arrival = WriteArrival {
             is_increment: WriteKind::from_command(request.command.id) == WriteKind::Increment,
-            is_refused: failure.is_some(),
+            is_refused: failure.is_some() && !self.library.splits_among_random_nodes(),
             has_ordered_resends,
         };
+        let is_exempt = self.library.sends_to_any_node(request.command.id);
         match failure {
             None if self.order_checked_sequence == Some(sequence) => {
                 return self.start_other_command(request);
             }
-            _ if !support.is_write_in_order(&write, arrival)
-                && !self.library.sends_to_any_node(request.command.id) =>
-            {
+            _ if !support.is_write_in_order(&write, arrival) && !is_exempt => {
                 self.replies.push_failure(label, Failure::unavailable(UNORDERED_WRITE_ERROR));
             }
             None => {
@@ -73,7 +72,7 @@ impl Session {
                 // The router already knows this redirect, as it does that of an immediate reply.
                 let (condition, report) = (
                     ReleaseCondition::Immediate,
-                    report_redirect(worker, namespace, write, redirect),
+                    report_redirect(worker, namespace, write, redirect, is_exempt),
                 );
                 self.replies.push_operation_with_condition(label, condition, cost, report);
             }
@@ -99,12 +98,14 @@ async fn report_redirect(
     namespace: NamespaceId,
     write: WriteSummary,
     redirect: Redirect,
+    is_exempt: bool,
 ) -> OperationResult {
     let support = worker.server.cluster.get_client_support();
     // The owner's transfer has the write if the report precedes it, and otherwise precedes the reply.
     if let Redirect::Moved(address) | Redirect::StaleMoved(address) = &redirect
         && !(support.report_redirected_write(address, &write).await
             && support.record_redirect_in_move(namespace, &write))
+        && !is_exempt
     {
         return Err(match redirect {
             // It is withheld too, which makes the client pause and so ends the repetition.

@@ -336,6 +336,44 @@ async fn ioredis_write_beside_an_extension_fails_only_if_it_is_overtaken() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn direct_glide_write_that_equals_a_later_redirected_one_overtakes_the_earlier_ones() {
+    let deployment = Deployment::default();
+    let ([owner, other], tag) = start_nodes_with_crash(&deployment).await;
+    for is_split in [false, true] {
+        let [delete, increment] = ["DEL", "INCR"].map(|name| format!("{name} {tag}{is_split}"));
+        let redirects = [(&*delete, "-MOVED"), (&increment, "-MOVED")];
+        connect_as(&other, "GlidePy").await.check_pipeline(&redirects).await;
+        let steps = match is_split {
+            true => [(&*increment, ":1"), (&delete, "-UNAVAILABLE")],
+            false => [(&*delete, ":0"), (&increment, ":1")],
+        };
+        connect_as(&owner, "GlidePy").await.check_pipeline(&steps).await;
+    }
+}
+
+/// Known issue: journal/bugs/equal-glide-write-passes-as-resend.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "+OK, not -UNAVAILABLE")]
+async fn direct_glide_write_that_equals_the_first_redirected_one_is_no_resend() {
+    let deployment = Deployment::default();
+    let ([owner, other], key) = start_nodes_with_crash(&deployment).await;
+    let (write, delete) = (format!("SET {key} 1"), format!("DEL {key}"));
+    connect_as(&other, "GlidePy").await.check_pipeline(&[(&write, "-MOVED")]).await;
+    let steps = [(&*write, "+OK"), (&delete, ":1"), (&write, "-UNAVAILABLE")];
+    connect_as(&owner, "GlidePy").await.check_steps(false, &steps).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn extension_of_ioredis_is_redirected_although_its_report_fails() {
+    let deployment = Deployment::default();
+    let ([_owner, other], key) = start_nodes_with_crash(&deployment).await;
+    let erasures = vec![format!("ERASE {key}"); 9000];
+    for reply in connect_as(&other, "ioredis").await.run_pipeline(&erasures).await {
+        assert!(reply.starts_with("-MOVED"), "{reply}");
+    }
+}
+
 /// Known issue: journal/bugs/old-crash-refuses-ioredis-writes.md
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "-UNAVAILABLE writes to this key were sent to different nodes")]

@@ -1,0 +1,25 @@
+# After a crash, a GLIDE pipeline that repeats a write restored its deleted key
+
+- ID: p-serving-1
+- State: partly fixed
+- Found by: an independent model tester of the fixes
+- Test: `direct_glide_write_that_equals_a_later_redirected_one_overtakes_the_earlier_ones` and the expected failure `direct_glide_write_that_equals_the_first_redirected_one_is_no_resend` in `crates/tierkv-server/tests/server/libraries.rs`
+
+## Symptom
+
+`DEL`, `SET`, `SET`, `DEL` left 6 of 600 keys set, and `DEL`, `INCR`, `INCR` left 9 of 600 counters at 1. No command had failed.
+
+## Cause
+
+[As for redis-py](equal-direct-write-passes-as-resend.md), the owner took a direct write for the resend of an equal one.
+
+## Fix
+
+GLIDE's reports name the connection and the write's index too, so a write that arrives before its turn makes the earlier ones fail. Then none of 3,600 such keys was wrong without an error.
+
+No rule at the owner covers a direct part that starts with the same writes as the redirected part, for the reason given for redis-py.
+In 12,052 random pipelines through 18 crashes, one key had a wrong final value without an error, and its replies fit that case.
+
+## Cost
+
+After a crash, a redirected GLIDE write gets `UNAVAILABLE` if a later one of its key and connection is resent first.
