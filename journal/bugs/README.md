@@ -9,6 +9,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | open | K19 | [A failover takes over 2 s with 480 namespaces on three nodes and a link of 1 Gbit/s](slow-failover-with-many-namespaces.md) |
 | open | K20 | [A rolling restart and growth fail a few writes](planned-moves-fail-writes.md) |
 | open | K21 | [A cluster of 1,000 nodes never became stable](thousand-nodes-are-unstable.md) |
+| open | p-serving-4 | [After a crash, an ioredis pipeline that repeats a write can restore its deleted key](equal-ioredis-write-undoes-delete.md) |
 | open | q-clients-2, q-clients-3 | [A large batch of redirected writes fails in part](large-redirected-batch-fails.md) |
 | open | q-clients-4 | [While a crashed node is not forgotten, a rolling restart fails ioredis writes of a shared key](old-crash-refuses-ioredis-writes.md) |
 | open | q-tools-6 | [Nodes of `6855737` that stop in an outage, and return upgraded, make erasure wait for an operator](upgrade-after-outage-delays-erasure.md) |

@@ -352,16 +352,27 @@ async fn direct_glide_write_that_equals_a_later_redirected_one_overtakes_the_ear
     }
 }
 
+async fn check_repeated_first_write(library_name: &str) {
+    let deployment = Deployment::default();
+    let ([owner, other], key) = start_nodes_with_crash(&deployment).await;
+    let (write, delete) = (format!("SET {key} 1"), format!("DEL {key}"));
+    connect_as(&other, library_name).await.check_pipeline(&[(&write, "-MOVED")]).await;
+    let steps = [(&*write, "+OK"), (&delete, ":1"), (&write, "-UNAVAILABLE")];
+    connect_as(&owner, library_name).await.check_steps(false, &steps).await;
+}
+
 /// Known issue: journal/bugs/equal-glide-write-passes-as-resend.md
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "+OK, not -UNAVAILABLE")]
 async fn direct_glide_write_that_equals_the_first_redirected_one_is_no_resend() {
-    let deployment = Deployment::default();
-    let ([owner, other], key) = start_nodes_with_crash(&deployment).await;
-    let (write, delete) = (format!("SET {key} 1"), format!("DEL {key}"));
-    connect_as(&other, "GlidePy").await.check_pipeline(&[(&write, "-MOVED")]).await;
-    let steps = [(&*write, "+OK"), (&delete, ":1"), (&write, "-UNAVAILABLE")];
-    connect_as(&owner, "GlidePy").await.check_steps(false, &steps).await;
+    check_repeated_first_write("GlidePy").await;
+}
+
+/// Known issue: journal/bugs/equal-ioredis-write-undoes-delete.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "+OK, not -UNAVAILABLE")]
+async fn direct_ioredis_write_that_equals_the_first_redirected_one_is_no_resend() {
+    check_repeated_first_write("ioredis").await;
 }
 
 #[tokio::test(start_paused = true)]
