@@ -262,15 +262,24 @@ impl Ledger {
         });
     }
 
-    /// A hidden delete applies to an older source once its row has applied, and to a later copy of
-    /// the cluster from the second raise on. To bound the states, the phases exclude clients' writes,
-    /// and beside those a whole migration is one step.
+    /// A hidden delete applies to every source from the raise after its row on. If a raise precedes the
+    /// row, it applies to an older source once the row has. To bound the states, the phases exclude
+    /// clients' writes, and beside those a whole migration is one step.
     fn add_migration_steps(&self, steps: &mut Steps<'_, State>) {
         use MigrationPhase::*;
         if steps.state.migration_phase == Idle && steps.state.migration_floor == 0 {
             steps.add(ENVIRONMENT, "a migration misses a delete", |state| {
                 self.finish_migration(state)
             });
+        }
+        if let EventReceived { is_floor_raised: false, .. } = steps.state.migration_phase {
+            steps.add(
+                ENVIRONMENT,
+                "the migration applies the row during the rate limit",
+                |state| {
+                    (state.is_present, state.migration_phase) = (false, RowApplied);
+                },
+            );
         }
         match steps.state.migration_phase {
             Idle if steps.state.write_count > 0 => {}

@@ -32,16 +32,6 @@ struct Events {
 }
 
 impl Events {
-    /// Returns whether the change of a key can include a delete that these events do not show.
-    /// An expiry event can stand for a time in the past, and `hdel` for any number of fields.
-    fn is_ambiguous(self, are_events_enabled: bool) -> bool {
-        !self.is_deleted
-            && (self.is_expired
-                || self.has_expired_field
-                || self.field_delete_count > 0
-                || !are_events_enabled)
-    }
-
     fn merge_with(self, other: Self) -> Self {
         Self {
             is_deleted: self.is_deleted || other.is_deleted,
@@ -60,7 +50,7 @@ pub struct Removals {
     pub is_evicted: bool,
     /// The key has expired and exists again, so its earlier copy must be removed first.
     pub is_recreated: bool,
-    /// The row may hide a delete, so the floor must rise before it applies.
+    /// The row may hide a delete, so the floor must rise.
     pub is_ambiguous: bool,
 }
 
@@ -70,12 +60,8 @@ pub struct ChangeFeed<'a> {
     /// The changes that precede the next read of their keys.
     taken_changes: BTreeMap<Vec<u8>, Events>,
     later_changes: BTreeMap<Vec<u8>, Events>,
-    /// The ambiguous changes that wait for [`Self::take_ambiguous_keys`].
-    deferred_changes: BTreeMap<Vec<u8>, Events>,
     /// No further round follows, so no key is deferred.
     pub is_last_round: bool,
-    /// Unless it is set, [`Self::read_rows`] defers each key with ambiguous events.
-    pub includes_ambiguous_rows: bool,
     /// The key of the last message, if that was `hexpired`.
     field_expiry_key: Option<Vec<u8>>,
     /// Is present once the setting is known to enable the events.
@@ -143,9 +129,7 @@ impl<'a> ChangeFeed<'a> {
             prefix: prefix.into(),
             taken_changes: BTreeMap::new(),
             later_changes: BTreeMap::new(),
-            deferred_changes: BTreeMap::new(),
             is_last_round: false,
-            includes_ambiguous_rows: false,
             field_expiry_key: None,
             setting: None,
             has_received_delete: false,
@@ -204,45 +188,23 @@ impl<'a> ChangeFeed<'a> {
         Ok(self.taken_changes.keys().cloned().collect())
     }
 
-    /// Adds the deferred changes to the last [`Self::take_changed_keys`], and returns all of its keys
-    /// with ambiguous events.
-    pub fn take_ambiguous_keys(&mut self) -> Keys {
-        for (key, deferred) in std::mem::take(&mut self.deferred_changes) {
-            let taken = self.taken_changes.entry(key).or_default();
-            *taken = taken.merge_with(deferred);
-        }
-        (self.taken_changes.iter())
-            .filter(|(_, events)| events.is_ambiguous(self.setting.is_some()))
-            .map(|(key, _)| key.clone())
-            .collect()
-    }
-
-    fn must_defer_change(&self, events: Events) -> bool {
-        !self.includes_ambiguous_rows && events.is_ambiguous(self.setting.is_some())
-    }
-
     /// Reads `keys`, which belong to the last [`Self::take_changed_keys`], and classifies the removals
     /// that each row shows. It omits a row whose read may precede one of its removals, because that
     /// could be neither confirmed nor counted later; the next round has the key and its events again.
     pub fn read_rows(
         &mut self,
-        mut keys: Keys,
+        keys: &Keys,
         reader: &mut RowReader<'_>,
     ) -> Result<Vec<(Vec<u8>, Row, Removals)>> {
         self.receive_changes()?;
-        keys.retain(|key| {
-            let maps =
-                [&mut self.deferred_changes, &mut self.taken_changes, &mut self.later_changes];
-            let events = maps.into_iter().filter_map(|changes| changes.remove(key));
-            let Some(events) = events.reduce(Events::merge_with) else { return true };
-            let is_deferred = self.must_defer_change(events);
-            let changes =
-                if is_deferred { &mut self.deferred_changes } else { &mut self.taken_changes };
-            changes.insert(key.clone(), events);
-            !is_deferred
-        });
+        for key in keys {
+            if let Some(later) = self.later_changes.remove(key) {
+                let taken = self.taken_changes.entry(key.clone()).or_default();
+                *taken = taken.merge_with(later);
+            }
+        }
         let mut rows = Vec::with_capacity(keys.len());
-        reader.read_rows(&keys, |key, row| {
+        reader.read_rows(keys, |key, row| {
             rows.push((key.to_vec(), row));
             Ok(())
         })?;
@@ -256,19 +218,15 @@ impl<'a> ChangeFeed<'a> {
 
     /// Returns `None` if it defers `key` to the next round.
     fn take_removals(&mut self, key: &[u8], is_absent: bool) -> Option<Removals> {
-        let (taken, later) = (self.taken_changes.remove(key), self.later_changes.get_mut(key));
+        let (taken, later) = (self.taken_changes.get(key), self.later_changes.get_mut(key));
         let is_changed = taken.is_some() || later.is_some();
-        let mut events = taken.unwrap_or_default();
+        let mut events = taken.copied().unwrap_or_default();
         if let Some(later) = later.filter(|later| **later != Events::default()) {
             events = events.merge_with(*later);
             if !self.is_last_round {
                 *later = events;
                 return None;
             }
-        }
-        if is_changed && self.must_defer_change(events) {
-            self.deferred_changes.insert(key.to_vec(), events);
-            return None;
         }
         // Tracking also reports the keys of other databases, and can follow the event of its change.
         let may_lack_events = self.setting.is_none() && !self.has_received_delete;
@@ -286,7 +244,12 @@ impl<'a> ChangeFeed<'a> {
             }
             _ => MirroredDeletes::AllData { min_field_count: events.field_delete_count },
         };
-        let is_ambiguous = is_changed && events.is_ambiguous(self.setting.is_some());
+        // An expiry event can stand for a time in the past, and `hdel` for any number of fields.
+        let is_ambiguous = !events.is_deleted
+            && (events.is_expired
+                || events.has_expired_field
+                || events.field_delete_count > 0
+                || (is_changed && self.setting.is_none()));
         let is_recreated = events.is_expired && !is_absent;
         Some(Removals { deletes, is_evicted: events.is_evicted, is_recreated, is_ambiguous })
     }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Mutex;
+use std::thread::{Scope, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
@@ -15,54 +16,100 @@ use crate::slot_owners::OwnerMap;
 /// Each raised namespace costs two swaps, and delays the next raise by this much.
 const DELAY_PER_NAMESPACE: Duration = Duration::from_millis(50);
 const MAX_RAISE_DELAY: Duration = Duration::from_secs(5);
-/// A raise blocks the scan for several store round trips.
+/// A raise before a row blocks the scan for several store round trips.
 const MIN_RAISE_DELAY_IN_SCAN: Duration = Duration::from_secs(3);
 
-/// Raises the floors for the rows of one source node that may hide a delete: before such a row applies,
-/// and again afterwards, because an export of the cluster holds the deleted data until then.
-pub struct FloorScheduler {
+/// Raises the floors for the rows of one source node that may hide a delete: before such a row applies
+/// if the rate limit allows it, and always afterwards, because an export of the cluster holds the
+/// deleted data until then. No row waits for the rate limit: a later read could miss a deleted state.
+pub struct FloorScheduler<'scope, 'env> {
+    scope: &'scope Scope<'scope, 'env>,
+    owners: &'env OwnerMap<'env>,
     slot_map: SlotMap,
     /// The namespaces of such rows in the current round.
     current_namespaces: BTreeSet<NamespaceId>,
-    /// The namespaces of such rows in earlier rounds, until their second raise.
+    /// The namespaces of such rows in earlier rounds, until the raise after those rows starts.
     pending_namespaces: BTreeSet<NamespaceId>,
+    /// Returns the next `last_raise`.
+    background_raise: Option<ScopedJoinHandle<'scope, Result<(Instant, u32)>>>,
     /// The end of the last raise, and its namespace count.
     last_raise: Option<(Instant, u32)>,
+    pub is_scanning: bool,
 }
 
-impl FloorScheduler {
-    pub fn new(owners: &OwnerMap<'_>) -> Result<Self> {
+impl<'scope, 'env> FloorScheduler<'scope, 'env> {
+    pub fn new(scope: &'scope Scope<'scope, 'env>, owners: &'env OwnerMap<'env>) -> Result<Self> {
         Ok(Self {
+            scope,
+            owners,
             slot_map: fetch_slot_map(owners)?,
             current_namespaces: BTreeSet::new(),
             pending_namespaces: BTreeSet::new(),
+            background_raise: None,
             last_raise: None,
+            is_scanning: true,
         })
     }
 
     /// Returns whether the rate limit allows a raise.
-    pub fn is_raise_allowed(&self, is_scanning: bool) -> bool {
-        let min_delay = if is_scanning { MIN_RAISE_DELAY_IN_SCAN } else { Duration::ZERO };
-        self.last_raise.is_none_or(|(end_time, namespace_count)| {
-            let delay = DELAY_PER_NAMESPACE * namespace_count;
-            end_time.elapsed() >= delay.clamp(min_delay, MAX_RAISE_DELAY)
-        })
+    fn is_raise_allowed(&self) -> bool {
+        let min_delay = if self.is_scanning { MIN_RAISE_DELAY_IN_SCAN } else { Duration::ZERO };
+        self.background_raise.is_none()
+            && self.last_raise.is_none_or(|(end_time, namespace_count)| {
+                let delay = DELAY_PER_NAMESPACE * namespace_count;
+                end_time.elapsed() >= delay.clamp(min_delay, MAX_RAISE_DELAY)
+            })
     }
 
-    /// Raises the floors of `slots`, whose rows the current round applies next, and the pending ones.
-    pub fn raise_slot_floors(&mut self, owners: &OwnerMap<'_>, slots: BTreeSet<u16>) -> Result<()> {
-        let mut namespaces = std::mem::take(&mut self.pending_namespaces);
-        namespaces.extend(slots.iter().map(|slot| self.slot_map.get_namespace(*slot)));
+    /// Schedules a raise for `slots`, whose rows the current round applies next. It also raises their
+    /// floors now, if the rate limit allows it and no earlier row waits for a raise.
+    pub fn raise_slot_floors(&mut self, slots: BTreeSet<u16>) -> Result<()> {
+        if self.pending_namespaces.is_empty() && self.is_raise_allowed() {
+            self.start_raise(slots.iter().map(|slot| self.slot_map.get_namespace(*slot)).collect());
+            self.join_raise()?;
+        }
         self.schedule_raise(slots);
-        if !namespaces.is_empty() {
-            raise_namespace_floors(owners, self.slot_map, &namespaces)?;
-            self.last_raise = Some((Instant::now(), namespaces.len() as u32));
+        Ok(())
+    }
+
+    /// Starts to raise the pending floors if the rate limit allows it. It does not block.
+    pub fn poll_pending_floors(&mut self) -> Result<()> {
+        if self.background_raise.as_ref().is_some_and(ScopedJoinHandle::is_finished) {
+            self.join_raise()?;
+        }
+        if self.is_raise_allowed() {
+            self.start_pending_raise();
         }
         Ok(())
     }
 
-    pub fn raise_pending_floors(&mut self, owners: &OwnerMap<'_>) -> Result<()> {
-        self.raise_slot_floors(owners, BTreeSet::new())
+    /// Returns once the pending floors have risen. It ignores the rate limit.
+    pub fn raise_pending_floors(&mut self) -> Result<()> {
+        self.join_raise()?;
+        self.start_pending_raise();
+        self.join_raise()
+    }
+
+    fn start_pending_raise(&mut self) {
+        let namespaces = std::mem::take(&mut self.pending_namespaces);
+        if !namespaces.is_empty() {
+            self.start_raise(namespaces);
+        }
+    }
+
+    fn start_raise(&mut self, namespaces: BTreeSet<NamespaceId>) {
+        let (owners, slot_map) = (self.owners, self.slot_map);
+        self.background_raise = Some(self.scope.spawn(move || {
+            raise_namespace_floors(owners, slot_map, &namespaces)?;
+            Ok((Instant::now(), namespaces.len() as u32))
+        }));
+    }
+
+    fn join_raise(&mut self) -> Result<()> {
+        if let Some(thread) = self.background_raise.take() {
+            self.last_raise = Some(thread.join().expect("the raise does not panic")?);
+        }
+        Ok(())
     }
 
     /// Adds the namespaces of `slots` to the first raise after the current round.

@@ -125,14 +125,14 @@ impl<'a> Migration<'a> {
         let incomplete_count = AtomicUsize::new(inputs.len());
         let copy_node = |node: &str,
                          mut feed: ChangeFeed<'_>,
-                         stale_keys: Receiver<Keys>|
+                         stale_keys: Receiver<Keys>,
+                         mut floors: FloorScheduler<'_, '_>|
          -> Result<()> {
             let mut scan = KeyScan::new(self.source.connect_reusable(node)?, prefix);
             let (mut reader, mut sender) =
                 (RowReader::new(&self.source), self.target.create_sender()?);
             let (mut connection, mut check_time) =
                 (self.source.connect_reusable(node)?, Instant::now());
-            let mut floors = FloorScheduler::new(&sender.owners)?;
             let (mut is_scanned, mut is_complete) = (false, false);
             loop {
                 let start_time = Instant::now();
@@ -145,27 +145,7 @@ impl<'a> Migration<'a> {
                 }
                 feed.is_last_round = is_last_round;
                 let mut keys = feed.take_changed_keys()?;
-                // The cutover message waits for the deferred keys.
                 let is_completing = is_scanned && !is_complete;
-                if is_last_round || is_completing || floors.is_raise_allowed(!is_scanned) {
-                    let mut ambiguous_keys = feed.take_ambiguous_keys();
-                    if is_last_round || !ambiguous_keys.is_empty() {
-                        // Scanned keys would add chunks, and each chunk can need a raise.
-                        keys.append(&mut ambiguous_keys);
-                        feed.includes_ambiguous_rows = true;
-                        self.import_keys(
-                            node,
-                            &keys,
-                            &mut feed,
-                            &mut reader,
-                            &mut sender,
-                            &mut floors,
-                        )?;
-                        feed.includes_ambiguous_rows = false;
-                        progress.inc(std::mem::take(&mut keys).len() as u64);
-                    }
-                    floors.raise_pending_floors(&sender.owners)?;
-                }
                 keys.extend(scan.take_keys(ROUND_KEY_COUNT)?);
                 let reception = stale_keys.try_recv().map(|stale_keys| keys.extend(stale_keys));
                 self.import_keys(node, &keys, &mut feed, &mut reader, &mut sender, &mut floors)?;
@@ -175,6 +155,12 @@ impl<'a> Migration<'a> {
                 floors.finish_round();
                 progress.inc(keys.len() as u64);
                 is_scanned = scan.is_finished() && reception == Err(TryRecvError::Disconnected);
+                floors.is_scanning = !is_scanned;
+                if is_completing {
+                    floors.raise_pending_floors()?;
+                } else if !is_last_round {
+                    floors.poll_pending_floors()?;
+                }
                 // A failed search sets `is_stopping` before it disconnects.
                 if is_completing && !is_stopping.load(Ordering::SeqCst) {
                     is_complete = true;
@@ -194,8 +180,12 @@ impl<'a> Migration<'a> {
             let search = scope
                 .spawn(move || self.find_stale_keys(&stale_key_senders).inspect_err(stop_threads));
             let mut results = run_in_parallel(inputs, |(node, feed, stale_keys)| {
-                (copy_node(node, feed, stale_keys).inspect_err(stop_threads))
-                    .with_context(|| format!("cannot copy from {node}"))
+                let result = self.target.create_sender().and_then(|Sender { owners, .. }| {
+                    std::thread::scope(|scope| {
+                        copy_node(node, feed, stale_keys, FloorScheduler::new(scope, &owners)?)
+                    })
+                });
+                result.inspect_err(stop_threads).with_context(|| format!("cannot copy from {node}"))
             });
             results.push(search.join().expect("the search does not panic"));
             results
@@ -357,7 +347,7 @@ impl<'a> Migration<'a> {
         feed: &mut ChangeFeed<'_>,
         reader: &mut RowReader<'_>,
         sender: &mut Sender<'_>,
-        floors: &mut FloorScheduler,
+        floors: &mut FloorScheduler<'_, '_>,
     ) -> Result<()> {
         if keys.is_empty() {
             return Ok(());
@@ -392,7 +382,7 @@ impl<'a> Migration<'a> {
                 };
                 for keys in Vec::from_iter(keys).chunks(PIPELINE_KEY_COUNT) {
                     let keys = Keys::from_iter(keys.iter().copied().cloned());
-                    for (key, row, removals) in feed.read_rows(keys, reader)? {
+                    for (key, row, removals) in feed.read_rows(&keys, reader)? {
                         add_row(&key, row, removals)?;
                     }
                 }
@@ -403,7 +393,7 @@ impl<'a> Migration<'a> {
                 let slots = std::mem::take(&mut *ambiguous_slots.lock().expect("no thread panics"));
                 if !slots.is_empty() {
                     self.needs_floor.store(true, Ordering::SeqCst);
-                    floors.raise_slot_floors(&sender.owners, slots)?;
+                    floors.raise_slot_floors(slots)?;
                 }
                 let mut summary = ImportSummary::default();
                 let refused_rows = sender.send_chunk(&chunk, &mut summary, None)?;

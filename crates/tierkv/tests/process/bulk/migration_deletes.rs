@@ -454,32 +454,63 @@ fn failed_migration_raises_and_prints_the_floor() {
     assert!(is_below_floor(&fixture, time_ms));
 }
 
-#[test]
-#[ignore = "needs valkey-server on PATH"]
-fn rate_limit_of_the_floor_defers_ambiguous_rows_and_loses_none() {
-    let (source, cluster) = (Valkey::start(&[]), Cluster::start(1, 40, ""));
+/// Returns a migration that has raised all 100 floors, and the earliest time of its next raise.
+fn start_rate_limited_migration(source: &Valkey) -> (Fixture, Process, Instant) {
+    let cluster = Cluster::start(1, 100, "");
     let fixture = Fixture { cluster, directory: tempfile::tempdir().unwrap() };
-    run_commands(&source, &["HSET key a 1 b 2 c 3 d 4"]);
-    let migration = fixture.start_migration(&source, &[]);
-    let wait_for_copy = |expected: &str| {
-        wait_until(expected, || read_hash(&mut connect(&fixture.cluster), "key") == expected)
-    };
-    // These events raise all 40 floors, which delays the next raise by 2 s.
+    run_commands(source, &["HSET key a 1 b 2 c 3", "HSET reduced a 1 b 2"]);
+    let migration = fixture.start_migration(source, &[]);
     let mut client = redis::Client::open(format!("redis://{}", source.address)).unwrap();
     let (mut writes, start_time) = (redis::pipe(), Instant::now());
-    for index in 0..400 {
+    for index in 0..1000 {
         writes.set(index, 1).expire(index, 0);
     }
-    writes.atomic().hdel("key", "d").exec(&mut client).unwrap();
-    wait_for_copy("a=1 b=2 c=3");
-    run_commands(&source, &["HDEL key c"]);
-    writes.exec(&mut client).unwrap();
-    wait_for_copy("a=1 b=2");
-    assert!(start_time.elapsed() >= Duration::from_secs(2));
-    run_commands(&source, &["HDEL key a", "HSET later a 1"]);
-    wait_until("the later key", || read_hash(&mut connect(&fixture.cluster), "later") == "a=1");
+    writes.atomic().hdel("key", "c").exec(&mut client).unwrap();
+    wait_until("the HDEL", || read_hash(&mut connect(&fixture.cluster), "key") == "a=1 b=2");
+    (fixture, migration, start_time + Duration::from_secs(5))
+}
+
+#[test]
+#[ignore = "needs valkey-server on PATH"]
+fn rate_limit_of_the_floor_delays_no_read_of_a_deleted_state() {
+    let source = Valkey::start(&[]);
+    let (fixture, migration, _) = start_rate_limited_migration(&source);
+    run_commands(&source, &["HPEXPIRE key 0 FIELDS 1 a", "HDEL reduced a", "HSET unrelated a 1"]);
+    wait_until("a later key", || read_hash(&mut connect(&fixture.cluster), "unrelated") == "a=1");
+    run_commands(&source, &["HSET key a 3", "HSET reduced a 3"]);
     finish_migration(&fixture, migration, || {});
-    assert_older_import(&fixture, &[("key", "b=old")]);
+    assert_older_import(&fixture, &[("key", "a=3 b=old"), ("reduced", "a=3 b=old")]);
+}
+
+#[test]
+#[ignore = "needs valkey-server on PATH"]
+fn rate_limit_of_the_floor_defers_a_raise_and_loses_none() {
+    let source = Valkey::start(&[]);
+    let (fixture, _migration, next_raise_time) = start_rate_limited_migration(&source);
+    // Only the second hidden delete needs a raise that no earlier row has scheduled.
+    for _ in 0..2 {
+        let time_ms = wait_for_accepted_time(&fixture);
+        run_hidden_delete(&source);
+        wait_until("the deferred raise", || is_below_floor(&fixture, time_ms));
+        assert!(Instant::now() >= next_raise_time);
+    }
+}
+
+/// Known issue: journal/bugs/migration-floor-misses-later-deletes.md
+#[test]
+#[ignore = "needs valkey-server on PATH"]
+#[should_panic(expected = "the floor misses an applied row")]
+fn floor_covers_a_hidden_delete_after_a_kill_during_the_rate_limit() {
+    // On a slow machine, the rate limit can end before the kill.
+    for _ in 0..3 {
+        let source = Valkey::start(&[]);
+        let (fixture, migration, _) = start_rate_limited_migration(&source);
+        let time_ms = wait_for_accepted_time(&fixture);
+        run_hidden_delete(&source);
+        wait_until("the row", || read_hash(&mut connect(&fixture.cluster), "key") == "a=3 b=2");
+        drop(migration);
+        assert!(is_below_floor(&fixture, time_ms), "the floor misses an applied row");
+    }
 }
 
 #[test]
