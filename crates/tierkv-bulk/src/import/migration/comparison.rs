@@ -65,12 +65,22 @@ fn compare_rows(expected: Row, actual: &Row) -> Verdict {
         (Some(left), Some(right)) => left.abs_diff(right) <= tolerance_ms,
         _ => left == right,
     };
+    // Valkey reports a hash without fields until it has reclaimed the expired ones.
+    let is_row_expiring = |row: &Row| {
+        is_expiring(row.ttl_ms)
+            || (matches!(row.content, Content::Hash(_))
+                && row.field_ttls_ms.iter().copied().all(is_expiring))
+    };
+    // The fields of a key that expires between HGETALL and HPTTL all get a TTL of 0.
+    let has_expired_during_read = [&expected, actual].into_iter().any(|row| {
+        is_expiring(row.ttl_ms) && row.field_ttls_ms.iter().all(|ttl_ms| *ttl_ms == Some(0))
+    });
     let is_equal = match (&expected.content, &actual.content) {
         (Content::Unsupported(name), _) => return Verdict::Unsupported(name.clone()),
         (Content::Absent, Content::Absent) => true,
-        (_, Content::Absent) if is_expiring(expected.ttl_ms) => true,
+        (_, Content::Absent) if is_row_expiring(&expected) => true,
         (_, Content::Absent) => return Verdict::Missing,
-        (Content::Absent, _) if is_expiring(actual.ttl_ms) => true,
+        (Content::Absent, _) if is_row_expiring(actual) => true,
         (Content::Absent, _) => return Verdict::Extra,
         _ if !are_close(expected.ttl_ms, actual.ttl_ms) => false,
         (Content::Hash(left), Content::Hash(right)) => {
@@ -78,7 +88,9 @@ fn compare_rows(expected: Row, actual: &Row) -> Verdict {
             let mut right =
                 BTreeMap::from_iter(right.iter().zip(actual.field_ttls_ms.iter().copied()));
             left.into_iter().all(|(entry, ttl_ms)| {
-                right.remove(&entry).map_or(is_expiring(ttl_ms), |other| are_close(ttl_ms, other))
+                right.remove(&entry).map_or(is_expiring(ttl_ms), |other| {
+                    has_expired_during_read || are_close(ttl_ms, other)
+                })
             }) && right.into_values().all(is_expiring)
         }
         (left, right) => left == right,
@@ -127,4 +139,61 @@ pub fn compare_servers(
     }
     progress.finish_and_clear();
     Ok(total)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use super::*;
+
+    const LONG_TTL_MS: Option<u64> = Some(1_000_000);
+
+    /// Holds the key's TTL, the TTLs of its fields, and their value. Without fields the key is absent.
+    type HashFixture<'a> = (Option<u64>, &'a [Option<u64>], u8);
+
+    fn create_row((ttl_ms, field_ttls_ms, value): HashFixture<'_>) -> Row {
+        let fields =
+            Vec::from_iter((0..field_ttls_ms.len() as u8).map(|name| (vec![name], vec![value])));
+        Row {
+            content: if fields.is_empty() { Content::Absent } else { Content::Hash(fields) },
+            ttl_ms,
+            field_ttls_ms: field_ttls_ms.into(),
+            request_time: Instant::now(),
+            reply_time: Instant::now(),
+            field_reply_time: Instant::now(),
+        }
+    }
+
+    #[track_caller]
+    fn assert_equality(left: HashFixture<'_>, right: HashFixture<'_>, expected: bool) {
+        for (source, target) in [(left, right), (right, left)] {
+            assert_eq!(
+                compare_rows(create_row(source), &create_row(target)) == Verdict::Equal,
+                expected
+            );
+        }
+    }
+
+    #[test]
+    fn hash_may_be_absent_only_if_all_fields_are_expiring() {
+        let absent: HashFixture<'_> = (None, &[], 0);
+        assert_equality((None, &[Some(5), Some(900)], 1), absent, true);
+        assert_equality((None, &[Some(5), None], 1), absent, false);
+        assert_equality((None, &[Some(5), LONG_TTL_MS], 1), absent, false);
+        let empty_hash = Row { content: Content::Hash(Vec::new()), ..create_row(absent) };
+        assert!(compare_rows(empty_hash, &create_row(absent)) == Verdict::Equal);
+        let string = Row { content: Content::String(Vec::new()), ..create_row(absent) };
+        assert!(compare_rows(string, &create_row(absent)) == Verdict::Missing);
+    }
+
+    #[test]
+    fn field_ttls_are_ignored_only_if_the_key_expired_during_its_read() {
+        assert_equality((Some(1), &[Some(0); 2], 1), (Some(9), &[None, LONG_TTL_MS], 1), true);
+        assert_equality((Some(1), &[Some(0)], 1), (Some(9), &[None], 2), false);
+        assert_equality((Some(1), &[Some(0)], 1), (Some(9), &[None; 2], 1), false);
+        assert_equality((Some(1), &[Some(0)], 1), (None, &[None], 1), false);
+        assert_equality((Some(1), &[LONG_TTL_MS], 1), (Some(9), &[None], 1), false);
+        assert_equality((LONG_TTL_MS, &[Some(0)], 1), (LONG_TTL_MS, &[None], 1), false);
+    }
 }
