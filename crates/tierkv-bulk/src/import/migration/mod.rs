@@ -30,10 +30,10 @@ use self::server::{Content, KeyScan, Keys, PIPELINE_KEY_COUNT, Row, RowReader, S
 use self::topology::Topology;
 use super::chunk::{ChunkBuilder, WriteMode};
 use super::options::parse_unix_ms;
-use super::sender::{ClusterClock, Sender};
+use super::sender::{ClusterClock, STALL_TIMEOUT, Sender};
 use super::state::ImportId;
 use super::summary::ImportSummary;
-use crate::slot_owners::Connect;
+use crate::slot_owners::{Connect, is_transient};
 use crate::snapshot_file::SnapshotRow;
 
 /// The scanned keys of one round, which waits for one commit.
@@ -277,7 +277,8 @@ impl<'a> Migration<'a> {
         let feeds = Mutex::new(feeds);
         // The cluster's keys in the slots of each source node, and those of them that it lacks.
         let counts = Mutex::new(BTreeMap::<&str, [usize; 2]>::new());
-        self.visit_target_keys(|keys, absent_keys| {
+        let reset_counts = || counts.lock().expect("no thread panics").clear();
+        self.visit_target_keys(reset_counts, |keys, absent_keys| {
             ensure!(
                 keys.is_empty() || self.options.resume,
                 "the cluster already has keys that --prefix selects; pass --resume only if an earlier \
@@ -310,17 +311,62 @@ impl<'a> Migration<'a> {
     }
 
     /// Calls `visit` with each page of the cluster's keys, and those of them that the source lacks.
-    fn visit_target_keys(&self, visit: impl Fn(&Keys, &Keys) -> Result<()> + Sync) -> Result<()> {
-        let visit_node = |node: &str| {
-            let mut scan = KeyScan::new(self.target.connect_reusable(node)?, &self.options.prefix);
-            let mut reader = RowReader::new(&self.source);
-            while !scan.is_finished() {
-                let keys = self.target.select_owned_keys(node, scan.take_keys(ROUND_KEY_COUNT)?);
-                visit(&keys, &reader.select_absent_keys(&keys)?)?;
+    /// Only the combined scan of all nodes is complete, and a cursor belongs to its node. So after a
+    /// transient error of the cluster it calls `reset`, and starts again with the current owners.
+    fn visit_target_keys(
+        &self,
+        reset: impl Fn(),
+        visit: impl Fn(&Keys, &Keys) -> Result<()> + Sync,
+    ) -> Result<()> {
+        let (mut attempt_index, mut max_page_count, mut progress_time) = (0, 0, Instant::now());
+        loop {
+            let page_count = AtomicUsize::new(0);
+            let result =
+                (self.target.rediscover_in_rotation(attempt_index).context(TargetScanFailed))
+                    .and_then(|target| self.scan_target_once(&target, &page_count, &visit));
+            let page_count = page_count.into_inner();
+            if page_count > max_page_count {
+                (max_page_count, progress_time) = (page_count, Instant::now());
             }
-            Ok(())
+            if !result.as_ref().is_err_and(is_scan_retryable)
+                || progress_time.elapsed() >= STALL_TIMEOUT
+            {
+                return result;
+            }
+            std::thread::sleep(server::RETRY_DELAY);
+            attempt_index += 1;
+            reset();
+        }
+    }
+
+    fn scan_target_once(
+        &self,
+        target: &Server<'_>,
+        page_count: &AtomicUsize,
+        visit: &(impl Fn(&Keys, &Keys) -> Result<()> + Sync),
+    ) -> Result<()> {
+        let has_failed = AtomicBool::new(false);
+        let visit_node = |node: &str| {
+            let connection = target.connect_reusable(node).context(TargetScanFailed)?;
+            let mut scan = KeyScan::new(connection, &self.options.prefix);
+            let mut reader = RowReader::new(&self.source);
+            while !scan.is_finished() && !has_failed.load(Ordering::SeqCst) {
+                let keys = scan.take_keys(ROUND_KEY_COUNT).context(TargetScanFailed)?;
+                let keys = target.select_owned_keys(node, keys);
+                visit(&keys, &reader.select_absent_keys(&keys)?)?;
+                page_count.fetch_add(1, Ordering::SeqCst);
+            }
+            anyhow::Ok(())
         };
-        run_in_parallel(self.target.list_nodes(), visit_node).into_iter().collect()
+        let results = run_in_parallel(target.list_nodes(), |node| {
+            visit_node(node).inspect_err(|_| has_failed.store(true, Ordering::SeqCst))
+        });
+        // A retry must not discard the permanent error of another thread.
+        results
+            .into_iter()
+            .filter_map(Result::err)
+            .min_by_key(is_scan_retryable)
+            .map_or(Ok(()), Err)
     }
 
     /// Finds the keys that the source has deleted since an earlier run. Each goes to the thread of
@@ -329,14 +375,17 @@ impl<'a> Migration<'a> {
         if !self.options.resume {
             return Ok(());
         }
-        self.visit_target_keys(|_, absent_keys| {
-            let keys_by_node = self.source.group_by_node(absent_keys);
-            for (node, sender) in senders {
-                let keys = keys_by_node.get(node).into_iter().flatten().map(|key| key.to_vec());
-                sender.send(keys.collect()).map_err(|_| StoppedEarly)?;
-            }
-            Ok(())
-        })
+        self.visit_target_keys(
+            || {},
+            |_, absent_keys| {
+                let keys_by_node = self.source.group_by_node(absent_keys);
+                for (node, sender) in senders {
+                    let keys = keys_by_node.get(node).into_iter().flatten().map(|key| key.to_vec());
+                    sender.send(keys.collect()).map_err(|_| StoppedEarly)?;
+                }
+                Ok(())
+            },
+        )
     }
 
     /// Gives `keys` their state in the source's `node`.
@@ -352,7 +401,7 @@ impl<'a> Migration<'a> {
         if keys.is_empty() {
             return Ok(());
         }
-        let clock = sender.fetch_clock()?;
+        let clock = server::run_with_retries(|| sender.fetch_clock())?;
         let (chunk_sender, chunks) = sync_channel(0);
         let mut builder =
             ChunkBuilder::new(ImportId::new(clock.get_unix_ms()), Vec::new(), None, chunk_sender);
@@ -416,6 +465,14 @@ impl<'a> Migration<'a> {
 #[derive(Debug, thiserror::Error)]
 #[error("it was stopped before all keys were copied")]
 struct StoppedEarly;
+
+#[derive(Debug, thiserror::Error)]
+#[error("cannot scan the cluster")]
+struct TargetScanFailed;
+
+fn is_scan_retryable(error: &anyhow::Error) -> bool {
+    error.is::<TargetScanFailed>() && is_transient(error)
+}
 
 /// Returns a row that removes `key`. Unless it `may_be_delete`, it is an expired one, which adds no
 /// ledger entry.

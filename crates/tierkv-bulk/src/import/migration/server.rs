@@ -9,10 +9,11 @@ use redis::{Connection, InfoDict, Value, from_redis_value};
 use tierkv_format::get_slot;
 
 use super::reusable_connection::{REPLY_TIMEOUT, ReusableConnection};
-use crate::import::sender::Sender;
-use crate::slot_owners::{Connect, fetch_owners};
+use crate::import::sender::{STALL_TIMEOUT, Sender};
+use crate::slot_owners::{Connect, fetch_owners, is_transient};
 
 pub const PIPELINE_KEY_COUNT: usize = 500;
+pub const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 pub type Keys = BTreeSet<Vec<u8>>;
 
@@ -79,8 +80,38 @@ impl<'a> Server<'a> {
     }
 
     pub fn create_sender(&self) -> Result<Sender<'a>> {
-        Sender::new(&self.owners[&0], self.connect)
-            .context("--address must be a cluster port of tierkv")
+        self.run_on_any_node(|node| Sender::new(node, self.connect)).map_err(|error| {
+            match is_transient(&error) {
+                true => error.context("no node of the cluster answers"),
+                false => error.context("--address must be a cluster port of tierkv"),
+            }
+        })
+    }
+
+    /// Calls `run` with each node in rotation, until it returns no transient error or times out.
+    fn run_on_any_node<T>(&self, mut run: impl FnMut(&str) -> Result<T>) -> Result<T> {
+        let mut nodes = Vec::from_iter(self.list_nodes()).into_iter().cycle();
+        run_with_retries(|| run(nodes.next().expect("slot 0 has an owner")))
+    }
+
+    /// Returns the owners that one node reports. An isolated node still reports its former slots,
+    /// so `attempt_index` selects the node in rotation.
+    pub fn rediscover_in_rotation(&self, attempt_index: usize) -> Result<Self> {
+        let nodes = Vec::from_iter(self.list_nodes());
+        Self::discover(nodes[attempt_index % nodes.len()], self.connect)
+    }
+}
+
+/// Repeats `run` after transient errors, for up to [`STALL_TIMEOUT`].
+pub fn run_with_retries<T>(mut run: impl FnMut() -> Result<T>) -> Result<T> {
+    let start_time = Instant::now();
+    loop {
+        match run() {
+            Err(error) if is_transient(&error) && start_time.elapsed() < STALL_TIMEOUT => {
+                std::thread::sleep(RETRY_DELAY)
+            }
+            result => return result,
+        }
     }
 }
 

@@ -160,3 +160,43 @@ fn extra_key_is_counted_once_after_a_restart() {
     let output = create_migrate_command(&source, &target, &["--compare"]).output().unwrap();
     assert!(output.stdout.ends_with(b"Only in the cluster: 1\n"), "{output:?}");
 }
+
+#[test]
+#[ignore = "needs valkey-server on PATH"]
+fn resume_finds_all_stale_keys_although_a_node_fails() {
+    // Without --accept-removals, a scan precedes the creation of the senders.
+    for flags in [&["--resume"][..], &["--resume", "--accept-removals"]] {
+        let (source, directory) = (Valkey::start(&[]), tempfile::tempdir().unwrap());
+        let mut target = Cluster::start(3, 6, "");
+        let keys = Vec::from_iter((0..300).map(|index| format!("key:{index}")));
+        let writes = keys.iter().map(|key| vec!["SET".into(), key.clone(), "old".into()]);
+        target.create_client().run_commands(&Vec::from_iter(writes));
+        for key in &keys[100..] {
+            source.execute(&format!("SET {key} new"));
+        }
+        // The empty key has slot 0, and the other nodes redirect it.
+        let owns_first_slot = |index: &usize| {
+            let url = format!("redis://{}", target.get_address(*index));
+            redis::cmd("GET").arg("").exec(&mut redis::Client::open(url).unwrap()).is_ok()
+        };
+        let owner_index = (0..3).find(owns_first_slot).unwrap();
+        // The fault delays the failover, so the migration discovers the killed owner.
+        target.store.set_faults(serde_json::json!([{"fault": "unavailable", "methods": ["PUT"]}]));
+        target.kill_node(owner_index);
+        let mut command = create_command();
+        command.args(["migrate", "--from", &format!("redis://{}", source.address)]);
+        command.args(["--address", &target.get_address((owner_index + 1) % 3)]).args(flags);
+        let log_file = directory.path().join("log");
+        let migration = std::thread::scope(|scope| {
+            let start = scope.spawn(|| start_migration(command, &log_file));
+            std::thread::sleep(Duration::from_secs(1));
+            target.store.set_faults(serde_json::json!([]));
+            start.join().unwrap()
+        });
+        let is_successful = migration.terminate(WAIT_TIMEOUT);
+        let log = std::fs::read_to_string(log_file).unwrap();
+        assert!(is_successful && log.ends_with("Equal keys: 200\n"), "{log}");
+        let copies = target.create_client().read_keys(&keys[..100]);
+        assert!(copies.iter().all(|copy| *copy == Reply::Nil));
+    }
+}
