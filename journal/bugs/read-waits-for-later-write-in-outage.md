@@ -15,7 +15,7 @@ A slot's commands are forwarded together up to its last write. If the first writ
 
 ## Fix
 
-If reads lead a group after the refusals, only they are sent. The other commands return to the queue in order, unless [their first write could expire meanwhile](write-expires-behind-cold-read.md).
+If reads lead a group after the refusals, only they are sent. The other commands return to the queue in order, and the reads [end before a write among them expires](write-expires-behind-cold-read.md).
 
 ## Cost
 

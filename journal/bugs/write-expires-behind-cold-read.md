@@ -1,6 +1,6 @@
 # In a store stall, a write behind an uncached read expired and closed its endpoint connection
 
-- ID: p-serving-3
+- ID: p-serving-3, o-serving-1
 - State: fixed
 - Found by: an independent model tester of the fixes
 - Test: `old_write_behind_a_refused_write_does_not_wait_for_a_cold_read` in `crates/tierkv-server/tests/server/proxy_deadlines.rs`
@@ -15,8 +15,10 @@ That fix returned writes that were up to 2.6 s old to the queue, behind a read t
 
 ## Fix
 
-The writes return only if the first can still start after `read_timeout`. Otherwise they are sent with the reads. Two runs then closed 14 and 25 connections.
+The reads end a sixth of `write_timeout` before the first deadline of those writes. That stall then closed 23 connections; runs without both fixes closed 17 to 20.
+
+Sending old writes with the reads was tried first. It let cached reads take 5.7 s again (o-serving-1).
 
 ## Cost
 
-With or without both fixes, a stall of 10 s gave up to 3 of the 300 connections a reply that the tester's check counts as late. That was not traced.
+Such an uncached read can fail at once.

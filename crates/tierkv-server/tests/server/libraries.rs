@@ -352,6 +352,19 @@ async fn direct_glide_write_that_equals_a_later_redirected_one_overtakes_the_ear
     }
 }
 
+/// Known issue: journal/bugs/glide-reverses-concurrent-calls.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "+OK, not -UNAVAILABLE")]
+async fn glide_write_that_is_resent_after_a_later_one_fails_between_live_nodes() {
+    let [owner, other] = Deployment::default().start_nodes().await;
+    let key = owner.find_owned_key();
+    let (write, delete) = (format!("SET {key} 1"), format!("DEL {key}"));
+    let redirects = [(&*write, "-MOVED"), (&delete, "-MOVED")];
+    connect_as(&other, "GlidePy").await.check_pipeline(&redirects).await;
+    let steps = [(&*delete, ":0"), (&write, "-UNAVAILABLE")];
+    connect_as(&owner, "GlidePy").await.check_steps(false, &steps).await;
+}
+
 async fn check_repeated_first_write(library_name: &str) {
     let deployment = Deployment::default();
     let ([owner, other], key) = start_nodes_with_crash(&deployment).await;

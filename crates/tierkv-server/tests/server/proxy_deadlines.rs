@@ -292,9 +292,9 @@ async fn pipeline_with_large_replies_waits_once_for_a_missing_owner() {
     assert!(start_time.elapsed() < Duration::from_secs(3), "{:?}", start_time.elapsed());
 }
 
-/// In an outage, one slot gets a write, a write that is refused, a cached read and `later_writes` 0.5 s after
-/// it, and a last write.
-async fn check_cached_read_behind_refused_write(later_writes: &[&str]) {
+/// In an outage, one slot gets a write, a write that is refused, a cached read and `later_writes`
+/// `delay_ms` after it, and a last write.
+async fn check_cached_read_behind_refused_write(later_writes: &[&str], delay_ms: u64) {
     let deployment = Deployment::default();
     let [node] = deployment.start_nodes().await;
     let mut client = node.connect_to_port(Port::Proxy);
@@ -304,9 +304,9 @@ async fn check_cached_read_behind_refused_write(later_writes: &[&str]) {
     client.send(&["SET {cached}first 1"]).await;
     sleep(Duration::from_millis(100)).await;
     client.send(&["SET {cached}refused 1", "GET cached"]).await;
-    sleep(Duration::from_millis(500)).await;
+    sleep(Duration::from_millis(delay_ms)).await;
     client.send(later_writes).await;
-    sleep(Duration::from_millis(2300)).await;
+    sleep(Duration::from_millis(2800 - delay_ms)).await;
     client.send(&["SET {cached}last 1"]).await;
     let replies = client.receive_replies(3).await;
     assert!(replies[1].starts_with("-UNAVAILABLE") && replies[2] == "$1", "{replies:?}");
@@ -320,8 +320,10 @@ async fn check_cached_read_behind_refused_write(later_writes: &[&str]) {
 
 #[tokio::test(start_paused = true)]
 async fn cached_read_behind_a_refused_write_does_not_wait_for_a_later_write() {
-    check_cached_read_behind_refused_write(&[]).await;
-    check_cached_read_behind_refused_write(&["SET {cached}old 1"]).await;
+    check_cached_read_behind_refused_write(&[], 0).await;
+    for delay_ms in [500, 1700] {
+        check_cached_read_behind_refused_write(&["SET {cached}old 1"], delay_ms).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -554,10 +554,12 @@ impl Dispatcher {
     }
 
     /// Returns when the reads of `slot` must end, so that a renewed expiry command behind them can still
-    /// start (F6). It is `None` unless `read_timeout` from `now` would exceed that time.
+    /// start (F6), or with `includes_all_writes` any write. It is `None` unless `read_timeout` from `now`
+    /// would exceed that time.
     fn find_expiry_deadline(
         &mut self,
         slot: u16,
+        includes_all_writes: bool,
         arrivals: &ArrivalTracker,
         now: Instant,
     ) -> Option<Instant> {
@@ -565,7 +567,8 @@ impl Dispatcher {
         let write_timeout = config.write_timeout.get();
         let get_deadline = |part: &mut Part| {
             let is_renewed = part.renew_timeouts(write_timeout);
-            let arrival = part.write.as_ref().filter(|_| is_renewed)?.arrival;
+            let arrival =
+                part.write.as_ref().filter(|_| is_renewed || includes_all_writes)?.arrival;
             Some(arrivals.refresh_arrival(arrival).time + write_timeout * 5 / 6)
         };
         let deadline = self.queues.list_waiting_commands(slot).filter_map(get_deadline).min();
@@ -648,12 +651,9 @@ impl Dispatcher {
                 }
             }
             // A refusal can leave reads in front, whose response must not wait for a later write.
-            // A write that could expire behind them stays, and its own deadline limits their wait.
-            let read_deadline = now + worker.server.config.read_timeout.get();
-            if let Some(index @ 1..) = group.iter().position(Part::is_write)
-                && let Some(write) = &group[index].write
-                && read_deadline < write.arrival.time + write_timeout * 5 / 6
-            {
+            let mut is_split = false;
+            if let Some(index @ 1..) = group.iter().position(Part::is_write) {
+                is_split = true;
                 group.drain(index..).rev().for_each(|part| self.queues.restore_command(slot, part));
             }
             // A queued message cannot be withdrawn, so a repeated one must not wait for a late connection.
@@ -675,7 +675,7 @@ impl Dispatcher {
                     let expiry_deadline = if first.is_write() {
                         None
                     } else {
-                        self.find_expiry_deadline(slot, arrivals, now)
+                        self.find_expiry_deadline(slot, is_split, arrivals, now)
                     };
                     let expiry_class = expiry_deadline.map(|time| (time - now).as_millis() / 100);
                     let (_, parts, deadline) = messages
