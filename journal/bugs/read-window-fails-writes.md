@@ -18,7 +18,7 @@ An owner whose buffers are exhausted runs 16 write messages of a link and refuse
 
 The wait for an owner starts when the postponed read is sent. That load then had no error in three rounds, nor had one of 150 rows with 2 GiB.
 
-The owner's refusals are open: with a second `GET` before the `EXPIRE`, 1% to 4% of the writes still fail. Only [the reads before an expiry command](read-window-separates-expiry.md) were exempted. A larger window or message limit was not built, because both bound the memory, which `6855737` exceeded instead.
+The owner's refusals are open: with a second `GET` before the `EXPIRE`, 1% to 4% of the writes still fail. Exempting [the reads before an expiry command](read-window-separates-expiry.md) was tried and undone. A larger window or message limit was not built, because both bound the memory, which `6855737` exceeded instead.
 
 ## Cost
 

@@ -1,9 +1,9 @@
-# With exhausted client buffers, the endpoint refused the `EXPIRE` of an applied write
+# With exhausted client buffers, the endpoint refuses the `EXPIRE` of an applied write
 
 - ID: q-core-3
-- State: partly fixed
+- State: open
 - Found by: an independent model tester of the core
-- Test: `read_window_does_not_separate_writes_from_their_expiries`, and for the owner's refusals the expected failure `writes_behind_postponed_reads_succeed_on_many_connections`, in `crates/tierkv-server/tests/server/proxy_limits.rs`
+- Test: the expected failure `read_window_does_not_separate_writes_from_their_expiries` in `crates/tierkv-server/tests/server/proxy_limits.rs`
 
 ## Symptom
 
@@ -15,9 +15,18 @@ A restricted read window [postponed each read, and with it the write behind it](
 
 ## Fix
 
-The window neither postpones nor drops the reads before an expiry command that has waited for a write of its key. Eight of nine rounds then had no error.
-In the other, 317 `EXPIRE`s were refused for their age. That was not traced; by the code, one that is admitted after the reply to its write is not exempt, and can meet the owner's refusals.
+The longer wait for an owner leaves 180 to 2,000 refusals.
+
+Exempting the reads before such an `EXPIRE` from the window was built and undone. Eight of nine rounds of that load then had no error, but with 400 rows for each connection it was worse:
+
+| Build | Entry node's peak, MiB | Refused `EXPIRE`s of 40,000, in two rounds |
+|---|---|---|
+| With the window | 225 | 1,552 and 9,543 |
+| With the exemption | 1,038 | 14,424 and 21,126 |
+| `6855737`, without the window | 850 | 13,595 and 9,492 |
+
+Send each `EXPIRE` directly behind its write, or both in a transaction.
 
 ## Cost
 
-The replies to those reads can exceed `client_buffer_limit`, as all replies could in `6855737`: by up to 512 of 64 KiB for each connection.
+None.

@@ -525,15 +525,10 @@ impl Dispatcher {
         let window = self.get_window_state(replies, unsent_bytes);
         if window.is_restricted && parts.iter().all(|part| !part.is_write() && part.watch.is_none())
         {
-            let mut results = results.iter_mut();
-            for group in parts.chunk_by(|left, right| left.slot == right.slot) {
-                let end_sequence = self.get_read_limit(group[0].slot, window);
-                for (part, result) in group.iter().zip(&mut results) {
-                    let has_data =
-                        is_answered(result) && !result.reply.starts_with(b"-UNAVAILABLE");
-                    if has_data && part.sequence >= end_sequence {
-                        *result = Outcome::Deferred.into();
-                    }
+            for (part, result) in parts.iter().zip(results) {
+                let has_data = is_answered(result) && !result.reply.starts_with(b"-UNAVAILABLE");
+                if has_data && part.sequence >= window.end_sequence {
+                    *result = Outcome::Deferred.into();
                 }
             }
         }
@@ -541,15 +536,10 @@ impl Dispatcher {
 
     /// Returns the sequence number from which the leading reads of `slot` must wait for `window`.
     fn get_read_limit(&mut self, slot: u16, window: WindowState) -> u64 {
-        // A write behind postponed reads could miss its deadline. A restricted window accepts that,
-        // unless a row would stay without its expiry time.
-        let is_urgent =
-            |write: &WriteState| !window.is_restricted || write.chain.get_renewal_time().is_some();
+        // A write behind postponed reads could miss its deadline.
         let is_unlimited = window.end_sequence == u64::MAX
-            || self
-                .queues
-                .list_waiting_commands(slot)
-                .any(|part| part.write.as_deref().is_some_and(is_urgent));
+            || (!window.is_restricted
+                && self.queues.list_waiting_commands(slot).any(|part| part.is_write()));
         if is_unlimited { u64::MAX } else { window.end_sequence }
     }
 
