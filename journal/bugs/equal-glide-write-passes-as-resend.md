@@ -22,4 +22,4 @@ In 12,052 random pipelines through 18 crashes, one key had a wrong final value w
 
 ## Cost
 
-For two minutes after a node has crashed or left, a redirected GLIDE write gets `UNAVAILABLE` if a later one of its key and connection is resent first. [Concurrent calls usually are](glide-reverses-concurrent-calls.md).
+For two minutes after a crash, a redirected GLIDE write gets `UNAVAILABLE` if a later one of its key and connection is resent first. [Concurrent calls usually are](glide-reverses-concurrent-calls.md).

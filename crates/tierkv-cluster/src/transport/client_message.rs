@@ -93,7 +93,7 @@ pub struct WriteSummary {
     /// A keyed hash of the arguments.
     #[prost(fixed64, tag = "2")]
     pub digest: u64,
-    /// The connection at the sender. Earlier releases omit it.
+    /// The connection at the sender, if its resends must arrive in order.
     #[prost(uint64, optional, tag = "3")]
     pub client_id: Option<u64>,
     /// The write's index among the commands of that connection.

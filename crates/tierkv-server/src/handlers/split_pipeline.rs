@@ -39,7 +39,10 @@ impl Session {
             Routing::Refused(failure) => Some(failure),
         };
         let sequence = self.replies.get_next_sequence();
-        let client_id = Some(self.client_id);
+        // GLIDE reverses the resends of independent threads, which a graceful stop must not fail.
+        let client_id = (!self.library.splits_among_random_nodes()
+            || support.has_crashed_recently(namespace))
+        .then_some(self.client_id);
         let has_ordered_resends = self.library.resends_in_order();
         let summary = summarize_write(&worker.server, request);
         let write = WriteSummary { client_id, sequence, has_ordered_resends, ..summary };

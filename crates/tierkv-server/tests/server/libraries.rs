@@ -352,6 +352,38 @@ async fn direct_glide_write_that_equals_a_later_redirected_one_overtakes_the_ear
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn concurrent_glide_writes_of_a_key_succeed_after_a_graceful_stop() {
+    let [stopped, mut nodes @ ..] = Deployment::default().start_nodes::<3>().await;
+    let key = stopped.find_owned_key();
+    stopped.cluster.shut_down().await;
+    sleep(Duration::from_secs(10)).await;
+    nodes.sort_by_key(|node| !is_owner(node, &key));
+    let [first, second] = ["a", "b"].map(|field| format!("HSET {key} {field} 1"));
+    let redirects = [(&*first, "-MOVED"), (&second, "-MOVED")];
+    connect_as(&nodes[1], "GlidePy").await.check_pipeline(&redirects).await;
+    connect_as(&nodes[0], "GlidePy").await.check_pipeline(&[(&second, ":1"), (&first, ":1")]).await;
+}
+
+/// Known issue: journal/bugs/glide-pipeline-reorders-after-quick-restart.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "+OK, not -UNAVAILABLE")]
+async fn glide_write_that_is_redirected_after_a_move_fails_if_the_former_owner_overtook_it() {
+    let deployment = Deployment::default();
+    let [crashed, mut nodes @ ..] = deployment.start_nodes::<4>().await;
+    let key = crashed.find_owned_key();
+    disconnect_node(&deployment, &crashed, &nodes);
+    wait_until(|| nodes.iter().any(|node| is_owner(node, &key))).await;
+    nodes.sort_by_key(|node| !is_owner(node, &key));
+    assert_eq!(connect_as(&nodes[0], "GlidePy").await.call(&format!("DEL {key}")).await, ":0");
+    nodes[0].cluster.drain().await.unwrap();
+    wait_until(|| nodes[1..].iter().any(|node| is_owner(node, &key))).await;
+    nodes[1..].sort_by_key(|node| !is_owner(node, &key));
+    let write = format!("SET {key} 1");
+    connect_as(&nodes[2], "GlidePy").await.check_pipeline(&[(&write, "-MOVED")]).await;
+    connect_as(&nodes[1], "GlidePy").await.check_pipeline(&[(&write, "-UNAVAILABLE")]).await;
+}
+
 /// Known issue: journal/bugs/glide-reverses-concurrent-calls.md
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "+OK, not -UNAVAILABLE")]
