@@ -343,3 +343,24 @@ async fn old_write_behind_a_refused_write_does_not_wait_for_a_cold_read() {
     assert!(replies[3].starts_with("-INDETERMINATE"), "{replies:?}");
     assert_eq!(client.call("PING").await, "+PONG");
 }
+
+#[tokio::test(start_paused = true)]
+async fn short_load_between_a_refused_write_and_an_old_one_succeeds() {
+    let deployment = create_cold_deployment();
+    let [node] = deployment.start_nodes().await;
+    let mut client = node.connect_to_port(Port::Proxy);
+    client.call("SETRANGE cold 100000 x").await;
+    sleep(Duration::from_secs(5)).await;
+    deployment.backend.set_faults([
+        FaultRule::new(Fault::Timeout).with_method(Method::Put),
+        FaultRule::new(Fault::Latency(Duration::from_millis(5))),
+    ]);
+    client.send(&["SET {cold}first 1"]).await;
+    sleep(Duration::from_millis(100)).await;
+    client.send(&["SET {cold}refused 1", "GET cold"]).await;
+    sleep(Duration::from_millis(350)).await;
+    client.send(&["SET {cold}old 1"]).await;
+    let replies = client.receive_replies(4).await;
+    assert!(replies[2].len() > 100_000, "{}", replies[2]);
+    assert_eq!(client.call("PING").await, "+PONG");
+}

@@ -562,7 +562,11 @@ impl Dispatcher {
             Some(arrivals.refresh_arrival(arrival).time + write_timeout * 5 / 6)
         };
         let deadline = self.queues.list_waiting_commands(slot).filter_map(get_deadline).min();
-        deadline.filter(|time| *time < now + config.read_timeout.get()).map(|time| time.max(now))
+        // A load from the SSD must always fit.
+        let min_deadline = now + write_timeout / 30;
+        deadline
+            .filter(|time| *time < now + config.read_timeout.get())
+            .map(|time| time.max(min_deadline))
     }
 
     /// Marks the leading reads of `slot` from `end_sequence` on as postponed. Returns whether that
