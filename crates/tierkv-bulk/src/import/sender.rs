@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU32;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -55,7 +56,7 @@ impl ClusterClock {
 pub struct Sender<'a> {
     connect: &'a Connect<'a>,
     seed_address: String,
-    pub owners: OwnerMap<'a>,
+    pub owners: Arc<OwnerMap<'a>>,
     /// The rows that would have replaced a write since the start of the import, until the caller takes them.
     pub withheld_rows: Vec<Origin>,
     /// The slots in which a delete has dropped a row or a field, until the caller takes them.
@@ -70,7 +71,7 @@ impl<'a> Sender<'a> {
         Ok(Self {
             connect,
             seed_address: address.into(),
-            owners: OwnerMap::fetch(connect, address)?,
+            owners: Arc::new(OwnerMap::fetch(connect, address)?),
             withheld_rows: Vec::new(),
             slots_with_deletions: BTreeSet::new(),
             may_have_written: false,

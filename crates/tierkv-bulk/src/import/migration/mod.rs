@@ -71,6 +71,8 @@ pub struct Migration<'a> {
     source: Server<'a>,
     topology: Topology,
     target: Server<'a>,
+    /// The nodes that the finished senders knew. All of `target` may have been replaced by then.
+    later_nodes: Mutex<BTreeSet<String>>,
     /// The outcomes of all imported rows.
     summary: Mutex<ImportSummary>,
     /// This run may have missed a delete.
@@ -89,6 +91,7 @@ impl<'a> Migration<'a> {
             options,
             topology: Topology::fetch(&source).context("cannot use the source")?,
             source,
+            later_nodes: Mutex::default(),
             summary: Mutex::default(),
             needs_floor: options.resume.into(),
             target: Server::discover(target.0, target.1)?,
@@ -126,11 +129,11 @@ impl<'a> Migration<'a> {
         let copy_node = |node: &str,
                          mut feed: ChangeFeed<'_>,
                          stale_keys: Receiver<Keys>,
+                         mut sender: Sender<'_>,
                          mut floors: FloorScheduler<'_, '_>|
          -> Result<()> {
             let mut scan = KeyScan::new(self.source.connect_reusable(node)?, prefix);
-            let (mut reader, mut sender) =
-                (RowReader::new(&self.source), self.target.create_sender()?);
+            let mut reader = RowReader::new(&self.source);
             let (mut connection, mut check_time) =
                 (self.source.connect_reusable(node)?, Instant::now());
             let (mut is_scanned, mut is_complete) = (false, false);
@@ -180,10 +183,17 @@ impl<'a> Migration<'a> {
             let search = scope
                 .spawn(move || self.find_stale_keys(&stale_key_senders).inspect_err(stop_threads));
             let mut results = run_in_parallel(inputs, |(node, feed, stale_keys)| {
-                let result = self.target.create_sender().and_then(|Sender { owners, .. }| {
-                    std::thread::scope(|scope| {
-                        copy_node(node, feed, stale_keys, FloorScheduler::new(scope, &owners)?)
-                    })
+                let result = self.target.create_sender().and_then(|sender| {
+                    let owners = sender.owners.clone();
+                    let result = std::thread::scope(|scope| {
+                        let floors = FloorScheduler::new(scope, &owners)?;
+                        copy_node(node, feed, stale_keys, sender, floors)
+                    });
+                    self.later_nodes
+                        .lock()
+                        .expect("no thread panics")
+                        .extend(owners.list_addresses());
+                    result
                 });
                 result.inspect_err(stop_threads).with_context(|| format!("cannot copy from {node}"))
             });
@@ -205,9 +215,16 @@ impl<'a> Migration<'a> {
         result.context("the copy is incomplete; repeat the command with --resume")
     }
 
+    fn rediscover_target(&self) -> Result<Server<'a>> {
+        let later_nodes = self.later_nodes.lock().expect("no thread panics");
+        let mut nodes = self.target.list_nodes();
+        nodes.extend(later_nodes.iter().map(String::as_str));
+        self.target.rediscover_from(nodes)
+    }
+
     /// Returns once the cluster accepts the current time as a source time, as that of an export.
     fn raise_final_floors(&self) -> Result<()> {
-        let sender = self.target.rediscover()?.create_sender()?;
+        let sender = self.rediscover_target()?.create_sender()?;
         let (earliest_ms, remaining_time) = floor::raise_floors(&sender.owners)?;
         let earliest_time = chrono::DateTime::from_timestamp_millis(earliest_ms as i64)
             .context("the ledger's floor is no valid time")?
@@ -240,7 +257,7 @@ impl<'a> Migration<'a> {
     pub fn compare_keys(&self) -> Result<Comparison> {
         let comparison = comparison::compare_servers(
             &self.source,
-            &self.target.rediscover()?,
+            &self.rediscover_target()?,
             &self.options.prefix,
         )?;
         self.topology.check_all_nodes(&self.source)?;

@@ -39,8 +39,12 @@ impl<'a> Server<'a> {
 
     /// Returns the current owners, from the first known node that answers.
     pub fn rediscover(&self) -> Result<Self> {
-        let mut results =
-            self.list_nodes().into_iter().map(|node| Self::discover(node, self.connect));
+        self.rediscover_from(self.list_nodes())
+    }
+
+    /// Returns the current owners, from the first of `nodes` that answers.
+    pub fn rediscover_from<'n>(&self, nodes: impl IntoIterator<Item = &'n str>) -> Result<Self> {
+        let mut results = nodes.into_iter().map(|node| Self::discover(node, self.connect));
         results.find_map(Result::ok).context("no node answers")
     }
 

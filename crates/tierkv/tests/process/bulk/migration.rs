@@ -200,3 +200,28 @@ fn resume_finds_all_stale_keys_although_a_node_fails() {
         assert!(copies.iter().all(|copy| *copy == Reply::Nil));
     }
 }
+
+#[test]
+#[ignore = "needs valkey-server on PATH"]
+fn migration_finishes_after_all_nodes_are_replaced() {
+    let (source, directory) = (Valkey::start(&[]), tempfile::tempdir().unwrap());
+    let mut target = Cluster::start(2, 6, "");
+    target.stop_node(1);
+    target.wait_until_converged();
+    source.execute("HSET hash a 1 b 2");
+    let log_file = directory.path().join("log");
+    let migration = start_migration(create_migrate_command(&source, &target, &[]), &log_file);
+    target.start_all_nodes();
+    let keys = Vec::from_iter((0..100).map(|index| format!("key:{index}")));
+    for key in &keys {
+        source.execute(&format!("SET {key} 1"));
+    }
+    let is_copied = || !target.create_client().read_keys(&keys).contains(&Reply::Nil);
+    wait_until("the keys are copied", is_copied);
+    target.stop_node(0);
+    // This event raises a floor.
+    source.execute("HDEL hash a");
+    let is_successful = migration.terminate(WAIT_TIMEOUT);
+    let log = std::fs::read_to_string(log_file).unwrap();
+    assert!(is_successful && log.ends_with("Equal keys: 101\n"), "{log}");
+}
