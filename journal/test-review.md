@@ -152,3 +152,9 @@ None of them needed `HOLD_RETENTION`, which now has a unit test that fails witho
 | `last_row_of_a_key_wins_although_it_has_expired` | It fails if an export takes over 5 s to read the key |
 | `slow_reply_lengthens_no_ttl` | It allows 1 s of real time for the error of a copied expiry time |
 | `glide_write_succeeds_at_a_node_that_regains_its_slot_at_once` | This expected failure accepts any reply but `OK`, not only the error of its bug |
+
+## After `9b282f1`
+
+An independent model tester found no existing test weakened up to `6686a61`.
+Another found the two tests that replace `rate_limit_of_the_floor_defers_ambiguous_rows_and_loses_none` **not as strict**. That no row applies during the rate limit is now [an expected failure](bugs/migration-floor-misses-later-deletes.md),
+only other tests cover an `HDEL` that is not written again, and the test of the prompt read would also pass on a slow machine.

@@ -9,6 +9,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | open | K19 | [A failover takes over 2 s with 480 namespaces on three nodes and a link of 1 Gbit/s](slow-failover-with-many-namespaces.md) |
 | open | K20 | [A rolling restart and growth fail a few writes](planned-moves-fail-writes.md) |
 | open | K21 | [A cluster of 1,000 nodes never became stable](thousand-nodes-are-unstable.md) |
+| open | o-serving-4 | [When a crashed node returns, a GLIDE pipeline can undo its `DEL` without an error](glide-pipeline-reorders-after-quick-restart.md) |
 | open | p-serving-4 | [After a crash, an ioredis pipeline that repeats a write can restore its deleted key](equal-ioredis-write-undoes-delete.md) |
 | open | q-clients-2, q-clients-3 | [A large batch of redirected writes fails in part](large-redirected-batch-fails.md) |
 | open | q-clients-4 | [While a crashed node is not forgotten, a rolling restart fails ioredis writes of a shared key](old-crash-refuses-ioredis-writes.md) |
@@ -32,11 +33,12 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | partly fixed | K11 | [Real damage keeps the damage from wrong 404s from being withdrawn](real-damage-blocks-withdrawal.md) |
 | partly fixed | K14 | [Writes kept failing on an HTTP store that accepts connections slowly](slow-accepts-stop-writes.md) |
 | partly fixed | K15 | [A cold start under request caps has late reads and stalled takeovers](cold-start-under-request-caps.md) |
+| partly fixed | K16 | [`APPEND` and `SETRANGE` of cold large rows passed `memory_limit` and the queue limit](cold-large-rows-exceed-memory-limit.md) |
 | partly fixed | K2, f-server-1, f-server-2, f-server-3, f-server-4 | [An abandoned write can restore a deleted key or replace a later write if its close is hidden](abandoned-write-with-hidden-close.md) |
 | partly fixed | K26 | [Password guesses were not limited across connections, and the default ledger key is in the bucket](unlimited-guesses-of-passwords-and-deleted-keys.md) |
 | partly fixed | K7 | [A paused or cut-off node served deleted values after `node forget` or `repair --apply`](forgotten-node-serves-stale-reads.md) |
 | partly fixed | K9 | [A manifest that is lost with its log, or an old one put back over a claim, undoes writes](restored-manifest-undoes-writes.md) |
-| partly fixed | o-serving-2, o-serving-3 | [After a move, the asyncio client of GLIDE reverses concurrent calls](glide-reverses-concurrent-calls.md) |
+| partly fixed | o-serving-3 | [After a move, the asyncio client of GLIDE reverses concurrent calls](glide-reverses-concurrent-calls.md) |
 | partly fixed | operator-8, tiers-2 | [A restore test with a node's usual cache directory later blocked the live cluster](rollback-guard-shared-with-copy.md) |
 | partly fixed | p-serving-1 | [After a crash, a GLIDE pipeline that repeats a write restored its deleted key](equal-glide-write-passes-as-resend.md) |
 | partly fixed | q-core-2 | [With exhausted client buffers, the endpoint fails pipelines that read and then write a slot](read-window-fails-writes.md) |
@@ -49,6 +51,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | partly fixed | test-upgrade-3 | [During an upgrade from 0.1.0, one crash with a lost disk blocks the next failover, although `status` reports convergence](replaced-witness-blocks-failover-in-upgrade.md) |
 | partly fixed | x-clients-1 | [A split redis-py pipeline that repeats a write restored its deleted key](equal-direct-write-passes-as-resend.md) |
 | partly fixed | y-core-4 | [Forwarded reads of large rows can take their owner beyond `memory_limit`](forwarded-loads-exceed-memory-limit.md) |
+| partly fixed | z-tools-1 | [Without a clean cutover, the migration floor covered only the first hidden delete](migration-floor-misses-later-deletes.md) |
 | no fix exists | commit-7 | [On MinIO, a death during a manifest upload delays failover by 30 s](minio-locks-manifest-during-upload.md) |
 | no fix exists | ioredis-order-1 | [After a crash, the cluster client of ioredis reorders concurrent calls](ioredis-reorders-calls.md) |
 | no fix exists | K10 | [A stock client resends a write whose reply was lost, and it applies twice](clients-resend-writes.md) |
@@ -139,7 +142,6 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | K1 | [After a short client partition, an abandoned `DEL` deleted a later acknowledged `SET`](delayed-delete-after-partition.md) |
 | fixed | K12 | [`CORRUPT` outlasted wrong 404s by seconds](corrupt-outlasts-wrong-replies.md) |
 | fixed | K13 | [Writes timed out for minutes after an outage that filled the queues](writes-time-out-after-outage.md) |
-| fixed | K16 | [`APPEND` and `SETRANGE` of cold large rows passed `memory_limit` and the queue limit](cold-large-rows-exceed-memory-limit.md) |
 | fixed | K17 | [A node that could not lock its cache directory saved no rollback guard, and blocked erasure and moves](unlockable-cache-directory.md) |
 | fixed | K22 | [With a short erasure deadline, a late PUT outlives `complete`](late-upload-outlives-erasure.md) |
 | fixed | K23 | [An import restored fields that `MULTI`, `DEL`, `HSET`, `EXEC` had removed](import-restores-fields-of-replaced-row.md) |
@@ -180,6 +182,9 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | leads-6 | [`--trust-logs` ignored a gap in the logs of a stream, and erased keys returned](trust-logs-ignores-stream-gap.md) |
 | fixed | leads-8 | [After the runbook's deletion of a registration, `ERASURE` said `complete` while a cache held the values](erasure-after-deleted-registration.md) |
 | fixed | leads-9 | [One failing object stopped the scrubber, so a recoverable loss became permanent](failing-object-stops-scrubber.md) |
+| fixed | n-tools-1 | [`migrate` stopped once all nodes had new addresses](migration-stops-after-node-replacement.md) |
+| fixed | n-tools-2 | [In an outage, a read from the SSD failed between a refused write and an old one](ssd-read-fails-behind-refused-write.md) |
+| fixed | o-serving-2 | [A rolling restart failed the writes of threads that share a GLIDE client and a key](glide-turn-check-fails-rolling-restart.md) |
 | fixed | operator-1 | [Plain `repair --apply` made an intact run unreadable for good](plain-repair-loses-intact-run.md) |
 | fixed | operator-10 | [Beside a 0.1.0 node, `FLUSHALL` replied `OK` and cleared one node](flushall-in-mixed-cluster.md) |
 | fixed | operator-11 | [`tierkv dev` deleted unrelated directories named `node-NUMBER`](dev-deletes-unrelated-directory.md) |
@@ -193,6 +198,9 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | order-check-1 | [In a rolling restart, the pipeline of a redis-py client with one thread got `UNAVAILABLE`](order-check-counts-redirected-writes.md) |
 | fixed | p-serving-2 | [After a crash, many concurrent ioredis `ERASE` and `ONCE` calls failed](ioredis-extension-fails-with-its-report.md) |
 | fixed | p-serving-3, o-serving-1 | [In a store stall, a write behind an uncached read expired and closed its endpoint connection](write-expires-behind-cold-read.md) |
+| fixed | p-tools-1 | [The cutover reported a false difference while hashes expired](migration-reports-expiring-hashes-as-different.md) |
+| fixed | p-tools-2 | [One fault of the cluster ended `migrate --resume` during its scans](migration-resume-stops-at-a-target-fault.md) |
+| fixed | p-tools-3 | [`migrate` read ambiguous keys 5 s late, and missed their deletes](migration-defers-reads-of-deleted-keys.md) |
 | fixed | q-clients-1 | [After a crash, the write behind `ONCE` or `ERASE` in a redirected ioredis pipeline failed](ioredis-write-fails-behind-extension.md) |
 | fixed | q-core-1 | [In an outage, a cached read on the endpoint waited for the commit of a later write](read-waits-for-later-write-in-outage.md) |
 | fixed | q-tools-1 | [A plain import that was killed after its last row wrote all rows again](plain-import-killed-after-last-row.md) |
@@ -363,7 +371,6 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | z-clients-4 | [On the endpoint, a long pipeline waited again and again for a missing owner](large-replies-renew-failed-hold.md) |
 | fixed | z-clients-5 | [A node that had just returned redirected ioredis writes without the order check](ioredis-redirect-is-not-reported.md) |
 | fixed | z-core-1 | [On the endpoint, an `EXPIRE` at the end of a long pipeline failed the reads before it](expiry-fails-reads-of-long-pipeline.md) |
-| fixed | z-tools-1 | [Without a clean cutover, the migration floor covered only the first hidden delete](migration-floor-misses-later-deletes.md) |
 | fixed | z-tools-2 | [A node that replaced its damaged registration lost the wait for unregistered caches](damaged-registration-loses-unregistered-caches.md) |
 | fixed | z-tools-3 | [After a restore, a forgotten node hid the loss of the other registrations](forgotten-node-hides-lost-registrations.md) |
 | fixed | z-tools-4 | [The import of another file adopted the job of an import that was killed before its first row](plain-import-adopts-job-of-other-sources.md) |

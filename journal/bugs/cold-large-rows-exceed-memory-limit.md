@@ -1,7 +1,7 @@
 # `APPEND` and `SETRANGE` of cold large rows passed `memory_limit` and the queue limit
 
 - ID: K16
-- State: fixed
+- State: partly fixed
 - Found by: the project's own measurements; an independent model tester reproduced it
 - Test: `appends_to_cold_large_rows_stay_within_the_queue_limit` in `crates/tierkv-engine/tests/engine/large_requests.rs`
 
@@ -16,6 +16,8 @@ A large row was loaded whenever the queue was below its limit, although its writ
 ## Fix
 
 A row above 256 KiB is loaded only if the queue has room for four copies, or is three quarters empty. Three runs then peaked at 419 to 485 MiB. The queue's gauge, which includes unflushed rows beyond their own limit, still reached 1.05 to 1.18 times its limit.
+
+In four later runs on a busy machine, the gauge reached 1.15 to 1.45 times its limit, and one node 537 MiB. That was not traced, and no test shows it.
 
 ## Cost
 
