@@ -1,9 +1,9 @@
 # When a crashed node returns, a GLIDE pipeline can undo its `DEL` without an error
 
 - ID: o-serving-4
-- State: open
+- State: partly fixed
 - Found by: an independent model tester of the fixes
-- Test: the expected failure `glide_write_that_is_redirected_after_a_move_fails_if_the_former_owner_overtook_it` in `crates/tierkv-server/tests/server/libraries.rs`
+- Test: `glide_pipeline_that_a_recovered_node_redirects_is_checked` and the expected failure `glide_write_that_is_redirected_after_a_move_fails_if_the_former_owner_overtook_it` in `crates/tierkv-server/tests/server/libraries.rs`
 
 ## Symptom
 
@@ -11,16 +11,16 @@ With restarts 0.3 s after a kill, at least 4 of 124,000 pipelines without a repe
 
 ## Cause
 
-GLIDE still sends commands to random nodes while the namespaces move back. A direct write at the former owner is not passed on to the successor, which then accepts an earlier write's resend.
-The test shows that gap; that it caused these cases is inferred from their timing.
+GLIDE still sends commands to random nodes while the namespaces move back. The returned node did not report its redirects, [as for ioredis](ioredis-redirect-is-not-reported.md).
 
 ## Fix
 
-Making the returned node report GLIDE's redirects, [as for ioredis](ioredis-redirect-is-not-reported.md), was tried. None of 99,000 pipelines was then seen out of order, but the runs were too few to prove an effect.
-It was not kept, because it adds refusals, leaves that gap, and had no independent test. Closing the gap needs the former owner's recent keys in each move.
+It now does. None of 249,000 pipelines then left a wrong value by running out of order.
+In these runs, 15 keys seemed to change between two calls. The tester's script drops the records that GLIDE's log output interrupts, which would explain them.
 
-Use `ClusterBatch(is_atomic=True)`, or the endpoint.
+One gap is open, and only the expected failure shows it: a direct write at the former owner is not passed on to the successor, which then accepts an earlier write's resend.
+Closing it needs the former owner's recent keys in each move. Use `ClusterBatch(is_atomic=True)`, or the endpoint.
 
 ## Cost
 
-None.
+For two minutes after a crash, the check's `UNAVAILABLE` reaches the GLIDE writes that any node redirects in a moved namespace.

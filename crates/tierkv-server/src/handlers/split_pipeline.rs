@@ -68,7 +68,7 @@ impl Session {
                 if support.needs_redirect_report(
                     namespace,
                     self.library.splits_pipelines_in_any_move()
-                        || self.library.splits_only_after_crash(),
+                        || support.has_crashed_recently(namespace),
                 ) =>
             {
                 let cost = Cost { request_bytes: size_of_val(&*write.positions), read_count: 0 };

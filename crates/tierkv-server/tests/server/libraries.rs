@@ -268,8 +268,7 @@ async fn ioredis_pipeline_that_is_split_fails_only_after_a_crash() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn ioredis_pipeline_that_a_recovered_node_redirects_is_checked() {
+async fn check_redirect_of_recovered_node(library_name: &str) {
     let deployment = Deployment::default();
     let [recovered, nodes @ ..] = deployment.start_nodes::<3>().await;
     let (owner, key) = (&nodes[0], nodes[0].find_owned_key());
@@ -281,9 +280,19 @@ async fn ioredis_pipeline_that_a_recovered_node_redirects_is_checked() {
     deployment.network.heal();
     sleep(Duration::from_secs(10)).await;
     let (write, delete) = (format!("SET {key} 1"), format!("DEL {key}"));
-    connect_as(&recovered, "ioredis").await.check_pipeline(&[(&write, "-MOVED")]).await;
+    connect_as(&recovered, library_name).await.check_pipeline(&[(&write, "-MOVED")]).await;
     let steps = [(&*delete, ":0"), (&write, "-UNAVAILABLE")];
-    connect_as(owner, "ioredis").await.check_steps(false, &steps).await;
+    connect_as(owner, library_name).await.check_steps(false, &steps).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn ioredis_pipeline_that_a_recovered_node_redirects_is_checked() {
+    check_redirect_of_recovered_node("ioredis").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn glide_pipeline_that_a_recovered_node_redirects_is_checked() {
+    check_redirect_of_recovered_node("GlidePy").await;
 }
 
 #[tokio::test(start_paused = true)]
