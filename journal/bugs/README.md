@@ -9,7 +9,6 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | open | K19 | [A failover takes over 2 s with 480 namespaces on three nodes and a link of 1 Gbit/s](slow-failover-with-many-namespaces.md) |
 | open | K20 | [A rolling restart and growth fail a few writes](planned-moves-fail-writes.md) |
 | open | K21 | [A cluster of 1,000 nodes never became stable](thousand-nodes-are-unstable.md) |
-| open | o-serving-4 | [When a crashed node returns, a GLIDE pipeline can undo its `DEL` without an error](glide-pipeline-reorders-after-quick-restart.md) |
 | open | p-serving-4 | [After a crash, an ioredis pipeline that repeats a write can restore its deleted key](equal-ioredis-write-undoes-delete.md) |
 | open | q-clients-2, q-clients-3 | [A large batch of redirected writes fails in part](large-redirected-batch-fails.md) |
 | open | q-clients-4 | [While a crashed node is not forgotten, a rolling restart fails ioredis writes of a shared key](old-crash-refuses-ioredis-writes.md) |
@@ -39,6 +38,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | partly fixed | K7 | [A paused or cut-off node served deleted values after `node forget` or `repair --apply`](forgotten-node-serves-stale-reads.md) |
 | partly fixed | K9 | [A manifest that is lost with its log, or an old one put back over a claim, undoes writes](restored-manifest-undoes-writes.md) |
 | partly fixed | o-serving-3 | [After a move, the asyncio client of GLIDE reverses concurrent calls](glide-reverses-concurrent-calls.md) |
+| partly fixed | o-serving-4 | [When a crashed node returns, a GLIDE pipeline can undo its `DEL` without an error](glide-pipeline-reorders-after-quick-restart.md) |
 | partly fixed | operator-8, tiers-2 | [A restore test with a node's usual cache directory later blocked the live cluster](rollback-guard-shared-with-copy.md) |
 | partly fixed | p-serving-1 | [After a crash, a GLIDE pipeline that repeats a write restored its deleted key](equal-glide-write-passes-as-resend.md) |
 | partly fixed | q-core-2 | [With exhausted client buffers, the endpoint fails pipelines that read and then write a slot](read-window-fails-writes.md) |

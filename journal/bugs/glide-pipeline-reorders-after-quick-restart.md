@@ -16,7 +16,7 @@ GLIDE still sends commands to random nodes while the namespaces move back. The r
 ## Fix
 
 It now does. None of 249,000 pipelines then left a wrong value by running out of order.
-In these runs, 15 keys seemed to change between two calls. The tester's script drops the records that GLIDE's log output interrupts, which would explain them.
+In these runs, 15 keys seemed to change between two calls. The tester's script drops the records that GLIDE's log output interrupts, and each of the four traced keys belonged to a thread with such a record.
 
 One gap is open, and only the expected failure shows it: a direct write at the former owner is not passed on to the successor, which then accepts an earlier write's resend.
 Closing it needs the former owner's recent keys in each move. Use `ClusterBatch(is_atomic=True)`, or the endpoint.
