@@ -13,6 +13,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | open | q-clients-2, q-clients-3 | [A large batch of redirected writes fails in part](large-redirected-batch-fails.md) |
 | open | q-clients-4 | [While a crashed node is not forgotten, a rolling restart fails ioredis writes of a shared key](old-crash-refuses-ioredis-writes.md) |
 | open | q-core-3 | [With exhausted client buffers, the endpoint refuses the `EXPIRE` of an applied write](read-window-separates-expiry.md) |
+| open | q-tools-3 | [A CSV file with a permutation of its header as a row could not be imported](import-refuses-permutation-of-header.md) |
 | open | q-tools-6 | [Nodes of `6855737` that stop in an outage, and return upgraded, make erasure wait for an operator](upgrade-after-outage-delays-erasure.md) |
 | open | simulation-1599 | [Lost segments in dozens of runs stop the writes of their namespace](many-damaged-runs-stop-writes.md) |
 | open | t-clients-4 | [A read of a shared redis-py client can miss the delete before it in its pipeline](shared-redis-py-reads-before-its-write.md) |
@@ -205,7 +206,6 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | q-core-1 | [In an outage, a cached read on the endpoint waited for the commit of a later write](read-waits-for-later-write-in-outage.md) |
 | fixed | q-tools-1 | [A plain import that was killed after its last row wrote all rows again](plain-import-killed-after-last-row.md) |
 | fixed | q-tools-2 | [A restart or an outage before its first row ended a plain import](plain-import-ends-on-outage-before-first-row.md) |
-| fixed | q-tools-3 | [A CSV file with a permutation of its header as a row could not be imported](import-refuses-permutation-of-header.md) |
 | fixed | q-tools-4 | [The exact restore of a new export exited with status 1 after an upgrade](exact-restore-fails-after-upgrade.md) |
 | fixed | q-tools-5 | [A plain import withheld the rows whose keys another import wrote during its start](plain-import-withholds-rows-beside-another.md) |
 | fixed | reading-1 | [A state file of an earlier release was refused with a misleading cause](import-state-of-earlier-release.md) |

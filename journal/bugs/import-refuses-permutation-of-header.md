@@ -1,7 +1,7 @@
 # A CSV file with a permutation of its header as a row could not be imported
 
 - ID: q-tools-3
-- State: fixed
+- State: open
 - Found by: an independent model tester of the operator's tools
 - Test: `permutation_of_the_header_is_imported_only_with_its_option` in `crates/tierkv/tests/process/bulk/text_files.rs`
 
