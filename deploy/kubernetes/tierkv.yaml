@@ -100,7 +100,7 @@ spec:
                 matchLabels: { app.kubernetes.io/name: tierkv }
       containers:
         - name: tierkv
-          image: tierkv:0.2.0
+          image: tierkv:0.3.0
           args: [serve]
           envFrom:
             - configMapRef: { name: tierkv }
