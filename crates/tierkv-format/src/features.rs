@@ -19,6 +19,8 @@ pub enum Feature {
     DeletionLedger = 4,
     /// The manifest can hold an open ingest, and runs can name the objects of ingests.
     BulkIngest = 5,
+    /// ERASE blocks later writes of its key, and adds a record to the erase index.
+    EraseBlocks = 6,
 }
 
 impl Feature {
@@ -30,6 +32,7 @@ impl Feature {
         Self::LoggedEdits,
         Self::DeletionLedger,
         Self::BulkIngest,
+        Self::EraseBlocks,
     ];
     /// The features that this release reads, but that only tests enable.
     pub const UNSTABLE: &[Self] = &[];

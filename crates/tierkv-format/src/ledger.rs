@@ -118,7 +118,7 @@ impl LedgerKey {
 pub const MIRROR_IDS: Range<u64> = 1..1 << 56;
 
 /// The value of a [`RecordKind::Ledger`] record: the latest deletion of its kind.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct LedgerEntry {
     pub batch: u64,
     /// At or after the time at which `batch` became visible. A flush sets it; a log cannot know it.
@@ -128,6 +128,8 @@ pub struct LedgerEntry {
     /// The live source from which the deletion was copied, and which may write the data again.
     /// It is in [`MIRROR_IDS`].
     pub mirror_id: Option<u64>,
+    /// An admin has ended the block of this ERASE. The other fields are still those of the ERASE.
+    pub is_unblocked: bool,
 }
 
 /// Returns the time at which all of `record` has expired. A malformed one cannot expire.
@@ -139,7 +141,7 @@ pub fn find_end_ms(record: RecordRef<'_>) -> Option<u64> {
 impl LedgerEntry {
     /// Returns the value of a [`Deletion::Expiry`] entry.
     pub fn for_expiry(batch: u64, end_ms: u64) -> Self {
-        Self { batch, visible_ms: Some(end_ms), receipt_ms: None, mirror_id: None }
+        Self { batch, visible_ms: Some(end_ms), ..Self::default() }
     }
 
     /// Returns `None` for a record of another kind.
@@ -159,16 +161,18 @@ impl LedgerEntry {
             visible_ms: (visible_ms != 0).then_some(visible_ms),
             receipt_ms,
             mirror_id: mirror_id.filter(|id| MIRROR_IDS.contains(id)),
+            is_unblocked: value.first() == Some(&1),
         }))
     }
 
     pub fn to_record(self, key: Key<'_>) -> Record {
         let (suffix, suffix_length) = match (self.receipt_ms, self.mirror_id) {
-            (Some(receipt_ms), _) => (receipt_ms, 8),
+            (Some(receipt_ms), _) => (receipt_ms, 8 + usize::from(self.is_unblocked)),
             (None, Some(id)) => (id, id.ilog2() as usize / 8 + 1),
             (None, None) => (0, 0),
         };
-        let words = [self.batch, self.visible_ms.unwrap_or(0), suffix].map(u64::to_le_bytes);
+        let words = [self.batch, self.visible_ms.unwrap_or(0), suffix, self.is_unblocked.into()]
+            .map(u64::to_le_bytes);
         Record::new(
             key,
             RecordKind::Ledger,
@@ -321,7 +325,7 @@ mod tests {
     fn compaction_gives_a_time_only_to_a_visible_entry_without_one() {
         let key = Key { position: 1, bytes: b"digest" };
         let create_record = |visible_ms| {
-            LedgerEntry { batch: 7, visible_ms, receipt_ms: None, mirror_id: None }.to_record(key)
+            LedgerEntry { batch: 7, visible_ms, ..LedgerEntry::default() }.to_record(key)
         };
         let retention = Retention { ledger_commit: Some((7, 50)), ..Retention::default() };
         let results = [None, Some(10)]
@@ -340,7 +344,7 @@ mod tests {
             (None, None, false),
             (Some(99), Some(98), false),
         ] {
-            let entry = LedgerEntry { batch: 7, visible_ms, receipt_ms, mirror_id: None };
+            let entry = LedgerEntry { batch: 7, visible_ms, receipt_ms, ..LedgerEntry::default() };
             let record = entry.to_record(key);
             assert_eq!(LedgerEntry::from_record(record.view()), Ok(Some(entry)));
             let retention = Retention { ledger_floor_ms: 100, ..Retention::default() };

@@ -398,12 +398,8 @@ mod tests {
         let mut timeline = create_timeline(FINGERPRINT);
         timeline.record_visible_batches(5, 1200);
         timeline.record_visible_batches(5, 1300);
-        let create_entry = |batch, visible_ms| LedgerEntry {
-            batch,
-            visible_ms,
-            receipt_ms: None,
-            mirror_id: None,
-        };
+        let create_entry =
+            |batch, visible_ms| LedgerEntry { batch, visible_ms, ..LedgerEntry::default() };
         for (entry, time_ms) in [
             (create_entry(1, Some(400)), 400),
             (create_entry(2, None), 1000),

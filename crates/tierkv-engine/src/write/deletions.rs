@@ -150,7 +150,8 @@ impl Transaction<'_> {
         // The summary also stands for the fields that clients have deleted.
         let mirror_id = self.deletions.mirror_id.filter(|_| deletion != Deletion::AnyField);
         // The batch sets its number when it takes the record.
-        let entry = LedgerEntry { batch: u64::MAX, visible_ms: None, receipt_ms, mirror_id };
+        let entry =
+            LedgerEntry { batch: u64::MAX, receipt_ms, mirror_id, ..LedgerEntry::default() };
         self.add_write(entry.to_record(ledger_key.compute_entry_key(key, deletion).view()));
         true
     }
@@ -164,8 +165,7 @@ impl Transaction<'_> {
     }
 
     pub(crate) fn add_write_entries(&mut self, positions: Vec<Position>) {
-        let entry =
-            LedgerEntry { batch: u64::MAX, visible_ms: None, receipt_ms: None, mirror_id: None };
+        let entry = LedgerEntry { batch: u64::MAX, ..LedgerEntry::default() };
         for position in positions {
             let entry_key = self.deletions.ledger.get_key().compute_write_entry_key(position);
             if self.has_memory_for_write() {

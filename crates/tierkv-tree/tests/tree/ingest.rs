@@ -100,7 +100,7 @@ async fn invalid_and_deleted_records_are_refused() {
                 batch: 1,
                 visible_ms: Some(visible_ms),
                 receipt_ms: None,
-                mirror_id: None,
+                ..LedgerEntry::default()
             }
             .to_record(key.view())
         };
