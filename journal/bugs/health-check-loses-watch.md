@@ -17,10 +17,9 @@ The check's `PING` reconnects below the pipeline's record of its watch.
 
 A node that closes a redis-py connection with a watch first sends `UNAVAILABLE`, if that connection has sent a `PING`. The check raises it and does not reconnect.
 
-A connection that was reopened within the interval has sent no `PING`, so it gets no error and loses its watch. Sending the error on every connection would replace the `WatchError` of all other redis-py clients.
-
-A reconnect after a crash or a network fault still loses the watch. For a detected crash, one attempt was built and removed: a connection whose first `PING` followed its handshake
-got the [refusal of GLIDE and ioredis](clients-lose-watch-after-crash.md). That kept the watch, but a program that creates a client, calls `ping()` and runs a pipeline sends identical commands.
+A [declared connection](../lost-watches.md) cannot lose its watch. On an undeclared one, the transaction is also refused for 60 s if a live node saw the loss.
+It still runs, as on Valkey, if the close is hidden, or if the crashed node was both the entry node and the owner. For that crash, one attempt was built and removed: a connection whose first `PING` followed its handshake
+had its first transaction refused. That kept the watch, but a program that creates a client, calls `ping()` and runs a pipeline sends identical commands.
 For two minutes after a crash of any node, 8 of 8 such transactions failed in each of 3 runs, and no retry with a new client succeeded. That is default use, whereas the bug needs an option and a pause inside a watch.
 
 ## Cost

@@ -15,10 +15,8 @@ Only the first redirect of a watched slot was refused.
 
 ## Fix
 
-For redis-py, which ends each watch, all of them are. After a detected crash, version 7 gets the [refusal of GLIDE and ioredis](clients-lose-watch-after-crash.md) on the cluster port.
-
-A watch that stays open for longer than `shutdown_delay`, until its node has exited, is still lost inside the client; use redis-py 8 or the endpoint.
-The resent transaction is identical to one without a watch, so a refusal would fail transactions in every rolling restart.
+For redis-py, which ends each watch, all of them are. A [declared connection](../lost-watches.md) cannot lose its watch.
+On an undeclared one, the transaction is refused for 60 s if a live node saw the loss, and for two minutes after a detected crash. Otherwise it still runs, as on Valkey.
 
 ## Cost
 

@@ -19,6 +19,7 @@ use crate::controller::Controller;
 use crate::error::ClusterError;
 use crate::health::{challenge_peers_while_isolated, check_clock, watch_clock, watch_store_access};
 use crate::local_node::LocalNode;
+use crate::lost_watches::LostWatches;
 use crate::membership::{
     GOSSIP_QUEUE_CAPACITY, Incarnation, LinkSupport, NodeState, SavedSettings, StopHandler,
     load_known_nodes, poll_registration, register_process, renew_registration,
@@ -151,6 +152,7 @@ impl Cluster {
         let mut controller = Controller::new(parts.clone());
         controller.apply_view();
         running.spawn_task(controller.run());
+        running.spawn_task(parts.lost_watches.clone().share_losses());
         running.spawn_task(manage_namespaces(ownership.clone()));
         let fatal_error = running.fatal_error.clone();
         let report_error = move |error| drop(fatal_error.send_replace(Some(error)));
@@ -207,6 +209,10 @@ impl Cluster {
 
     pub fn get_link_support(&self) -> LinkSupport<'_> {
         LinkSupport(&self.0.parts.membership)
+    }
+
+    pub fn get_lost_watches(&self) -> &LostWatches {
+        &self.0.parts.lost_watches
     }
 
     pub fn get_topology(&self) -> Topology {

@@ -10,6 +10,7 @@
 //! | `confirmation` | Routes requests, and confirms reads with the witnesses |
 //! | `ownership` | Takes namespaces over, hands them over, and votes as a witness |
 //! | `placement` | Chooses each namespace's node, and each node's witnesses |
+//! | `lost_watches` | Tells all nodes of watches that ended with their connections |
 //! | `membership` | Registrations and gossip |
 //! | `transport` | Authenticated messages |
 //!
@@ -31,6 +32,7 @@ mod error;
 mod hash;
 mod health;
 mod local_node;
+mod lost_watches;
 mod membership;
 mod ownership;
 mod parts;
@@ -50,6 +52,7 @@ pub use confirmation::{
     WitnessList, Worker,
 };
 pub use error::{ClusterError, ConfirmError};
+pub use lost_watches::LostWatches;
 pub use membership::{
     Incarnation, LinkIdentity, LinkPeer, LinkSupport, NodeState, UpgradeError, ensure_no_node_runs,
     forget_all_processes, forget_former_caches, forget_former_processes, forget_node,

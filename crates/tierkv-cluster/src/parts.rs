@@ -7,6 +7,7 @@ use std::time::Duration;
 use crate::clients::ClientState;
 use crate::health::HealthContext;
 use crate::local_node::LocalNode;
+use crate::lost_watches::LostWatches;
 use crate::membership::{Membership, NewRegistration, NodeState};
 use crate::ownership::Ownership;
 use crate::placement::Placement;
@@ -19,6 +20,7 @@ pub(crate) struct Parts {
     pub node: Arc<LocalNode>,
     pub transport: Arc<Transport>,
     pub membership: Arc<Membership>,
+    pub lost_watches: Arc<LostWatches>,
     pub placement: Arc<Placement>,
     pub ownership: Arc<Ownership>,
     pub health: Arc<HealthContext>,
@@ -40,6 +42,7 @@ impl Parts {
             placement.clone(),
         ));
         Self {
+            lost_watches: Arc::new(LostWatches::new(membership.clone(), transport.clone())),
             health: Arc::new(HealthContext::new(ownership.clone())),
             clients: ClientState::new(
                 ownership.clone(),

@@ -113,6 +113,10 @@ impl PeerService {
                     parts.ownership.revoke_epochs_below(namespace, revoke.epoch),
                 ));
             }
+            Body::LostWatches(list) => {
+                parts.lost_watches.receive_losses(list);
+                return Some(Body::Outcome(true));
+            }
             Body::Probe(key) => {
                 self.start_task(origin, TaskClass::Current, probe_peer(parts.health.clone(), key));
             }

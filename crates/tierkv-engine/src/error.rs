@@ -53,8 +53,8 @@ pub enum WriteError {
     Read(ReadError),
     #[error("ownership was lost during the commit")]
     Indeterminate,
-    #[error("this request ID already ran, and its reply is no longer kept")]
-    Applied,
+    #[error("a request with this ID already ran, and its arguments and reply are no longer kept")]
+    UsedId,
     #[error("this request ID is older than request_id_retention")]
     ExpiredId,
     #[error("this request ID was used with other arguments")]

@@ -40,7 +40,10 @@ pub(crate) enum Failure {
     Indeterminate(&'static str),
     /// A write to several slots failed in some of them.
     PartialWrite,
-    Applied,
+    /// A writing `EXEC` may lack the watch that its client expects.
+    NoWatch(&'static str),
+    /// The request ID has a record, but erasure has removed the digest of its arguments.
+    UsedId,
     ExpiredId,
     Invalid(String),
     LostDeletes(String),
@@ -54,7 +57,7 @@ pub(crate) const FAILURE_CODES: [&str; 10] = [
     "CORRUPT",
     "OOM",
     "INDETERMINATE",
-    "APPLIED",
+    "NOWATCH",
     "EXPIREDID",
     "ERR",
     "LOSTDELETES",
@@ -89,8 +92,8 @@ impl Failure {
             Self::Corrupt(_) => 3,
             Self::WriteQueueFull | Self::ClientBuffersFull => 4,
             Self::Indeterminate(_) | Self::PartialWrite => 5,
-            Self::Applied => 6,
-            Self::ExpiredId => 7,
+            Self::NoWatch(_) => 6,
+            Self::UsedId | Self::ExpiredId => 7,
             Self::Invalid(_) => 8,
             Self::LostDeletes(_) => 9,
         }
@@ -132,7 +135,12 @@ impl Failure {
                 Self::PartialWrite => {
                     "the write failed in some of its slots, and may apply in others"
                 }
-                Self::Applied => "this request ID already ran, and its reply is no longer kept",
+                Self::NoWatch(reason) => {
+                    return write!(formatter, "{reason}; start the transaction again");
+                }
+                Self::UsedId => {
+                    "a request with this ID already ran, and its arguments and reply are no longer kept"
+                }
                 Self::ExpiredId => "this request ID is older than request_id_retention",
             })
         })

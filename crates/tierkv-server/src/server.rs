@@ -173,6 +173,7 @@ impl Server {
             let connection_count = self.connections.len();
             tracing::warn!(connection_count, "closing connections that have unread replies");
         }
+        self.cluster.get_lost_watches().send_losses().await;
     }
 
     async fn wait_for_topology_reloads(&self) {

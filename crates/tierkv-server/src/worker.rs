@@ -226,7 +226,7 @@ impl Worker {
             WriteError::Indeterminate => {
                 Failure::Indeterminate("ownership was lost during the commit")
             }
-            WriteError::Applied => Failure::Applied,
+            WriteError::UsedId => Failure::UsedId,
             WriteError::ExpiredId => Failure::ExpiredId,
             WriteError::Source(error) if error != tierkv_engine::SourceError::FutureTime => {
                 Failure::LostDeletes(error.to_string())

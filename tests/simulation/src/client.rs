@@ -83,6 +83,17 @@ impl Client {
         self.connections.contains_key(&(process.id, self.port == Port::Proxy))
     }
 
+    /// Replaces the connection to `process` by one with the client name `name`. Returns whether that is open.
+    pub async fn reconnect_as(&mut self, process: &Process, name: &str) -> bool {
+        self.close_connections(process);
+        let replies = self.send_commands(process, &[format!("CLIENT SETNAME {name}")]).await;
+        matches!(replies.as_deref(), Some([(Reply::Text(_), _)]))
+    }
+
+    pub fn close_connections(&mut self, process: &Process) {
+        self.connections.retain(|(process_id, _), _| *process_id != process.id);
+    }
+
     /// Sends a pipeline, and returns the replies that arrived, or `None` if nothing was sent.
     pub async fn send_commands(
         &mut self,
@@ -180,10 +191,11 @@ impl Client {
         }
         record_probe(match error.split(' ').next() {
             Some("") => "reply.success",
-            Some("APPLIED") => "reply.applied",
+            Some("EXPIREDID") if error.contains("already ran") => "reply.applied",
             Some("CORRUPT") => "reply.corrupt",
             Some("EXPIREDID") => "reply.expired_id",
             Some("INDETERMINATE") => "reply.indeterminate",
+            Some("NOWATCH") => "reply.no_watch",
             Some("OOM") => "reply.oom",
             Some("UNAVAILABLE") => "reply.unavailable",
             _ => "reply.redirect",

@@ -112,8 +112,12 @@ impl Request {
             "MOVED" | "TRYAGAIN" | "OOM" | "UNAVAILABLE" | "CORRUPT" | "EXECABORT" => {
                 Some(Outcome::Refused)
             }
+            "NOWATCH" => Some(Outcome::Refused),
+            // No simulated client reuses a request ID for another request.
+            "EXPIREDID" if error.contains("already ran") => {
+                self.id.map(|_| Outcome::Completed(Response::Done))
+            }
             "EXPIREDID" => self.id?.unix_ms.map(|_| Outcome::Refused),
-            "APPLIED" => self.id.map(|_| Outcome::Completed(Response::Done)),
             "INDETERMINATE" => Some(Outcome::Indeterminate),
             _ => None,
         }

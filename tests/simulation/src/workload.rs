@@ -89,6 +89,7 @@ impl Workload {
                     self.client.run_request(&process, request).await;
                 }
             }
+            21 if is_string => self.swap_after_reconnect(&process, key).await,
             20 => {
                 scan_cluster(&mut self.client, &process).await;
             }
@@ -146,6 +147,21 @@ impl Workload {
             RequestId { number: value, unix_ms }
         });
         Request { key, operation, id, is_alternative: random.draw_flag(0.3) }
+    }
+
+    /// Acts as a declared library that reconnects after its `WATCH`, and does not tell the program.
+    async fn swap_after_reconnect(&mut self, process: &Process, key: u64) {
+        let client = &mut self.client;
+        let read = client.run_request(process, Request::new(key, Operation::Read)).await;
+        sleep(client.random.draw_duration(1, 300)).await;
+        if let Outcome::Completed(Response::Value(expected)) = read.outcome
+            && client.reconnect_as(process, "tierkv-watch").await
+        {
+            let operation =
+                Operation::CompareAndSwap { expected, value: client.world.take_timestamp_us() };
+            client.run_request(process, Request::new(key, operation)).await;
+        }
+        client.close_connections(process);
     }
 
     async fn compare_and_swap(&mut self, process: &Process, key: u64, exec_delay: Duration) {

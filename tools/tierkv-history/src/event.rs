@@ -42,7 +42,7 @@ impl Operation {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Response {
-    /// The command ran and its result is not known, as after `OK` or `APPLIED`.
+    /// The command ran and its result is not known, as after `OK` or once its reply is erased.
     Done,
     Value(Option<u64>),
     Flag(bool),

@@ -13,7 +13,7 @@ pub(super) fn describe_clock_step(lead_ms: u64, resets_clock: bool) -> String {
     let outcome = match resets_clock {
         true => {
             "rewrite the namespace without the data that is expired by that clock, and lower it. A TTL \
-             that was set meanwhile ends that much LATE, and earlier request IDs get APPLIED or EXPIREDID"
+             that was set meanwhile ends that much LATE, and earlier request IDs get EXPIREDID"
         }
         false => "commands that depend on a TTL fail unless --reset-clock lowers it",
     };

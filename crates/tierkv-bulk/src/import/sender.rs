@@ -276,7 +276,10 @@ fn interpret_replies(transaction: &Transaction, mut replies: Vec<Value>) -> Outc
     {
         let description = describe_error(error);
         return match error.code() {
-            "APPLIED" => Outcome::Applied(vec![Value::Nil; transaction.origins.len()]),
+            // An import never reuses a request ID for other rows.
+            "EXPIREDID" if description.contains("already ran") => {
+                Outcome::Applied(vec![Value::Nil; transaction.origins.len()])
+            }
             code if RETRIED_CODES.contains(&code) => Outcome::Retry(anyhow!(description)),
             "ERR" if description.ends_with("; split it") => Outcome::TooLarge(anyhow!(description)),
             _ => Outcome::Fatal(anyhow!("the cluster refused the import: {description}")),

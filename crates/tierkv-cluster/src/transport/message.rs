@@ -45,7 +45,7 @@ pub(crate) struct Message {
     pub sequence: u64,
     #[prost(
         oneof = "Body",
-        tags = "4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 55, 56"
+        tags = "4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 55, 56, 70"
     )]
     pub body: Option<Body>,
 }
@@ -98,6 +98,18 @@ pub(crate) enum Body {
     Client(ClientRequest),
     #[prost(message, tag = "56")]
     ClearToken(ClearToken),
+    #[prost(message, tag = "70")]
+    LostWatches(LostWatchList),
+}
+
+/// Keys whose watch has ended with its connection.
+#[derive(Clone, PartialEq, prost::Message)]
+pub(crate) struct LostWatchList {
+    #[prost(fixed64, repeated, tag = "1")]
+    pub positions: Vec<u64>,
+    /// For each position, how much longer the loss counts as recent.
+    #[prost(uint32, repeated, tag = "2")]
+    pub remaining_ms: Vec<u32>,
 }
 
 impl From<RequestKind> for Body {

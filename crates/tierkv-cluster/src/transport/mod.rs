@@ -14,6 +14,7 @@ pub(crate) use self::client_message::{
     ClearToken, ClientRequest, OvertakenWrite, OvertakenWrites, RequestKind, SlotMapCheck,
 };
 pub(crate) use self::endpoint::{Endpoint, Origin, Peer, Received};
+pub(crate) use self::message::LostWatchList;
 pub use self::message::SlownessMetrics;
 pub(crate) use self::message::{
     Body, Codec, Confirm, ConfirmEntry, MAX_BODY_BYTES, MAX_DATAGRAM_BYTES, MAX_ROUND_NAMESPACES,

@@ -13,6 +13,7 @@ const MODULE_ORDER: &[&str] = &[
     "local_node",
     "transport",
     "membership",
+    "lost_watches",
     "placement",
     "ownership",
     "confirmation",

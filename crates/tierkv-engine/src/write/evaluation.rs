@@ -281,7 +281,7 @@ fn evaluate_repeat(request_id: &RequestId, input: &Input) -> Evaluation {
             Ok(Outcome { reply: reply.to_vec(), confirmation: None })
         }
         Ok(Some(_)) => Err(WriteError::IdMismatch),
-        Ok(None) => Err(WriteError::Applied),
+        Ok(None) => Err(WriteError::UsedId),
         Err(error) => Err(WriteError::Read(error.into())),
     };
     Evaluation {

@@ -25,19 +25,6 @@ async fn late_repeat_does_not_undo_a_delete_or_a_clear() {
     }
 }
 
-/// Known issue: journal/bugs/reused-request-id-after-erasure.md
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "Applied")]
-async fn reused_request_id_is_refused_after_its_reply_is_erased() {
-    let mut cluster = Cluster::create(2).await;
-    cluster.config.default_settings.erasure_deadline = Duration::from_secs(100);
-    let node = cluster.take_over().await;
-    get_reply(node.submit_append("key", "x", Some("id"))).await.unwrap();
-    sleep_seconds(200).await;
-    let result = get_reply(node.submit_append("key", "y", Some("id"))).await;
-    assert!(matches!(result, Err(WriteError::IdMismatch)), "{result:?}");
-}
-
 #[tokio::test(start_paused = true)]
 async fn old_request_ids_are_refused_and_never_run_again() {
     let mut cluster = Cluster::create(2).await;
@@ -56,7 +43,7 @@ async fn old_request_ids_are_refused_and_never_run_again() {
     ));
     assert!(matches!(
         get_reply(node.submit_append("key", "x", Some("permanent"))).await,
-        Err(WriteError::Applied)
+        Err(WriteError::UsedId)
     ));
     assert_eq!(node.get("key").await.unwrap(), "xx");
 }

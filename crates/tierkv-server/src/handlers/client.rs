@@ -106,6 +106,7 @@ pub(super) fn register_client(worker: &Worker, peer_address: &Arc<str>) -> u64 {
 
 impl Drop for Session {
     fn drop(&mut self) {
+        self.report_lost_watch();
         self.worker.server.clients.lock().remove(&self.client_id);
     }
 }
@@ -163,9 +164,15 @@ impl Session {
     pub(super) fn reset_state(&mut self) {
         (self.protocol, self.transaction) = Default::default();
         self.take_watches();
-        self.update_client_info(|info| (info.name, info.protocol) = Default::default());
+        self.set_client_name(String::new());
+        self.update_client_info(|info| info.protocol = Protocol::default());
         let user = self.worker.server.users.lock().get_initial_user();
         self.set_user(user);
+    }
+
+    fn set_client_name(&mut self, name: String) {
+        self.watch_guard.set_client_name(&name);
+        self.update_client_info(|info| info.name = name);
     }
 
     fn set_user(&mut self, user: Option<User>) {
@@ -279,10 +286,8 @@ impl Session {
             ));
         }
         self.protocol = protocol;
-        self.update_client_info(|info| {
-            info.protocol = protocol;
-            name.into_iter().for_each(|name| info.name = name);
-        });
+        self.update_client_info(|info| info.protocol = protocol);
+        name.into_iter().for_each(|name| self.set_client_name(name));
         self.write_hello_reply();
         Ok(())
     }
@@ -326,7 +331,7 @@ impl Session {
             }
             ("setname", 3) => {
                 let name = parse_attribute(arguments.get(2), "Client names")?;
-                self.update_client_info(|info| info.name = name);
+                self.set_client_name(name);
                 self.get_writer().write_ok();
             }
             ("setinfo", 4) => {
@@ -345,7 +350,7 @@ impl Session {
                     (info.get_library(), info.library_name.clone(), info.library_version.clone())
                 });
                 self.library = library;
-                self.lost_watches.set_library(
+                self.watch_guard.set_library(
                     Library::from_name(&name),
                     &version,
                     self.proxy.is_some(),

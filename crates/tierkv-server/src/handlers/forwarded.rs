@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use tierkv_cache::Guard;
 use tierkv_commands::{CommandId, Protocol};
 use tierkv_engine::Watch;
+use tierkv_format::Position;
 use tierkv_runtime::Reservation;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::time::Instant;
@@ -34,6 +35,10 @@ pub(crate) struct LinkWatches(BTreeMap<u64, StoredWatch>);
 impl LinkWatches {
     pub fn release_watch(&mut self, watch_id: u64) {
         self.0.remove(&watch_id);
+    }
+
+    pub fn list_positions(&self) -> impl Iterator<Item = Position> {
+        self.0.values().flat_map(|stored| &stored.watches).map(Watch::get_position)
     }
 }
 

@@ -75,15 +75,6 @@ impl Library {
         self == Self::RedisPy
     }
 
-    /// Returns whether it sends a transaction without its watch after a reconnect.
-    pub fn loses_watches(self, version: &str, is_proxied: bool) -> bool {
-        let major_version = version.split('.').next().and_then(|text| text.parse::<u32>().ok());
-        match self {
-            Self::RedisPy => !is_proxied && major_version.is_some_and(|number| number < 8),
-            _ => matches!(self, Self::Glide | Self::IoRedis),
-        }
-    }
-
     /// Returns whether it forgets a node that closes its connection, until a redirect names that node.
     pub fn needs_redirect_to_reconnect(self) -> bool {
         self == Self::IoRedis

@@ -1,85 +1,179 @@
-//! Refuses a transaction whose client may have lost its `WATCH` with a crashed node.
-//!
-//! This node has not seen that `WATCH`. Any `EXEC` ends a watch, so one refusal suffices.
+//! Refuses a transaction whose client may have lost its `WATCH` in a reconnect (W10, W11).
+//! See `journal/lost-watches.md`.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tierkv_cluster::ClientSupport;
-use tierkv_format::NamespaceId;
+use tierkv_format::Position;
+use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::time::Instant;
 
-use super::Session;
 use super::library::Library;
+use super::write::Script;
+use super::{Flow, HandlerResult, Refusal, Session};
+use crate::connection::Request;
 
+/// A client name with this prefix declares that every writing `EXEC` has a watch.
+const DECLARED_NAME_PREFIX: &str = "tierkv-watch";
 /// A client can reconnect this long before its former node is declared failed.
 const MAX_DETECTION_DELAY: Duration = Duration::from_secs(10);
+/// How long after a crash the cluster client of redis-py 7 may resend a transaction.
+const MAX_RESEND_DELAY: Duration = Duration::from_secs(120);
 
-pub(super) struct LostWatches {
-    is_enabled: bool,
-    is_redis_py: bool,
+const UNDECLARED_ERROR: &str = "ERR this library drops a WATCH when it reconnects; use a separate \
+    client whose name starts with 'tierkv-watch', or a user with require_watch";
+const SECOND_WATCH_ERROR: &str = "ERR a reconnect would lose the earlier WATCH of this connection; \
+    send UNWATCH, and name all keys of a transaction in one WATCH";
+
+#[derive(Default)]
+pub(super) struct WatchGuard {
+    library: Library,
+    /// The library resends a transaction without its watch, but may watch undeclared.
+    resends_transactions: bool,
+    has_declared_name: bool,
     has_pinged: bool,
-    connect_time: Instant,
-    /// The latest refusal in each namespace. The non-cluster endpoint has one entry for all of them.
-    refusal_times: BTreeMap<Option<NamespaceId>, Instant>,
+    /// The keys of the open watch.
+    positions: BTreeSet<Position>,
+    /// The latest `WATCH` broke W10. Some libraries ignore its error.
+    is_watch_refused: bool,
+    connect_time: Option<Instant>,
+    /// The latest refusal by W11. The client has then ended every earlier watch.
+    refusal_time: Option<Instant>,
 }
 
-impl LostWatches {
+impl WatchGuard {
     pub fn new(connect_time: Instant) -> Self {
-        let refusal_times = BTreeMap::new();
-        Self {
-            is_enabled: false,
-            is_redis_py: false,
-            has_pinged: false,
-            connect_time,
-            refusal_times,
-        }
+        Self { connect_time: Some(connect_time), ..Self::default() }
     }
 
-    pub fn set_library(&mut self, library: Library, version: &str, is_proxied: bool) {
-        self.is_redis_py = library == Library::RedisPy;
-        self.is_enabled = library.loses_watches(version, is_proxied);
+    pub fn set_library(&mut self, library: Library, version: &str, is_endpoint: bool) {
+        let major_version = version.split('.').next().and_then(|text| text.parse::<u32>().ok());
+        self.library = library;
+        self.resends_transactions = library == Library::RedisPy
+            && !is_endpoint
+            && major_version.is_some_and(|number| number < 8);
+    }
+
+    pub fn set_client_name(&mut self, name: &str) {
+        self.has_declared_name = name.starts_with(DECLARED_NAME_PREFIX);
     }
 
     pub fn record_ping(&mut self) {
         self.has_pinged = true;
     }
+
+    pub fn end_watch(&mut self) {
+        (self.positions, self.is_watch_refused) = Default::default();
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        2 * size_of::<Position>() * self.positions.len()
+    }
 }
 
 impl Session {
-    /// Returns the error to send before this node closes the connection. A health check takes it for
-    /// the reply to its `PING`, and raises it instead of reconnecting without the watch.
-    pub(crate) fn get_lost_watch_notice(&self) -> Option<&'static [u8]> {
-        let has_watch = !self.watched_keys.watches.is_empty()
-            || self.proxy.as_ref().is_some_and(|proxy| proxy.watch.is_some());
-        (has_watch && self.lost_watches.is_redis_py && self.lost_watches.has_pinged).then_some(
-            b"-UNAVAILABLE the connection is closed, so its WATCH is lost; start the transaction again\r\n",
-        )
+    fn is_watch_required(&self) -> bool {
+        self.watch_guard.has_declared_name
+            || self.user.as_ref().is_some_and(|user| user.require_watch)
     }
 
-    /// Records an `EXEC` on `slot`. Returns whether it must be refused, if it writes.
-    pub(super) fn take_lost_watch_refusal(&mut self, slot: u16) -> bool {
-        let (server, watches) = (&self.worker.server, &mut self.lost_watches);
-        let support = server.cluster.get_client_support();
-        if !watches.is_enabled {
+    /// Runs a client's `WATCH` with `start_watch`, unless W10 refuses it.
+    pub(super) fn start_guarded_watch(
+        &mut self,
+        request: &Request<'_>,
+        start_watch: fn(&mut Self, &Request<'_>) -> HandlerResult,
+    ) -> HandlerResult {
+        if self.is_link() {
+            return start_watch(self, request);
+        }
+        let keys = request.hash_keys(self.worker.server.key_hasher);
+        let positions: BTreeSet<_> = keys.map(|key| key.position).collect();
+        let (is_declared, guard) = (self.is_watch_required(), &mut self.watch_guard);
+        let error = if is_declared {
+            // The attempt after a refusal passes, so that a forgotten UNWATCH does not block for good.
+            (!guard.is_watch_refused && !guard.positions.is_subset(&positions))
+                .then_some(SECOND_WATCH_ERROR)
+        } else {
+            matches!(guard.library, Library::Glide | Library::IoRedis).then_some(UNDECLARED_ERROR)
+        };
+        if let Some(error) = error {
+            guard.is_watch_refused = true;
+            return Err(Refusal::Fixed(error));
+        }
+        let watched_bytes = self.get_watched_bytes();
+        let flow = start_watch(self, request)?;
+        if matches!(flow, Flow::Started) && self.get_watched_bytes() > watched_bytes {
+            self.watch_guard.positions.extend(positions);
+            self.watch_guard.is_watch_refused = false;
+        }
+        Ok(flow)
+    }
+
+    fn get_watched_bytes(&self) -> usize {
+        let remote_watch = self.proxy.as_ref().and_then(|proxy| proxy.watch.as_ref());
+        remote_watch.map_or(self.watched_keys.size_bytes, |watch| watch.size_bytes)
+    }
+
+    /// Returns why the `EXEC` of `script` gets `NOWATCH`, if it does.
+    pub(super) fn find_missing_watch(&mut self, script: &Script) -> Option<&'static str> {
+        // A script has watches only if its `EXEC` has passed this check and was then blocked.
+        if self.is_link() || script.is_read_only() || !script.watches.is_empty() {
+            return None;
+        }
+        let guard = &self.watch_guard;
+        if guard.is_watch_refused {
+            return Some("the WATCH of this transaction was refused");
+        } else if self.is_watch_required() {
+            return (guard.positions.is_empty() && !is_bug_planted("declared_exec_needs_no_watch"))
+                .then_some("this connection is declared to watch, but has no WATCH");
+        }
+        let unwatched_positions = (script.get_positions().iter().map(|(position, _)| *position))
+            .filter(|position| !guard.positions.contains(position));
+        let lost_watches = self.worker.server.cluster.get_lost_watches();
+        let reason = if lost_watches.has_recent_loss(unwatched_positions, guard.refusal_time) {
+            record_probe("server.lost_watch_refused");
+            "a connection that watched one of the keys was lost"
+        } else if guard.positions.is_empty() && self.may_resend_after_crash() {
+            "a node has crashed, so a WATCH may be lost"
+        } else {
+            return None;
+        };
+        self.watch_guard.refusal_time = Some(Instant::now());
+        Some(reason)
+    }
+
+    /// Covers the crash of a node that was both entry node and owner, so that no other knew the watch.
+    fn may_resend_after_crash(&self) -> bool {
+        let (cluster, guard) = (&self.worker.server.cluster, &self.watch_guard);
+        if !guard.resends_transactions {
             return false;
         }
         // A node that was declared failed has closed all of its connections.
-        let recovery_time = server.cluster.get_incarnation().get_start_time();
-        let recovery_time =
-            recovery_time.filter(|time| time.elapsed() < ClientSupport::SLOT_MAP_LIFETIME);
-        let Some(failure_time) = support.get_failure_time().max(recovery_time) else {
-            return false;
-        };
-        let namespace = self.proxy.is_none().then(|| server.slot_map.get_namespace(slot));
-        let may_have_reconnected = match namespace {
-            Some(namespace) => {
-                recovery_time.is_some() || support.has_owner_changed_recently(namespace)
-            }
-            None => watches.connect_time + MAX_DETECTION_DELAY > failure_time,
-        };
-        may_have_reconnected
-            && failure_time.elapsed() < ClientSupport::SLOT_MAP_LIFETIME
-            && watches.refusal_times.insert(namespace, Instant::now()) < Some(failure_time)
+        let recovery_time = cluster.get_incarnation().get_start_time();
+        cluster.get_client_support().get_failure_time().max(recovery_time).is_some_and(|time| {
+            // On the direct port, the client already has connections to the next owner.
+            let may_have_reconnected = self.proxy.is_none()
+                || guard.connect_time.is_some_and(|start| start + MAX_DETECTION_DELAY > time);
+            may_have_reconnected
+                && time.elapsed() < MAX_RESEND_DELAY
+                && guard.refusal_time < Some(time)
+        })
+    }
+
+    /// Records the open watch of a connection that is closing. W10 covers a declared one.
+    pub(super) fn report_lost_watch(&self) {
+        if !self.is_watch_required() {
+            let positions = self.watch_guard.positions.iter().copied();
+            self.worker.server.cluster.get_lost_watches().record_losses(positions);
+        }
+    }
+
+    /// Returns the error to send before this node closes the connection. A health check takes it for
+    /// the reply to its `PING`, and raises it instead of reconnecting without the watch.
+    pub(crate) fn get_lost_watch_notice(&self) -> Option<&'static [u8]> {
+        let guard = &self.watch_guard;
+        (!guard.positions.is_empty() && guard.library == Library::RedisPy && guard.has_pinged).then_some(
+            b"-UNAVAILABLE the connection is closed, so its WATCH is lost; start the transaction again\r\n",
+        )
     }
 }

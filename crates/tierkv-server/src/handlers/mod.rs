@@ -39,7 +39,7 @@ pub(crate) use self::client::ClientInfo;
 use self::client::GuessWait;
 pub(crate) use self::forwarded::LinkWatches;
 use self::library::Library;
-use self::lost_watches::LostWatches;
+use self::lost_watches::WatchGuard;
 use self::proxy::Proxy;
 use self::transaction::{OpenTransaction, WatchedKeys};
 use crate::connection::{
@@ -106,7 +106,7 @@ pub(crate) struct Session {
     accepts_notifications: bool,
     transaction: Option<Box<OpenTransaction>>,
     watched_keys: WatchedKeys,
-    lost_watches: LostWatches,
+    watch_guard: WatchGuard,
     /// The latest write that passed the order check. If it is blocked, it must not arrive a second time.
     order_checked_sequence: Option<u64>,
     read_sequence: tierkv_engine::ReadSequence,
@@ -155,7 +155,7 @@ impl Session {
             transaction: None,
             watched_keys: WatchedKeys::default(),
             read_sequence: Default::default(),
-            lost_watches: LostWatches::new(connect_time),
+            watch_guard: WatchGuard::new(connect_time),
             order_checked_sequence: None,
             is_behind_barrier: false,
             waited_sequences: 0..0,
@@ -175,6 +175,7 @@ impl Session {
     pub fn get_size_bytes(&self) -> usize {
         self.replies.get_size_bytes()
             + self.watched_keys.size_bytes
+            + self.watch_guard.get_size_bytes()
             + self.proxy.as_ref().map_or(0, |proxy| proxy.dispatcher.get_size_bytes())
             + self.transaction.as_ref().map_or(0, |transaction| transaction.get_size_bytes())
     }
@@ -266,7 +267,7 @@ impl Session {
             CommandId::Multi => self.open_transaction(request),
             CommandId::Exec => Err(Refusal::Fixed("ERR EXEC without MULTI")),
             CommandId::Discard => Err(Refusal::Fixed("ERR DISCARD without MULTI")),
-            CommandId::Watch => self.watch_keys(request),
+            CommandId::Watch => self.start_guarded_watch(request, Self::watch_keys),
             CommandId::Wait | CommandId::WaitAof => self.start_wait(request),
             CommandId::Scan => self.start_scan(request),
             CommandId::DbSize => self.start_key_count(request),
@@ -308,7 +309,7 @@ impl Session {
                 if id == CommandId::Unwatch {
                     self.take_watches();
                 } else if id == CommandId::Ping {
-                    self.lost_watches.record_ping();
+                    self.watch_guard.record_ping();
                 }
                 // `tierkv import` derives its TTLs and request IDs from `TIME`.
                 let time = self.worker.server.engine.get_time_source().get_time();

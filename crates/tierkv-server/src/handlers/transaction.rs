@@ -137,6 +137,7 @@ impl Session {
                 routing => matches!(routing, Some(Routing::Refused(Failure::Redirect(_)))),
             };
         let mut transaction = self.transaction.take().expect("a transaction is open");
+        let missing_watch = self.find_missing_watch(&transaction.script);
         for watch in self.take_watches() {
             transaction.add_slot(watch.get_slot());
             transaction.script.watches.push(watch);
@@ -145,12 +146,8 @@ impl Session {
             return Err(Refusal::Fixed(
                 "EXECABORT Transaction discarded because of previous errors.",
             ));
-        } else if transaction.slot.is_some_and(|slot| self.take_lost_watch_refusal(slot))
-            && !transaction.script.is_read_only()
-        {
-            let reason = "a node has crashed, so a WATCH may be lost; start the transaction again";
-            self.replies
-                .push_failure(CommandLabel::new(request, None), Failure::unavailable(reason));
+        } else if let Some(reason) = missing_watch {
+            self.replies.push_failure(CommandLabel::new(request, None), Failure::NoWatch(reason));
             return Ok(Flow::Started);
         } else if self.proxy.is_some()
             && let Some(flow) = self.forward_transaction(request, &mut transaction, proxy_watch)?
@@ -202,6 +199,7 @@ impl Session {
         if let Some(proxy) = &mut self.proxy {
             proxy.watch = None;
         }
+        self.watch_guard.end_watch();
         std::mem::take(&mut self.watched_keys).watches
     }
 

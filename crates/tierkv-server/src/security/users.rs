@@ -34,6 +34,8 @@ pub struct User {
     pub split_transactions: Option<bool>,
     /// What `CLIENT READTIMEOUT` starts as on this user's connections.
     pub read_timeout: Option<Duration>,
+    /// Every writing `EXEC` of this user needs a watch.
+    pub require_watch: bool,
     /// Shared by all connections of this user.
     is_revoked: Arc<AtomicBool>,
     /// Mirrors `is_revoked`, to wake idle connections.
@@ -49,6 +51,7 @@ impl User {
             role,
             split_transactions: None,
             read_timeout: None,
+            require_watch: false,
             is_revoked: Arc::default(),
             revocation: CancellationToken::new(),
             replacement: Arc::default(),
@@ -115,6 +118,8 @@ struct UserDefinition {
     role: UserRole,
     passwords: Vec<String>,
     read_timeout: Option<String>,
+    #[serde(default)]
+    require_watch: bool,
 }
 
 #[derive(Clone)]
@@ -163,6 +168,7 @@ impl Users {
                 let account =
                     users.accounts.get_mut(name.as_bytes()).expect("the user was just added");
                 account.user.split_transactions = definition.split_transactions;
+                account.user.require_watch = definition.require_watch;
                 if let Some(text) = definition.read_timeout {
                     users.set_read_timeout(name, &text)?;
                 }
@@ -207,8 +213,9 @@ impl Users {
     /// open connections, because a client that can still write would resend a pipeline after a close.
     pub(crate) fn replace_with(&mut self, mut new_users: Self) {
         for (name, Account { user: old, .. }) in &self.accounts {
-            let get_definition =
-                |user: &User| (user.role, user.split_transactions, user.read_timeout);
+            let get_definition = |user: &User| {
+                (user.role, user.split_transactions, user.read_timeout, user.require_watch)
+            };
             match new_users.accounts.get_mut(name).map(|account| &mut account.user) {
                 Some(new) if get_definition(new) == get_definition(old) => *new = old.clone(),
                 Some(new) if new.role >= old.role.min(UserRole::Write) => old.set_replacement(new),

@@ -146,6 +146,7 @@ async fn connection_from_before_a_failover_gets_an_error_that_its_library_handle
         wait_until(|| nodes.iter().any(|node| is_owner(node, &key))).await;
         let client = &mut clients[usize::from(is_owner(&nodes[1], &key))];
         if is_watching {
+            client.call("CLIENT SETNAME tierkv-watch").await;
             client.call(&format!("WATCH {key}")).await;
         }
         client
@@ -622,30 +623,6 @@ async fn glide_write_is_checked_after_a_second_move_only_if_the_first_owner_has_
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn transaction_that_may_have_lost_its_watch_in_a_crash_is_refused_once() {
-    for (has_crashed, first_reply) in [(true, "-UNAVAILABLE"), (false, "*[+OK]")] {
-        let deployment = Deployment::default();
-        let [former, nodes @ ..] = deployment.start_nodes::<3>().await;
-        let key = former.find_owned_key();
-        match has_crashed {
-            true => disconnect_node(&deployment, &former, &nodes),
-            false => former.cluster.shut_down().await,
-        }
-        wait_until(|| nodes.iter().any(|node| is_owner(node, &key))).await;
-        let owner = nodes.iter().find(|node| is_owner(node, &key)).unwrap();
-        for port in [Port::Cluster, Port::Proxy] {
-            let (mut client, write) = (owner.connect_to_port(port), format!("SET {key} 1"));
-            client.call("CLIENT SETINFO LIB-NAME ioredis").await;
-            for expected in [first_reply, "*[+OK]"] {
-                client
-                    .check_pipeline(&[("MULTI", "+OK"), (&write, "+QUEUED"), ("EXEC", expected)])
-                    .await;
-            }
-        }
-    }
-}
-
 /// The connection predates the move, so its first write is offered again after a check for a close.
 #[tokio::test(start_paused = true)]
 async fn whole_pipeline_that_is_resent_on_an_idle_connection_is_in_order() {
@@ -659,25 +636,6 @@ async fn whole_pipeline_that_is_resent_on_an_idle_connection_is_in_order() {
         .check_pipeline(&[(&write, "-MOVED"), (&delete, "-MOVED")])
         .await;
     client.check_pipeline(&[(&write, "+OK"), (&delete, ":1")]).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn node_that_was_declared_failed_refuses_the_first_transaction() {
-    let deployment = Deployment::default();
-    let [node, others @ ..] = deployment.start_nodes::<3>().await;
-    let key = node.find_owned_key();
-    let addresses = others.each_ref().map(|other| other.peer_address);
-    deployment.network.partition(&[node.peer_address], &addresses);
-    wait_until(|| others.iter().any(|other| is_owner(other, &key))).await;
-    deployment.network.heal();
-    sleep(Duration::from_secs(60)).await;
-    wait_until(|| is_owner(&node, &key) && !others.iter().any(|other| is_owner(other, &key))).await;
-    let (mut client, write) = (connect_as(&node, "ioredis").await, format!("SET {key} 1"));
-    let steps = [("PING", "+PONG"), ("MULTI", "+OK"), (&write, "+QUEUED"), ("EXEC", "*[+OK]")];
-    connect_as(&node, "redis-py").await.check_pipeline(&steps).await;
-    for expected in ["-UNAVAILABLE", "*[+OK]"] {
-        client.check_pipeline(&[("MULTI", "+OK"), (&write, "+QUEUED"), ("EXEC", expected)]).await;
-    }
 }
 
 /// Known issue: journal/bugs/shared-redis-py-reads-before-its-write.md
@@ -695,17 +653,6 @@ async fn redirected_delete_of_redis_py_is_refused_after_a_read_of_its_key() {
     client.check_pipeline(&[(&delete, "-UNAVAILABLE")]).await;
 }
 
-/// Known issue: journal/bugs/clients-lose-watch-after-crash.md
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "EXEC: *[+OK], not -UNAVAILABLE")]
-async fn transaction_that_lost_its_watch_in_a_reconnect_without_a_crash_is_refused() {
-    let [node] = Deployment::default().start_nodes().await;
-    connect_as(&node, "ioredis").await.run_pipeline(&["SET key 1", "WATCH key"]).await;
-    node.connect().call("DEL key").await;
-    let steps = [("MULTI", "+OK"), ("SET key 1", "+QUEUED"), ("EXEC", "-UNAVAILABLE")];
-    connect_as(&node, "ioredis").await.check_pipeline(&steps).await;
-}
-
 /// Known issue: journal/bugs/order-check-refuses-independent-writes.md
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "-UNAVAILABLE writes to this key were sent to different nodes")]
@@ -716,21 +663,6 @@ async fn redirected_write_of_redis_py_succeeds_after_a_write_of_another_client()
     connect_as(&owner, "redis-py").await.call(&first).await;
     connect_as(&former, "redis-py").await.check_pipeline(&[(&second, "-MOVED")]).await;
     connect_as(&owner, "redis-py").await.check_pipeline(&[(&second, "+OK")]).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn replacement_of_a_crashed_node_refuses_a_transaction_despite_a_later_watch() {
-    let deployment = Deployment::default();
-    let [crashed, nodes @ ..] = deployment.start_nodes::<3>().await;
-    disconnect_node(&deployment, &crashed, &nodes);
-    deployment.network.partition(&[crashed.peer_address], &[([127, 0, 0, 1], 8003).into()]);
-    sleep(Duration::from_secs(5)).await;
-    let replacement = deployment.start_node(3).await;
-    wait_until(|| !replacement.cluster.list_owned_namespaces().is_empty()).await;
-    let [watch, write] =
-        ["WATCH", "INCR"].map(|name| format!("{name} {}", replacement.find_owned_key()));
-    let steps = [(&*watch, "+OK"), ("MULTI", "+OK"), (&write, "+QUEUED"), ("EXEC", "-UNAVAILABLE")];
-    connect_as(&replacement, "GlideJS").await.check_pipeline(&steps).await;
 }
 
 /// redis-py resends the redirected commands of a pipeline one at a time, with a commit for each.

@@ -25,6 +25,7 @@ mod interleavings;
 mod keyspace;
 mod libraries;
 mod limits;
+mod lost_watches;
 mod monitoring;
 mod network;
 mod pipelines;

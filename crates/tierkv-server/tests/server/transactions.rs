@@ -148,3 +148,16 @@ async fn hexadecimal_request_id_of_26_digits_never_expires() {
     let write = "ONCE key 01c4f09e77b2a6d3058e1fab92 INCR key";
     node.connect().check_steps(false, &[(write, ":1"); 2]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn reused_request_id_is_an_error_also_after_its_reply_is_erased() {
+    let mut deployment = crate::harness::Deployment::default();
+    let erasure_deadline = std::time::Duration::from_secs(100);
+    deployment.engine_config.default_settings.erasure_deadline = erasure_deadline;
+    let [node] = deployment.start_nodes().await;
+    let steps = [("ONCE a id SET a 1", "+OK"), ("ONCE a id DEL a", "-ERR this request ID")];
+    node.connect().check_pipeline(&steps).await;
+    tokio::time::sleep(2 * erasure_deadline).await;
+    let steps = [("ONCE a id DEL a", "-EXPIREDID a request with this ID"), ("EXISTS a", ":1")];
+    node.connect().check_pipeline(&steps).await;
+}

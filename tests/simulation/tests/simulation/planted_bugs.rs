@@ -50,6 +50,7 @@ define_tests! {
     accept_unregistered_sender: Reply, [CopiedBucket];
     ack_before_publish: History, [Crash];
     complete_after_eviction: History, [];
+    declared_exec_needs_no_watch: History, [];
     discard_following_logs: History, [OverwrittenHead];
     discard_following_stream_logs: History, [OverwrittenHead];
     drop_any_tombstone: History, [];

@@ -215,7 +215,11 @@ impl Recorder {
             "MOVED" | "TRYAGAIN" | "OOM" | "UNAVAILABLE" => Outcome::Refused,
             "EXECABORT" if step.commands.len() > 1 => Outcome::Refused,
             "INDETERMINATE" => Outcome::Indeterminate,
-            "APPLIED" if step.request_id.is_some() => Outcome::Completed(Response::Done),
+            "NOWATCH" if step.commands.len() > 1 => Outcome::Refused,
+            // The recorder never reuses a request ID for another request.
+            "EXPIREDID" if step.request_id.is_some() && message.contains("already ran") => {
+                Outcome::Completed(Response::Done)
+            }
             _ => {
                 self.report_protocol_error(format!(
                     "{address} answered {:?} with {message:?}",

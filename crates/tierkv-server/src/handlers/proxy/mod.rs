@@ -30,7 +30,7 @@ pub(super) struct ProxyWatch {
     slot: u16,
     is_cross_slot: bool,
     command_count: u32,
-    size_bytes: usize,
+    pub size_bytes: usize,
 }
 
 pub(crate) struct Proxy {
@@ -68,7 +68,7 @@ impl Session {
             CommandId::Tierkv if get_keyword(arguments, 1) == "warm" => {
                 return Err(Refusal::Fixed("ERR TIERKV WARM needs the cluster port"));
             }
-            CommandId::Watch => return self.forward_watch(request),
+            CommandId::Watch => return self.start_guarded_watch(request, Self::forward_watch),
             CommandId::Scan | CommandId::DbSize if !self.replies.is_empty() => {
                 return Ok(Flow::Blocked);
             }

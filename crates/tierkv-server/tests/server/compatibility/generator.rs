@@ -86,12 +86,7 @@ impl Plan {
             }
             _ => {
                 // Erasure removes the reply, and retention the record of a UUIDv7.
-                let late = if request_id.len() == 36 {
-                    ":105|-APPLIED|-EXPIREDID"
-                } else {
-                    ":105|-APPLIED"
-                };
-                self.expect_replies(once.clone(), ":105", late);
+                self.expect_replies(once.clone(), ":105", ":105|-EXPIREDID");
                 (vec![once], get, "$105".into())
             }
         };

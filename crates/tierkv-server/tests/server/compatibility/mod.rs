@@ -46,7 +46,9 @@ async fn check_release(release_directory: &Path, age: Duration, column: usize) {
             let reply = client.call(columns[0]).await;
             let code = reply.split(' ').next().filter(|code| code.starts_with('-'));
             let is_expected = |allowed| allowed == code.unwrap_or(&reply);
-            assert!(columns[column].split('|').any(is_expected), "at {age:?}, {line}: {reply}");
+            // Releases up to 0.2.0 answered APPLIED for a request ID whose reply was erased.
+            let allowed_replies = columns[column].replace("-APPLIED", "-EXPIREDID");
+            assert!(allowed_replies.split('|').any(is_expected), "at {age:?}, {line}: {reply}");
         }
         tokio::time::sleep(Duration::from_secs(300)).await;
         node.cluster.shut_down().await;

@@ -1,0 +1,149 @@
+//! Tells every node which keys have lost a watch with its connection (W11), because the client can
+//! reconnect to any of them. See `journal/lost-watches.md`.
+
+mod log;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tierkv_format::Position;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout};
+
+use self::log::{Cursor, LOSS_LIFETIME, Loss, LossLog};
+use crate::membership::{Member, Membership};
+use crate::transport::{Attempts, Body, LostWatchList, Transport};
+
+const LOSSES_PER_MESSAGE: usize = 100;
+const SEND_ATTEMPTS: Attempts = Attempts::new(2, 50);
+/// While a loss is recent, new and silent peers are tried at this interval.
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const ROUND_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+struct State {
+    log: LossLog,
+    /// By process ID.
+    cursors: BTreeMap<u64, Cursor>,
+}
+
+/// From [`Cluster::get_lost_watches`](crate::Cluster::get_lost_watches).
+pub struct LostWatches {
+    membership: Arc<Membership>,
+    transport: Arc<Transport>,
+    state: Mutex<State>,
+    /// Mirrors the log, so that a transaction takes no shared lock while that is empty.
+    has_losses: AtomicBool,
+    new_loss: Notify,
+}
+
+impl LostWatches {
+    pub(crate) fn new(membership: Arc<Membership>, transport: Arc<Transport>) -> Self {
+        let (state, has_losses, new_loss) = Default::default();
+        Self { membership, transport, state, has_losses, new_loss }
+    }
+
+    /// Records that a connection or link has closed while it watched `positions`.
+    pub fn record_losses(&self, positions: impl IntoIterator<Item = Position>) {
+        let expiry_time = Instant::now() + LOSS_LIFETIME;
+        self.add_losses(positions.into_iter().map(|position| Loss {
+            position,
+            expiry_time,
+            is_local: true,
+        }));
+    }
+
+    /// Returns whether a watch of one of `positions` was lost recently, and after `start_time`.
+    #[inline]
+    pub fn has_recent_loss(
+        &self,
+        mut positions: impl Iterator<Item = Position>,
+        start_time: Option<Instant>,
+    ) -> bool {
+        self.has_losses.load(Ordering::Acquire) && {
+            let threshold = start_time.map(|time| time + LOSS_LIFETIME).max(Some(Instant::now()));
+            let state = self.state.lock();
+            positions.any(|position| state.log.find_expiry_time(position) > threshold)
+        }
+    }
+
+    pub(crate) fn receive_losses(&self, list: LostWatchList) {
+        let now = Instant::now();
+        self.add_losses(list.positions.into_iter().zip(list.remaining_ms).map(|(position, ms)| {
+            let expiry_time = now + Duration::from_millis(ms.into()).min(LOSS_LIFETIME);
+            Loss { position, expiry_time, is_local: false }
+        }));
+    }
+
+    fn add_losses(&self, losses: impl Iterator<Item = Loss>) {
+        let mut losses = losses.peekable();
+        if losses.peek().is_none() {
+            return;
+        }
+        if !self.has_losses.load(Ordering::Acquire) {
+            self.refresh_cursors();
+        }
+        let mut state = self.state.lock();
+        losses.for_each(|loss| state.log.add_loss(loss));
+        self.has_losses.store(true, Ordering::Release);
+        self.new_loss.notify_one();
+    }
+
+    /// Returns the live peers, and keeps a cursor for exactly those.
+    fn refresh_cursors(&self) -> Vec<Arc<Member>> {
+        let peers = self.membership.list_peers(Member::is_live);
+        let State { log, cursors } = &mut *self.state.lock();
+        let get_cursor = |id| cursors.get(&id).copied().unwrap_or_else(|| log.create_cursor());
+        *cursors =
+            peers.iter().map(|peer| (peer.process_id, get_cursor(peer.process_id))).collect();
+        peers
+    }
+
+    /// Sends each live peer the losses that it lacks, for at most one second.
+    pub async fn send_losses(&self) {
+        if self.has_losses.load(Ordering::Acquire) {
+            let peers = self.refresh_cursors();
+            let sends = join_all(peers.iter().map(|peer| self.send_losses_to(peer)));
+            let _ = timeout(ROUND_TIMEOUT, sends).await;
+        }
+    }
+
+    async fn send_losses_to(&self, peer: &Arc<Member>) {
+        loop {
+            let Some(mut cursor) = self.state.lock().cursors.get(&peer.process_id).copied() else {
+                return;
+            };
+            let losses = self.state.lock().log.read_entries(&mut cursor, LOSSES_PER_MESSAGE);
+            let now = Instant::now();
+            let (positions, remaining_ms) = (losses.iter())
+                .map(|loss| (loss.position, (loss.expiry_time - now).as_millis() as u32))
+                .unzip();
+            let body = Body::LostWatches(LostWatchList { positions, remaining_ms });
+            if !losses.is_empty() && self.transport.call(peer, body, SEND_ATTEMPTS).await.is_none()
+            {
+                return;
+            }
+            self.state.lock().cursors.insert(peer.process_id, cursor);
+            if losses.len() < LOSSES_PER_MESSAGE {
+                return;
+            }
+        }
+    }
+
+    pub(crate) async fn share_losses(self: Arc<Self>) {
+        loop {
+            self.new_loss.notified().await;
+            while self.has_losses.load(Ordering::Acquire) {
+                self.send_losses().await;
+                let _ = timeout(RETRY_INTERVAL, self.new_loss.notified()).await;
+                let mut state = self.state.lock();
+                state.log.remove_expired_entries(Instant::now());
+                self.has_losses.store(!state.log.is_empty(), Ordering::Release);
+            }
+        }
+    }
+}

@@ -1,0 +1,204 @@
+//! Transactions whose client reconnects between `WATCH` and `EXEC` (W10, W11).
+
+use std::time::Duration;
+
+use tierkv_server::{Port, ServerConfig, Users};
+use tokio::time::sleep;
+
+use crate::client::Client;
+use crate::harness::{Deployment, Node, get_namespace, start_single_node, wait_until};
+
+const COMMITTED: &str = "*[+OK]";
+const DECLARE: &str = "CLIENT SETNAME tierkv-watch-scorer";
+const PROPAGATION_TIME: Duration = Duration::from_millis(200);
+
+async fn connect_with(node: &Node, port: Port, commands: &[&str]) -> Client {
+    let mut client = node.connect_to_port(port);
+    for command in commands {
+        let reply = client.call(command).await;
+        assert!(!reply.starts_with('-'), "{command}: {reply}");
+    }
+    client
+}
+
+async fn check_transaction(client: &mut Client, key: &str, expected: &str) {
+    let write = format!("SET {key} 1");
+    client.check_pipeline(&[("MULTI", "+OK"), (&write, "+QUEUED"), ("EXEC", expected)]).await;
+}
+
+fn is_owner(node: &Node, key: &str) -> bool {
+    node.cluster.list_owned_namespaces().iter().any(|owned| owned.get_id() == get_namespace(key))
+}
+
+/// To `others` and their clients, this is a crash of `node`.
+fn disconnect_node(deployment: &Deployment, node: &Node, others: &[Node]) {
+    let addresses: Vec<_> = others.iter().map(|other| other.peer_address).collect();
+    deployment.network.partition(&[node.peer_address], &addresses);
+    node.cut_off_store();
+}
+
+#[tokio::test(start_paused = true)]
+async fn writing_exec_of_a_declared_connection_needs_a_watch() {
+    let [node] = Deployment::default().start_nodes().await;
+    for port in [Port::Cluster, Port::Proxy] {
+        for declaration in [DECLARE, "HELLO 2 SETNAME tierkv-watch"] {
+            let mut client = connect_with(&node, port, &[declaration, "DEL key"]).await;
+            check_transaction(&mut client, "key", "-NOWATCH").await;
+            let read = [("MULTI", "+OK"), ("EXISTS key", "+QUEUED"), ("EXEC", "*[:0]")];
+            client.check_pipeline(&read).await;
+            client.check_pipeline(&[("SET key 0", "+OK"), ("WATCH key", "+OK")]).await;
+            check_transaction(&mut client, "key", COMMITTED).await;
+            check_transaction(&mut client, "key", "-NOWATCH").await;
+            client.check_pipeline(&[("WATCH key", "+OK"), ("UNWATCH", "+OK")]).await;
+            check_transaction(&mut client, "key", "-NOWATCH").await;
+            assert_eq!(client.call("RESET").await, "+RESET");
+            check_transaction(&mut client, "key", COMMITTED).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn require_watch_declares_every_connection_of_its_user() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let text = "[users.watcher]\nrole = 'write'\npasswords = ['a']\nrequire_watch = true\n\
+                [users.writer]\nrole = 'write'\npasswords = ['b']";
+    std::fs::write(file.path(), text).unwrap();
+    let users = Users::load(None, Some(file.path()), None).unwrap();
+    let node = start_single_node(ServerConfig { users, ..ServerConfig::default() }).await;
+    let commands = ["AUTH watcher a", "CLIENT SETINFO LIB-NAME ioredis"];
+    let mut client = connect_with(&node, Port::Proxy, &commands).await;
+    check_transaction(&mut client, "key", "-NOWATCH").await;
+    assert_eq!(client.call("WATCH key").await, "+OK");
+    check_transaction(&mut client, "key", COMMITTED).await;
+    assert_eq!(client.call("AUTH writer b").await, "+OK");
+    check_transaction(&mut client, "key", COMMITTED).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn refused_transaction_does_not_use_its_request_id() {
+    let [node] = Deployment::default().start_nodes().await;
+    let mut client = connect_with(&node, Port::Proxy, &[DECLARE]).await;
+    let commands = ["WATCH key", "MULTI", "ONCE key id", "INCR key", "EXEC"];
+    assert!(client.run_pipeline(&commands[1..]).await[3].starts_with("-NOWATCH"));
+    for _ in 0..2 {
+        assert_eq!(client.run_pipeline(&commands).await[4], "*[:1]");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn library_that_drops_watches_may_watch_only_if_declared() {
+    let [node] = Deployment::default().start_nodes().await;
+    for library_name in ["ioredis", "GlidePy", "iovalkey(framework_v1)"] {
+        let library = format!("CLIENT SETINFO LIB-NAME {library_name}");
+        let mut client = connect_with(&node, Port::Proxy, &[&library]).await;
+        check_transaction(&mut client, "key", COMMITTED).await;
+        let reply = client.call("WATCH key").await;
+        assert!(reply.contains("tierkv-watch") && reply.contains("require_watch"), "{reply}");
+        check_transaction(&mut client, "key", "-NOWATCH").await;
+        client.check_pipeline(&[(DECLARE, "+OK"), ("WATCH key", "+OK")]).await;
+        check_transaction(&mut client, "key", COMMITTED).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn declared_connection_names_all_keys_in_one_watch() {
+    let [node] = Deployment::default().start_nodes().await;
+    for port in [Port::Cluster, Port::Proxy] {
+        let mut client = connect_with(&node, port, &[DECLARE, "WATCH {t}a"]).await;
+        client.check_pipeline(&[("WATCH {t}b", "-ERR a reconnect")]).await;
+        check_transaction(&mut client, "{t}b", "-NOWATCH").await;
+        client.check_pipeline(&[("WATCH {t}a", "+OK"), ("WATCH {t}a {t}b", "+OK")]).await;
+        check_transaction(&mut client, "{t}b", COMMITTED).await;
+        // The refusal does not end the first watch.
+        let steps = [("WATCH {t}a", "+OK"), ("WATCH {t}b", "-ERR"), ("WATCH {t}b", "+OK")];
+        client.check_pipeline(&steps).await;
+        connect_with(&node, port, &["SET {t}a 2"]).await;
+        check_transaction(&mut client, "{t}b", "*null").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_node_refuses_each_connection_once_after_a_watch_is_lost() {
+    let nodes = Deployment::default().start_nodes::<3>().await;
+    for port in [Port::Cluster, Port::Proxy] {
+        let key = format!("{}{port:?}", nodes[0].find_owned_key());
+        let mut late_client = connect_with(&nodes[1], Port::Proxy, &["PING"]).await;
+        drop(connect_with(&nodes[0], port, &[&format!("WATCH {key}")]).await);
+        sleep(PROPAGATION_TIME).await;
+        for node in &nodes {
+            let mut client = connect_with(node, Port::Proxy, &[&format!("DEL {key}")]).await;
+            check_transaction(&mut client, &format!("{key}other"), COMMITTED).await;
+            check_transaction(&mut client, &key, "-NOWATCH").await;
+            assert_eq!(client.call(&format!("EXISTS {key}")).await, ":0");
+            check_transaction(&mut client, &key, COMMITTED).await;
+            let mut watcher = connect_with(node, Port::Proxy, &[&format!("WATCH {key}")]).await;
+            check_transaction(&mut watcher, &key, COMMITTED).await;
+        }
+        sleep(Duration::from_secs(60)).await;
+        check_transaction(&mut late_client, &key, COMMITTED).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn watch_that_has_ended_or_was_declared_refuses_no_other_connection() {
+    let [node, other] = Deployment::default().start_nodes().await;
+    let key = other.find_owned_key();
+    let watch = &*format!("WATCH {key}");
+    for commands in [[watch, "MULTI", "EXEC"], [watch, "UNWATCH", "PING"], [DECLARE, watch, "PING"]]
+    {
+        drop(connect_with(&node, Port::Proxy, &commands).await);
+        sleep(PROPAGATION_TIME).await;
+        check_transaction(&mut node.connect_to_port(Port::Proxy), &key, COMMITTED).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn owner_reports_the_watches_of_a_crashed_entry_node() {
+    let deployment = Deployment::default();
+    let [entry, nodes @ ..] = deployment.start_nodes::<3>().await;
+    let key = nodes[0].find_owned_key();
+    let _watcher = connect_with(&entry, Port::Proxy, &[&format!("WATCH {key}")]).await;
+    disconnect_node(&deployment, &entry, &nodes);
+    sleep(Duration::from_secs(3)).await;
+    for node in &nodes {
+        check_transaction(&mut node.connect_to_port(Port::Proxy), &key, "-NOWATCH").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn loss_in_a_graceful_stop_reaches_a_node_that_starts_later() {
+    let deployment = Deployment::default();
+    let [stopping, other] = deployment.start_nodes().await;
+    let key = stopping.find_owned_key();
+    let _watcher = connect_with(&stopping, Port::Proxy, &[&format!("WATCH {key}")]).await;
+    stopping.cluster.shut_down().await;
+    stopping.server.drain().await;
+    let later_addresses = [other.peer_address, ([127, 0, 0, 1], 8002).into()];
+    deployment.network.partition(&[stopping.peer_address], &later_addresses);
+    let later = deployment.start_node(2).await;
+    sleep(PROPAGATION_TIME).await;
+    check_transaction(&mut later.connect_to_port(Port::Proxy), &key, "-NOWATCH").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn cluster_client_of_redis_py_7_is_refused_once_after_a_crash() {
+    for (has_crashed, version, first_reply) in
+        [(true, 7, "-NOWATCH"), (true, 8, COMMITTED), (false, 7, COMMITTED)]
+    {
+        let deployment = Deployment::default();
+        let [former, nodes @ ..] = deployment.start_nodes::<3>().await;
+        let key = former.find_owned_key();
+        match has_crashed {
+            true => disconnect_node(&deployment, &former, &nodes),
+            false => former.cluster.shut_down().await,
+        }
+        wait_until(|| nodes.iter().any(|node| is_owner(node, &key))).await;
+        let owner = nodes.iter().find(|node| is_owner(node, &key)).unwrap();
+        let version = format!("CLIENT SETINFO LIB-VER {version}.0");
+        let commands = ["CLIENT SETINFO LIB-NAME redis-py", &version];
+        let mut client = connect_with(owner, Port::Cluster, &commands).await;
+        for expected in [first_reply, COMMITTED] {
+            check_transaction(&mut client, &key, expected).await;
+        }
+    }
+}
