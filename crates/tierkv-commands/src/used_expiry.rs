@@ -40,7 +40,7 @@ impl Command {
 
 /// Returns a time through which the hash `record` keeps a field, and all those that `names` names.
 fn find_field_expiry_ms(record: RecordRef<'_>, names: Arguments<'_>) -> Result<u64, FormatError> {
-    let (hash, mut time_ms) = (HashView::parse(record.get_value())?, 0);
+    let (hash, mut time_ms) = (HashView::from_record(record)?, 0);
     for entry in hash.iter().take(MAX_SEARCHED_FIELD_COUNT) {
         time_ms = time_ms.max(entry?.expiry_ms.unwrap_or(u64::MAX));
         if time_ms == u64::MAX {

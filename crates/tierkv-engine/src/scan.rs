@@ -193,7 +193,7 @@ impl StoredSnapshot {
         while byte_count < byte_limit.max(1)
             && let Some(group) = groups.next()
         {
-            byte_count += group.iter().map(|record| record.as_bytes().len()).sum::<usize>();
+            byte_count += group.iter().map(|record| record.get_length()).sum::<usize>();
             records.extend_from_slice(group);
         }
         let next = groups.next().map(|group| group[0].get_position());

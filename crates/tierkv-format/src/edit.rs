@@ -6,9 +6,11 @@
 use bytes::Buf;
 use prost::encoding::{decode_varint, encode_varint};
 
+use crate::collection::{CollectionView, Layout};
 use crate::error::FormatError;
 use crate::hash::{HashEditor, HashEntry, HashView};
-use crate::record::{Record, RecordHeader, RecordKind, RecordRef};
+use crate::paged::ValueUpdate;
+use crate::record::{MAX_VALUE_BYTES, Record, RecordHeader, RecordKind, RecordPatch, RecordRef};
 
 const TRUNCATED: FormatError = FormatError::Truncated("edit");
 const FIXED_BYTES: usize = 20;
@@ -21,8 +23,15 @@ pub struct Edit<'a> {
     pub base_batch: u64,
     /// The length of the resulting value.
     pub value_length: u32,
-    /// The results of [`append_change`], oldest first.
+    /// The results of [`Editor::append_changes`], oldest first.
     pub changes: &'a [u8],
+}
+
+/// The changes that one command has made to a hash or collection.
+pub trait Editor {
+    /// Appends them for an [`Edit`], once their result is created. Returns false instead if they
+    /// exceed `max_bytes`.
+    fn append_changes(&self, bytes: &mut Vec<u8>, max_bytes: usize) -> bool;
 }
 
 /// Appends the resulting state of `field`. `None` means that it is removed.
@@ -35,19 +44,43 @@ pub(crate) fn append_change(changes: &mut Vec<u8>, field: &[u8], entry: Option<H
     changes.extend_from_slice(entry.map_or(&[], |entry| entry.value));
 }
 
+/// Removes the first result of [`append_change`] from `changes`, and returns its arguments.
+pub(crate) fn split_change<'a>(
+    changes: &mut &'a [u8],
+) -> Result<(&'a [u8], Option<HashEntry<'a>>), FormatError> {
+    let mut read_number = || decode_varint(changes).map_err(|_| TRUNCATED);
+    let (field_length, value_tag, expiry_ms) = (read_number()?, read_number()?, read_number()?);
+    let field = changes.split_off(..field_length as usize).ok_or(TRUNCATED)?;
+    let value = changes.split_off(..value_tag.saturating_sub(1) as usize).ok_or(TRUNCATED)?;
+    let entry = HashEntry { field, value, expiry_ms: (expiry_ms > 0).then_some(expiry_ms) };
+    Ok((field, (value_tag > 0).then_some(entry)))
+}
+
+/// Returns the value of `base` after the changes of some edits, oldest first.
 fn apply_changes<'a>(
-    editor: &mut HashEditor<'a>,
-    mut changes: &'a [u8],
-) -> Result<(), FormatError> {
-    while !changes.is_empty() {
-        let mut read_number = || decode_varint(&mut changes).map_err(|_| TRUNCATED);
-        let (field_length, value_tag, expiry_ms) = (read_number()?, read_number()?, read_number()?);
-        let field = changes.split_off(..field_length as usize).ok_or(TRUNCATED)?;
-        let value = changes.split_off(..value_tag.saturating_sub(1) as usize).ok_or(TRUNCATED)?;
-        let entry = HashEntry { field, value, expiry_ms: (expiry_ms > 0).then_some(expiry_ms) };
-        editor.update_field(field, |_| (value_tag > 0).then_some(entry))?;
+    base: RecordRef<'a>,
+    mut edits: impl Iterator<Item = &'a [u8]>,
+) -> Result<ValueUpdate, FormatError> {
+    if base.get_kind() == RecordKind::Hash {
+        let mut editor = HashEditor::new(HashView::from_record(base)?, 0);
+        for mut changes in edits {
+            while !changes.is_empty() {
+                let (field, entry) = split_change(&mut changes)?;
+                editor.update_field(field, |_| entry)?;
+            }
+        }
+        return editor.create_update();
+    } else if !base.get_kind().is_collection() {
+        return Err(FormatError::Malformed("edit without a hash or collection"));
     }
-    Ok(())
+    let mut value = CollectionView::from_record(base)?.to_paged()?;
+    edits.try_for_each(|changes| value.apply_changes(changes))?;
+    Ok(match Layout::from_paged(&value) {
+        layout if layout.member_count == 0 => ValueUpdate::Removed,
+        layout if layout.get_encoded_length() > MAX_VALUE_BYTES => ValueUpdate::TooLarge,
+        layout if layout.needs_pages(false) => ValueUpdate::Paged(value.into()),
+        _ => ValueUpdate::Encoded { bytes: value.encode(), earliest_field_ms: None },
+    })
 }
 
 impl<'a> Edit<'a> {
@@ -67,7 +100,7 @@ impl<'a> Edit<'a> {
 
     /// Returns the length of the record of [`Self::append_record`].
     pub fn get_record_length(self, result: RecordRef<'_>) -> usize {
-        result.as_bytes().len() - result.get_value().len() + FIXED_BYTES + self.changes.len()
+        result.get_length() - result.get_value_length() + FIXED_BYTES + self.changes.len()
     }
 
     /// Appends the record that stands for `result`.
@@ -84,9 +117,17 @@ impl<'a> Edit<'a> {
     }
 }
 
-/// Returns the whole record that `newest` stands for. `find_version` returns the key's record in a
-/// batch, which may be another edit.
+/// Returns the whole, encoded record that `newest` stands for. `find_version` returns the key's
+/// record in a batch, which may be another edit.
 pub fn resolve_edit<'a>(
+    newest: RecordRef<'a>,
+    find_version: impl FnMut(u64) -> Option<RecordRef<'a>>,
+) -> Result<Record, FormatError> {
+    replay_edit(newest, find_version).map(Record::into_encoded)
+}
+
+/// Like [`resolve_edit`], but a large result is paged, and shares the pages of its base.
+pub fn replay_edit<'a>(
     newest: RecordRef<'a>,
     mut find_version: impl FnMut(u64) -> Option<RecordRef<'a>>,
 ) -> Result<Record, FormatError> {
@@ -99,22 +140,29 @@ pub fn resolve_edit<'a>(
             find_version(edit.base_batch).ok_or(FormatError::Malformed("edit without a base"))?;
         edits.push(edit);
     }
-    let mut hash = None;
-    if edits.iter().any(|edit| !edit.changes.is_empty()) {
-        if base.get_kind() != RecordKind::Hash {
-            return Err(FormatError::Malformed("edit of fields without a hash"));
+    let (key, expiry) = (newest.get_key(), newest.get_expiry());
+    let result = if edits.iter().all(|edit| edit.changes.is_empty()) {
+        base.copy_value(key, expiry)
+    } else {
+        let update = apply_changes(base, edits.iter().rev().map(|edit| edit.changes))?;
+        match update {
+            ValueUpdate::Encoded { bytes, .. } => Record::new(key, base.get_kind(), expiry, &bytes),
+            ValueUpdate::Paged(value) => Record::new_paged(key, expiry, value),
+            ValueUpdate::Patch(patch) => {
+                base.copy_value(key, expiry).apply_patch(&RecordPatch::Value(patch))
+            }
+            ValueUpdate::Removed | ValueUpdate::TooLarge => {
+                return Err(FormatError::Malformed("edit with an empty or oversized result"));
+            }
         }
-        let mut editor = HashEditor::new(HashView::parse(base.get_value())?, 0);
-        edits.iter().rev().try_for_each(|edit| apply_changes(&mut editor, edit.changes))?;
-        hash = Some(editor.finish()?.ok_or(FormatError::Malformed("edit that leaves no field"))?);
-    }
-    let value = hash.as_ref().map_or(base.get_value(), |hash| &hash.bytes);
-    let is_wrong =
-        |edit: &Edit<'_>| edit.value_length as usize != value.len() || !base.get_kind().is_value();
+    };
+    let is_wrong = |edit: &Edit<'_>| {
+        edit.value_length as usize != result.view().get_value_length() || !base.get_kind().is_value()
+    };
     if edits.first().is_some_and(is_wrong) {
         return Err(FormatError::Malformed("edit of another version"));
     }
-    Ok(Record::new(newest.get_key(), base.get_kind(), newest.get_expiry(), value))
+    Ok(result)
 }
 
 #[cfg(test)]

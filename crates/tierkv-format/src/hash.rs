@@ -7,11 +7,12 @@
 mod editor;
 mod encoder;
 mod layout;
-mod patch;
+pub(crate) mod pages;
 #[cfg(test)]
 mod tests;
 
 use std::cmp::Ordering;
+use std::ops::Range;
 
 use smallvec::SmallVec;
 use wide::u8x16;
@@ -21,8 +22,9 @@ pub use self::editor::HashEditor;
 pub use self::encoder::EncodedHash;
 use self::encoder::{Part, Parts};
 use self::layout::{HEADER_BYTES, LONG_FIELD_MARKER, Layout};
-pub use self::patch::HashPatch;
 use crate::error::FormatError;
+use crate::paged::{Cursor, PageTree};
+use crate::record::RecordRef;
 
 const WIDE_GROUP_TAG_COUNT: usize = 64;
 const MALFORMED_ENTRY: FormatError = FormatError::Malformed("hash entry");
@@ -36,7 +38,7 @@ pub struct HashEntry<'a> {
     pub expiry_ms: Option<u64>,
 }
 
-/// A view of an encoded hash. The default is a hash without fields, which stands for an absent key.
+/// A view of an encoded or paged hash. The default is a hash without fields, which stands for an absent key.
 #[derive(Clone, Copy, Default)]
 pub struct HashView<'a> {
     layout: Layout,
@@ -45,6 +47,8 @@ pub struct HashView<'a> {
     offsets: &'a [u8],
     expiry_times: &'a [u8],
     entries: &'a [u8],
+    /// If present, the layout is indexed and the slices are empty.
+    pages: Option<&'a PageTree>,
 }
 
 /// The result of a search for a field.
@@ -87,11 +91,23 @@ impl<'a> HashView<'a> {
             .ok_or(FormatError::Truncated("hash"))?;
         let (offsets, expiry_times) =
             columns[layout.get_tags_bytes()..].split_at(layout.get_offsets_bytes());
-        let view = Self { layout, tags, offsets, expiry_times, entries };
+        let view = Self { layout, tags, offsets, expiry_times, entries, pages: None };
         if view.get_offset(layout.field_count) != entries.len() {
             return Err(FormatError::Malformed("hash length"));
         }
         Ok(view)
+    }
+
+    /// `record` is a hash.
+    #[inline]
+    pub fn from_record(record: RecordRef<'a>) -> Result<Self, FormatError> {
+        match record.get_paged_value() {
+            None => Self::parse(record.get_value()),
+            Some(value) => {
+                let (layout, pages) = (pages::get_layout(&value.entries), Some(&value.entries));
+                Ok(Self { layout, pages, ..Self::default() })
+            }
+        }
     }
 
     #[inline]
@@ -111,6 +127,9 @@ impl<'a> HashView<'a> {
     /// Reads one byte of each entry that a search for one of `fields` will compare. In a hash that is
     /// not in the CPU cache, those misses then overlap.
     pub fn load_entries<'f>(&self, fields: impl Iterator<Item = &'f [u8]>) {
+        if self.pages.is_some() {
+            return;
+        }
         let mut offsets = SmallVec::<[usize; 64]>::new();
         for hash in fields.map(hash_field) {
             if self.layout.is_indexed {
@@ -146,7 +165,7 @@ impl<'a> HashView<'a> {
     /// Returns the value and expiry time of `field`.
     pub fn get_entry(&self, field: &[u8]) -> Result<Option<HashEntry<'a>>, FormatError> {
         match self.find_field(field, hash_field(field))? {
-            Location::Found { index, .. } => self.decode_entry(index).map(Some),
+            Location::Found { index, .. } => self.iter_range(index..index + 1).next().transpose(),
             Location::Absent { .. } => Ok(None),
         }
     }
@@ -154,7 +173,32 @@ impl<'a> HashView<'a> {
     /// Iterates in insertion order in the compact layout, and in hash order in the indexed one.
     #[inline]
     pub fn iter(self) -> impl ExactSizeIterator<Item = Result<HashEntry<'a>, FormatError>> {
-        (0..self.get_field_count()).map(move |index| self.decode_entry(index))
+        self.iter_range(0..self.get_field_count())
+    }
+
+    #[inline]
+    fn iter_range(
+        self,
+        indexes: Range<usize>,
+    ) -> impl ExactSizeIterator<Item = Result<HashEntry<'a>, FormatError>> {
+        let mut cursor = self.pages.map(PageTree::create_cursor);
+        indexes.map(move |index| match &mut cursor {
+            None => self.decode_entry(index),
+            Some(cursor) => decode_paged_entry(cursor, index),
+        })
+    }
+
+    /// Returns the entry at `index` in the order of [`Self::iter`].
+    pub fn get_entry_at(&self, index: usize) -> Result<Option<HashEntry<'a>>, FormatError> {
+        self.iter_range(index..self.get_field_count()).next().transpose()
+    }
+
+    /// Returns the field hash of entry `index` of the indexed layout, if that entry exists.
+    fn get_field_hash(&self, index: usize) -> Option<u64> {
+        (index < self.get_field_count()).then(|| match self.pages {
+            Some(pages) => pages.create_cursor().get_entry(index).key,
+            None => u32::from_le_bytes(self.get_hash_column()[index]).into(),
+        })
     }
 
     /// Returns a page of about `count` entries and the next cursor, which is 0 after the last page.
@@ -168,15 +212,18 @@ impl<'a> HashView<'a> {
     ) -> (impl Iterator<Item = Result<HashEntry<'a>, FormatError>>, u64) {
         let (mut start, mut end, mut next_cursor) = (0, self.get_field_count(), 0);
         if self.layout.is_indexed {
-            let hashes = self.get_hash_column();
-            start = hashes.partition_point(|hash| u64::from(u32::from_le_bytes(*hash)) < cursor);
+            let is_lower = |hash: &[u8; 4]| u64::from(u32::from_le_bytes(*hash)) < cursor;
+            start = match self.pages {
+                Some(pages) => pages.seek(cursor, |_| false).0,
+                None => self.get_hash_column().partition_point(is_lower),
+            };
             end = end.min(start.saturating_add(count.max(1)));
-            while end < hashes.len() && hashes[end] == hashes[end - 1] {
+            while self.get_field_hash(end) == self.get_field_hash(end - 1) {
                 end += 1;
             }
-            next_cursor = hashes.get(end).map_or(0, |hash| u32::from_le_bytes(*hash).into());
+            next_cursor = self.get_field_hash(end).unwrap_or(0);
         }
-        ((start..end).map(move |index| self.decode_entry(index)), next_cursor)
+        (self.iter_range(start..end), next_cursor)
     }
 
     #[inline(always)]
@@ -198,7 +245,7 @@ impl<'a> HashView<'a> {
     ) -> Result<Location<'a>, FormatError> {
         // The first byte of a tag is the low byte of the hash in both layouts.
         if expected_index < self.get_field_count()
-            && self.tags[expected_index * self.layout.get_tag_width()] == hash as u8
+            && self.tags.get(expected_index * self.layout.get_tag_width()) == Some(&(hash as u8))
             && let (candidate, value) = self.split_entry(expected_index)?
             && are_fields_equal(candidate, field)
         {
@@ -234,6 +281,9 @@ impl<'a> HashView<'a> {
     /// Takes logarithmic time even if every field has the same hash.
     #[inline(never)]
     fn search_hashes(&self, field: &[u8], hash: u32) -> Result<Location<'a>, FormatError> {
+        if let Some(pages) = self.pages {
+            return pages::find_field(pages, field, hash);
+        }
         let hashes = self.get_hash_column();
         let is_equal = |candidate: &[u8; 4]| u32::from_le_bytes(*candidate) == hash;
         let mut low = hashes.partition_point(|candidate| u32::from_le_bytes(*candidate) < hash);
@@ -284,16 +334,7 @@ impl<'a> HashView<'a> {
     /// Returns the field and the value of entry `index`.
     #[inline(always)]
     fn split_entry(&self, index: usize) -> Result<(&'a [u8], &'a [u8]), FormatError> {
-        let parts = match self.get_entry_bytes(index, index + 1)? {
-            [LONG_FIELD_MARKER, rest @ ..] => {
-                rest.split_first_chunk().and_then(|(length, rest)| {
-                    rest.split_at_checked(u32::from_le_bytes(*length) as usize)
-                })
-            }
-            [length, rest @ ..] => rest.split_at_checked(usize::from(*length)),
-            [] => None,
-        };
-        parts.ok_or(MALFORMED_ENTRY)
+        split_encoded_entry(self.get_entry_bytes(index, index + 1)?)
     }
 
     #[inline]
@@ -301,6 +342,25 @@ impl<'a> HashView<'a> {
         let (field, value) = self.split_entry(index)?;
         Ok(HashEntry { field, value, expiry_ms: self.get_expiry_ms(index) })
     }
+}
+
+/// Returns the field and the value.
+#[inline(always)]
+fn split_encoded_entry(bytes: &[u8]) -> Result<(&[u8], &[u8]), FormatError> {
+    let parts = match bytes {
+        [LONG_FIELD_MARKER, rest @ ..] => rest
+            .split_first_chunk()
+            .and_then(|(length, rest)| rest.split_at_checked(u32::from_le_bytes(*length) as usize)),
+        [length, rest @ ..] => rest.split_at_checked(usize::from(*length)),
+        [] => None,
+    };
+    parts.ok_or(MALFORMED_ENTRY)
+}
+
+#[inline(never)]
+fn decode_paged_entry<'a>(cursor: &mut Cursor<'a>, index: usize) -> Result<HashEntry<'a>, FormatError> {
+    let (field, value) = split_encoded_entry(cursor.get_entry(index).bytes)?;
+    Ok(HashEntry { field, value, expiry_ms: None })
 }
 
 /// Loads the first 16 bytes, padded with zeros.

@@ -4,6 +4,7 @@
 
 pub mod checksum;
 pub mod cluster_record;
+pub mod collection;
 pub mod edit;
 pub mod envelope;
 pub mod error;
@@ -16,6 +17,7 @@ pub mod ingest;
 pub mod key;
 pub mod ledger;
 pub mod manifest;
+pub mod paged;
 pub mod receipt;
 pub mod record;
 pub mod request;

@@ -1,17 +1,23 @@
 //! One version of one key. See `crates/tierkv-format/formats/record.md`.
+//!
+//! A record from the row index or a transaction may be *paged*: its bytes hold only the header and
+//! the key, and a [`PagedValue`] holds the value. A record from a segment never is.
 
+use std::borrow::Cow;
 use std::fmt;
+use std::sync::Arc;
 
 use bytes::Bytes;
 
 use crate::error::FormatError;
-use crate::hash::{HashPatch, remove_expired_fields};
+use crate::hash::remove_expired_fields;
 use crate::key::{Key, Position};
 use crate::ledger::LedgerEntry;
+use crate::paged::{PagedPatch, PagedValue};
 use crate::request::RequestRecord;
 
 pub const MAX_KEY_BYTES: usize = u16::MAX as usize;
-/// The limit of a string, and of an encoded hash.
+/// The limit of a string, and of an encoded hash or collection.
 pub const MAX_VALUE_BYTES: usize = 16 << 20;
 pub const RECORD_HEADER_BYTES: usize = 15;
 const VALUE_LENGTH_OFFSET: usize = 11;
@@ -34,6 +40,9 @@ pub enum RecordKind {
     Ledger = 6,
     /// A change to a version in an earlier log. No table holds one.
     Edit = 5,
+    SortedSet = 0x07,
+    Set = 0x27,
+    List = 0x47,
 }
 
 impl RecordKind {
@@ -47,6 +56,9 @@ impl RecordKind {
             4 => Ok(Self::Damaged),
             6 => Ok(Self::Ledger),
             5 => Ok(Self::Edit),
+            0x07 => Ok(Self::SortedSet),
+            0x27 => Ok(Self::Set),
+            0x47 => Ok(Self::List),
             kind => Err(FormatError::UnknownKind { format: "a record", kind }),
         }
     }
@@ -57,6 +69,9 @@ impl RecordKind {
         match self {
             Self::String => Some("string"),
             Self::Hash => Some("hash"),
+            Self::SortedSet => Some("zset"),
+            Self::Set => Some("set"),
+            Self::List => Some("list"),
             Self::Tombstone | Self::Request | Self::Damaged | Self::Ledger | Self::Edit => None,
         }
     }
@@ -65,6 +80,11 @@ impl RecordKind {
     #[inline]
     pub fn is_value(self) -> bool {
         self.get_type_name().is_some()
+    }
+
+    #[inline]
+    pub fn is_collection(self) -> bool {
+        matches!(self, Self::SortedSet | Self::Set | Self::List)
     }
 }
 
@@ -106,9 +126,12 @@ pub struct Retention {
     pub first_tracked_batch: u64,
 }
 
-/// A view of one well-formed encoded record.
+/// A view of one well-formed record.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub struct RecordRef<'a>(&'a [u8]);
+pub struct RecordRef<'a> {
+    bytes: &'a [u8],
+    paged_value: Option<&'a Arc<PagedValue>>,
+}
 
 #[inline]
 fn read_array<const LENGTH: usize>(bytes: &[u8], offset: usize) -> [u8; LENGTH] {
@@ -120,29 +143,71 @@ impl<'a> RecordRef<'a> {
     #[inline]
     pub fn parse(bytes: &'a [u8]) -> Result<(Self, &'a [u8]), FormatError> {
         let header =
-            Self(bytes.get(..RECORD_HEADER_BYTES).ok_or(FormatError::Truncated("record"))?);
+            Self::from_encoded(bytes.get(..RECORD_HEADER_BYTES).ok_or(FormatError::Truncated("record"))?);
         RecordKind::from_flags(header.get_flags())?;
         let length = header.get_value_offset()
             + u32::from_le_bytes(read_array(bytes, VALUE_LENGTH_OFFSET)) as usize;
         let (record, rest) =
             bytes.split_at_checked(length).ok_or(FormatError::Truncated("record"))?;
-        Ok((Self(record), rest))
+        Ok((Self::from_encoded(record), rest))
     }
 
     /// Wraps bytes that came from [`Self::as_bytes`]. Accessors panic on any other bytes.
     #[inline]
     pub fn from_encoded(bytes: &'a [u8]) -> Self {
-        Self(bytes)
+        Self { bytes, paged_value: None }
+    }
+
+    /// Reverses [`Self::into_parts`].
+    #[inline]
+    pub fn from_parts(bytes: &'a [u8], paged_value: Option<&'a Arc<PagedValue>>) -> Self {
+        Self { bytes, paged_value }
+    }
+
+    /// The bytes of a paged record are those of a record with an empty value.
+    #[inline]
+    pub fn into_parts(self) -> (&'a [u8], Option<&'a Arc<PagedValue>>) {
+        (self.bytes, self.paged_value)
     }
 
     #[inline]
+    pub fn get_paged_value(self) -> Option<&'a Arc<PagedValue>> {
+        self.paged_value
+    }
+
+    /// The record must not be paged. [`Self::append_encoded`] takes any record.
+    #[inline]
     pub fn as_bytes(self) -> &'a [u8] {
-        self.0
+        debug_assert!(self.paged_value.is_none(), "the record is paged");
+        self.bytes
+    }
+
+    /// Appends the stored form of the record.
+    pub fn append_encoded(self, output: &mut Vec<u8>) {
+        let start = output.len();
+        output.reserve(self.get_length());
+        output.extend_from_slice(self.bytes);
+        if let Some(value) = self.paged_value {
+            output[start..][VALUE_LENGTH_OFFSET..RECORD_HEADER_BYTES]
+                .copy_from_slice(&(value.get_encoded_length() as u32).to_le_bytes());
+            value.append_encoded(output);
+        }
+    }
+
+    /// Returns the length of the stored form of the record.
+    #[inline]
+    pub fn get_length(self) -> usize {
+        self.bytes.len() + self.paged_value.map_or(0, |value| value.get_encoded_length())
+    }
+
+    #[inline]
+    pub fn get_value_length(self) -> usize {
+        self.get_length() - self.get_value_offset()
     }
 
     #[inline]
     fn get_flags(self) -> u8 {
-        self.0[8]
+        self.bytes[8]
     }
 
     #[inline]
@@ -153,19 +218,19 @@ impl<'a> RecordRef<'a> {
 
     #[inline]
     fn get_value_offset(self) -> usize {
-        self.get_key_offset() + usize::from(u16::from_le_bytes(read_array(self.0, 9)))
+        self.get_key_offset() + usize::from(u16::from_le_bytes(read_array(self.bytes, 9)))
     }
 
     #[inline]
     pub fn get_position(self) -> Position {
-        u64::from_le_bytes(read_array(self.0, 0))
+        u64::from_le_bytes(read_array(self.bytes, 0))
     }
 
     #[inline]
     pub fn get_key(self) -> Key<'a> {
         Key {
             position: self.get_position(),
-            bytes: &self.0[self.get_key_offset()..self.get_value_offset()],
+            bytes: &self.bytes[self.get_key_offset()..self.get_value_offset()],
         }
     }
 
@@ -174,15 +239,21 @@ impl<'a> RecordRef<'a> {
         RecordKind::from_flags(self.get_flags()).expect("the record is well-formed")
     }
 
+    /// The record must not be paged. [`Self::encode_value`] takes any record.
     #[inline]
     pub fn get_value(self) -> &'a [u8] {
-        &self.0[self.get_value_offset()..]
+        &self.as_bytes()[self.get_value_offset()..]
+    }
+
+    /// Returns the stored form of the value.
+    pub fn encode_value(self) -> Cow<'a, [u8]> {
+        self.paged_value.map_or_else(|| self.get_value().into(), |value| value.encode().into())
     }
 
     #[inline]
     pub fn get_expiry(self) -> Expiry {
         let flags = self.get_flags();
-        let read_time = |offset| u64::from_le_bytes(read_array(self.0, offset));
+        let read_time = |offset| u64::from_le_bytes(read_array(self.bytes, offset));
         Expiry {
             key_ms: (flags & HAS_KEY_EXPIRY != 0).then(|| read_time(RECORD_HEADER_BYTES)),
             earliest_field_ms: (flags & HAS_FIELD_EXPIRY != 0)
@@ -225,7 +296,7 @@ impl<'a> RecordRef<'a> {
     /// Discarded data becomes a tombstone, because it must still shadow older versions.
     pub fn apply_retention(self, retention: Retention) -> Result<Option<Record>, FormatError> {
         match self.get_kind() {
-            RecordKind::String | RecordKind::Hash => {
+            RecordKind::String | RecordKind::Hash | RecordKind::SortedSet | RecordKind::Set | RecordKind::List => {
                 Ok(self.apply_expiry(retention.now_ms)?.map(|(record, _)| record))
             }
             RecordKind::Request => {
@@ -241,7 +312,7 @@ impl<'a> RecordRef<'a> {
     /// Returns a `Damaged` record whose value is this record, unless this is one already.
     pub fn mark_as_damaged(self) -> Option<Record> {
         (self.get_kind() != RecordKind::Damaged)
-            .then(|| Record::new(self.get_key(), RecordKind::Damaged, Expiry::NEVER, self.0))
+            .then(|| Record::new(self.get_key(), RecordKind::Damaged, Expiry::NEVER, self.as_bytes()))
     }
 
     /// Returns the versions within a `Damaged` record, newest first. All but the last are edits.
@@ -257,9 +328,17 @@ impl<'a> RecordRef<'a> {
         newest.filter(|record| record.get_kind() != RecordKind::Edit).unwrap_or(self)
     }
 
-    /// Copies the record into its own allocation.
+    /// Copies the record into its own allocation. It shares a paged value.
     pub fn to_record(self) -> Record {
-        Record(Bytes::copy_from_slice(self.0))
+        Record::from_parts(Bytes::copy_from_slice(self.bytes), self.paged_value.cloned())
+    }
+
+    /// Returns a record of `key` with the same value. It shares a paged value.
+    pub fn copy_value(self, key: Key<'_>, expiry: Expiry) -> Record {
+        match self.paged_value {
+            Some(value) => Record::new_paged(key, expiry, value.clone()),
+            None => Record::new(key, self.get_kind(), expiry, self.get_value()),
+        }
     }
 }
 
@@ -270,7 +349,7 @@ impl fmt::Debug for RecordRef<'_> {
             "{:?}({:016x}, {} bytes)",
             self.get_kind(),
             self.get_position(),
-            self.0.len()
+            self.get_length()
         )
     }
 }
@@ -308,35 +387,38 @@ impl RecordHeader {
     }
 }
 
-/// A change to a large record that can be made within its buffer.
+/// A change to a large record that copies only what another version shares.
 pub enum RecordPatch {
-    Field(Box<HashPatch>),
+    /// For a paged record.
+    Value(Box<PagedPatch>),
     /// The new expiry time of a key that already has one.
     KeyExpiry(u64),
 }
 
 impl RecordPatch {
-    /// Returns the length of `record` after the patch.
+    /// Returns the result of [`RecordRef::get_length`] after the patch.
     pub fn get_record_length(&self, record: RecordRef<'_>) -> usize {
         match self {
-            Self::Field(patch) => record.get_value_offset() + patch.get_new_length(),
-            Self::KeyExpiry(_) => record.0.len(),
+            Self::Value(patch) => record.get_value_offset() + patch.new_length,
+            Self::KeyExpiry(_) => record.get_length(),
         }
     }
 
-    /// Changes the record in the first `old_length` bytes of `buffer`, which has room for the result.
-    pub fn apply(&self, buffer: &mut [u8], old_length: usize) {
-        let record = RecordRef(&buffer[..old_length]);
+    /// Returns the number of members or fields that the patch changes.
+    pub fn get_entry_count(&self) -> usize {
+        if let Self::Value(patch) = self { patch.entry_count } else { 0 }
+    }
+
+    /// Changes the results of [`RecordRef::into_parts`].
+    pub fn apply(&self, bytes: &mut [u8], paged_value: Option<&mut Arc<PagedValue>>) {
         match self {
-            Self::Field(patch) => {
-                let value_offset = record.get_value_offset();
-                patch.apply(&mut buffer[value_offset..], old_length - value_offset);
-                buffer[VALUE_LENGTH_OFFSET..RECORD_HEADER_BYTES]
-                    .copy_from_slice(&(patch.get_new_length() as u32).to_le_bytes());
+            Self::Value(patch) => {
+                Arc::make_mut(paged_value.expect("the record is paged")).apply_patch(patch);
             }
             Self::KeyExpiry(expiry_ms) => {
+                let record = RecordRef::from_encoded(bytes);
                 assert!(record.get_expiry_ms().is_some(), "{record:?} has no expiry time");
-                buffer[RECORD_HEADER_BYTES..][..8].copy_from_slice(&expiry_ms.to_le_bytes());
+                bytes[RECORD_HEADER_BYTES..][..8].copy_from_slice(&expiry_ms.to_le_bytes());
             }
         }
     }
@@ -344,55 +426,70 @@ impl RecordPatch {
 
 /// An owned record. It may share its allocation with the segment that it came from.
 #[derive(Clone, PartialEq, Eq)]
-pub struct Record(Bytes);
+pub struct Record {
+    bytes: Bytes,
+    paged_value: Option<Arc<PagedValue>>,
+}
 
 impl Record {
     /// # Panics
     /// If `key` is longer than [`MAX_KEY_BYTES`]. Callers enforce the limits.
     pub fn new(key: Key<'_>, kind: RecordKind, expiry: Expiry, value: &[u8]) -> Self {
         let header = RecordHeader::new(key, kind, expiry, value.len());
-        Self([header.as_bytes(), key.bytes, value].concat().into())
+        Self::from_encoded([header.as_bytes(), key.bytes, value].concat().into())
+    }
+
+    pub fn new_paged(key: Key<'_>, expiry: Expiry, value: Arc<PagedValue>) -> Self {
+        Self::from_parts(Self::new(key, value.get_kind(), expiry, &[]).bytes, Some(value))
     }
 
     pub fn new_tombstone(key: Key<'_>) -> Self {
         Self::new(key, RecordKind::Tombstone, Expiry::NEVER, &[])
     }
 
-    /// Applies `patch`. It copies the record only if the buffer is shared or has the wrong size.
-    pub fn apply_patch(self, patch: &RecordPatch) -> Self {
-        let (old_length, length) = (self.0.len(), patch.get_record_length(self.view()));
-        let required_capacity = length.max(self.0.len());
-        let copy_bytes = |bytes: &[u8]| {
-            let mut copy = Vec::with_capacity(required_capacity + length / 32);
-            copy.extend_from_slice(bytes);
-            copy
-        };
-        let mut bytes = if self.0.is_unique() { self.0.into() } else { copy_bytes(&self.0) };
-        if !(required_capacity..=required_capacity + length / 16).contains(&bytes.capacity()) {
-            bytes = copy_bytes(&bytes);
+    /// Applies `patch`. It copies only the buffer or the pages that it changes, if they are shared.
+    pub fn apply_patch(mut self, patch: &RecordPatch) -> Self {
+        if let RecordPatch::Value(_) = patch {
+            patch.apply(&mut [], self.paged_value.as_mut());
+            return self;
         }
-        bytes.resize(required_capacity, 0);
-        patch.apply(&mut bytes, old_length);
-        bytes.truncate(length);
-        Self(bytes.into())
+        let mut bytes = Vec::from(self.bytes);
+        patch.apply(&mut bytes, None);
+        Self::from_parts(bytes.into(), self.paged_value)
+    }
+
+    /// Returns the stored form of the record.
+    pub fn into_encoded(self) -> Self {
+        if self.paged_value.is_none() {
+            return self;
+        }
+        let mut bytes = Vec::new();
+        self.view().append_encoded(&mut bytes);
+        Self::from_encoded(bytes.into())
+    }
+
+    /// Takes the results of [`RecordRef::into_parts`].
+    #[inline]
+    pub fn from_parts(bytes: Bytes, paged_value: Option<Arc<PagedValue>>) -> Self {
+        Self { bytes, paged_value }
     }
 
     /// Wraps bytes that came from [`Self::as_bytes`]. Accessors panic on any other bytes.
     #[inline]
     pub fn from_encoded(bytes: Bytes) -> Self {
-        Self(bytes)
+        Self { bytes, paged_value: None }
     }
 
     /// Removes the first record from `bytes` without copying it.
     #[inline]
     pub fn split_from(bytes: &mut Bytes) -> Result<Self, FormatError> {
         let length = RecordRef::parse(bytes)?.0.as_bytes().len();
-        Ok(Self(bytes.split_to(length)))
+        Ok(Self::from_encoded(bytes.split_to(length)))
     }
 
     #[inline]
     pub fn view(&self) -> RecordRef<'_> {
-        RecordRef(&self.0)
+        RecordRef::from_parts(&self.bytes, self.paged_value.as_ref())
     }
 
     #[inline]
@@ -417,7 +514,12 @@ impl Record {
 
     #[inline]
     pub fn as_bytes(&self) -> &[u8] {
-        &self.0
+        self.view().as_bytes()
+    }
+
+    #[inline]
+    pub fn get_length(&self) -> usize {
+        self.view().get_length()
     }
 }
 

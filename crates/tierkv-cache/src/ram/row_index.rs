@@ -411,11 +411,16 @@ impl LockedIndex<'_, '_> {
         self.table.get_newest(entry)
     }
 
-    /// Changes the newest version of `key` in place, if it is in `batch`, unshared and large enough.
+    /// Changes the newest version of `key` in place, if it is in `batch` and unshared.
     pub fn try_patch(&mut self, key: Key<'_>, patch: &RecordPatch, batch: u64) -> Option<Row<'_>> {
         let entry = self.table.find(key)?;
-        (self.table.get_newest(entry).get_batch() == batch && self.table.try_patch(entry, patch))
-            .then(|| self.table.get_newest(entry))
+        if self.table.get_newest(entry).get_batch() != batch {
+            return None;
+        }
+        self.subtract_usage(entry);
+        let is_patched = self.table.try_patch(entry, patch);
+        self.add_usage(entry);
+        is_patched.then(|| self.table.get_newest(entry))
     }
 
     /// Makes the batches through `batch` visible to readers, with one store.

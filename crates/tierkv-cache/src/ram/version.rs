@@ -1,4 +1,5 @@
 //! One version of a row: a single reference-counted allocation with a header and an encoded record.
+//! The pointer to a paged value follows the record.
 //!
 //! [`OwnedRow`] is the only pointer to its version, [`SharedRow`] holds one reference, and [`Row`] is
 //! borrowed.
@@ -6,13 +7,15 @@
 use std::marker::PhantomData;
 use std::mem::ManuallyDrop;
 use std::ptr::{self, NonNull};
+use std::sync::Arc;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed};
 
 use bytes::Bytes;
+use tierkv_format::paged::PagedValue;
 use tierkv_format::record::{RecordHeader, RecordPatch};
 use tierkv_format::{Expiry, Key, Record, RecordKind, RecordRef};
 
-use super::block_pool::{allocate_block, free_block, round_to_class};
+use super::block_pool::{allocate_block, free_block};
 use super::prefetch::{CACHE_LINE_BYTES, prefetch_line};
 use super::sync::AtomicU32;
 
@@ -20,6 +23,10 @@ use super::sync::AtomicU32;
 const MAX_COPIED_BYTES: usize = 256;
 /// The length of a previous version is unknown until it is loaded, so this much is prefetched.
 const PREVIOUS_LINE_COUNT: usize = 4;
+/// Set in [`Header::label`] if `previous` holds a reference.
+const HAS_ORIGINAL: u32 = 1;
+const IS_PAGED: u32 = 2;
+const LABEL_SHIFT: u32 = 2;
 
 #[repr(C, align(8))]
 struct Header {
@@ -30,7 +37,7 @@ struct Header {
     record_length: u32,
     /// Debug builds set it to zero before they free the version.
     allocated_bytes: u32,
-    /// The writer's label, shifted left by one bit. Bit 0 is set if `previous` holds a reference.
+    /// The writer's label, shifted left by [`LABEL_SHIFT`], and two flags.
     label: u32,
 }
 
@@ -52,6 +59,12 @@ impl Link {
     #[inline]
     fn get_record_pointer(self) -> *mut u8 {
         self.0.as_ptr().wrapping_add(1).cast()
+    }
+
+    /// Returns the aligned address after a record of `record_length` bytes.
+    #[inline]
+    fn get_paged_pointer(self, record_length: usize) -> *mut Arc<PagedValue> {
+        self.get_record_pointer().wrapping_add(record_length.next_multiple_of(8)).cast()
     }
 
     /// Returns the newest version of this chain whose batch is at most `batch`. It reads only
@@ -102,14 +115,17 @@ impl Link {
         SharedRow(self)
     }
 
-    /// Applies `patch` in place. Returns false if the version is shared or has the wrong size.
+    /// Applies `patch` in place. Returns false if the version is shared.
     ///
     /// # Safety
     /// The caller holds a reference, and no [`Row`] of this version exists.
     pub unsafe fn try_patch(self, patch: &RecordPatch) -> bool {
         // SAFETY: The caller's reference keeps the version allocated.
         let is_unique = unsafe { self.borrow() }.get_header().reference_count.load(Acquire) == 1;
-        is_unique && ManuallyDrop::new(OwnedRow(SharedRow(self))).try_patch(patch)
+        if is_unique {
+            ManuallyDrop::new(OwnedRow(SharedRow(self))).apply_patch(patch);
+        }
+        is_unique
     }
 }
 
@@ -128,11 +144,16 @@ impl<'a> Row<'a> {
 
     #[inline]
     pub fn get_record(self) -> RecordRef<'a> {
-        let length = self.get_header().record_length as usize;
-        // SAFETY: `record_length` initialized bytes follow the header.
-        RecordRef::from_encoded(unsafe {
-            std::slice::from_raw_parts(self.0.get_record_pointer(), length)
-        })
+        let header = self.get_header();
+        let length = header.record_length as usize;
+        // SAFETY: `record_length` initialized bytes follow the header. If the flag is set, an
+        // initialized pointer follows them.
+        unsafe {
+            RecordRef::from_parts(
+                std::slice::from_raw_parts(self.0.get_record_pointer(), length),
+                (header.label & IS_PAGED != 0).then(|| &*self.0.get_paged_pointer(length)),
+            )
+        }
     }
 
     /// Returns the batch that wrote this version, or the flushed batch at which it was loaded.
@@ -144,7 +165,7 @@ impl<'a> Row<'a> {
     /// Returns the value of [`OwnedRow::set_label`].
     #[inline]
     pub fn get_label(self) -> usize {
-        self.get_header().label as usize >> 1
+        self.get_header().label as usize >> LABEL_SHIFT
     }
 
     /// Returns the version as it was written, if this one is a copy without its expired data.
@@ -152,14 +173,30 @@ impl<'a> Row<'a> {
     pub fn get_original(self) -> Option<Self> {
         let header = self.get_header();
         // SAFETY: This version holds a reference to the original, which is published.
-        header.previous.filter(|_| header.label & 1 == 1).map(|link| unsafe { link.borrow() })
+        header.previous.filter(|_| header.label & HAS_ORIGINAL != 0).map(|link| unsafe { link.borrow() })
     }
 
     /// Returns the heap memory that this version retains.
     #[inline]
     pub fn get_charged_bytes(self) -> usize {
-        let get_bytes = |row: Self| row.get_header().allocated_bytes as usize;
+        let get_bytes = |row: Self| {
+            let paged_value = row.get_record().get_paged_value();
+            row.get_header().allocated_bytes as usize
+                + paged_value.map_or(0, |value| value.get_memory_bytes())
+        };
         get_bytes(self) + self.get_original().map_or(0, get_bytes)
+    }
+
+    /// Returns the part of [`Self::get_charged_bytes`] that `successor` does not retain.
+    #[inline]
+    pub(super) fn get_exclusive_bytes(self, successor: Row<'_>) -> usize {
+        let mut byte_count = self.get_charged_bytes();
+        if let Some(value) = self.get_record().get_paged_value()
+            && let Some(next_value) = successor.get_record().get_paged_value()
+        {
+            byte_count -= value.get_memory_bytes() - value.get_exclusive_bytes(next_value);
+        }
+        byte_count
     }
 
     #[inline]
@@ -173,7 +210,7 @@ impl<'a> Row<'a> {
     /// Copies a short record, and shares a long one.
     pub fn to_record(self) -> Record {
         match self.get_record() {
-            record if record.as_bytes().len() <= MAX_COPIED_BYTES => record.to_record(),
+            record if record.get_length() <= MAX_COPIED_BYTES => record.to_record(),
             _ => self.share().into_record(),
         }
     }
@@ -196,7 +233,15 @@ impl SharedRow {
 
     #[inline]
     pub fn into_record(self) -> Record {
-        Record::from_encoded(Bytes::from_owner(self))
+        struct Owner(SharedRow);
+        impl AsRef<[u8]> for Owner {
+            #[inline]
+            fn as_ref(&self) -> &[u8] {
+                self.0.view().get_record().into_parts().0
+            }
+        }
+        let paged_value = self.view().get_record().get_paged_value().cloned();
+        Record::from_parts(Bytes::from_owner(Owner(self)), paged_value)
     }
 
     #[inline]
@@ -205,6 +250,7 @@ impl SharedRow {
     }
 }
 
+/// The record must not be paged.
 impl AsRef<[u8]> for SharedRow {
     #[inline]
     fn as_ref(&self) -> &[u8] {
@@ -223,8 +269,11 @@ impl Drop for SharedRow {
             if count.load(Acquire) != 1 && count.fetch_sub(1, AcqRel) != 1 {
                 return;
             }
-            let Header { previous, allocated_bytes, label, .. } = pointer.read();
-            let _original = previous.filter(|_| label & 1 == 1).map(Self);
+            let Header { previous, allocated_bytes, label, record_length, .. } = pointer.read();
+            if label & IS_PAGED != 0 {
+                self.0.get_paged_pointer(record_length as usize).drop_in_place();
+            }
+            let _original = previous.filter(|_| label & HAS_ORIGINAL != 0).map(Self);
             if cfg!(debug_assertions) {
                 (&raw mut (*pointer).allocated_bytes).write_volatile(0);
             }
@@ -237,21 +286,24 @@ impl Drop for SharedRow {
 pub struct OwnedRow(SharedRow);
 
 impl OwnedRow {
-    /// `parts` form an encoded record.
+    /// `parts` form the bytes of a record.
     #[inline]
-    fn allocate<const COUNT: usize>(parts: [&[u8]; COUNT], min_capacity_bytes: usize) -> Self {
+    fn allocate<const COUNT: usize>(parts: [&[u8]; COUNT], paged_value: Option<Arc<PagedValue>>) -> Self {
         let record_length: usize = parts.iter().map(|part| part.len()).sum();
-        let (pointer, allocated_bytes) =
-            allocate_block(size_of::<Header>() + record_length.max(min_capacity_bytes));
+        let content_bytes = match paged_value {
+            Some(_) => record_length.next_multiple_of(8) + size_of::<Arc<PagedValue>>(),
+            None => record_length,
+        };
+        let (pointer, allocated_bytes) = allocate_block(size_of::<Header>() + content_bytes);
         let header = Header {
             previous: None,
             batch: 0,
             reference_count: AtomicU32::new(1),
             record_length: record_length as u32,
             allocated_bytes: allocated_bytes.try_into().expect("a version is below 4 GiB"),
-            label: 0,
+            label: if paged_value.is_some() { IS_PAGED } else { 0 },
         };
-        // SAFETY: The block is aligned, and has room for the header and all parts.
+        // SAFETY: The block is aligned, and has room for the header, all parts and the pointer.
         unsafe {
             let link = Link(pointer.cast());
             link.0.write(header);
@@ -259,6 +311,9 @@ impl OwnedRow {
             for part in parts {
                 ptr::copy_nonoverlapping(part.as_ptr(), target, part.len());
                 target = target.add(part.len());
+            }
+            if let Some(value) = paged_value {
+                link.get_paged_pointer(record_length).write(value);
             }
             Self(SharedRow(link))
         }
@@ -268,40 +323,39 @@ impl OwnedRow {
     #[inline]
     pub fn new(key: Key<'_>, kind: RecordKind, expiry: Expiry, value: &[u8]) -> Self {
         let header = RecordHeader::new(key, kind, expiry, value.len());
-        Self::allocate([header.as_bytes(), key.bytes, value], 0)
+        Self::allocate([header.as_bytes(), key.bytes, value], None)
+    }
+
+    /// Takes the arguments of [`Record::new_paged`].
+    pub fn new_paged(key: Key<'_>, expiry: Expiry, value: Arc<PagedValue>) -> Self {
+        let header = RecordHeader::new(key, value.get_kind(), expiry, 0);
+        Self::allocate([header.as_bytes(), key.bytes], Some(value))
     }
 
     #[inline]
     pub fn from_record(record: RecordRef<'_>) -> Self {
-        Self::allocate([record.as_bytes()], 0)
+        let (bytes, paged_value) = record.into_parts();
+        Self::allocate([bytes], paged_value.cloned())
     }
 
-    pub fn from_patched_record(record: RecordRef<'_>, patch: &RecordPatch) -> Self {
-        let mut row = Self::allocate([record.as_bytes()], patch.get_record_length(record));
-        assert!(row.try_patch(patch), "the allocation has the size class of the patch");
+    pub fn from_patched_record(record: Record, patch: &RecordPatch) -> Self {
+        let mut row = Self::from_record(record.view());
+        // The patch copies no page that only `record` used.
+        drop(record);
+        row.apply_patch(patch);
         row
     }
 
-    /// Returns false if the patch needs another size class.
-    fn try_patch(&mut self, patch: &RecordPatch) -> bool {
-        let record = self.get_record();
-        let (old_length, new_length) = (record.as_bytes().len(), patch.get_record_length(record));
-        let buffer_length = old_length.max(new_length);
-        let class_bytes = round_to_class(size_of::<Header>() + buffer_length);
-        let allocated_bytes = self.0.view().get_header().allocated_bytes as usize;
-        if !(class_bytes..=class_bytes * 3 / 2).contains(&allocated_bytes) {
-            return false;
-        }
-        let link = self.0.0;
-        // SAFETY: No other pointer reads the record or its length. The allocation has room for
-        // `buffer_length` bytes, and those after `old_length` are initialized first.
+    fn apply_patch(&mut self, patch: &RecordPatch) {
+        let (link, header) = (self.0.0, self.0.view().get_header());
+        let (length, is_paged) = (header.record_length as usize, header.label & IS_PAGED != 0);
+        // SAFETY: No other pointer reads the record or the pointer after it, and both are initialized.
         unsafe {
-            let start = link.get_record_pointer();
-            start.add(old_length).write_bytes(0, buffer_length - old_length);
-            patch.apply(std::slice::from_raw_parts_mut(start, buffer_length), old_length);
-            (*link.0.as_ptr()).record_length = new_length as u32;
+            patch.apply(
+                std::slice::from_raw_parts_mut(link.get_record_pointer(), length),
+                is_paged.then(|| &mut *link.get_paged_pointer(length)),
+            );
         }
-        true
     }
 
     #[inline]
@@ -319,22 +373,23 @@ impl OwnedRow {
         unsafe { self.0.0.0.as_mut() }
     }
 
-    /// Stores a number below 2^31 for the writer.
+    /// Stores a number below 2^30 for the writer.
     #[inline]
     pub fn set_label(&mut self, label: usize) {
-        self.get_header_mut().label = (label * 2).try_into().expect("a label is below 2^31");
+        let (header, label) = (self.get_header_mut(), u32::try_from(label << LABEL_SHIFT));
+        header.label = header.label & IS_PAGED | label.expect("a label is below 2^30");
     }
 
     /// Links `previous` without keeping it alive.
     #[inline]
     pub(super) fn set_previous(&mut self, previous: Option<Row<'_>>) {
         let header = self.get_header_mut();
-        (header.previous, header.label) = (previous.map(|row| row.0), header.label & !1);
+        (header.previous, header.label) = (previous.map(|row| row.0), header.label & !HAS_ORIGINAL);
     }
 
     pub(super) fn set_original(&mut self, original: SharedRow) {
         let header = self.get_header_mut();
-        (header.previous, header.label) = (Some(ManuallyDrop::new(original).0), 1);
+        (header.previous, header.label) = (Some(ManuallyDrop::new(original).0), header.label & IS_PAGED | HAS_ORIGINAL);
     }
 
     /// Returns an 8-byte aligned address that holds one reference.

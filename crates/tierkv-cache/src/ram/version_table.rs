@@ -61,8 +61,8 @@ impl Garbage {
         is_full_group(self.rows.len(), self.byte_count)
     }
 
-    fn add_row(&mut self, row: SharedRow) {
-        self.byte_count += row.view().get_charged_bytes();
+    fn add_row(&mut self, row: SharedRow, byte_count: usize) {
+        self.byte_count += byte_count;
         self.rows.reserve(GROUP_ROW_COUNT.saturating_sub(self.rows.len()));
         self.rows.push(row);
     }
@@ -78,7 +78,7 @@ impl Drop for Garbage {
 struct ReplacedRow {
     batch: u64,
     row: SharedRow,
-    /// The charged size of `row`, which is no longer in the CPU cache when it is released.
+    /// The memory that only `row` retains. The row is no longer in the CPU cache when it is released.
     byte_count: usize,
 }
 
@@ -155,7 +155,7 @@ fn get_directory_index(hash: u64, directory_length: usize) -> usize {
 }
 
 fn create_slot(row: OwnedRow, batch: u64, frequency: u8, is_on_probation: bool) -> Slot {
-    let end_address = row.get_record().as_bytes().as_ptr_range().end.addr();
+    let end_address = row.get_record().into_parts().0.as_ptr_range().end.addr();
     let address = row.into_address(batch);
     let line_count = end_address.div_ceil(CACHE_LINE_BYTES) - address / CACHE_LINE_BYTES;
     Slot::new(address, line_count.min(MAX_PREFETCH_LINE_COUNT) as u8)
@@ -453,15 +453,18 @@ impl LockedTable<'_> {
         }
     }
 
-    /// Returns the replaced version. The new one inherits its eviction state.
+    /// Returns the replaced version, and the memory that only it retains. The new one inherits its
+    /// eviction state.
     #[inline]
-    fn replace_newest(&mut self, entry: Entry, row: OwnedRow, batch: u64) -> SharedRow {
+    fn replace_newest(&mut self, entry: Entry, row: OwnedRow, batch: u64) -> (SharedRow, usize) {
         let old_slot = self.get_slot(entry);
         let slot = create_slot(row, batch, old_slot.get_frequency(), old_slot.is_on_probation())
             .with_flag(old_slot.get_flag());
         self.get_buckets(entry.directory_index).replace(entry.slot_index, slot);
         // SAFETY: The slot owned this reference, and has been overwritten.
-        unsafe { get_link(old_slot).take_reference() }
+        let old_row = unsafe { get_link(old_slot).take_reference() };
+        let byte_count = old_row.view().get_exclusive_bytes(self.borrow_row(slot));
+        (old_row, byte_count)
     }
 
     /// Adds a version of the unpublished `batch`, which is the newest.
@@ -473,11 +476,11 @@ impl LockedTable<'_> {
             "batch {batch} is closed"
         );
         row.set_previous(self.get_version(entry, batch - 1));
-        let old_row = self.replace_newest(entry, row, batch);
+        let (old_row, byte_count) = self.replace_newest(entry, row, batch);
         if old_batch == batch {
-            return self.content.garbage.add_row(old_row);
+            return self.content.garbage.add_row(old_row, byte_count);
         }
-        let (content, byte_count) = (&mut *self.content, old_row.view().get_charged_bytes());
+        let content = &mut *self.content;
         content.replaced.push_back(ReplacedRow { batch, row: old_row, byte_count });
         content.replaced_bytes += byte_count;
         content.group_row_count += 1;
@@ -499,11 +502,11 @@ impl LockedTable<'_> {
         } else {
             row.set_previous(None);
         }
-        let old_row = self.replace_newest(entry, row, batch);
-        self.content.garbage.add_row(old_row);
+        let (old_row, byte_count) = self.replace_newest(entry, row, batch);
+        self.content.garbage.add_row(old_row, byte_count);
     }
 
-    /// Changes the newest version in place. Returns false if it is published, shared or too small.
+    /// Changes the newest version in place. Returns false if it is published or shared.
     pub fn try_patch(&mut self, entry: Entry, patch: &RecordPatch) -> bool {
         self.get_newest(entry).get_batch() > self.get_published_batch()
             // SAFETY: Only a holder of the lock can borrow an unpublished version.
@@ -533,7 +536,9 @@ impl LockedTable<'_> {
         content.segments[content.segment_indexes[entry.directory_index] as usize].entry_count -= 1;
         content.entry_count -= 1;
         // SAFETY: The slot owned this reference, and has been cleared.
-        content.garbage.add_row(unsafe { get_link(slot).take_reference() });
+        let row = unsafe { get_link(slot).take_reference() };
+        let byte_count = row.view().get_charged_bytes();
+        content.garbage.add_row(row, byte_count);
     }
 
     pub fn publish(&mut self, batch: u64) {

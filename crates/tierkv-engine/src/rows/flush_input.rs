@@ -63,17 +63,21 @@ impl RowState {
             positions.clear();
             positions.extend(merged.by_ref().take(ROWS_PER_LOCK));
             self.prefetch_rows(positions.iter().copied());
-            let mut copied_bytes = 0;
+            let (mut copied_bytes, mut paged_rows) = (0, Vec::new());
             self.index.update(|index| {
                 for position in &positions {
                     for row in index.list_dirty_rows(*position, cut) {
-                        let (record, bytes) = (row.get_record(), row.get_record().as_bytes());
-                        let is_shared = bytes.len() > MAX_COPIED_BYTES;
+                        let record = row.get_record();
+                        let (bytes, paged_value) = record.into_parts();
+                        let is_shared = bytes.len() > MAX_COPIED_BYTES || paged_value.is_some();
                         let is_full = buffer.capacity() - buffer.len() < bytes.len();
                         if (is_shared || is_full) && !buffer.is_empty() {
                             parts.push(buffer.split().freeze());
                         }
-                        if is_shared {
+                        if paged_value.is_some() {
+ paged_rows.push((parts.len(), row.share()));
+ parts.push(Bytes::new());
+ } else if is_shared {
                             parts.push(Bytes::from_owner(row.share()));
                         } else {
                             buffer.reserve(if is_full { BUFFER_BYTES } else { 0 });
@@ -87,6 +91,13 @@ impl RowState {
                 }
             });
             reservation.force_grow(copied_bytes + positions.len() * size_of::<Record>());
+            for (part_index, row) in paged_rows {
+                let mut bytes = Vec::new();
+                row.view().get_record().append_encoded(&mut bytes);
+                reservation.force_grow(bytes.len());
+                parts[part_index] = bytes.into();
+                yield_if_due(parts[part_index].len()).await;
+            }
             if positions.len() < ROWS_PER_LOCK {
                 break;
             }

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
 use tierkv_cache::{LockedIndex, OwnedRow, RowCache, RowIndex};
-use tierkv_format::edit::resolve_edit;
+use tierkv_format::edit::replay_edit;
 use tierkv_format::key::is_request;
 use tierkv_format::{Manifest, NamespaceId, Position, RecordKind, RecordRef, SlotMap};
 use tierkv_runtime::instrument::record_probe;
@@ -217,7 +217,7 @@ fn replay_record(index: &LockedIndex<'_, '_>, record: RecordRef<'_>) -> OwnedRow
     let base = index.get_newest(record.get_key()).0.into_row();
     let find_version =
         |batch| base.filter(|row| row.get_batch() == batch).map(|row| row.get_record());
-    let resolved = resolve_edit(record, find_version).unwrap_or_else(|error| {
+    let resolved = replay_edit(record, find_version).unwrap_or_else(|error| {
         tracing::error!(%error, "cannot replay an edit; its key returns CORRUPT until it is replaced");
         record.mark_as_damaged().expect("an edit is not marked")
     });

@@ -28,8 +28,15 @@ const MAX_SPARE_BYTES: usize = 32 << 10;
 /// Sorting reads the buffer in random order, so this much of it is first loaded in address order.
 const MAX_PRELOADED_BYTES: usize = 128 << 10;
 
-/// An edited row is copied but not uploaded, so it counts as this fraction of its length.
-const EDITED_ROW_DIVISOR: usize = 16;
+/// A larger patch would hold the lock of the row index for too long, so it is applied to a copy.
+const MAX_LOCKED_PATCH_ENTRY_COUNT: usize = 64;
+
+/// Returns the part of `byte_count` that counts for an edit of `record`. An encoded row is copied but
+/// not uploaded, and a paged one is not even copied.
+#[inline]
+fn scale_edited_bytes(record: RecordRef<'_>, byte_count: usize) -> usize {
+    if record.get_paged_value().is_some() { 0 } else { byte_count / 16 }
+}
 
 /// Returns the memory that a record of `length` bytes occupies in the write queue.
 #[inline]
@@ -68,8 +75,8 @@ struct Entry {
 struct Order {
     positions: Arc<[Position]>,
     entry_indexes: Vec<u32>,
-    /// The encoded edits.
-    edits: Vec<u8>,
+    /// The edits, and the encoded form of the paged rows that are logged whole.
+    encoded: Vec<u8>,
     replay_bytes: usize,
 }
 
@@ -179,7 +186,7 @@ impl Batch {
 
     fn get_logged_length(&self, entry: &Entry) -> usize {
         let record = self.get_record(entry);
-        self.get_edit(entry).map_or(record.as_bytes().len(), |edit| edit.get_record_length(record))
+        self.get_edit(entry).map_or(record.get_length(), |edit| edit.get_record_length(record))
     }
 
     /// Returns the length of a log of whole records whose replay takes as long as this batch's.
@@ -246,7 +253,8 @@ impl Batch {
     /// Sets the changes of an entry to `changes` and then `added`, unless the whole row is cheaper.
     fn add_changes(&mut self, entry_index: usize, mut changes: Changes, added: &[u8]) {
         let Location::Index(row) = &self.entries[entry_index].location else { return };
-        let (row_length, length) = (row.as_ref().len(), changes.range.len() + added.len());
+        let record = row.view().get_record();
+        let (row_length, length) = (record.get_length(), changes.range.len() + added.len());
         if length > row_length / 2 {
             return;
         } else if changes.range.end as usize + added.len() > changes.capacity_end as usize {
@@ -259,8 +267,9 @@ impl Batch {
         }
         self.buffer[changes.range.end as usize..][..added.len()].copy_from_slice(added);
         changes.range.end += added.len() as u32;
-        let row_bytes = get_memory_bytes(row_length) - RECORD_OVERHEAD_BYTES;
-        changes.unlogged_bytes = (row_bytes - row_bytes / EDITED_ROW_DIVISOR) as u32;
+        let logged_bytes = record.get_paged_value().map_or(0, |_| record.into_parts().0.len());
+        let row_bytes = get_memory_bytes(row_length) - RECORD_OVERHEAD_BYTES - logged_bytes;
+        changes.unlogged_bytes = (row_bytes - scale_edited_bytes(record, row_bytes)) as u32;
         self.unlogged_bytes += changes.unlogged_bytes as usize;
         self.entries[entry_index].changes = Some(changes);
     }
@@ -278,7 +287,7 @@ impl Batch {
 
     fn get_edit<'a>(&'a self, entry: &'a Entry) -> Option<Edit<'a>> {
         let Changes { base_batch, ref range, .. } = *entry.changes.as_ref()?;
-        let value_length = self.get_record(entry).get_value().len() as u32;
+        let value_length = self.get_record(entry).get_value_length() as u32;
         Some(Edit {
             batch: self.number,
             base_batch,
@@ -293,13 +302,13 @@ impl Batch {
         let mut row = match version.content {
             Content::Row(row) => row,
             Content::Record(record) => OwnedRow::from_record(record.view()),
-            Content::Patched(record, patch) if version.is_patch_of_input => {
+            Content::Patched(record, patch) if version.is_patch_of_input && patch.get_entry_count() <= MAX_LOCKED_PATCH_ENTRY_COUNT => {
                 match self.patch_newest(index, record, &patch) {
                     Ok(entry_index) => return entry_index,
                     Err(row) => row,
                 }
             }
-            Content::Patched(record, patch) => OwnedRow::from_patched_record(record.view(), &patch),
+            Content::Patched(record, patch) => OwnedRow::from_patched_record(record, &patch),
         };
         let record = row.get_record();
         if let Ok(Some(entry)) = LedgerEntry::from_record(record) {
@@ -325,7 +334,7 @@ impl Batch {
             let label = match index.get_newest(key).0 {
                 Lookup::Found(row)
                     if row.get_batch() == self.number
-                        && std::ptr::eq(row.get_record().as_bytes(), record.as_bytes()) =>
+                        && std::ptr::eq(row.get_record().into_parts().0, record.view().into_parts().0) =>
                 {
                     row.get_label()
                 }
@@ -342,14 +351,14 @@ impl Batch {
         };
         index
             .update(try_patch)
-            .map_err(|record| OwnedRow::from_patched_record(record.view(), patch))
+            .map_err(|record| OwnedRow::from_patched_record(record, patch))
     }
 
     #[inline]
     fn release_row(&mut self, entry_index: usize) {
         let location = &mut self.entries[entry_index].location;
         if let Location::Index(row) = location {
-            self.memory_bytes -= get_memory_bytes(row.as_ref().len());
+            self.memory_bytes -= get_memory_bytes(row.view().get_record().get_length());
             *location = Location::Buffer(0..0);
         }
     }
@@ -357,7 +366,8 @@ impl Batch {
     #[inline]
     fn set_entry(&mut self, row: Row<'_>) -> usize {
         let (record, entry_index) = (row.get_record(), row.get_label());
-        let bytes = record.as_bytes();
+        // A paged record is longer than any that the buffer takes.
+        let (bytes, length) = (record.into_parts().0, record.get_length());
         if entry_index == self.entries.len() {
             let (position, location) = (record.get_position(), Location::Buffer(0..0));
             self.entries.push(Entry { position, location, changes: None });
@@ -365,12 +375,12 @@ impl Batch {
         self.release_row(entry_index);
         match &mut self.entries[entry_index].location {
             // A hot key must not fill the batch.
-            Location::Buffer(range) if bytes.len() <= range.len() => {
+            Location::Buffer(range) if length <= range.len() => {
                 range.end = range.start + bytes.len() as u32;
                 self.buffer[convert_range(range)].copy_from_slice(bytes);
                 return entry_index;
             }
-            location if bytes.len() <= MAX_COPIED_BYTES => {
+            location if length <= MAX_COPIED_BYTES => {
                 self.buffer.extend_from_slice(bytes);
                 self.copied_bytes += bytes.len();
                 let end = u32::try_from(self.buffer.len()).expect("a batch is below 4 GiB");
@@ -378,7 +388,7 @@ impl Batch {
             }
             location => *location = Location::Index(row.share()),
         }
-        self.memory_bytes += get_memory_bytes(bytes.len());
+        self.memory_bytes += get_memory_bytes(length);
         entry_index
     }
 
@@ -403,17 +413,20 @@ impl Batch {
                     self.get_record(&self.entries[*index as usize]).get_key()
                 });
             }
-            let (mut edits, mut replay_bytes) = (Vec::new(), 0);
+            let (mut encoded, mut replay_bytes) = (Vec::new(), 0);
             for entry in order.iter().map(|(_, index)| &self.entries[*index as usize]) {
+                let record = self.get_record(entry);
                 replay_bytes += self.get_logged_length(entry);
                 if let Some(edit) = self.get_edit(entry) {
                     record_probe("engine.edit_logged");
-                    edit.append_record(&mut edits, self.get_record(entry));
-                    replay_bytes += edit.value_length as usize / EDITED_ROW_DIVISOR;
+                    edit.append_record(&mut encoded, record);
+                    replay_bytes += scale_edited_bytes(record, edit.value_length as usize);
+                } else if record.get_paged_value().is_some() {
+                    record.append_encoded(&mut encoded);
                 }
             }
             Order {
-                edits,
+                encoded,
                 replay_bytes,
                 positions: order.iter().map(|(position, _)| *position).collect(),
                 entry_indexes: order.iter().map(|(_, index)| *index).collect(),
@@ -441,15 +454,15 @@ impl Batch {
 
     /// Returns the records in record order.
     pub fn sort_records(&self) -> Vec<RecordRef<'_>> {
-        let Order { entry_indexes, edits, .. } = self.get_order();
-        let mut edits = &edits[..];
-        let get_record = |index: &u32| match &self.entries[*index as usize] {
-            entry if entry.changes.is_none() => self.get_record(entry),
-            _ => {
-                let (record, rest) = RecordRef::parse(edits).expect("get_order encoded each edit");
-                edits = rest;
-                record
+        let Order { entry_indexes, encoded, .. } = self.get_order();
+        let mut encoded = &encoded[..];
+        let get_record = |index: &u32| {
+            let entry = &self.entries[*index as usize];
+            let mut record = self.get_record(entry);
+            if entry.changes.is_some() || record.get_paged_value().is_some() {
+                (record, encoded) = RecordRef::parse(encoded).expect("get_order encoded the record");
             }
+            record
         };
         entry_indexes.iter().map(get_record).collect()
     }

@@ -106,7 +106,8 @@ impl Writer {
         let has_expiring_input = (inputs[first_data_index..].iter())
             .any(|input| input.record.view().get_expiry().get_earliest_ms().is_some());
         let mut required_clock_ms = 0;
-        let logs_edits = self.context.published.get_features().contains(Feature::LoggedEdits);
+        transaction.features = self.context.published.get_features();
+        let logs_edits = transaction.features.contains(Feature::LoggedEdits);
         for Input { record, base_batch, .. } in inputs.drain(first_data_index..) {
             if record.get_kind() != RecordKind::Damaged
                 && !record.view().has_expired_data(latest_ms)
@@ -160,7 +161,8 @@ impl Writer {
         if let Some(request_id) = &request.request_id
             && (transaction.has_writes() || !is_bug_planted("no_failure_record"))
         {
-            let outcome = Some((&request_id.argument_digest, &reply[..]));
+            let recorded_reply = transaction.recorded_reply.take();
+            let outcome = Some((&request_id.argument_digest, recorded_reply.as_deref().unwrap_or(&reply)));
             let record = RequestRecord {
                 id_time_ms: request_id.id_time_ms,
                 recorded_at_ms: now_ms,

@@ -269,7 +269,7 @@ impl Writer {
     ) {
         let slot = key.view().get_slot();
         let mut state = self.state.lock();
-        let length = result.as_ref().map_or(0, |record| record.as_bytes().len());
+        let length = result.as_ref().map_or(0, |record| record.get_length());
         let has_room = |own_bytes| {
             self.context.engine.has_room_for_large_row(get_memory_bytes(length), own_bytes)
         };

@@ -1,15 +1,17 @@
 //! The view and the changes of one write request.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use hashbrown::HashTable;
 use smallvec::SmallVec;
 use tierkv_cache::OwnedRow;
-use tierkv_format::hash::HashEditor;
+use tierkv_format::edit::Editor;
 use tierkv_format::key::{get_table_hash, is_request};
+use tierkv_format::paged::PagedValue;
 use tierkv_format::record::{MAX_KEY_BYTES, MAX_VALUE_BYTES, RecordPatch};
-use tierkv_format::{Expiry, Key, Position, Record, RecordKind, RecordRef};
+use tierkv_format::{Expiry, FeatureSet, Key, Position, Record, RecordKind, RecordRef};
 use tierkv_runtime::MemoryPool;
 
 use super::batch::{MAX_COPIED_BYTES, get_memory_bytes};
@@ -66,7 +68,7 @@ impl Content {
     fn get_length(&self) -> usize {
         match self {
             Self::Patched(record, patch) => patch.get_record_length(record.view()),
-            _ => self.view().as_bytes().len(),
+            _ => self.view().get_length(),
         }
     }
 
@@ -104,10 +106,12 @@ impl Version {
 pub struct Transaction<'a> {
     slot: u16,
     pub time: TransactionTime,
+    /// The features of the published manifest.
+    pub features: FeatureSet,
     /// One for each key, in the order of first use.
     versions: SmallVec<[Version; 2]>,
     index: HashTable<usize>,
-    /// The encoded changes of the fields of all versions.
+    /// The encoded changes of all versions.
     changes: Vec<u8>,
     /// The memory that the written versions need in the write queue.
     memory_bytes: usize,
@@ -118,6 +122,8 @@ pub struct Transaction<'a> {
     pub(super) limit_error: Option<WriteError>,
     pub(super) deletions: Deletions<'a>,
     pub(super) has_watch_failed: bool,
+    /// What the request record holds instead of the reply, if that has stored data.
+    pub recorded_reply: Option<Vec<u8>>,
     /// Set if the caller broke a rule. The request then fails as a whole.
     pub(super) misuse: std::cell::Cell<Option<&'static str>>,
 }
@@ -133,6 +139,7 @@ impl<'a> Transaction<'a> {
         Self {
             slot,
             time: TransactionTime::new(time),
+            features: FeatureSet::EMPTY,
             versions: SmallVec::new(),
             index: HashTable::new(),
             changes: Vec::new(),
@@ -142,6 +149,7 @@ impl<'a> Transaction<'a> {
             limit_error: None,
             deletions: Deletions::new(ledger),
             has_watch_failed: false,
+            recorded_reply: None,
             misuse: None.into(),
         }
     }
@@ -150,7 +158,7 @@ impl<'a> Transaction<'a> {
     /// a write to it may be logged as an edit.
     #[inline]
     pub(super) fn add_read(&mut self, record: Record, base_batch: Option<u64>) {
-        let base_batch = base_batch.filter(|_| record.as_bytes().len() > MAX_COPIED_BYTES);
+        let base_batch = base_batch.filter(|_| record.get_length() > MAX_COPIED_BYTES);
         self.set_version(Content::Record(record), false).difference = base_batch
             .map(|base_batch| Difference { base_batch, changes: 0..0, is_complete: true });
     }
@@ -359,9 +367,6 @@ impl<'a> Transaction<'a> {
         let Some(index) = self.find_version(key).filter(|_| self.has_memory_for_write()) else {
             return;
         };
-        if matches!(&patch, RecordPatch::Field(patch) if patch.get_new_length() > MAX_VALUE_BYTES) {
-            return self.misuse.set(Some("a command wrote beyond a size limit"));
-        }
         self.write_count += 1;
         let version = &mut self.versions[index];
         self.memory_bytes -= version.get_memory_bytes();
@@ -371,9 +376,9 @@ impl<'a> Transaction<'a> {
         self.memory_bytes += version.get_memory_bytes();
     }
 
-    /// Says that the preceding write of `key` changed only its expiry time and the fields of `editor`.
+    /// Says that the preceding write of `key` changed only its expiry time and what `editor` holds.
     #[inline]
-    pub fn record_edit(&mut self, key: Key<'_>, editor: Option<&HashEditor<'_>>) {
+    pub fn record_edit(&mut self, key: Key<'_>, editor: Option<&dyn Editor>) {
         let Some(index) = self.try_find_version(key) else { return };
         let (version, changes) = (&mut self.versions[index], &mut self.changes);
         let Some(difference) = &mut version.difference else { return };
@@ -391,20 +396,34 @@ impl<'a> Transaction<'a> {
 
     #[inline]
     pub fn put(&mut self, key: Key<'_>, kind: RecordKind, expiry: Expiry, value: &[u8]) {
+        if self.admit_write(key, value.len()) {
+            self.put_row(key, expiry, OwnedRow::new(key, kind, expiry, value));
+        }
+    }
+
+    pub fn put_paged(&mut self, key: Key<'_>, expiry: Expiry, value: Arc<PagedValue>) {
+        if self.admit_write(key, value.get_encoded_length()) {
+            self.put_row(key, expiry, OwnedRow::new_paged(key, expiry, value));
+        }
+    }
+
+    /// Returns false if the request must fail instead.
+    #[inline]
+    fn admit_write(&mut self, key: Key<'_>, value_length: usize) -> bool {
         if key.get_slot() != self.slot
             || key.bytes.len() > MAX_KEY_BYTES
-            || value.len() > MAX_VALUE_BYTES
+            || value_length > MAX_VALUE_BYTES
         {
-            return self
-                .misuse
-                .set(Some("a command wrote outside its slot or beyond a size limit"));
+            self.misuse.set(Some("a command wrote outside its slot or beyond a size limit"));
+            return false;
         }
-        if !self.has_memory_for_write() {
-            return;
-        }
-        let row = OwnedRow::new(key, kind, expiry, value);
+        self.has_memory_for_write()
+    }
+
+    #[inline(always)]
+    fn put_row(&mut self, key: Key<'_>, expiry: Expiry, row: OwnedRow) {
         if expiry.get_earliest_ms().is_none_or(|expiry_ms| expiry_ms >= self.get_time_ms()) {
-            let length = row.get_record().as_bytes().len();
+            let length = row.get_record().get_length();
             self.store_version(self.try_find_version(key), Content::Row(row), Some(length));
         } else {
             self.put_expired_row(row);

@@ -4,14 +4,20 @@ use std::collections::BTreeMap;
 
 use smallvec::SmallVec;
 
-use super::encoder::{EncodedHash, INLINE_CHANGE_COUNT, Part, Parts, encode_parts};
-use super::layout::Layout;
-use super::{HashEntry, HashPatch, HashView, Location, hash_field};
+use super::encoder::{EncodedHash, INLINE_CHANGE_COUNT, Part, Parts, encode_parts, get_encoded_length};
+use super::layout::{HEADER_BYTES, Layout};
+use super::pages::create_pages;
+use super::{HashEntry, HashView, Location, hash_field};
+use crate::edit::{Editor, append_change};
 use crate::error::FormatError;
+use crate::paged::{PageTree, PagedPatch, ValueUpdate};
+use crate::record::MAX_VALUE_BYTES;
 
 /// Up to this many changes are searched linearly, which needs no index.
 const MAX_UNINDEXED_CHANGE_COUNT: usize = 256;
 const FILTER_WORD_COUNT: usize = 32;
+/// A hash with fewer bytes of entries stays encoded, because that form is read faster.
+const MIN_PAGED_BYTES: usize = 16 << 10;
 
 struct Change<'a> {
     hash: u32,
@@ -103,33 +109,60 @@ impl<'a> HashEditor<'a> {
         Ok(self.update_field(entry.field, |_| Some(entry))?.is_none())
     }
 
-    /// Returns the change as a patch, if it is to one field of a wide hash without expiry times.
-    pub fn create_patch(&self) -> Result<Option<HashPatch>, FormatError> {
-        let [change] = &self.changes[..] else { return Ok(None) };
-        let indexes = change.index..change.index + usize::from(change.is_in_source);
-        HashPatch::new(&self.source, indexes, change.hash, change.entry)
+    /// Returns the result, in pages if the hash is wide and has no expiry times. No field may be
+    /// updated afterwards.
+    #[inline]
+    pub fn create_update(&mut self) -> Result<ValueUpdate, FormatError> {
+        if self.source.layout.is_indexed && let Some(patch) = self.create_patch()? {
+            return match self.source.pages {
+                _ if patch.new_length > MAX_VALUE_BYTES => Ok(ValueUpdate::TooLarge),
+                Some(_) => Ok(ValueUpdate::Patch(patch.into())),
+                None => ValueUpdate::from_pages(create_pages(&self.source)?, &patch.changes),
+            };
+        }
+        Ok(match self.encode()? {
+            None => ValueUpdate::Removed,
+            Some(hash) if hash.bytes.len() > MAX_VALUE_BYTES => ValueUpdate::TooLarge,
+            Some(EncodedHash { bytes, earliest_field_ms }) => {
+                ValueUpdate::Encoded { bytes, earliest_field_ms }
+            }
+        })
+    }
+
+    /// Returns `None` if the result of changing the indexed source should be encoded.
+    fn create_patch(&self) -> Result<Option<PagedPatch>, FormatError> {
+        let HashView { layout, pages, entries, .. } = self.source;
+        let is_encoding_cheap =
+            entries.len() < MIN_PAGED_BYTES || self.changes.len() > layout.field_count / 2;
+        let mut new_entries = self.changes.iter().filter_map(|change| change.entry);
+        if layout.has_expiry
+            || (pages.is_none() && is_encoding_cheap)
+            || new_entries.any(|entry| entry.expiry_ms.is_some())
+        {
+            return Ok(None);
+        }
+        let (mut field_count, mut changes) = (layout.field_count, Vec::with_capacity(64));
+        let mut entries_bytes = pages.map_or(entries.len(), PageTree::get_entry_bytes);
+        for change in &self.changes {
+            if let Some(entry) = change.entry {
+                field_count += 1;
+                entries_bytes += get_encoded_length(&entry);
+            }
+            if change.is_in_source && let Some(entry) = self.source.get_entry_at(change.index)? {
+                field_count -= 1;
+                entries_bytes = entries_bytes.saturating_sub(get_encoded_length(&entry));
+            }
+            append_change(&mut changes, change.field, change.entry);
+        }
+        let layout = Layout::choose(field_count, entries_bytes, false);
+        let new_length = HEADER_BYTES + layout.get_columns_bytes() + entries_bytes;
+        let patch = PagedPatch { changes, entry_count: self.changes.len(), new_length };
+        Ok(layout.is_indexed.then_some(patch))
     }
 
     /// Encodes the result; `None` if no field remains.
     pub fn finish(mut self) -> Result<Option<EncodedHash>, FormatError> {
         self.encode()
-    }
-
-    /// Appends the changes for an [`crate::edit::Edit`], after [`Self::encode`] or
-    /// [`Self::create_patch`]. Returns false instead if they exceed `max_bytes`, or if the order of
-    /// the fields would depend on which changes a replay applies together.
-    pub fn append_changes(&self, bytes: &mut Vec<u8>, max_bytes: usize) -> bool {
-        let get_length = |change: &Change<'_>| {
-            3 + change.field.len() + change.entry.map_or(0, |entry| entry.value.len())
-        };
-        let is_edit = !self.is_layout_changed
-            && self.changes.iter().map(get_length).sum::<usize>() <= max_bytes
-            && (self.source.layout.is_indexed
-                || self.changes.iter().all(|change| change.entry.is_some()));
-        for change in self.changes.iter().filter(|_| is_edit) {
-            crate::edit::append_change(bytes, change.field, change.entry);
-        }
-        is_edit
     }
 
     /// Like [`Self::finish`]. No field may be updated afterwards.
@@ -172,5 +205,22 @@ impl<'a> HashEditor<'a> {
             .position(|change| change.hash == hash && change.field == field)
             .or_else(|| self.later_changes.get(&(hash, field)).copied())?;
         Some(&mut self.changes[index])
+    }
+}
+
+impl Editor for HashEditor<'_> {
+    /// Also returns false if the order of the fields would depend on which changes a replay applies together.
+    fn append_changes(&self, bytes: &mut Vec<u8>, max_bytes: usize) -> bool {
+        let get_length = |change: &Change<'_>| {
+            3 + change.field.len() + change.entry.map_or(0, |entry| entry.value.len())
+        };
+        let is_edit = !self.is_layout_changed
+            && self.changes.iter().map(get_length).sum::<usize>() <= max_bytes
+            && (self.source.layout.is_indexed
+                || self.changes.iter().all(|change| change.entry.is_some()));
+        for change in self.changes.iter().filter(|_| is_edit) {
+            append_change(bytes, change.field, change.entry);
+        }
+        is_edit
     }
 }

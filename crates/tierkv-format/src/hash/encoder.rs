@@ -44,6 +44,9 @@ pub(super) fn encode_parts<'a>(
     source: &HashView<'a>,
     parts: &mut Parts<'a>,
 ) -> Result<Option<EncodedHash>, FormatError> {
+    if source.pages.is_some() {
+        *parts = convert_parts(source, parts, source.layout)?;
+    }
     let (mut field_count, mut entries_bytes, mut earliest_field_ms) = (0, 0, None);
     for part in parts.iter() {
         let (count, length, expiry_ms) = match part {
@@ -76,7 +79,7 @@ pub(super) fn encode_parts<'a>(
     Ok(Some(EncodedHash { bytes: encoder.bytes, earliest_field_ms }))
 }
 
-/// Decodes every run, for a change of layout.
+/// Decodes every run, for a change of layout or a paged source.
 fn convert_parts<'a>(
     source: &HashView<'a>,
     parts: &[Part<'a>],
@@ -86,8 +89,8 @@ fn convert_parts<'a>(
     for part in parts {
         match part {
             Part::Run(run) => {
-                for index in run.clone() {
-                    let entry = source.decode_entry(index)?;
+                for entry in source.iter_range(run.clone()) {
+                    let entry = entry?;
                     entries.push((hash_field(entry.field), entry));
                 }
             }
@@ -104,7 +107,7 @@ fn is_long_field(field: &[u8]) -> bool {
     field.len() >= LONG_FIELD_MARKER.into()
 }
 
-fn get_encoded_length(entry: &HashEntry<'_>) -> usize {
+pub(super) fn get_encoded_length(entry: &HashEntry<'_>) -> usize {
     (if is_long_field(entry.field) { 5 } else { 1 }) + entry.field.len() + entry.value.len()
 }
 

@@ -315,7 +315,7 @@ pub(crate) fn create_renderer(
 }
 
 fn count_value_bytes(snapshot: &Snapshot) -> usize {
-    snapshot.records.iter().flatten().map(|record| record.get_value().len()).sum()
+    snapshot.records.iter().flatten().map(|record| record.view().get_value_length()).sum()
 }
 
 pub(super) fn render_records(

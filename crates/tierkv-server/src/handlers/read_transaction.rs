@@ -55,7 +55,7 @@ fn render_script(script: &Script, snapshot: &Snapshot, wall_ms: u64, writer: &mu
         if writer.get_length() > writer.get_max_reply_bytes() {
             writer.write_error(REPLY_TOO_LARGE);
         } else if command.kind == CommandKind::Read {
-            let row_bytes = records.iter().flatten().map(|row| row.get_value().len()).sum();
+            let row_bytes = records.iter().flatten().map(|row| row.view().get_value_length()).sum();
             work_bytes += estimate_work_bytes(command, arguments, row_bytes);
             if work_bytes > MAX_WORK_BYTES {
                 writer.truncate(start);

@@ -49,7 +49,7 @@ pub(super) fn render_keys(
 ) -> RenderedKeys {
     let mut keys = RenderedKeys::default();
     for record in records {
-        keys.record_bytes += record.as_bytes().len();
+        keys.record_bytes += record.get_length();
         if options.matches_record(record.view()) {
             ReplyWriter::new(&mut keys.elements, protocol).write_bulk(record.get_key().bytes);
             keys.key_count += 1;

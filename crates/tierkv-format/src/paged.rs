@@ -1,0 +1,130 @@
+//! The form in RAM of a large collection or hash that is being changed. See `journal/collections.md`.
+//!
+//! Its versions share all unchanged pages, so a change costs in proportion to its own size. It is
+//! never stored: a log or a table gets the result of [`PagedValue::append_encoded`].
+
+mod tree;
+
+use std::sync::Arc;
+
+pub use self::tree::Entry;
+pub(crate) use self::tree::{Cursor, PageTree};
+use crate::error::FormatError;
+use crate::record::RecordKind;
+use crate::{collection, hash};
+
+/// A value whose order and member index were checked when it was built.
+#[derive(Clone)]
+pub struct PagedValue {
+    pub(crate) kind: RecordKind,
+    pub(crate) entries: PageTree,
+    /// Only a sorted set has a member index and a seed.
+    pub(crate) member_index: PageTree,
+    pub(crate) seed: u32,
+    /// Shared by the versions that may share pages.
+    lineage: Arc<()>,
+}
+
+impl PagedValue {
+    pub(crate) fn new(kind: RecordKind, entries: PageTree) -> Self {
+        Self { kind, entries, member_index: PageTree::default(), seed: 0, lineage: Arc::new(()) }
+    }
+
+    pub fn get_kind(&self) -> RecordKind {
+        self.kind
+    }
+
+    pub fn get_encoded_length(&self) -> usize {
+        match self.kind {
+            RecordKind::Hash => hash::pages::get_encoded_length(&self.entries),
+            _ => collection::Layout::from_paged(self).get_encoded_length(),
+        }
+    }
+
+    pub fn append_encoded(&self, bytes: &mut Vec<u8>) {
+        bytes.reserve(self.get_encoded_length());
+        match self.kind {
+            RecordKind::Hash => hash::pages::append_encoded(&self.entries, bytes),
+            _ => collection::append_encoded(self, bytes),
+        }
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        self.append_encoded(&mut bytes);
+        bytes
+    }
+
+    /// Returns the heap memory of all pages, shared or not.
+    pub fn get_memory_bytes(&self) -> usize {
+        2 * size_of::<Self>()
+            + self.entries.get_memory_bytes()
+            + self.member_index.get_memory_bytes()
+    }
+
+    /// Returns the heap memory that this version does not share with `successor`.
+    pub fn get_exclusive_bytes(&self, successor: &Self) -> usize {
+        let sum_bytes = |value: &Self| {
+            value.entries.get_unshared_bytes() + value.member_index.get_unshared_bytes()
+        };
+        let unshared_bytes = (sum_bytes(successor).checked_sub(sum_bytes(self)))
+            .filter(|_| Arc::ptr_eq(&self.lineage, &successor.lineage));
+        let byte_count = unshared_bytes.map_or(usize::MAX, |count| count + 2 * size_of::<Self>());
+        byte_count.min(self.get_memory_bytes())
+    }
+
+    /// Applies the changes of an [`crate::edit::Edit`]. After an error the value must be dropped.
+    pub(crate) fn apply_changes(&mut self, changes: &[u8]) -> Result<(), FormatError> {
+        match self.kind {
+            RecordKind::Hash => hash::pages::apply_changes(&mut self.entries, changes),
+            _ => collection::apply_to_pages(self, changes),
+        }
+    }
+
+    /// # Panics
+    /// If `patch` was created from another version.
+    pub fn apply_patch(&mut self, patch: &PagedPatch) {
+        let length = self.apply_changes(&patch.changes).map(|()| self.get_encoded_length());
+        assert_eq!(length, Ok(patch.new_length), "the patch is for another version");
+    }
+}
+
+impl PartialEq for PagedValue {
+    fn eq(&self, other: &Self) -> bool {
+        self.kind == other.kind && self.encode() == other.encode()
+    }
+}
+
+impl Eq for PagedValue {}
+
+/// The difference between one version of a [`PagedValue`] and the next.
+pub struct PagedPatch {
+    pub(crate) changes: Vec<u8>,
+    /// The number of inserted and removed entries.
+    pub(crate) entry_count: usize,
+    /// The encoded length of the result.
+    pub(crate) new_length: usize,
+}
+
+/// What an editor's changes make of a value.
+pub enum ValueUpdate {
+    /// No member or field remains.
+    Removed,
+    /// The encoded value would exceed [`crate::record::MAX_VALUE_BYTES`].
+    TooLarge,
+    Encoded {
+        bytes: Vec<u8>,
+        earliest_field_ms: Option<u64>,
+    },
+    Paged(Arc<PagedValue>),
+    /// The source is paged. The patch copies no page that only one version uses.
+    Patch(Box<PagedPatch>),
+}
+
+impl ValueUpdate {
+    /// `value` is the paged copy of an encoded source.
+    pub(crate) fn from_pages(mut value: PagedValue, changes: &[u8]) -> Result<Self, FormatError> {
+        value.apply_changes(changes)?;
+        Ok(Self::Paged(value.into()))
+    }
+}
