@@ -4,6 +4,7 @@
 mod support;
 
 use std::hint::black_box;
+use std::sync::Arc;
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -14,6 +15,7 @@ use tierkv_commands::{
     RequestLimits, RequestParser, execute, execute_read, resolve_command,
 };
 use tierkv_differential::{Comparison, Reply, Request, Target, ValkeyServer};
+use tierkv_format::paged::PagedValue;
 use tierkv_format::record::RecordPatch;
 use tierkv_format::{Expiry, Key, Record, RecordKind};
 use tierkv_testkit::resp::write_command;
@@ -35,6 +37,10 @@ impl Keyspace for FixedKeyspace<'_> {
 
     fn put(&mut self, key: &[u8], kind: RecordKind, expiry: Expiry, value: &[u8]) {
         black_box(Record::new(Key { position: 0, bytes: key }, kind, expiry, value));
+    }
+
+    fn put_paged(&mut self, key: &[u8], expiry: Expiry, value: Arc<PagedValue>) {
+        black_box(Record::new_paged(Key { position: 0, bytes: key }, expiry, value));
     }
 
     fn patch_record(&mut self, _key: &[u8], patch: RecordPatch) {

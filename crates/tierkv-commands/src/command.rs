@@ -1,6 +1,7 @@
 //! What the server needs to know about a command before it runs.
 
 use crate::arguments::Arguments;
+use crate::data::collections::parse_key_count;
 use crate::data::import::ImportRow;
 use crate::data::options::SetOptions;
 use crate::table::CommandId;
@@ -38,9 +39,27 @@ pub enum KeyRange {
     All,
     /// Arguments 1, 3, 5 and so on.
     Pairs,
+    /// Arguments 1 and 2.
+    FirstTwo,
+    /// Argument 1 is the number of the keys that follow it.
+    Counted,
+    /// Argument 1, and as many after argument 2 as that gives.
+    FirstAndCounted,
 }
 
-/// The reply can contain a stored string or hash field.
+impl KeyRange {
+    /// Returns the index of the `numkeys` argument.
+    #[inline]
+    pub(crate) fn get_count_index(self) -> Option<usize> {
+        match self {
+            Self::Counted => Some(1),
+            Self::FirstAndCounted => Some(2),
+            _ => None,
+        }
+    }
+}
+
+/// The reply can contain a stored string, field or member.
 pub(crate) const RETURNS_DATA: u8 = 1;
 /// The effect and the reply do not depend on the old value.
 pub(crate) const BLIND: u8 = 2;
@@ -82,8 +101,24 @@ impl Command {
             KeyRange::First => (usize::from(arguments.len() > 1), 1),
             KeyRange::All => (arguments.len().saturating_sub(1), 1),
             KeyRange::Pairs => (arguments.len() / 2, 2),
+            KeyRange::FirstTwo => (arguments.len().saturating_sub(1).min(2), 1),
+            KeyRange::Counted => (self.count_keys(arguments, 1), 1),
+            KeyRange::FirstAndCounted => (self.count_keys(arguments, 2), 1),
         };
-        (0..count).map(move |index| arguments.get(1 + index * step))
+        let skipped_index = self.keys.get_count_index().unwrap_or(usize::MAX);
+        let indexes = (0..count).map(move |index| 1 + index * step);
+        indexes.map(move |index| arguments.get(index + usize::from(index >= skipped_index)))
+    }
+
+    /// Returns the number of keys before and after the `numkeys` at `count_index`, or 0 if that is invalid.
+    #[cold]
+    fn count_keys(&self, arguments: Arguments<'_>, count_index: usize) -> usize {
+        parse_key_count(self, arguments, count_index).map_or(0, |count| count_index - 1 + count)
+    }
+
+    /// Returns whether this is a command of sorted sets, sets or lists.
+    pub fn is_for_collections(&self) -> bool {
+        matches!(self.group, "sortedset" | "set" | "list")
     }
 
     /// Returns whether the command can change the keys that it names.
@@ -116,8 +151,8 @@ impl Command {
         }
     }
 
-    /// Returns whether `ONCE` may store the reply: it cannot contain a stored string or hash field.
-    /// Counters are allowed. So are reads such as `EXISTS`, which a transaction may include.
+    /// Returns whether `ONCE` may store the reply: it cannot contain a stored string, field or member.
+    /// Counters and scores are allowed. So are reads such as `EXISTS`, which a transaction may include.
     pub fn is_reply_storable(&self, arguments: Arguments<'_>) -> bool {
         match self.id {
             CommandId::Set => {

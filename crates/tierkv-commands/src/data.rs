@@ -1,6 +1,7 @@
-//! The string, hash and key commands. Each checks its arguments in Valkey's order, so that a
+//! The data commands. Each checks its arguments in Valkey's order, so that a
 //! request with several faults gets the same error.
 
+pub(crate) mod collections;
 pub(crate) mod counters;
 pub(crate) mod field_expiry;
 pub(crate) mod hash_reads;
@@ -12,6 +13,7 @@ pub(crate) mod strings;
 pub(crate) mod time;
 
 use tierkv_format::hash::{HashEditor, HashView};
+use tierkv_format::paged::ValueUpdate;
 use tierkv_format::record::{MAX_VALUE_BYTES, RecordPatch};
 use tierkv_format::{Expiry, Record, RecordKind, RecordRef};
 
@@ -27,35 +29,33 @@ const MIN_PATCHED_BYTES: usize = 1 << 10;
 #[inline]
 pub(crate) fn check_record(record: RecordRef<'_>) -> CommandResult {
     match record.get_kind() {
-        RecordKind::String | RecordKind::Hash => Ok(()),
+        kind if kind.is_value() => Ok(()),
         RecordKind::Damaged => Err(CommandError::DamagedRecord),
-        RecordKind::Tombstone | RecordKind::Request | RecordKind::Ledger | RecordKind::Edit => {
-            Err(CommandError::Other("the record holds no user value"))
-        }
+        _ => Err(CommandError::Other("the record holds no user value")),
     }
 }
 
 #[inline]
-fn get_typed_value(
+fn check_kind(
     record: Option<RecordRef<'_>>,
     kind: RecordKind,
-) -> CommandResult<Option<&[u8]>> {
+) -> CommandResult<Option<RecordRef<'_>>> {
     match record {
         Some(record) if record.get_kind() != kind => Err(CommandError::WrongType),
-        _ => Ok(record.map(RecordRef::get_value)),
+        _ => Ok(record),
     }
 }
 
 #[inline]
 fn get_string(record: Option<RecordRef<'_>>) -> CommandResult<Option<&[u8]>> {
-    get_typed_value(record, RecordKind::String)
+    Ok(check_kind(record, RecordKind::String)?.map(RecordRef::get_value))
 }
 
 /// An absent key reads as a hash without fields.
 #[inline]
 fn get_hash(record: Option<RecordRef<'_>>) -> CommandResult<HashView<'_>> {
-    Ok(get_typed_value(record, RecordKind::Hash)?
-        .map(HashView::parse)
+    Ok(check_kind(record, RecordKind::Hash)?
+        .map(HashView::from_record)
         .transpose()?
         .unwrap_or_default())
 }
@@ -152,31 +152,17 @@ impl WriteContext<'_> {
 
     /// Stores the edited hash with the key's expiry time, or deletes the key if no field remains.
     fn update_hash(&mut self, old: &OldValue, mut editor: HashEditor<'_>) -> CommandResult {
-        let patch = editor.create_patch()?;
-        if let Some(patch) = patch.filter(|patch| patch.get_new_length() <= MAX_VALUE_BYTES) {
-            self.keyspace.patch_record(self.arguments.get(1), RecordPatch::Field(patch.into()));
-            self.keyspace.record_edit(self.arguments.get(1), Some(&editor));
+        let (key, update) = (self.arguments.get(1), editor.create_update()?);
+        if matches!(update, ValueUpdate::Removed) && !old.is_present() {
             return Ok(());
         }
-        match editor.encode()? {
-            Some(hash) if hash.bytes.len() > MAX_VALUE_BYTES => {
-                return Err(CommandError::HashTooLarge);
-            }
-            Some(hash) => {
-                let expiry = Expiry {
-                    key_ms: old.get_expiry_ms(),
-                    earliest_field_ms: hash.earliest_field_ms,
-                };
-                self.keyspace.put(self.arguments.get(1), RecordKind::Hash, expiry, &hash.bytes);
-                self.keyspace.record_edit(self.arguments.get(1), Some(&editor));
-            }
-            // The client deleted only fields, so the ledger must get no entry for the whole key.
-            None if old.is_present() => {
-                self.keyspace.put(self.arguments.get(1), RecordKind::Tombstone, Expiry::NEVER, &[])
-            }
-            None => {}
-        }
-        Ok(())
+        self.keyspace.apply_update(
+            key,
+            RecordKind::Hash,
+            old.get_expiry_ms(),
+            update,
+            Some(&editor),
+        )
     }
 
     /// Replaces the expiry time of an existing key.
@@ -184,13 +170,10 @@ impl WriteContext<'_> {
         let key = self.arguments.get(1);
         match key_ms.filter(|_| record.get_expiry_ms().is_some()) {
             _ if self.is_elapsed(key_ms) => return self.delete_key(),
-            Some(key_ms) if record.as_bytes().len() > MIN_PATCHED_BYTES => {
+            Some(key_ms) if record.get_length() > MIN_PATCHED_BYTES => {
                 self.keyspace.patch_record(key, RecordPatch::KeyExpiry(key_ms));
             }
-            _ => {
-                let expiry = Expiry { key_ms, ..record.get_expiry() };
-                self.keyspace.put(key, record.get_kind(), expiry, record.get_value());
-            }
+            _ => self.keyspace.put_copy(key, Expiry { key_ms, ..record.get_expiry() }, record),
         }
         self.keyspace.record_edit(key, None);
     }

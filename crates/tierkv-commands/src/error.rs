@@ -46,6 +46,14 @@ pub enum CommandError {
     StringTooLarge,
     #[error("ERR hash exceeds maximum allowed size ({MAX_VALUE_BYTES} bytes)")]
     HashTooLarge,
+    #[error("ERR collection exceeds maximum allowed size ({MAX_VALUE_BYTES} bytes)")]
+    CollectionTooLarge,
+    #[error("ERR sorted sets, sets and lists are not enabled in this cluster's stored format")]
+    CollectionsDisabled,
+    #[error("ERR at least 1 input key is needed for '{0}' command")]
+    NoInputKey(&'static str),
+    #[error("ERR the command would process more than {0} members")]
+    TooManyMembers(usize),
     #[error("ERR reply exceeds maximum allowed size ({0} bytes)")]
     ReplyTooLarge(u32),
     #[error("ERR pattern exceeds maximum allowed size ({MAX_PATTERN_BYTES} bytes)")]

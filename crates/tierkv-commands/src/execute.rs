@@ -8,9 +8,10 @@ use tierkv_format::{Record, RecordKind, RecordRef};
 
 use crate::arguments::Arguments;
 use crate::command::{Command, CommandKind};
+use crate::data::collections::{self, ReadContext};
 use crate::data::time::TimeFormat;
 use crate::data::{WriteContext, counters, field_expiry, hash_reads, hash_writes, keys, strings};
-use crate::error::{CommandError, CommandResult};
+use crate::error::CommandResult;
 use crate::keyspace::Keyspace;
 use crate::reply::ReplyWriter;
 use crate::table::CommandId;
@@ -110,7 +111,9 @@ fn dispatch_read(
         Ttl | PTtl | ExpireTime | PExpireTime => {
             keys::get_expiry_time(record, TimeFormat::from_command(command.id), now_ms, writer)
         }
-        _ => Err(CommandError::Other("the command is not a read command")),
+        _ => {
+            collections::dispatch_read(&ReadContext { command, arguments, records, now_ms }, writer)
+        }
     }
 }
 
@@ -144,6 +147,6 @@ fn dispatch_write(context: &mut WriteContext<'_>, writer: &mut ReplyWriter<'_>) 
         Del | Unlink => keys::delete_keys(context, writer),
         Expire | PExpire | ExpireAt | PExpireAt => keys::set_expiry_time(context, writer),
         Persist => keys::remove_expiry_time(context, writer),
-        _ => Err(CommandError::Other("the command is not a data command")),
+        _ => collections::dispatch_write(context, writer),
     }
 }

@@ -114,11 +114,13 @@ fn write_command_info(command: &Command, writer: &mut ReplyWriter<'_>) {
     let is_read = command.role == Role::Read && command.id != CommandId::Watch;
     let is_fast = command.has_flag(FAST);
     let (first_key, last_key, step) = match command.keys {
-        KeyRange::None => (0, 0, 0),
-        KeyRange::First => (1, 1, 1),
+        KeyRange::None | KeyRange::Counted => (0, 0, 0),
+        KeyRange::First | KeyRange::FirstAndCounted => (1, 1, 1),
+        KeyRange::FirstTwo => (1, 2, 1),
         KeyRange::All => (1, -1, 1),
         KeyRange::Pairs => (1, -1, 2),
     };
+    let count_index = command.keys.get_count_index();
     writer.write_array_header(10);
     writer.write_bulk(command.name.as_bytes());
     writer.write_integer(command.arity.into());
@@ -128,6 +130,7 @@ fn write_command_info(command: &Command, writer: &mut ReplyWriter<'_>) {
         (command.has_flag(GROWS), "denyoom"),
         (is_fast, "fast"),
         (command.role == Role::Anonymous, "no_auth"),
+        (count_index.is_some(), "movablekeys"),
     ];
     write_selected_names("", &flags, writer);
     [first_key, last_key, step].into_iter().for_each(|index| writer.write_integer(index));
@@ -142,9 +145,15 @@ fn write_command_info(command: &Command, writer: &mut ReplyWriter<'_>) {
     let tips = get_routing_tips(command.id);
     writer.write_set_header(tips.len());
     tips.iter().for_each(|tip| writer.write_bulk(tip.as_bytes()));
-    writer.write_set_header(usize::from(first_key != 0));
+    writer.write_set_header(usize::from(first_key != 0) + usize::from(count_index.is_some()));
     if first_key != 0 {
-        write_key_specification(is_write, last_key.min(0), step, writer);
+        let last_offset = if last_key < 0 { last_key } else { last_key - first_key };
+        let range = [("lastkey", last_offset), ("keystep", step), ("limit", 0)];
+        write_key_specification(is_write, first_key, ("range", range), writer);
+    }
+    if let Some(index) = count_index {
+        let count = [("keynumidx", 0), ("firstkey", 1), ("keystep", 1)];
+        write_key_specification(is_write, index as i64, ("keynum", count), writer);
     }
     // Subcommands.
     writer.write_set_header(0);
@@ -173,7 +182,12 @@ fn get_routing_tips(id: CommandId) -> &'static [&'static str] {
     }
 }
 
-fn write_key_specification(is_write: bool, last_key: i64, step: i64, writer: &mut ReplyWriter<'_>) {
+fn write_key_specification(
+    is_write: bool,
+    start_index: i64,
+    (find_type, find_parameters): (&str, [(&str, i64); 3]),
+    writer: &mut ReplyWriter<'_>,
+) {
     writer.write_map_header(3);
     writer.write_bulk(b"flags");
     write_selected_names(
@@ -182,8 +196,8 @@ fn write_key_specification(is_write: bool, last_key: i64, step: i64, writer: &mu
         writer,
     );
     let searches: [(_, _, &[_]); 2] = [
-        ("begin_search", "index", &[("index", 1)]),
-        ("find_keys", "range", &[("lastkey", last_key), ("keystep", step), ("limit", 0)]),
+        ("begin_search", "index", &[("index", start_index)]),
+        ("find_keys", find_type, &find_parameters),
     ];
     for (name, search_type, parameters) in searches {
         writer.write_bulk(name.as_bytes());

@@ -1,13 +1,16 @@
 //! The state that commands read and change.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use tierkv_format::hash::HashEditor;
+use tierkv_format::edit::Editor;
+use tierkv_format::paged::{PagedValue, ValueUpdate};
 use tierkv_format::record::RecordPatch;
-use tierkv_format::{Expiry, Key, Record, RecordKind};
+use tierkv_format::{Expiry, Key, Record, RecordKind, RecordRef};
 
 use crate::arguments::Arguments;
 use crate::command::Command;
+use crate::error::CommandError;
 
 /// The keys of one slot at one instant.
 pub trait Keyspace {
@@ -18,6 +21,16 @@ pub trait Keyspace {
     /// [`Self::get_time_ms`] if it is relative. They differ only while the time is uncertain.
     fn resolve_expiry_ms(&mut self, expiry_ms: u64, _is_relative: bool) -> u64 {
         expiry_ms
+    }
+
+    /// Returns whether the stored format has sorted sets, sets and lists.
+    fn allows_collections(&self) -> bool {
+        true
+    }
+
+    /// Returns the seed with which a new sorted set at `key` hashes its members.
+    fn get_member_seed(&self, _key: &[u8]) -> u32 {
+        0
     }
 
     /// Called before each write command, also one that changes nothing.
@@ -40,12 +53,15 @@ pub trait Keyspace {
     /// Replaces the key. `key` and `value` are within the record limits.
     fn put(&mut self, key: &[u8], kind: RecordKind, expiry: Expiry, value: &[u8]);
 
+    /// Like [`Self::put`], for a value in pages.
+    fn put_paged(&mut self, key: &[u8], expiry: Expiry, value: Arc<PagedValue>);
+
     /// Changes the record that [`Self::get`] returned. It is the command's last use of the key.
     fn patch_record(&mut self, key: &[u8], patch: RecordPatch);
 
-    /// Says that the preceding write of `key` changed only its expiry time and the fields of `editor`,
+    /// Says that the preceding write of `key` changed only its expiry time and what `editor` holds,
     /// so that a log need not hold the whole value.
-    fn record_edit(&mut self, _key: &[u8], _editor: Option<&HashEditor<'_>>) {}
+    fn record_edit(&mut self, _key: &[u8], _editor: Option<&dyn Editor>) {}
 
     /// Deletes the key, which may be absent. This implies [`Self::record_key_deletion`].
     fn delete(&mut self, key: &[u8]);
@@ -53,8 +69,54 @@ pub trait Keyspace {
     /// Tells the deletion ledger, if there is one, that the client deleted an absent key.
     fn record_key_deletion(&mut self, _key: &[u8]) {}
 
-    /// Tells the deletion ledger, if there is one, that the client deleted a field, present or not.
+    /// Tells the deletion ledger, if there is one, that the client deleted a field or member,
+    /// present or not.
     fn record_field_deletion(&mut self, _key: &[u8], _field: &[u8]) {}
+}
+
+impl dyn Keyspace + '_ {
+    /// Replaces the key with the value of `source`, whose pages it shares.
+    pub fn put_copy(&mut self, key: &[u8], expiry: Expiry, source: RecordRef<'_>) {
+        match source.get_paged_value() {
+            Some(value) => self.put_paged(key, expiry, value.clone()),
+            None => self.put(key, source.get_kind(), expiry, source.get_value()),
+        }
+    }
+
+    /// Stores a hash or collection that expires at `key_ms`. `editor` is present if it created `update`
+    /// from the key's record. It fails, and changes nothing, only for [`ValueUpdate::TooLarge`].
+    #[inline]
+    pub fn apply_update(
+        &mut self,
+        key: &[u8],
+        kind: RecordKind,
+        key_ms: Option<u64>,
+        update: ValueUpdate,
+        editor: Option<&dyn Editor>,
+    ) -> Result<(), CommandError> {
+        match update {
+            ValueUpdate::TooLarge if kind == RecordKind::Hash => {
+                return Err(CommandError::HashTooLarge);
+            }
+            ValueUpdate::TooLarge => return Err(CommandError::CollectionTooLarge),
+            // The client removed only fields or members, so the ledger must get no entry for the key.
+            ValueUpdate::Removed => {
+                self.put(key, RecordKind::Tombstone, Expiry::NEVER, &[]);
+                return Ok(());
+            }
+            ValueUpdate::Encoded { bytes, earliest_field_ms } => {
+                self.put(key, kind, Expiry { key_ms, earliest_field_ms }, &bytes);
+            }
+            ValueUpdate::Paged(value) => {
+                self.put_paged(key, Expiry { key_ms, ..Expiry::NEVER }, value)
+            }
+            ValueUpdate::Patch(patch) => self.patch_record(key, RecordPatch::Value(patch)),
+        }
+        if editor.is_some() {
+            self.record_edit(key, editor);
+        }
+        Ok(())
+    }
 }
 
 /// A keyspace in memory with a manual clock: the reference model for tests.
@@ -88,6 +150,11 @@ impl Keyspace for MemoryKeyspace {
             key.to_vec(),
             Record::new(Key { position: 0, bytes: key }, kind, expiry, value),
         );
+    }
+
+    fn put_paged(&mut self, key: &[u8], expiry: Expiry, value: Arc<PagedValue>) {
+        let record = Record::new_paged(Key { position: 0, bytes: key }, expiry, value);
+        self.records.insert(key.to_vec(), record);
     }
 
     fn patch_record(&mut self, key: &[u8], patch: RecordPatch) {

@@ -1,4 +1,4 @@
-//! The RESP codec, the command table and the string, hash and key commands.
+//! The RESP codec, the command table and the data commands.
 //!
 //! This crate performs no I/O. A server parses a request with [`RequestParser`], looks it up with
 //! [`resolve_command`], loads the keys that [`Command::get_keys`] names, and calls [`execute_read`]
@@ -17,8 +17,10 @@ mod keyspace;
 mod lookup;
 mod number;
 mod parser;
+mod random;
 mod reply;
 mod scan;
+mod score;
 mod table;
 mod used_expiry;
 
@@ -35,4 +37,5 @@ pub use number::parse_integer;
 pub use parser::{Frame, ProtocolError, RequestLimits, RequestParser};
 pub use reply::{MAX_REPLY_BYTES, Protocol, ReplyWriter};
 pub use scan::{ScanOptions, write_scan_header};
+pub use score::{format_score, parse_score};
 pub use table::{COMMANDS, CommandId};

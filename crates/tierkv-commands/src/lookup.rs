@@ -4,10 +4,11 @@ use tierkv_format::record::MAX_KEY_BYTES;
 
 use crate::arguments::Arguments;
 use crate::command::Command;
+use crate::data::collections::parse_key_count;
 use crate::error::CommandError;
 use crate::table::COMMANDS;
 
-const BUCKET_COUNT: usize = 512;
+const BUCKET_COUNT: usize = 1024;
 
 /// A name of 3 to 16 bytes as its first and last bytes, which together cover all of it.
 #[derive(Clone, Copy)]
@@ -75,7 +76,7 @@ pub fn find_command(name: &[u8]) -> Option<&'static Command> {
     }
 }
 
-/// Finds the command of a request and checks its argument count and key lengths.
+/// Finds the command of a request and checks its argument count, key count and key lengths.
 /// The execution functions require that this check passed.
 #[inline]
 pub fn resolve_command(arguments: Arguments<'_>) -> Result<&'static Command, CommandError> {
@@ -85,6 +86,9 @@ pub fn resolve_command(arguments: Arguments<'_>) -> Result<&'static Command, Com
     };
     if !command.accepts_argument_count(arguments.len()) {
         return Err(CommandError::WrongArity(command.name));
+    }
+    if let Some(index) = command.keys.get_count_index() {
+        parse_key_count(command, arguments, index)?;
     }
     if command.get_keys(arguments).any(|key| key.len() > MAX_KEY_BYTES) {
         return Err(CommandError::KeyTooLarge);

@@ -5,10 +5,15 @@ use std::io::Write;
 
 use crate::error::CommandError;
 use crate::number::parse_integer;
+use crate::score::format_score;
 
 /// The limit on the reply to one command. It stops `MGET` or `HMGET` from multiplying a large
 /// value by repeating its name.
 pub const MAX_REPLY_BYTES: usize = 256 << 20;
+
+/// The stored form has these markers for the arrays of RESP3 that RESP2 flattens.
+const PAIR_ARRAY_MARKER: u8 = b'&';
+const PAIR_MARKER: u8 = b'^';
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Protocol {
@@ -44,13 +49,20 @@ static SHORT_HEADERS: [u64; 1000] = {
 pub struct ReplyWriter<'a> {
     output: &'a mut Vec<u8>,
     protocol: Protocol,
+    is_stored_form: bool,
     max_reply_bytes: u32,
 }
 
 impl<'a> ReplyWriter<'a> {
     #[inline]
     pub fn new(output: &'a mut Vec<u8>, protocol: Protocol) -> Self {
-        Self { output, protocol, max_reply_bytes: MAX_REPLY_BYTES as u32 }
+        Self { output, protocol, is_stored_form: false, max_reply_bytes: MAX_REPLY_BYTES as u32 }
+    }
+
+    /// Returns a writer of the input of [`Self::write_stored`]: RESP3, with the distinctions that
+    /// only RESP2 needs.
+    pub fn for_stored_form(output: &'a mut Vec<u8>) -> Self {
+        Self { is_stored_form: true, ..Self::new(output, Protocol::Resp3) }
     }
 
     /// Lowers the limit on the reply to one command.
@@ -131,11 +143,46 @@ impl<'a> ReplyWriter<'a> {
         }
     }
 
-    /// Writes the reply of an `EXEC` whose watched key changed.
     pub fn write_null_array(&mut self) {
         match self.protocol {
-            Protocol::Resp2 => self.write_header(b'*', -1),
-            Protocol::Resp3 => self.write_null(),
+            Protocol::Resp3 if !self.is_stored_form => self.write_null(),
+            _ => self.write_header(b'*', -1),
+        }
+    }
+
+    /// `score` is not NaN.
+    pub fn write_score(&mut self, score: f64) {
+        let text = format_score(score);
+        if self.protocol == Protocol::Resp2 {
+            return self.write_bulk(&text);
+        }
+        for part in [b",", &text[..], b"\r\n"] {
+            self.output.extend_from_slice(part);
+        }
+    }
+
+    pub fn write_optional_score(&mut self, score: Option<f64>) {
+        match score {
+            Some(score) => self.write_score(score),
+            None => self.write_null(),
+        }
+    }
+
+    /// Starts an array of pairs, which is flat in RESP2. Each starts with [`Self::write_pair_header`].
+    pub fn write_pair_array_header(&mut self, pair_count: usize) {
+        match self.protocol {
+            Protocol::Resp2 => self.write_array_header(pair_count * 2),
+            _ if self.is_stored_form && pair_count > 0 => {
+                self.write_header(PAIR_ARRAY_MARKER, pair_count as i64);
+            }
+            Protocol::Resp3 => self.write_array_header(pair_count),
+        }
+    }
+
+    #[inline]
+    pub fn write_pair_header(&mut self) {
+        if self.protocol == Protocol::Resp3 {
+            self.write_header(if self.is_stored_form { PAIR_MARKER } else { b'*' }, 2);
         }
     }
 
@@ -176,16 +223,16 @@ impl<'a> ReplyWriter<'a> {
         }
     }
 
-    /// Writes replies that a RESP3 writer produced, in this writer's protocol.
-    ///
-    /// A null becomes a null bulk string, so the output of [`Self::write_null_array`] must not be
-    /// stored. Bytes that are not RESP3 give a `CORRUPT` error.
-    pub fn write_stored(&mut self, resp3_reply: &[u8]) {
-        if self.protocol == Protocol::Resp3 {
-            return self.output.extend_from_slice(resp3_reply);
-        }
+    /// Returns whether a bulk string was written after the length was `start`.
+    pub fn has_bulk_since(&self, start: usize) -> bool {
+        self.output[start..].split(|byte| *byte == b'\n').any(|line| line.starts_with(b"$"))
+    }
+
+    /// Writes the output of [`Self::for_stored_form`] in this writer's protocol. Other bytes give a
+    /// `CORRUPT` error.
+    pub fn write_stored(&mut self, stored_reply: &[u8]) {
         let start = self.get_length();
-        let mut rest = resp3_reply;
+        let mut rest = stored_reply;
         while !rest.is_empty() {
             let Some(next) = self.convert_element(rest) else {
                 self.truncate(start);
@@ -195,20 +242,27 @@ impl<'a> ReplyWriter<'a> {
         }
     }
 
-    /// Converts one scalar or aggregate header to RESP2 and returns the input after it.
+    /// Converts one scalar or aggregate header and returns the input after it.
     fn convert_element<'b>(&mut self, input: &'b [u8]) -> Option<&'b [u8]> {
         let (line, rest) = input.split_at(input.iter().position(|&byte| byte == b'\n')? + 1);
         let (&marker, text) = line.strip_suffix(b"\r\n")?.split_first()?;
         let parse_length =
             || u32::try_from(parse_integer(text)?).ok().map(|length| length as usize);
         match marker {
-            b'+' | b'-' | b':' | b'*' => self.output.extend_from_slice(line),
+            b'*' if text == b"-1" => self.write_null_array(),
+            b',' if self.protocol == Protocol::Resp2 => self.write_bulk(text),
+            PAIR_ARRAY_MARKER => self.write_pair_array_header(parse_length()?),
+            PAIR_MARKER => self.write_pair_header(),
+            b'+' | b'-' | b':' | b'*' | b',' => self.output.extend_from_slice(line),
             b'_' => self.write_null(),
             b'%' => self.write_map_header(parse_length()?),
             b'~' => self.write_set_header(parse_length()?),
             b'$' | b'=' => {
                 let (value, rest) = rest.split_at_checked(parse_length()?)?;
-                self.write_bulk(if marker == b'=' { value.strip_prefix(b"txt:")? } else { value });
+                match marker {
+                    b'=' => self.write_verbatim(value.strip_prefix(b"txt:")?),
+                    _ => self.write_bulk(value),
+                }
                 return rest.strip_prefix(b"\r\n");
             }
             _ => return None,

@@ -1,4 +1,4 @@
-//! The arguments and the reply header of `SCAN` and `HSCAN`.
+//! The arguments and the reply header of `SCAN`, and of the commands that scan one key.
 
 use tierkv_format::RecordRef;
 
@@ -9,11 +9,14 @@ use crate::error::{CommandError, CommandResult};
 use crate::glob::GlobPattern;
 use crate::number::parse_integer_argument;
 use crate::reply::ReplyWriter;
+use crate::table::CommandId;
 
+/// Larger than Valkey's 10, because each page of a cold hash or collection reads the whole record.
+pub(crate) const DEFAULT_ROW_SCAN_COUNT: usize = 1000;
 /// Valkey's type names. Those that tierkv does not store are valid filters that match nothing.
 const TYPE_NAMES: [&str; 6] = ["string", "hash", "list", "set", "zset", "stream"];
 
-/// The cursor and options of `SCAN` or `HSCAN`.
+/// The cursor and options of a scan.
 #[derive(Clone, Default)]
 pub struct ScanOptions {
     pub cursor: u64,
@@ -27,13 +30,13 @@ pub struct ScanOptions {
 impl ScanOptions {
     /// Parses a `SCAN` request that [`crate::resolve_command`] accepted.
     pub fn parse(arguments: Arguments<'_>) -> Result<Self, CommandError> {
-        Self::parse_options(parse_cursor(arguments.get(1))?, arguments.skip(2), false)
+        Self::parse_options(parse_cursor(arguments.get(1))?, arguments.skip(2), CommandId::Scan)
     }
 
     pub(crate) fn parse_options(
         cursor: u64,
         arguments: Arguments<'_>,
-        is_hash_scan: bool,
+        id: CommandId,
     ) -> CommandResult<Self> {
         let mut options = Self { cursor, ..Self::default() };
         let mut arguments = arguments.iter();
@@ -46,10 +49,11 @@ impl ScanOptions {
                         Some(count.filter(|count| *count > 0).ok_or(CommandError::Syntax)?);
                 }
                 b"match" => options.pattern = Some(GlobPattern::compile(take_operand()?)?),
-                b"type" if !is_hash_scan => {
+                b"type" if id == CommandId::Scan => {
                     options.type_name = Some(parse_type_name(take_operand()?)?)
                 }
-                b"novalues" if is_hash_scan => options.omits_values = true,
+                b"novalues" if id == CommandId::HScan => options.omits_values = true,
+                b"noscores" if id == CommandId::ZScan => options.omits_values = true,
                 b"novalues" => {
                     return Err(CommandError::Other("NOVALUES option can only be used in HSCAN"));
                 }
@@ -62,7 +66,7 @@ impl ScanOptions {
         Ok(options)
     }
 
-    /// Returns whether `record` is a string or hash that passes the `MATCH` and `TYPE` filters.
+    /// Returns whether `record` is a value that passes the `MATCH` and `TYPE` filters.
     /// The caller must report a `Damaged` record as an error.
     pub fn matches_record(&self, record: RecordRef<'_>) -> bool {
         record.get_kind().is_value()

@@ -79,6 +79,78 @@ define_commands! {
         HPExpireAt   "hpexpireat"   -6, Write,  Write,      First, FAST;
         HPersist     "hpersist"     -5, Write,  Write,      First, FAST;
     }
+    "sortedset" {
+        ZCard            "zcard"             2, Read,   Read,       First, FAST;
+        ZScore           "zscore"            3, Read,   Read,       First, FAST;
+        ZMScore          "zmscore"          -3, Read,   Read,       First, FAST;
+        ZRank            "zrank"            -3, Read,   Read,       First, FAST;
+        ZRevRank         "zrevrank"         -3, Read,   Read,       First, FAST;
+        ZCount           "zcount"            4, Read,   Read,       First, FAST;
+        ZLexCount        "zlexcount"         4, Read,   Read,       First, FAST;
+        ZRange           "zrange"           -4, Read,   Read,       First, RETURNS_DATA;
+        ZRevRange        "zrevrange"        -4, Read,   Read,       First, RETURNS_DATA;
+        ZRangeByScore    "zrangebyscore"    -4, Read,   Read,       First, RETURNS_DATA;
+        ZRevRangeByScore "zrevrangebyscore" -4, Read,   Read,       First, RETURNS_DATA;
+        ZRangeByLex      "zrangebylex"      -4, Read,   Read,       First, RETURNS_DATA;
+        ZRevRangeByLex   "zrevrangebylex"   -4, Read,   Read,       First, RETURNS_DATA;
+        ZRandMember      "zrandmember"      -2, Read,   Read,       First, RETURNS_DATA;
+        ZScan            "zscan"            -3, Read,   Read,       First, RETURNS_DATA;
+        ZUnion           "zunion"           -3, Read,   Read,       Counted, RETURNS_DATA;
+        ZInter           "zinter"           -3, Read,   Read,       Counted, RETURNS_DATA;
+        ZDiff            "zdiff"            -3, Read,   Read,       Counted, RETURNS_DATA;
+        ZInterCard       "zintercard"       -3, Read,   Read,       Counted, 0;
+        ZAdd             "zadd"             -4, Write,  Write,      First, FAST | GROWS;
+        ZIncrBy          "zincrby"           4, Write,  Write,      First, FAST | GROWS;
+        ZRem             "zrem"             -3, Write,  Write,      First, FAST;
+        ZRemRangeByRank  "zremrangebyrank"   4, Write,  Write,      First, 0;
+        ZRemRangeByScore "zremrangebyscore"  4, Write,  Write,      First, 0;
+        ZRemRangeByLex   "zremrangebylex"    4, Write,  Write,      First, 0;
+        ZPopMin          "zpopmin"          -2, Write,  Write,      First, FAST | RETURNS_DATA;
+        ZPopMax          "zpopmax"          -2, Write,  Write,      First, FAST | RETURNS_DATA;
+        ZMPop            "zmpop"            -4, Write,  Write,      Counted, RETURNS_DATA;
+        ZRangeStore      "zrangestore"      -5, Write,  Write,      FirstTwo, GROWS;
+        ZUnionStore      "zunionstore"      -4, Write,  Write,      FirstAndCounted, GROWS;
+        ZInterStore      "zinterstore"      -4, Write,  Write,      FirstAndCounted, GROWS;
+        ZDiffStore       "zdiffstore"       -4, Write,  Write,      FirstAndCounted, GROWS;
+    }
+    "set" {
+        SCard        "scard"         2, Read,   Read,       First, FAST;
+        SIsMember    "sismember"     3, Read,   Read,       First, FAST;
+        SMIsMember   "smismember"   -3, Read,   Read,       First, FAST;
+        SMembers     "smembers"      2, Read,   Read,       First, RETURNS_DATA;
+        SRandMember  "srandmember"  -2, Read,   Read,       First, RETURNS_DATA;
+        SScan        "sscan"        -3, Read,   Read,       First, RETURNS_DATA;
+        SUnion       "sunion"       -2, Read,   Read,       All,   RETURNS_DATA;
+        SInter       "sinter"       -2, Read,   Read,       All,   RETURNS_DATA;
+        SDiff        "sdiff"        -2, Read,   Read,       All,   RETURNS_DATA;
+        SInterCard   "sintercard"   -3, Read,   Read,       Counted, 0;
+        SAdd         "sadd"         -3, Write,  Write,      First, FAST | GROWS;
+        SRem         "srem"         -3, Write,  Write,      First, FAST;
+        SPop         "spop"         -2, Write,  Write,      First, FAST | RETURNS_DATA;
+        SMove        "smove"         4, Write,  Write,      FirstTwo, FAST;
+        SUnionStore  "sunionstore"  -3, Write,  Write,      All,   GROWS;
+        SInterStore  "sinterstore"  -3, Write,  Write,      All,   GROWS;
+        SDiffStore   "sdiffstore"   -3, Write,  Write,      All,   GROWS;
+    }
+    "list" {
+        LLen         "llen"          2, Read,   Read,       First, FAST;
+        LIndex       "lindex"        3, Read,   Read,       First, RETURNS_DATA;
+        LRange       "lrange"        4, Read,   Read,       First, RETURNS_DATA;
+        LPos         "lpos"         -3, Read,   Read,       First, 0;
+        LPush        "lpush"        -3, Write,  Write,      First, FAST | GROWS;
+        RPush        "rpush"        -3, Write,  Write,      First, FAST | GROWS;
+        LPushX       "lpushx"       -3, Write,  Write,      First, FAST | GROWS;
+        RPushX       "rpushx"       -3, Write,  Write,      First, FAST | GROWS;
+        LInsert      "linsert"       5, Write,  Write,      First, GROWS;
+        LSet         "lset"          4, Write,  Write,      First, GROWS;
+        LRem         "lrem"          4, Write,  Write,      First, 0;
+        LTrim        "ltrim"         4, Write,  Write,      First, 0;
+        LPop         "lpop"         -2, Write,  Write,      First, FAST | RETURNS_DATA;
+        RPop         "rpop"         -2, Write,  Write,      First, FAST | RETURNS_DATA;
+        LMPop        "lmpop"        -4, Write,  Write,      Counted, RETURNS_DATA;
+        LMove        "lmove"         5, Write,  Write,      FirstTwo, GROWS | RETURNS_DATA;
+        RPopLPush    "rpoplpush"     3, Write,  Write,      FirstTwo, GROWS | RETURNS_DATA;
+    }
     "keyspace" {
         Exists       "exists"       -2, Read,   Read,       All,   FAST;
         Touch        "touch"        -2, Read,   Read,       All,   FAST;

@@ -106,7 +106,9 @@ impl<'a> CollectionView<'a> {
     #[inline]
     pub fn from_record(record: RecordRef<'a>) -> Result<Self, FormatError> {
         match record.get_paged_value() {
-            Some(value) => Ok(Self { layout: Layout::from_paged(value), source: Source::Paged(value) }),
+            Some(value) => {
+                Ok(Self { layout: Layout::from_paged(value), source: Source::Paged(value) })
+            }
             None => Self::parse(record.get_kind(), record.get_value()),
         }
     }
@@ -209,7 +211,10 @@ impl<'a> CollectionView<'a> {
                 break;
             }
             page.push(entry);
-            if is_indexed && let key = entry.get_indexed_key()? && !keys.contains_key(&key) {
+            if is_indexed
+                && let key = entry.get_indexed_key()?
+                && !keys.contains_key(&key)
+            {
                 let end = self.count_lower_keys(key.saturating_add(1))?;
                 let indexes = self.count_lower_keys(key)?..end;
                 visited_count += indexes.len();

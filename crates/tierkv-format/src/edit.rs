@@ -157,7 +157,8 @@ pub fn replay_edit<'a>(
         }
     };
     let is_wrong = |edit: &Edit<'_>| {
-        edit.value_length as usize != result.view().get_value_length() || !base.get_kind().is_value()
+        edit.value_length as usize != result.view().get_value_length()
+            || !base.get_kind().is_value()
     };
     if edits.first().is_some_and(is_wrong) {
         return Err(FormatError::Malformed("edit of another version"));

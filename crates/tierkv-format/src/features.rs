@@ -21,6 +21,8 @@ pub enum Feature {
     BulkIngest = 5,
     /// ERASE blocks later writes of its key, and adds a record to the erase index.
     EraseBlocks = 6,
+    /// Records and edits hold sorted sets, sets and lists.
+    Collections = 7,
 }
 
 impl Feature {
@@ -35,7 +37,7 @@ impl Feature {
         Self::EraseBlocks,
     ];
     /// The features that this release reads, but that only tests enable.
-    pub const UNSTABLE: &[Self] = &[];
+    pub const UNSTABLE: &[Self] = &[Self::Collections];
 }
 
 /// The empty set is format version 1, and any other set is version 2.

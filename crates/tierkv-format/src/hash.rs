@@ -358,7 +358,10 @@ fn split_encoded_entry(bytes: &[u8]) -> Result<(&[u8], &[u8]), FormatError> {
 }
 
 #[inline(never)]
-fn decode_paged_entry<'a>(cursor: &mut Cursor<'a>, index: usize) -> Result<HashEntry<'a>, FormatError> {
+fn decode_paged_entry<'a>(
+    cursor: &mut Cursor<'a>,
+    index: usize,
+) -> Result<HashEntry<'a>, FormatError> {
     let (field, value) = split_encoded_entry(cursor.get_entry(index).bytes)?;
     Ok(HashEntry { field, value, expiry_ms: None })
 }

@@ -142,8 +142,9 @@ impl<'a> RecordRef<'a> {
     /// Splits `bytes` into its first record and the remainder.
     #[inline]
     pub fn parse(bytes: &'a [u8]) -> Result<(Self, &'a [u8]), FormatError> {
-        let header =
-            Self::from_encoded(bytes.get(..RECORD_HEADER_BYTES).ok_or(FormatError::Truncated("record"))?);
+        let header = Self::from_encoded(
+            bytes.get(..RECORD_HEADER_BYTES).ok_or(FormatError::Truncated("record"))?,
+        );
         RecordKind::from_flags(header.get_flags())?;
         let length = header.get_value_offset()
             + u32::from_le_bytes(read_array(bytes, VALUE_LENGTH_OFFSET)) as usize;
@@ -296,7 +297,11 @@ impl<'a> RecordRef<'a> {
     /// Discarded data becomes a tombstone, because it must still shadow older versions.
     pub fn apply_retention(self, retention: Retention) -> Result<Option<Record>, FormatError> {
         match self.get_kind() {
-            RecordKind::String | RecordKind::Hash | RecordKind::SortedSet | RecordKind::Set | RecordKind::List => {
+            RecordKind::String
+            | RecordKind::Hash
+            | RecordKind::SortedSet
+            | RecordKind::Set
+            | RecordKind::List => {
                 Ok(self.apply_expiry(retention.now_ms)?.map(|(record, _)| record))
             }
             RecordKind::Request => {
@@ -311,8 +316,9 @@ impl<'a> RecordRef<'a> {
 
     /// Returns a `Damaged` record whose value is this record, unless this is one already.
     pub fn mark_as_damaged(self) -> Option<Record> {
-        (self.get_kind() != RecordKind::Damaged)
-            .then(|| Record::new(self.get_key(), RecordKind::Damaged, Expiry::NEVER, self.as_bytes()))
+        (self.get_kind() != RecordKind::Damaged).then(|| {
+            Record::new(self.get_key(), RecordKind::Damaged, Expiry::NEVER, self.as_bytes())
+        })
     }
 
     /// Returns the versions within a `Damaged` record, newest first. All but the last are edits.

@@ -6,8 +6,12 @@ use std::fmt;
 
 use rand::Rng;
 
-use tierkv_commands::{COMMANDS, Command, CommandId, CommandKind, KeyRange};
+use tierkv_commands::{
+    COMMANDS, Command, CommandError, CommandId, CommandKind, KeyRange, OwnedArguments,
+    resolve_command,
+};
 
+use crate::collections;
 use crate::operands::Operands;
 
 /// Covers the delay between the two servers, and is well below the spacing of relative times.
@@ -22,11 +26,19 @@ pub struct Workload {
     pub max_pipeline_length: usize,
     /// The probability of a `MULTI` block in place of a single command.
     pub transaction_probability: f64,
+    /// The commands are those of sorted sets, sets and lists, instead of strings and hashes.
+    pub uses_collections: bool,
 }
 
 impl Workload {
     pub fn new(seed: u64, request_count: usize) -> Self {
-        Self { seed, request_count, max_pipeline_length: 200, transaction_probability: 0.03 }
+        Self {
+            seed,
+            request_count,
+            max_pipeline_length: 200,
+            transaction_probability: 0.03,
+            uses_collections: false,
+        }
     }
 }
 
@@ -42,6 +54,8 @@ pub enum Comparison {
     Approximate {
         tolerance: u64,
     },
+    /// Strings and scores may differ.
+    Shape,
     /// One comparison for each element of an array.
     Elements(Vec<Comparison>),
 }
@@ -96,7 +110,7 @@ impl Iterator for Generator {
             if self.operands.random.random_bool(self.workload.transaction_probability) {
                 self.push_transaction(&mut pipeline);
             } else {
-                pipeline.push(self.generate_request());
+                self.push_request(&mut pipeline, false);
             }
         }
         self.generated_count += pipeline.len();
@@ -106,13 +120,20 @@ impl Iterator for Generator {
 
 impl Generator {
     pub fn new(workload: Workload) -> Self {
-        let mut commands: Vec<_> =
-            COMMANDS.iter().filter(|command| command.kind != CommandKind::Server).collect();
+        use CommandId::*;
+        let is_selected = |command: &&Command| {
+            command.kind != CommandKind::Server
+                && (command.group == "keyspace"
+                    || command.is_for_collections() == workload.uses_collections)
+        };
+        let mut commands: Vec<_> = COMMANDS.iter().filter(is_selected).collect();
         // Extra weight keeps the keys populated and exposes their state.
-        for id in
-            [CommandId::Set, CommandId::HSet, CommandId::HSetEx, CommandId::HGetAll, CommandId::Get]
-        {
-            commands.extend([&COMMANDS[id as usize]; 4]);
+        let frequent_ids: &[_] = match workload.uses_collections {
+            true => &[ZAdd, ZAdd, ZAdd, ZAdd, SAdd, SAdd, RPush, ZRange, SMembers, LRange],
+            false => &[Set, HSet, HSetEx, HGetAll, Get],
+        };
+        for id in frequent_ids {
+            commands.extend([&COMMANDS[*id as usize]; 4]);
         }
         Self { workload, operands: Operands::new(workload.seed), commands, generated_count: 0 }
     }
@@ -121,7 +142,7 @@ impl Generator {
         pipeline.push(Request::new("MULTI", Comparison::Exact));
         let start = pipeline.len();
         for _ in 0..self.operands.random.random_range(0..6) {
-            pipeline.push(self.generate_request());
+            self.push_request(pipeline, true);
         }
         let comparisons =
             pipeline[start..].iter().map(|request| request.comparison.clone()).collect();
@@ -129,21 +150,29 @@ impl Generator {
         pipeline.push(Request::new(name, Comparison::Elements(comparisons)));
     }
 
-    fn generate_request(&mut self) -> Request {
+    fn push_request(&mut self, pipeline: &mut Vec<Request>, is_in_transaction: bool) {
         let command = self.commands[self.operands.random.random_range(0..self.commands.len())];
         let mut arguments =
             vec![command.name.as_bytes().to_vec(), self.operands.generate_key(command.group)];
         if self.operands.random.random_bool(0.5) {
             arguments[0].make_ascii_uppercase();
         }
-        for placeholder in get_template(command.id).split_whitespace() {
+        let template = match Vec::from_iter(get_template(command.id).split('|'))[..] {
+            [template] => template,
+            ref templates => templates[self.operands.random.random_range(0..templates.len())],
+        };
+        for placeholder in template.split_whitespace() {
             self.push_operands(placeholder, command, &mut arguments);
         }
         if self.operands.random.random_bool(0.08) {
             self.mutate_arguments(command, &mut arguments);
         }
         let comparison = self.choose_comparison(command.id, &arguments);
-        Request { arguments, comparison }
+        let error = resolve_command(OwnedArguments::from_iter(&arguments).view()).err();
+        // Valkey queues a command with an invalid `numkeys`.
+        if !is_in_transaction || matches!(error, None | Some(CommandError::WrongArity(_))) {
+            collections::push_request(pipeline, command.id, Request { arguments, comparison });
+        }
     }
 
     /// Expands one word of a template.
@@ -174,6 +203,38 @@ impl Generator {
             "unix_seconds" => operands.generate_time(false, true),
             "unix_milliseconds" => operands.generate_time(false, false),
             "wide_field" => operands.random.random_range(0..900_u32).to_le_bytes().to_vec(),
+            "member" => operands.generate_member(),
+            "score" => operands.generate_score(),
+            "rank" => operands.random.random_range(0..300).to_string().into(),
+            "bound" => operands.generate_bound(),
+            "member_bound" => operands.generate_member_bound(),
+            "index" if count == 1 => operands.generate_integer(),
+            "index" => operands.choose_word("0 0 0 1 2 5 100 -1 -1 -1 -2 -100").into(),
+            "count" => operands.choose_word("0 1 1 2 2 3 200 -1 -3 x -9223372036854775808").into(),
+            "aggregate" => operands.choose_word("SUM min MAX MAX x").into(),
+            "members" => return repeat_template(self, "member", count),
+            "new_members" if operands.random.random_bool(0.1) => {
+                return repeat_template(self, "wide_field", count * 60);
+            }
+            "new_members" => return repeat_template(self, "member", count),
+            "scored_members" if operands.random.random_bool(0.1) => {
+                return repeat_template(self, "rank wide_field", count * 60);
+            }
+            "scored_members" => return repeat_template(self, "score member", count),
+            "weights" => {
+                let key_count = arguments.iter().filter(|word| word.starts_with(b"{")).count();
+                let input_count = key_count - usize::from(command.is_write());
+                return arguments.extend((0..input_count).map(|_| operands.generate_score()));
+            }
+            "numkeys" => {
+                let index = 1 + usize::from(command.keys == KeyRange::FirstAndCounted);
+                let text = match operands.random.random_bool(0.03) {
+                    true => operands.choose_word("0 -1 99 x").into(),
+                    false => count.to_string(),
+                };
+                repeat_template(self, "key", count + index - 2);
+                return arguments.insert(index, text.into());
+            }
             "keys" => return repeat_template(self, "key", count - 1),
             "fields" => return repeat_template(self, "field", count),
             "key_pairs" => return repeat_template(self, "key value", count - 1),
@@ -242,7 +303,7 @@ impl Generator {
             PTtl | HPTtl | PExpireTime | HPExpireTime => {
                 Comparison::Approximate { tolerance: TIME_TOLERANCE_SECONDS * 1000 }
             }
-            _ => Comparison::Exact,
+            _ => collections::choose_comparison(id, arguments),
         }
     }
 }
@@ -281,7 +342,7 @@ fn get_template(id: CommandId) -> &'static str {
         PExpire => "milliseconds options",
         ExpireAt => "unix_seconds options",
         PExpireAt => "unix_milliseconds options",
-        _ => "",
+        _ => collections::get_template(id),
     }
 }
 
@@ -291,6 +352,7 @@ fn get_option_names(id: CommandId) -> &'static str {
         CommandId::HSetEx => "NX xx FNX FXX KEEPTTL EX PX EXAT PXAT",
         CommandId::GetEx | CommandId::HGetEx => "persist EX PX EXAT PXAT",
         CommandId::HScan => "MATCH MATCH MATCH NOVALUES",
+        _ if COMMANDS[id as usize].is_for_collections() => collections::get_option_names(id),
         _ => "NX XX gt LT",
     }
 }
@@ -303,6 +365,10 @@ fn get_option_template(option: &str) -> &'static str {
         "PXAT" => "unix_milliseconds",
         "IFEQ" => "value",
         "MATCH" => "pattern",
+        "LIMIT" => "count count",
+        "RANK" | "COUNT" | "MAXLEN" => "count",
+        "WEIGHTS" => "weights",
+        "AGGREGATE" => "aggregate",
         _ => "",
     }
 }

@@ -15,6 +15,7 @@
 
 #![forbid(unsafe_code)]
 
+mod collections;
 mod connection;
 mod generator;
 mod operands;
@@ -68,6 +69,9 @@ fn are_equivalent(comparison: &Comparison, expected: &Reply, actual: &Reply) -> 
         // Only Valkey repeats the argument.
         (Reply::Text(b'-', expected), Reply::Text(b'-', actual)) => {
             actual[..] == *b"ERR Unsupported option" && expected.starts_with(actual)
+        }
+        (Reply::Text(expected_marker, _), Reply::Text(actual_marker, _)) => {
+            expected_marker == actual_marker && *comparison == Comparison::Shape
         }
         (Reply::Integer(expected), Reply::Integer(actual)) => {
             matches!(comparison, Comparison::Approximate { tolerance }

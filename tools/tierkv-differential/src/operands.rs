@@ -10,6 +10,8 @@ const INTEGERS: &str = "0 1 -1 2 7 -12 999 1000 9223372036854775807 -92233720368
     9223372036854775808 -0 +1 01 1.0 x";
 const FLOATS: &str = "0.1 0.2 -0.3 10.5 5.0e3 1E-7 .5 5. -0.0 1e-17 5e-18 15e-18 1e19 1e300 1.1e4932 1e4933 \
     1e-4940 1e-4960 0e99999999999 1e99999999999 0x10 0x1.8p-3 0X.8 0x 1e . inf -Infinity nan 1,5 +-1";
+const SCORES: &str = "0 0.1 -0.3 2.5 .5 5. +3 1E3 1e-7 1e15 1e21 1e300 1e309 1e-400 5e-324 inf -inf +Infinity \
+    nan 1700000000.123 1700000000123 4611686018427387904 9007199254740993 1e . x 1,5";
 const INVALID_OR_PAST_TIMES: &str = "0 -1 -5000 x 1.5 9223372036854775807 -9223372036854775808";
 /// In the year 2223, after every relative time.
 const FUTURE_SECONDS: u64 = 8_000_000_000;
@@ -51,6 +53,9 @@ impl Operands {
         let indexes = match group {
             "string" if self.random.random_bool(0.97) => 0..Self::KEY_COUNT / 2,
             "hash" if self.random.random_bool(0.97) => Self::KEY_COUNT / 2..Self::KEY_COUNT,
+            "sortedset" if self.random.random_bool(0.95) => 0..2,
+            "set" if self.random.random_bool(0.99) => 2..4,
+            "list" if self.random.random_bool(0.99) => 4..6,
             _ => 0..Self::KEY_COUNT,
         };
         let index = self.random.random_range(indexes);
@@ -91,6 +96,41 @@ impl Operands {
         }
         let digits = self.random.random::<i64>() >> self.random.random_range(0..64);
         format!("{digits}e{}", self.random.random_range(-25..3)).into()
+    }
+
+    pub fn generate_member(&mut self) -> Vec<u8> {
+        match self.random.random_range(0..500) {
+            0 => vec![b'm'; [3000, 70_000][self.random.random_range(0..2)]],
+            1..50 => self.random.random_range(0..900_u32).to_le_bytes().to_vec(),
+            50..150 => self.random.random_range(-3..8).to_string().into(),
+            _ => self.generate_field(),
+        }
+    }
+
+    pub fn generate_score(&mut self) -> Vec<u8> {
+        match self.random.random_range(0..10) {
+            0 => self.choose_word(SCORES).into(),
+            1 => {
+                let digits = self.random.random::<i32>() >> self.random.random_range(0..32);
+                format!("{digits}e{}", self.random.random_range(-20..20)).into()
+            }
+            _ => self.random.random_range(-5..20).to_string().into(),
+        }
+    }
+
+    pub fn generate_bound(&mut self) -> Vec<u8> {
+        match self.choose_word("( ( [ [ [ -inf +inf") {
+            "(" => [b"(".into(), self.generate_score()].concat(),
+            "[" => self.generate_score(),
+            word => word.into(),
+        }
+    }
+
+    pub fn generate_member_bound(&mut self) -> Vec<u8> {
+        match self.choose_word("( ( ( [ [ [ - - + + a") {
+            prefix @ ("(" | "[") => [prefix.into(), self.generate_member()].concat(),
+            word => word.into(),
+        }
     }
 
     pub fn generate_pattern(&mut self) -> Vec<u8> {

@@ -173,7 +173,10 @@ impl<'a> Row<'a> {
     pub fn get_original(self) -> Option<Self> {
         let header = self.get_header();
         // SAFETY: This version holds a reference to the original, which is published.
-        header.previous.filter(|_| header.label & HAS_ORIGINAL != 0).map(|link| unsafe { link.borrow() })
+        header
+            .previous
+            .filter(|_| header.label & HAS_ORIGINAL != 0)
+            .map(|link| unsafe { link.borrow() })
     }
 
     /// Returns the heap memory that this version retains.
@@ -288,7 +291,10 @@ pub struct OwnedRow(SharedRow);
 impl OwnedRow {
     /// `parts` form the bytes of a record.
     #[inline]
-    fn allocate<const COUNT: usize>(parts: [&[u8]; COUNT], paged_value: Option<Arc<PagedValue>>) -> Self {
+    fn allocate<const COUNT: usize>(
+        parts: [&[u8]; COUNT],
+        paged_value: Option<Arc<PagedValue>>,
+    ) -> Self {
         let record_length: usize = parts.iter().map(|part| part.len()).sum();
         let content_bytes = match paged_value {
             Some(_) => record_length.next_multiple_of(8) + size_of::<Arc<PagedValue>>(),
@@ -389,7 +395,8 @@ impl OwnedRow {
 
     pub(super) fn set_original(&mut self, original: SharedRow) {
         let header = self.get_header_mut();
-        (header.previous, header.label) = (Some(ManuallyDrop::new(original).0), header.label & IS_PAGED | HAS_ORIGINAL);
+        (header.previous, header.label) =
+            (Some(ManuallyDrop::new(original).0), header.label & IS_PAGED | HAS_ORIGINAL);
     }
 
     /// Returns an 8-byte aligned address that holds one reference.

@@ -7,10 +7,9 @@ use super::get_hash;
 use crate::arguments::Arguments;
 use crate::error::CommandResult;
 use crate::reply::ReplyWriter;
-use crate::scan::{ScanOptions, parse_cursor, write_scan_header};
+use crate::scan::{DEFAULT_ROW_SCAN_COUNT, ScanOptions, parse_cursor, write_scan_header};
+use crate::table::CommandId;
 
-/// Larger than Valkey's 10, because each page of a cold hash reads the whole record.
-const DEFAULT_SCAN_COUNT: usize = 1000;
 /// The server prefetches this much of a row. In a longer one, the entries of several fields are loaded together.
 const MAX_PREFETCHED_BYTES: usize = 1 << 10;
 const LOADED_FIELD_COUNT: usize = 16;
@@ -34,7 +33,7 @@ pub(crate) fn get_values(
     let hash = get_hash(record)?;
     let start = writer.get_length();
     writer.write_array_header(fields.len());
-    let is_large = record.is_some_and(|record| record.as_bytes().len() > MAX_PREFETCHED_BYTES);
+    let is_large = record.is_some_and(|record| record.get_length() > MAX_PREFETCHED_BYTES);
     for (index, field) in fields.iter().enumerate() {
         if is_large && index % LOADED_FIELD_COUNT == 0 {
             hash.load_entries(fields.skip(index).take(LOADED_FIELD_COUNT).iter());
@@ -104,10 +103,10 @@ pub(crate) fn scan_entries(
     let hash = get_hash(record)?;
     // Valkey does not check the options if the key is absent.
     let options = match record {
-        Some(_) => ScanOptions::parse_options(cursor, arguments.skip(3), true)?,
+        Some(_) => ScanOptions::parse_options(cursor, arguments.skip(3), CommandId::HScan)?,
         None => ScanOptions::default(),
     };
-    let (entries, next_cursor) = hash.scan(cursor, options.count.unwrap_or(DEFAULT_SCAN_COUNT));
+    let (entries, next_cursor) = hash.scan(cursor, options.count.unwrap_or(DEFAULT_ROW_SCAN_COUNT));
     let mut elements = Vec::new();
     for entry in entries {
         let entry = entry?;

@@ -7,13 +7,13 @@ use crate::table::CommandId;
 
 /// An option name in lower case, without an allocation. A longer text than any option is empty.
 pub(crate) struct Keyword {
-    bytes: [u8; 8],
+    bytes: [u8; 16],
     length: usize,
 }
 
 impl Keyword {
     pub fn new(text: &[u8]) -> Self {
-        let mut bytes = [0; 8];
+        let mut bytes = [0; 16];
         let length = if text.len() <= bytes.len() { text.len() } else { 0 };
         bytes[..length].copy_from_slice(&text[..length]);
         bytes.make_ascii_lowercase();

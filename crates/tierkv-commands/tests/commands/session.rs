@@ -1,12 +1,14 @@
 //! Runs requests against a [`MemoryKeyspace`], checking the execution contract on each one.
 
 use std::io;
+use std::sync::Arc;
 
 use tierkv_commands::{
     Arguments, CommandId, CommandKind, Keyspace, MemoryKeyspace, OwnedArguments, Protocol,
     ReplyWriter, execute, execute_command_introspection, resolve_command,
 };
 use tierkv_differential::{Reply, Request, Target};
+use tierkv_format::paged::PagedValue;
 use tierkv_format::record::RecordPatch;
 use tierkv_format::{Expiry, Record, RecordKind};
 
@@ -40,6 +42,11 @@ impl Keyspace for CheckedKeyspace<'_> {
     fn put(&mut self, key: &[u8], kind: RecordKind, expiry: Expiry, value: &[u8]) {
         self.record_write(key);
         self.inner.put(key, kind, expiry, value);
+    }
+
+    fn put_paged(&mut self, key: &[u8], expiry: Expiry, value: Arc<PagedValue>) {
+        self.record_write(key);
+        self.inner.put_paged(key, expiry, value);
     }
 
     fn patch_record(&mut self, key: &[u8], patch: RecordPatch) {
@@ -117,7 +124,7 @@ impl Session {
         }
     }
 
-    /// Goes through RESP3 and `write_stored`, as a transaction under `ONCE` does.
+    /// Goes through `write_stored`, as a transaction under `ONCE` does.
     fn execute_transaction(&mut self, writer: &mut ReplyWriter<'_>) {
         let Some(queue) = self.transaction.take().unwrap().into_iter().collect::<Option<Vec<_>>>()
         else {
@@ -125,7 +132,7 @@ impl Session {
                 .write_error("EXECABORT Transaction discarded because of previous errors.");
         };
         let mut stored = Vec::new();
-        let mut stored_writer = ReplyWriter::new(&mut stored, Protocol::Resp3);
+        let mut stored_writer = ReplyWriter::for_stored_form(&mut stored);
         stored_writer.write_array_header(queue.len());
         queue
             .iter()

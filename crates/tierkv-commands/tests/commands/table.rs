@@ -73,13 +73,13 @@ fn introspection_lists_every_command() {
     assert!(session.run_line("COMMAND INFO once").starts_with("*[*[$once :-3 *[+write] :1 :1 :1 "));
     session.assert_replies(&[
         ("COMMAND COUNT", &format!(":{}", COMMANDS.len())),
-        ("COMMAND INFO lpush", "*[$null]"),
+        ("COMMAND INFO xadd", "*[$null]"),
         ("COMMAND GETKEYS MSET a 1 b 2", "*[$a $b]"),
         ("COMMAND GETKEYS PING", "-ERR The command has no key arguments"),
         ("COMMAND LIST FILTERBY PATTERN ERAS*", "*[$erase $erasure]"),
-        ("COMMAND DOCS get lpush", "*[$get *[$group $string]]"),
+        ("COMMAND DOCS get xadd", "*[$get *[$group $string]]"),
         ("COMMAND x", "-ERR unknown subcommand. Try COMMAND HELP."),
-        ("LPUSH secret value", "-ERR unknown command \\'LPUSH\\'"),
+        ("XADD secret value", "-ERR unknown command \\'XADD\\'"),
     ]);
 }
 

@@ -20,11 +20,13 @@ fn random_commands_match_valkey() {
     let valkey = ValkeyServer::start().unwrap();
     for protocol in [Protocol::Resp2, Protocol::Resp3] {
         let mut expected = valkey.connect(protocol).unwrap();
-        for seed in 0..seed_count {
+        for (seed, uses_collections) in
+            (0..seed_count).flat_map(|seed| [(seed, false), (seed, true)])
+        {
             let result = compare_targets(
                 &mut expected,
                 &mut Session::new(protocol),
-                Workload::new(seed, 20_000),
+                Workload { uses_collections, ..Workload::new(seed, 20_000) },
             );
             result.unwrap_or_else(|error| panic!("{protocol:?}: {error}"));
         }
@@ -99,8 +101,9 @@ fn inline_requests_match_valkey() {
 fn every_data_command_succeeds_in_a_generated_workload() {
     let mut session = Session::new(Protocol::Resp3);
     let mut success_counts = vec![0; COMMANDS.len()];
-    for pipeline in
-        Generator::new(Workload { transaction_probability: 0.0, ..Workload::new(1000, 30_000) })
+    let workload = Workload { transaction_probability: 0.0, ..Workload::new(1000, 30_000) };
+    for pipeline in Generator::new(workload)
+        .chain(Generator::new(Workload { uses_collections: true, ..workload }))
     {
         for (request, reply) in pipeline.iter().zip(session.execute_pipeline(&pipeline).unwrap()) {
             let id = find_command(&request.arguments[0]).unwrap().id;

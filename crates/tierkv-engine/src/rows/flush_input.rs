@@ -75,9 +75,9 @@ impl RowState {
                             parts.push(buffer.split().freeze());
                         }
                         if paged_value.is_some() {
- paged_rows.push((parts.len(), row.share()));
- parts.push(Bytes::new());
- } else if is_shared {
+                            paged_rows.push((parts.len(), row.share()));
+                            parts.push(Bytes::new());
+                        } else if is_shared {
                             parts.push(Bytes::from_owner(row.share()));
                         } else {
                             buffer.reserve(if is_full { BUFFER_BYTES } else { 0 });

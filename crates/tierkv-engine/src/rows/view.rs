@@ -156,8 +156,7 @@ impl RowState {
                 }
                 let added = &mut records[start..];
                 added.sort_unstable_by(|left, right| left.get_key().cmp(&right.get_key()));
-                byte_count +=
-                    POSITION_BYTES.max(added.iter().map(|row| row.get_length()).sum());
+                byte_count += POSITION_BYTES.max(added.iter().map(|row| row.get_length()).sum());
             }
             Ok((records, None))
         })?;

@@ -302,7 +302,10 @@ impl Batch {
         let mut row = match version.content {
             Content::Row(row) => row,
             Content::Record(record) => OwnedRow::from_record(record.view()),
-            Content::Patched(record, patch) if version.is_patch_of_input && patch.get_entry_count() <= MAX_LOCKED_PATCH_ENTRY_COUNT => {
+            Content::Patched(record, patch)
+                if version.is_patch_of_input
+                    && patch.get_entry_count() <= MAX_LOCKED_PATCH_ENTRY_COUNT =>
+            {
                 match self.patch_newest(index, record, &patch) {
                     Ok(entry_index) => return entry_index,
                     Err(row) => row,
@@ -334,7 +337,10 @@ impl Batch {
             let label = match index.get_newest(key).0 {
                 Lookup::Found(row)
                     if row.get_batch() == self.number
-                        && std::ptr::eq(row.get_record().into_parts().0, record.view().into_parts().0) =>
+                        && std::ptr::eq(
+                            row.get_record().into_parts().0,
+                            record.view().into_parts().0,
+                        ) =>
                 {
                     row.get_label()
                 }
@@ -349,9 +355,7 @@ impl Batch {
             let Lookup::Found(row) = index.get_newest(key).0 else { unreachable!("found above") };
             Err(row.to_record())
         };
-        index
-            .update(try_patch)
-            .map_err(|record| OwnedRow::from_patched_record(record, patch))
+        index.update(try_patch).map_err(|record| OwnedRow::from_patched_record(record, patch))
     }
 
     #[inline]
@@ -460,7 +464,8 @@ impl Batch {
             let entry = &self.entries[*index as usize];
             let mut record = self.get_record(entry);
             if entry.changes.is_some() || record.get_paged_value().is_some() {
-                (record, encoded) = RecordRef::parse(encoded).expect("get_order encoded the record");
+                (record, encoded) =
+                    RecordRef::parse(encoded).expect("get_order encoded the record");
             }
             record
         };

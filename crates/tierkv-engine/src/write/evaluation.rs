@@ -162,7 +162,8 @@ impl Writer {
             && (transaction.has_writes() || !is_bug_planted("no_failure_record"))
         {
             let recorded_reply = transaction.recorded_reply.take();
-            let outcome = Some((&request_id.argument_digest, recorded_reply.as_deref().unwrap_or(&reply)));
+            let outcome =
+                Some((&request_id.argument_digest, recorded_reply.as_deref().unwrap_or(&reply)));
             let record = RequestRecord {
                 id_time_ms: request_id.id_time_ms,
                 recorded_at_ms: now_ms,

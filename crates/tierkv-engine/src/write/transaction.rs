@@ -259,7 +259,7 @@ impl<'a> Transaction<'a> {
         self.versions.clear();
         self.index.clear();
         self.changes.clear();
-        (self.memory_bytes, self.limit_error) = (0, None);
+        (self.memory_bytes, self.limit_error, self.recorded_reply) = (0, None, None);
         Some(message)
     }
 

@@ -6,6 +6,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tierkv_engine::{ReadError, StoredSnapshot, Ticket};
 use tierkv_format::hash::{HashEditor, HashEntry, HashView};
+use tierkv_format::paged::ValueUpdate;
 use tierkv_format::record::RecordPatch;
 use tierkv_format::{Expiry, Record, RecordKind};
 use tierkv_runtime::instrument::{plant_bug, take_probe_counts};
@@ -18,18 +19,21 @@ fn set_fields(node: &Node, key: &str, fields: std::ops::Range<usize>, value: Str
     node.namespace.submit(node.create_request(key, move |transaction, key| {
         let old = transaction.share_record(key);
         let names: Vec<_> = fields.map(|field| field.to_string()).collect();
-        let view = old.as_ref().map(|old| HashView::parse(old.get_value()).unwrap());
+        let view = old.as_ref().map(|old| HashView::from_record(old.view()).unwrap());
         let mut editor = HashEditor::new(view.unwrap_or_default(), 0);
         for name in &names {
             let entry =
                 HashEntry { field: name.as_bytes(), value: value.as_bytes(), expiry_ms: None };
             editor.set_field(entry).unwrap();
         }
-        match editor.create_patch().unwrap() {
-            Some(patch) => transaction.patch_record(key, RecordPatch::Field(patch.into())),
-            None => {
-                let hash = editor.encode().unwrap().unwrap();
-                transaction.put(key, RecordKind::Hash, Expiry::NEVER, &hash.bytes);
+        match editor.create_update().unwrap() {
+            ValueUpdate::Patch(patch) => transaction.patch_record(key, RecordPatch::Value(patch)),
+            ValueUpdate::Paged(value) => transaction.put_paged(key, Expiry::NEVER, value),
+            ValueUpdate::Encoded { bytes, .. } => {
+                transaction.put(key, RecordKind::Hash, Expiry::NEVER, &bytes)
+            }
+            ValueUpdate::Removed | ValueUpdate::TooLarge => {
+                unreachable!("the hash has a few fields")
             }
         }
         transaction.record_edit(key, Some(&editor));
@@ -38,7 +42,15 @@ fn set_fields(node: &Node, key: &str, fields: std::ops::Range<usize>, value: Str
 }
 
 async fn read_record(node: &Node, key: &str) -> Result<Record, ReadError> {
-    Ok(node.namespace.read(&[node.hash_key(key)]).wait().await?.records.remove(0).unwrap())
+    Ok(node
+        .namespace
+        .read(&[node.hash_key(key)])
+        .wait()
+        .await?
+        .records
+        .remove(0)
+        .unwrap()
+        .into_encoded())
 }
 
 #[tokio::test(start_paused = true)]

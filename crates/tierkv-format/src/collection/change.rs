@@ -96,7 +96,11 @@ impl<'a> Change<'a> {
             }
             Self::RemoveRange(indexes) => (indexes, None),
         };
-        if indexes.end <= layout.member_count { Ok(Splice { indexes, entry }) } else { Err(MALFORMED) }
+        if indexes.end <= layout.member_count {
+            Ok(Splice { indexes, entry })
+        } else {
+            Err(MALFORMED)
+        }
     }
 }
 
@@ -118,7 +122,10 @@ fn remove_from_index(
     Ok(())
 }
 
-pub(crate) fn apply_to_pages(value: &mut PagedValue, mut changes: &[u8]) -> Result<(), FormatError> {
+pub(crate) fn apply_to_pages(
+    value: &mut PagedValue,
+    mut changes: &[u8],
+) -> Result<(), FormatError> {
     while !changes.is_empty() {
         let (layout, mut cursor) = (Layout::from_paged(value), value.entries.create_cursor());
         let change = Change::split_from(&mut changes, layout.kind).ok_or(MALFORMED)?;
@@ -146,7 +153,8 @@ pub(super) fn apply_to_encoded(
 ) -> Result<Vec<u8>, FormatError> {
     let (mut current, mut next) = (Vec::new(), Vec::new());
     while !changes.is_empty() {
-        let columns = layout.select_members(current.get(layout.get_header_bytes()..).unwrap_or(body));
+        let columns =
+            layout.select_members(current.get(layout.get_header_bytes()..).unwrap_or(body));
         let change = Change::split_from(&mut changes, layout.kind).ok_or(MALFORMED)?;
         let Splice { indexes, entry } = change.locate(layout, Sequence::Encoded(columns))?;
         let removed = columns.locate_entries(indexes.clone())?;

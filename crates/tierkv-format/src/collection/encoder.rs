@@ -1,7 +1,7 @@
 //! Encodes a whole collection.
 
-use super::layout::{HASH_BYTES, Layout, SCORE_BYTES};
 use super::hash_member;
+use super::layout::{HASH_BYTES, Layout, SCORE_BYTES};
 use crate::paged::{Entry, PageTree, PagedValue, ValueUpdate};
 use crate::record::{MAX_VALUE_BYTES, RecordKind};
 
@@ -42,7 +42,10 @@ impl<'a> ColumnWriter<'a> {
     #[inline(always)]
     fn fill_column(&mut self, column: usize, numbers: impl ExactSizeIterator<Item = u64>) {
         #[inline(always)]
-        fn write_numbers<const WIDTH: usize>(target: &mut [u8], numbers: impl Iterator<Item = u64>) {
+        fn write_numbers<const WIDTH: usize>(
+            target: &mut [u8],
+            numbers: impl Iterator<Item = u64>,
+        ) {
             for (element, number) in target.as_chunks_mut::<WIDTH>().0.iter_mut().zip(numbers) {
                 element.copy_from_slice(&number.to_le_bytes()[..WIDTH]);
             }

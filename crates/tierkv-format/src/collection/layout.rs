@@ -48,7 +48,8 @@ impl Layout {
         let member_count = (header & COUNT_MASK) as usize;
         let mut layout = Self { kind, member_count, member_bytes: 0, seed };
         let offset_width = if header & HAS_WIDE_OFFSETS == 0 { 2 } else { 4 };
-        let end = layout.get_header_bytes() + member_count * (layout.get_key_width() + offset_width);
+        let end =
+            layout.get_header_bytes() + member_count * (layout.get_key_width() + offset_width);
         let last_word = bytes.get(..end).and_then(<[u8]>::last_chunk).ok_or(TRUNCATED)?;
         layout.member_bytes = (u32::from_le_bytes(*last_word) >> (32 - 8 * offset_width)) as usize;
         if member_count == 0

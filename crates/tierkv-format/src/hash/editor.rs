@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use smallvec::SmallVec;
 
-use super::encoder::{EncodedHash, INLINE_CHANGE_COUNT, Part, Parts, encode_parts, get_encoded_length};
+use super::encoder::{
+    EncodedHash, INLINE_CHANGE_COUNT, Part, Parts, encode_parts, get_encoded_length,
+};
 use super::layout::{HEADER_BYTES, Layout};
 use super::pages::create_pages;
 use super::{HashEntry, HashView, Location, hash_field};
@@ -113,7 +115,9 @@ impl<'a> HashEditor<'a> {
     /// updated afterwards.
     #[inline]
     pub fn create_update(&mut self) -> Result<ValueUpdate, FormatError> {
-        if self.source.layout.is_indexed && let Some(patch) = self.create_patch()? {
+        if self.source.layout.is_indexed
+            && let Some(patch) = self.create_patch()?
+        {
             return match self.source.pages {
                 _ if patch.new_length > MAX_VALUE_BYTES => Ok(ValueUpdate::TooLarge),
                 Some(_) => Ok(ValueUpdate::Patch(patch.into())),
@@ -148,7 +152,9 @@ impl<'a> HashEditor<'a> {
                 field_count += 1;
                 entries_bytes += get_encoded_length(&entry);
             }
-            if change.is_in_source && let Some(entry) = self.source.get_entry_at(change.index)? {
+            if change.is_in_source
+                && let Some(entry) = self.source.get_entry_at(change.index)?
+            {
                 field_count -= 1;
                 entries_bytes = entries_bytes.saturating_sub(get_encoded_length(&entry));
             }

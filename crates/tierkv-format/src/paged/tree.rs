@@ -368,7 +368,8 @@ impl PageTree {
         level.extend((leaf.slot_count > 0).then(|| totals.allocate_node(leaf.clone())));
         while level.len() > 1 {
             let branches = level.chunks(MAX_CHILD_COUNT).map(<[_]>::to_vec);
-            level = branches.map(|nodes| totals.allocate_node(Node::from_children(nodes))).collect();
+            level =
+                branches.map(|nodes| totals.allocate_node(Node::from_children(nodes))).collect();
         }
         Ok(Self { root: level.pop(), totals })
     }

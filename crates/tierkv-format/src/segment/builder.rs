@@ -104,6 +104,7 @@ impl SegmentBuilder {
     /// If the key of `record` is not greater than the previous key.
     #[inline]
     pub fn add(&mut self, record: RecordRef<'_>) {
+        assert!(record.get_paged_value().is_none(), "{record:?} is not encoded");
         let position = record.get_position();
         match self.get_last_position() {
             Some(last_position) if position <= last_position => {

@@ -20,9 +20,13 @@ impl WriteKind {
         use CommandId::*;
         match id {
             Del | Unlink | GetDel | DelIfEq | HDel | HGetDel | Erase => Self::Delete,
+            ZRem | ZRemRangeByRank | ZRemRangeByScore | ZRemRangeByLex | ZPopMin | ZPopMax
+            | ZMPop | SRem | SPop | LRem | LTrim | LPop | RPop | LMPop => Self::Delete,
             Expire | PExpire | ExpireAt | PExpireAt | HExpire | HPExpire | HExpireAt
             | HPExpireAt => Self::Expiry,
-            Incr | Decr | IncrBy | DecrBy | IncrByFloat | HIncrBy | HIncrByFloat => Self::Increment,
+            Incr | Decr | IncrBy | DecrBy | IncrByFloat | HIncrBy | HIncrByFloat | ZIncrBy => {
+                Self::Increment
+            }
             _ => Self::Store,
         }
     }

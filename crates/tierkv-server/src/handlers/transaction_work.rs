@@ -7,6 +7,8 @@ pub(super) const MAX_WORK_BYTES: u64 = 4 << 30;
 pub(super) const TOO_MUCH_WORK: &str = "the transaction processes too much stored data; split it";
 /// Visiting each field of a hash takes about this many times as long as copying the hash.
 const FIELD_SCAN_FACTOR: u64 = 8;
+/// The same for sorting the members of a collection, or looking each one up.
+const COMBINATION_FACTOR: u64 = 32;
 
 /// Returns the work of `command` on a row of `row_bytes`, as a number of copied bytes.
 pub(super) fn estimate_work_bytes(
@@ -16,12 +18,17 @@ pub(super) fn estimate_work_bytes(
 ) -> u64 {
     use CommandId::*;
     let factor = match command.id {
-        HGetAll | HKeys | HVals => FIELD_SCAN_FACTOR,
+        HGetAll | HKeys | HVals | LPos | LRem | LInsert => FIELD_SCAN_FACTOR,
         // Matching takes one step for every 64 elements of the pattern.
-        HScan => {
+        HScan | SScan | ZScan => {
             let pattern_bytes = arguments.skip(2).iter().map(<[u8]>::len).max().unwrap_or(0);
             FIELD_SCAN_FACTOR * (1 + pattern_bytes.min(MAX_PATTERN_BYTES) as u64 / 64)
         }
+        ZUnion | ZInter | ZDiff | ZInterCard | ZUnionStore | ZInterStore | ZDiffStore
+        | ZRangeStore | SUnion | SInter | SDiff | SInterCard | SUnionStore | SInterStore
+        | SDiffStore => COMBINATION_FACTOR,
+        // The others take time in proportion to their arguments, their reply or the members that they remove.
+        _ if command.is_for_collections() => 0,
         _ => command.is_write().into(),
     };
     factor * row_bytes as u64

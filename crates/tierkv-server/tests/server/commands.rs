@@ -36,7 +36,7 @@ async fn client_handshakes_get_their_replies() {
         ("CONFIG SET save 1", "-ERR"),
         ("CLUSTER KEYSLOT foo", ":12182"),
         ("MGET a b", "-CROSSSLOT"),
-        ("LPUSH list 1", "-ERR unknown command 'LPUSH'"),
+        ("XADD stream * a 1", "-ERR unknown command 'XADD'"),
         ("RESET", "+RESET"),
         ("CLIENT GETNAME", "$null"),
     ];

@@ -9,7 +9,7 @@ use tierkv_cache::{
 };
 use tierkv_cluster::{Cluster, ClusterConfig, ClusterContext, MemoryNetwork};
 use tierkv_engine::{Engine, EngineConfig, initialize_cluster};
-use tierkv_format::{NamespaceId, SlotMap, get_slot};
+use tierkv_format::{FeatureSet, NamespaceId, SlotMap, get_slot};
 use tierkv_runtime::{Env, MemoryPool};
 use tierkv_server::{Port, Server, ServerConfig, Worker};
 use tierkv_store::{Fault, FaultRule, Latency, MemoryBackend};
@@ -39,6 +39,7 @@ pub struct Deployment {
     pub engine_config: EngineConfig,
     pub tree_config: TreeConfig,
     pub namespace_count: u16,
+    pub features: FeatureSet,
     pub row_cache_bytes: usize,
     pub disk_cache_bytes: u64,
     pub replica_port: Option<u16>,
@@ -59,6 +60,7 @@ impl Default for Deployment {
             engine_config: EngineConfig::default(),
             tree_config: TreeConfig::default(),
             namespace_count: NAMESPACE_COUNT,
+            features: FeatureSet::SUPPORTED,
             row_cache_bytes: 64 << 20,
             disk_cache_bytes: 0,
             replica_port: None,
@@ -73,14 +75,8 @@ impl Deployment {
         let env = self.env.clone().unwrap_or_else(|| self.node_envs[usize::from(index)].clone());
         let backend = self.backend.create_client();
         let store = backend.create_store(&env);
-        let record = initialize_cluster(
-            &env,
-            &store,
-            self.namespace_count,
-            tierkv_format::FeatureSet::STABLE,
-        )
-        .await
-        .unwrap();
+        let record =
+            initialize_cluster(&env, &store, self.namespace_count, self.features).await.unwrap();
         let disk = MemoryDisk::new(index.into());
         let directory = CacheDirectory::open(&env, disk.clone()).await.unwrap();
         let disk_cache = match self.disk_cache_bytes {

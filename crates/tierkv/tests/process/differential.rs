@@ -15,8 +15,11 @@ fn random_commands_match_valkey_across_flushes_and_compactions() {
     for (seed, protocol) in (0..).zip([Protocol::Resp2, Protocol::Resp3].repeat(2)) {
         let mut expected = valkey.connect(protocol).unwrap();
         let mut actual = Connection::connect(cluster.get_address(0), protocol).unwrap();
-        let result = compare_targets(&mut expected, &mut actual, Workload::new(seed, 5000));
-        result.unwrap_or_else(|error| panic!("seed {seed}, {protocol:?}: {error}"));
+        for uses_collections in [false, true] {
+            let workload = Workload { uses_collections, ..Workload::new(seed, 5000) };
+            let result = compare_targets(&mut expected, &mut actual, workload);
+            result.unwrap_or_else(|error| panic!("seed {seed}, {protocol:?}: {error}"));
+        }
     }
     assert!(cluster.sum_statistic(crate::durability::COMPACTION_STEPS) > 0);
 }

@@ -73,7 +73,7 @@ pub(super) fn is_divisible(command: &Command, arguments: Arguments<'_>) -> bool 
     match command.id {
         CommandId::MSet => arguments.len() % 2 == 1,
         CommandId::Watch => false,
-        _ => command.keys == KeyRange::All,
+        _ => command.keys == KeyRange::All && !command.is_for_collections(),
     }
 }
 

@@ -22,6 +22,9 @@ use crate::handlers::transaction_work::{MAX_WORK_BYTES, TOO_MUCH_WORK, estimate_
 /// A reply above this size counts against the client buffers while it waits for its commit.
 const LARGE_REPLY_BYTES: usize = 4 * 1024;
 pub(crate) const REPLY_TOO_LARGE: &str = "ERR the command ran, but the reply to EXEC is too large";
+/// A request record holds no stored data, so it gets this in place of a reply that has some.
+const APPLIED_REPLY: &str =
+    "-APPLIED this request already ran, and its reply is not kept because it held stored data\r\n";
 
 pub(super) struct Step {
     pub command: &'static Command,
@@ -86,8 +89,7 @@ impl PendingReply {
             steps,
             is_transaction: self.is_transaction,
             is_recorded: self.is_recorded,
-            // A repeat may come on a connection with another protocol.
-            protocol: if self.is_recorded { Protocol::Resp3 } else { self.protocol },
+            protocol: self.protocol,
             hasher,
             reply_memory: self.memory.clone(),
         }
@@ -128,8 +130,13 @@ impl Evaluator {
     pub fn evaluate(self, transaction: &mut Transaction) -> Vec<u8> {
         let mut reply = Vec::new();
         let pool = self.reply_memory.as_ref().map(|memory| &memory.pool);
-        let mut writer = ReplyWriter::new(&mut reply, self.protocol)
-            .with_max_reply_bytes(pool.map_or(usize::MAX, get_max_reply_bytes));
+        // A repeat may come on a connection with another protocol.
+        let writer = match self.is_recorded && !transaction.has_watch_failed() {
+            true => ReplyWriter::for_stored_form(&mut reply),
+            false if self.is_recorded => ReplyWriter::new(&mut reply, Protocol::Resp3),
+            false => ReplyWriter::new(&mut reply, self.protocol),
+        };
+        let mut writer = writer.with_max_reply_bytes(pool.map_or(usize::MAX, get_max_reply_bytes));
         if transaction.has_watch_failed() {
             writer.write_null_array();
         } else if pool.is_some_and(|pool| pool.get_used_bytes() >= pool.get_limit_bytes()) {
@@ -165,6 +172,12 @@ impl Evaluator {
             if is_full {
                 writer.truncate(start);
                 writer.write_error(REPLY_TOO_LARGE);
+            }
+            if self.is_recorded
+                && !step.command.is_reply_storable(step.arguments.view())
+                && writer.has_bulk_since(start)
+            {
+                keyspace.transaction.recorded_reply = Some(APPLIED_REPLY.into());
             }
             work_bytes += estimate_work_bytes(
                 step.command,

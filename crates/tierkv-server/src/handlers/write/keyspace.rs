@@ -1,10 +1,13 @@
 //! Presents an engine transaction as the keyspace on which commands run.
 
+use std::sync::Arc;
+
 use tierkv_commands::{Arguments, Command, Keyspace};
 use tierkv_engine::Transaction;
-use tierkv_format::hash::HashEditor;
+use tierkv_format::edit::Editor;
+use tierkv_format::paged::PagedValue;
 use tierkv_format::record::RecordPatch;
-use tierkv_format::{Expiry, Key, KeyHasher, Record, RecordKind};
+use tierkv_format::{Expiry, Feature, Key, KeyHasher, Record, RecordKind};
 
 pub(crate) struct TransactionKeyspace<'a, 't> {
     pub transaction: &'a mut Transaction<'t>,
@@ -12,8 +15,10 @@ pub(crate) struct TransactionKeyspace<'a, 't> {
     /// A key whose position is already computed.
     known_key: Option<Key<'a>>,
     /// The length of the longest value that was read or written since this was last reset.
-    /// A patched value counts only in part.
+    /// A patched string or hash does not count, and the collections that are read add up.
     pub(super) max_row_bytes: usize,
+    /// The last record that was read is a collection, which a command may search before it patches it.
+    has_read_collection: bool,
 }
 
 impl<'a, 't> TransactionKeyspace<'a, 't> {
@@ -23,12 +28,14 @@ impl<'a, 't> TransactionKeyspace<'a, 't> {
         hasher: KeyHasher,
         known_key: Option<Key<'a>>,
     ) -> Self {
-        Self { transaction, hasher, known_key, max_row_bytes: 0 }
+        Self { transaction, hasher, known_key, max_row_bytes: 0, has_read_collection: false }
     }
 
     #[inline]
-    fn measure_row(&mut self, value: &[u8]) {
-        self.max_row_bytes = self.max_row_bytes.max(value.len());
+    fn measure_row(&mut self, record: &Record) {
+        let other_bytes = if record.get_kind().is_collection() { self.max_row_bytes } else { 0 };
+        self.max_row_bytes = self.max_row_bytes.max(other_bytes + record.view().get_value_length());
+        self.has_read_collection = record.get_kind().is_collection();
     }
 
     #[inline]
@@ -49,14 +56,21 @@ impl Keyspace for TransactionKeyspace<'_, '_> {
         self.transaction.time.resolve_expiry_ms(expiry_ms, is_relative)
     }
 
+    fn allows_collections(&self) -> bool {
+        self.transaction.features.contains(Feature::Collections)
+    }
+
+    /// A position depends on the cluster's random `hash_seed`.
+    fn get_member_seed(&self, key: &[u8]) -> u32 {
+        (self.hash_key(key).position >> 1) as u32
+    }
+
     fn record_write_command(&mut self) {
         self.transaction.time.record_write_command();
     }
 
     fn get(&mut self, key: &[u8]) -> Option<Record> {
-        self.transaction
-            .share_record(self.hash_key(key))
-            .inspect(|row| self.measure_row(row.get_value()))
+        self.transaction.share_record(self.hash_key(key)).inspect(|row| self.measure_row(row))
     }
 
     fn get_for_command(
@@ -68,22 +82,26 @@ impl Keyspace for TransactionKeyspace<'_, '_> {
         let key = self.hash_key(key);
         self.transaction
             .share_record_part(key, |row| command.get_used_expiry_ms(arguments, row))
-            .inspect(|row| self.measure_row(row.get_value()))
+            .inspect(|row| self.measure_row(row))
     }
 
     fn put(&mut self, key: &[u8], kind: RecordKind, expiry: Expiry, value: &[u8]) {
-        self.measure_row(value);
+        self.max_row_bytes = self.max_row_bytes.max(value.len());
         self.transaction.put(self.hash_key(key), kind, expiry, value);
     }
 
+    fn put_paged(&mut self, key: &[u8], expiry: Expiry, value: Arc<PagedValue>) {
+        self.transaction.put_paged(self.hash_key(key), expiry, value);
+    }
+
     fn patch_record(&mut self, key: &[u8], patch: RecordPatch) {
-        // A patch applies in place, and moves part of the value only if its length changes.
-        let is_resized = matches!(&patch, RecordPatch::Field(patch) if patch.get_new_length() != self.max_row_bytes);
-        self.max_row_bytes = if is_resized { self.max_row_bytes / 4 } else { 0 };
+        if !self.has_read_collection {
+            self.max_row_bytes = 0;
+        }
         self.transaction.patch_record(self.hash_key(key), patch);
     }
 
-    fn record_edit(&mut self, key: &[u8], editor: Option<&HashEditor<'_>>) {
+    fn record_edit(&mut self, key: &[u8], editor: Option<&dyn Editor>) {
         self.transaction.record_edit(self.hash_key(key), editor);
     }
 
