@@ -2,6 +2,7 @@
 
 use tierkv_commands::CommandId::{self, *};
 
+use crate::Reply;
 use crate::generator::{Comparison, Request};
 
 /// Returns the arguments after the first key, as placeholders and literals. `|` separates
@@ -73,6 +74,15 @@ pub(crate) fn choose_comparison(id: CommandId, arguments: &[Vec<u8>]) -> Compari
             Comparison::Elements(vec![Comparison::Exact, Comparison::Unordered { width }])
         }
         _ => Comparison::Exact,
+    }
+}
+
+/// Valkey keeps the sign of a zero score, and tierkv does not. No generated member is `-0`.
+pub(crate) fn remove_sign_of_zero(reply: &mut Reply) {
+    match reply {
+        Reply::Text(_, text) if text == b"-0" => *text = b"0".into(),
+        Reply::Aggregate(_, elements) => elements.iter_mut().for_each(remove_sign_of_zero),
+        _ => {}
     }
 }
 

@@ -121,7 +121,7 @@ impl Iterator for Generator {
 impl Generator {
     pub fn new(workload: Workload) -> Self {
         use CommandId::*;
-        let is_selected = |command: &&Command| {
+        let is_selected = |command: &&tierkv_commands::Command| {
             command.kind != CommandKind::Server
                 && (command.group == "keyspace"
                     || command.is_for_collections() == workload.uses_collections)
@@ -212,6 +212,7 @@ impl Generator {
             "index" => operands.choose_word("0 0 0 1 2 5 100 -1 -1 -1 -2 -100").into(),
             "count" => operands.choose_word("0 1 1 2 2 3 200 -1 -3 x -9223372036854775808").into(),
             "aggregate" => operands.choose_word("SUM min MAX MAX x").into(),
+            "length" => operands.choose_word("0 0 1 3 150 x").into(),
             "members" => return repeat_template(self, "member", count),
             "new_members" if operands.random.random_bool(0.1) => {
                 return repeat_template(self, "wide_field", count * 60);
@@ -365,7 +366,8 @@ fn get_option_template(option: &str) -> &'static str {
         "PXAT" => "unix_milliseconds",
         "IFEQ" => "value",
         "MATCH" => "pattern",
-        "LIMIT" => "count count",
+        // In Valkey the meaning of a negative offset depends on the size of the sorted set.
+        "LIMIT" => "length count",
         "RANK" | "COUNT" | "MAXLEN" => "count",
         "WEIGHTS" => "weights",
         "AGGREGATE" => "aggregate",

@@ -42,7 +42,10 @@ pub fn compare_targets(
 ) -> io::Result<()> {
     let mut index = 0;
     for pipeline in Generator::new(workload) {
-        let expected_replies = expected.execute_pipeline(&pipeline)?;
+        let mut expected_replies = expected.execute_pipeline(&pipeline)?;
+        if workload.uses_collections {
+            expected_replies.iter_mut().for_each(collections::remove_sign_of_zero);
+        }
         let actual_replies = actual.execute_pipeline(&pipeline)?;
         assert_eq!(
             (expected_replies.len(), actual_replies.len()),

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use tierkv_format::{Position, Record};
+use tierkv_runtime::instrument::record_probe;
 use tierkv_runtime::{MemoryPool, Reservation, yield_if_due};
 
 use super::{ROW_COST_BYTES, ROWS_PER_LOCK, RowState};
@@ -92,6 +93,7 @@ impl RowState {
             });
             reservation.force_grow(copied_bytes + positions.len() * size_of::<Record>());
             for (part_index, row) in paged_rows {
+                record_probe("engine.paged_row_flushed");
                 let mut bytes = Vec::new();
                 row.view().get_record().append_encoded(&mut bytes);
                 reservation.force_grow(bytes.len());

@@ -14,7 +14,7 @@ use tierkv_format::edit::Edit;
 use tierkv_format::ledger::LedgerEntry;
 use tierkv_format::record::RecordPatch;
 use tierkv_format::{Key, Position, Record, RecordRef};
-use tierkv_runtime::instrument::record_probe;
+use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_runtime::{MemoryPool, Reservation};
 
 use super::admission::Admission;
@@ -253,6 +253,9 @@ impl Batch {
     /// Sets the changes of an entry to `changes` and then `added`, unless the whole row is cheaper.
     fn add_changes(&mut self, entry_index: usize, mut changes: Changes, added: &[u8]) {
         let Location::Index(row) = &self.entries[entry_index].location else { return };
+        if is_bug_planted("edit_omits_earlier_changes") {
+            changes.range.end = changes.range.start;
+        }
         let record = row.view().get_record();
         let (row_length, length) = (record.get_length(), changes.range.len() + added.len());
         if length > row_length / 2 {
@@ -350,6 +353,7 @@ impl Batch {
             drop(record);
             self.release_row(label);
             if let Some(row) = index.try_patch(key, patch, self.number) {
+                record_probe("engine.row_patched_in_place");
                 return Ok(self.set_entry(row));
             }
             let Lookup::Found(row) = index.get_newest(key).0 else { unreachable!("found above") };
@@ -426,6 +430,7 @@ impl Batch {
                     edit.append_record(&mut encoded, record);
                     replay_bytes += scale_edited_bytes(record, edit.value_length as usize);
                 } else if record.get_paged_value().is_some() {
+                    record_probe("engine.paged_row_logged");
                     record.append_encoded(&mut encoded);
                 }
             }

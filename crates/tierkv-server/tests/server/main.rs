@@ -4,6 +4,7 @@ mod abandoned_writes;
 mod admission;
 mod cold_rows;
 mod cold_writes;
+mod collections;
 mod collisions;
 mod commands;
 mod compatibility;

@@ -64,6 +64,16 @@ async fn fetch_reads_the_disk_concurrently_and_once_for_each_present_row() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn small_collection_takes_one_disk_read() {
+    let node = start_node_with_rows(&["ZADD z 1 a 2 b", "SADD s a b", "RPUSH l a b"]).await;
+    let read_count = get_counter(&node, "disk_cache", "reads_total");
+    let steps = [("ZCOUNT z 2 5", ":1"), ("SISMEMBER s b", ":1"), ("LRANGE l 0 -1", "*[$a $b]")];
+    node.connect().check_pipeline(&steps).await;
+    assert_eq!(get_counter(&node, "disk_cache", "reads_total") - read_count, 3);
+    assert_eq!(take_direct_read_counts(), [3, 0]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn deleted_and_expired_rows_are_absent() {
     let node = start_node_with_rows(&["SET a 1", "SET b 2 EX 8", "SET c 3 EX 100"]).await;
     write_ssd_rows(&node, &["DEL a"]).await;

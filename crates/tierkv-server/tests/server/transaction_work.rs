@@ -12,7 +12,10 @@ async fn transaction_that_processes_too_many_bytes_is_refused_whole() {
     assert_eq!(client.call(&format!("HSET row large {}", "v".repeat(8 << 20))).await, ":1");
     for (command, command_count, expected, expected_count) in [
         ("HINCRBY row count 1", 600, "*[:1 :2", "$600"),
-        ("HSET row count 1 other 1", 100, "*[:1 :0", "$1"),
+        ("HSET row count 3 other 3", 600, "*[:1 :0", "$3"),
+        // Each write copies a hash that has a field expiry.
+        ("HEXPIRE row 1000 FIELDS 1 large", 1, "*[*[:1]]", "$3"),
+        ("HSET row count 1 other 1", 100, "*[:0 :0", "$1"),
         ("HSET row count 2 other 2", 600, REFUSED, "$1"),
         ("HGET row count", 600, "*[$1 $1", "$1"),
         ("HSCAN row 0 MATCH absent", 600, REFUSED, "$1"),
@@ -30,6 +33,7 @@ async fn repeat_of_a_refused_transaction_does_not_undo_a_delete() {
     let node = start_single_node(ServerConfig::default()).await;
     let mut client = node.connect();
     assert_eq!(client.call(&format!("HSET row large {}", "v".repeat(8 << 20))).await, ":1");
+    assert_eq!(client.call("HEXPIRE row 1000 FIELDS 1 large").await, "*[:1]");
     let writes = vec!["HSET row count 2 other 2"; 600];
     let commands = [vec!["MULTI", "ONCE row id"], writes, vec!["EXEC"]].concat();
     for expected_count in [":1", ":0"] {

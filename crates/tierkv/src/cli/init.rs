@@ -20,7 +20,22 @@ pub fn create_namespace_count_parser() -> clap::builder::RangedI64ValueParser<u1
 }
 
 #[derive(clap::Args)]
+pub struct FeatureOptions {
+    /// Also enable the stored formats that a later release may not read. Only for tests
+    #[arg(long, hide = true)]
+    unstable_features: bool,
+}
+
+impl FeatureOptions {
+    pub fn get_features(&self) -> FeatureSet {
+        if self.unstable_features { FeatureSet::SUPPORTED } else { FeatureSet::STABLE }
+    }
+}
+
+#[derive(clap::Args)]
 pub struct InitArgs {
+    #[command(flatten)]
+    features: FeatureOptions,
     #[command(flatten)]
     location: StoreOptions,
     /// Number of namespaces, at least three for each expected node. It cannot be changed later [default: 480]
@@ -33,8 +48,9 @@ pub async fn create_cluster(
     env: &Env,
     store: &Store,
     namespace_count: u16,
+    features: FeatureSet,
 ) -> Result<ClusterRecord> {
-    let record = initialize_cluster(env, store, namespace_count, FeatureSet::STABLE).await?;
+    let record = initialize_cluster(env, store, namespace_count, features).await?;
     tierkv_admin::store_record_copies(store, &record).await?;
     Ok(record)
 }
@@ -49,7 +65,8 @@ pub async fn run_init(args: InitArgs) -> Result<()> {
         (None, Err(EngineError::NotInitialized)) => DEFAULT_NAMESPACE_COUNT,
         (None, existing) => existing?.namespace_count,
     };
-    let record = create_cluster(&env, &store, namespace_count).await?;
+    let record =
+        create_cluster(&env, &store, namespace_count, args.features.get_features()).await?;
     for warning in report.warnings {
         eprintln!("warning: {warning}");
     }

@@ -45,7 +45,7 @@ enum Command {
     /// Show or change the settings that all nodes share
     Configure(cluster_settings::ConfigureArgs),
     /// Enable the newest format, once every node runs this release
-    Upgrade(options::StoreOptions),
+    Upgrade(upgrade::UpgradeArgs),
     /// Make the deletion ledger use a key that is kept outside the bucket
     LedgerKey(ledger_key::LedgerKeyArgs),
     /// Remove a node from the cluster
@@ -108,7 +108,7 @@ pub fn run_command(arguments: Vec<OsString>) -> Result<()> {
         Command::Status(args) => status::run_status(args),
         Command::Top(args) => status::run_top(args),
         Command::Configure(args) => block_on(cluster_settings::run_configure(args)),
-        Command::Upgrade(location) => block_on(upgrade::run_upgrade(location)),
+        Command::Upgrade(args) => block_on(upgrade::run_upgrade(args)),
         Command::LedgerKey(args) => block_on(ledger_key::run_ledger_key(args)),
         Command::Node(command) => block_on(node::run_node_command(command)),
         Command::Verify(args) => block_on(admin::run_verify(args)),

@@ -2,16 +2,24 @@
 
 use anyhow::Result;
 use tierkv_cluster::upgrade_cluster;
-use tierkv_format::FeatureSet;
 use tierkv_runtime::Env;
 
+use super::init::FeatureOptions;
 use super::options::StoreOptions;
 use super::print_line;
 
-pub async fn run_upgrade(location: StoreOptions) -> Result<()> {
+#[derive(clap::Args)]
+pub struct UpgradeArgs {
+    #[command(flatten)]
+    location: StoreOptions,
+    #[command(flatten)]
+    features: FeatureOptions,
+}
+
+pub async fn run_upgrade(UpgradeArgs { location, features }: UpgradeArgs) -> Result<()> {
     let env = Env::for_current_runtime();
     let store = location.open_store(&env).await?;
-    let record = upgrade_cluster(&env, &store, FeatureSet::STABLE).await?;
+    let record = upgrade_cluster(&env, &store, features.get_features()).await?;
     print_line(format!(
         "Cluster {:016x} has format version {}. Running nodes adopt it within seconds; \
          `tierkv status` shows when all have.",

@@ -158,7 +158,9 @@ impl DevArgs {
         };
         let default_count = (self.nodes * NAMESPACES_PER_NODE).min(SLOT_COUNT as u16);
         let namespace_count = self.namespaces.or(existing_count).unwrap_or(default_count);
-        let record = create_cluster(&env, &store, namespace_count).await?;
+        let record =
+            create_cluster(&env, &store, namespace_count, tierkv_format::FeatureSet::STABLE)
+                .await?;
 
         // The nodes of an earlier run died with it. Takeovers and erasures would wait for those
         // that this run does not start again.

@@ -59,6 +59,7 @@ impl Cluster {
         let store = ObjectStore::start(kind);
         run_to_success(&mut store.create_command(&[
             "init",
+            "--unstable-features",
             "--namespaces",
             &namespace_count.to_string(),
         ]));
