@@ -56,3 +56,30 @@ pub fn format_score(score: f64) -> SmallVec<[u8; 32]> {
     }
     text
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn long_scores_have_the_form_that_valkey_prints() {
+        let texts = "1700000000.123456 1.7000000001234567e+9 1700000000123456768 4611686018427387904 \
+            9223372036854776000 0.30000000000000004 -1.2345678901234568e-5";
+        for text in texts.split(' ') {
+            assert_eq!(
+                &format_score(parse_score(text.as_bytes()).unwrap())[..],
+                text.as_bytes(),
+                "{text}"
+            );
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn formatted_score_parses_to_itself(score: f64) {
+            prop_assert_eq!(parse_score(&format_score(score)), Some(score));
+        }
+    }
+}

@@ -33,8 +33,8 @@ fn create_seeds() -> [Vec<u8>; 3] {
     let key = LedgerKey::from_secret(b"secret")
         .compute_entry_key(Key { position: 2, bytes: b"key" }, Deletion::Key);
     [(None, None), (Some(1), None), (Some(1), Some(1))].map(|(visible_ms, receipt_ms)| {
-        let record =
-            LedgerEntry { batch: 1, visible_ms, receipt_ms, ..LedgerEntry::default() }.to_record(key.view());
+        let record = LedgerEntry { batch: 1, visible_ms, receipt_ms, ..LedgerEntry::default() }
+            .to_record(key.view());
         record.view().as_bytes().to_vec()
     })
 }

@@ -21,9 +21,11 @@ fn create_seeds() -> Vec<Vec<u8>> {
         b"scan 0 match [a-c]*\\? count 5 type hash\ncommand getkeys mset a 1\ncommand info get\n"
             .to_vec(),
     ];
-    for seed in 0..200 {
+    for seed in 0..400 {
         let mut input = Vec::new();
-        let requests = Generator::new(Workload::new(seed, 10)).flatten();
+        let requests =
+            Generator::new(Workload { uses_collections: seed >= 200, ..Workload::new(seed, 10) })
+                .flatten();
         requests.for_each(|request| write_command(&mut input, &request.arguments));
         seeds.push(input);
     }

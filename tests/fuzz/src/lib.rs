@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tierkv_cache::{DiskCache, MetadataCache};
+use tierkv_format::collection::{Entry, encode_collection};
 use tierkv_format::hash::{HashEditor, HashEntry, HashView};
+use tierkv_format::paged::ValueUpdate;
 use tierkv_format::request::RequestRecord;
 use tierkv_format::{
     Compression, Expiry, KeyHasher, Record, RecordKind, SegmentBuilder, SegmentId, SegmentInfo,
@@ -16,6 +18,8 @@ use tierkv_store::Store;
 use tierkv_tree::{TreeConfig, TreeContext};
 
 pub const SEGMENT_ID: SegmentId = SegmentId { epoch: 1, random: 2 };
+pub const COLLECTION_KINDS: [RecordKind; 3] =
+    [RecordKind::SortedSet, RecordKind::Set, RecordKind::List];
 
 /// Writes `seeds` to the corpus directory of `target`, which libFuzzer reads after `init`.
 pub fn write_seeds(target: &str, seeds: impl IntoIterator<Item = impl AsRef<[u8]>>) {
@@ -39,6 +43,16 @@ pub fn fix_envelope_length(object: &[u8]) -> Bytes {
         object[8..12].copy_from_slice(&(length as u32).to_le_bytes());
     }
     object.into()
+}
+
+/// Returns an encoded collection of numbers. Many have the same score.
+pub fn create_collection(kind: RecordKind, member_count: u64) -> Vec<u8> {
+    let members = Vec::from_iter((0..member_count).map(|number| number.to_string()));
+    let entries = members.iter().map(|text| Entry::new(kind, text.as_bytes(), text.len() as f64));
+    match encode_collection(kind, 7, entries.collect()) {
+        ValueUpdate::Encoded { bytes, .. } => bytes,
+        _ => panic!("member_count is {member_count}"),
+    }
 }
 
 /// Returns an encoded hash in which every third field expires.

@@ -1,6 +1,7 @@
 //! The templates and comparisons of the commands of sorted sets, sets and lists.
 
 use tierkv_commands::CommandId::{self, *};
+use tierkv_commands::{format_score, parse_score};
 
 use crate::Reply;
 use crate::generator::{Comparison, Request};
@@ -43,7 +44,8 @@ pub(crate) fn get_template(id: CommandId) -> &'static str {
         LIndex => "index",
         LPos => "member options",
         LInsert => "BEFORE member member | after member member",
-        LSet => "index member",
+        // Valkey truncates this index to 32 bits.
+        LSet => "length member | -1 member | -3 member",
         LRem => "count member",
         LMove => "key LEFT LEFT | key left RIGHT | key RIGHT left | key RIGHT RIGHT",
         RPopLPush => "key",
@@ -77,11 +79,27 @@ pub(crate) fn choose_comparison(id: CommandId, arguments: &[Vec<u8>]) -> Compari
     }
 }
 
-/// Valkey keeps the sign of a zero score, and tierkv does not. No generated member is `-0`.
-pub(crate) fn remove_sign_of_zero(reply: &mut Reply) {
+/// Valkey keeps the sign of a zero score. It prints 17 digits in the `ZSCAN` of a large sorted set,
+/// and for a few other scores that have a shorter form. No generated member changes by this.
+pub(crate) fn normalize_scores(comparison: &Comparison, reply: &mut Reply) {
     match reply {
-        Reply::Text(_, text) if text == b"-0" => *text = b"0".into(),
-        Reply::Aggregate(_, elements) => elements.iter_mut().for_each(remove_sign_of_zero),
+        Reply::Text(_, text)
+            if text == b"-0"
+                || text.len() > 16
+                || *comparison == Comparison::Unordered { width: 2 } =>
+        {
+            parse_score(text).inspect(|score| *text = format_score(*score).to_vec());
+        }
+        Reply::Aggregate(_, elements) => {
+            for (index, element) in elements.iter_mut().enumerate() {
+                match comparison {
+                    Comparison::Elements(comparisons) => {
+                        normalize_scores(&comparisons[index], element)
+                    }
+                    _ => normalize_scores(comparison, element),
+                }
+            }
+        }
         _ => {}
     }
 }

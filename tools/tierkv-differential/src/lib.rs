@@ -44,7 +44,9 @@ pub fn compare_targets(
     for pipeline in Generator::new(workload) {
         let mut expected_replies = expected.execute_pipeline(&pipeline)?;
         if workload.uses_collections {
-            expected_replies.iter_mut().for_each(collections::remove_sign_of_zero);
+            for (request, reply) in pipeline.iter().zip(&mut expected_replies) {
+                collections::normalize_scores(&request.comparison, reply);
+            }
         }
         let actual_replies = actual.execute_pipeline(&pipeline)?;
         assert_eq!(

@@ -154,7 +154,7 @@ fn list_deletions<'a>(
         Some(old) if old.get_kind() == RecordKind::Hash => {
             // A field that the ledger drops, or whose TTL has just elapsed, is still in the source.
             let source_fields = BTreeSet::from_iter(row.list_fields());
-            for entry in HashView::from_record(old.view())?.iter() {
+            for entry in HashView::from_record(old)?.iter() {
                 let entry = entry?;
                 if is_lasting(entry.expiry_ms) && !source_fields.contains(entry.field) {
                     has_removed_data = true;

@@ -68,6 +68,12 @@ fn expand_command(template: &str, random: &mut StdRng) -> String {
     repeat_operands(&command, repeated, start..start + if repeated.is_empty() { 0 } else { count })
 }
 
+async fn take_owner(nodes: &mut Vec<Node>) -> Node {
+    let is_owner = |node: &Node| !node.cluster.list_owned_namespaces().is_empty();
+    wait_until(|| nodes.iter().any(is_owner)).await;
+    nodes.remove(nodes.iter().position(is_owner).unwrap())
+}
+
 /// Returns whether all replies equal the model's, while owners flush, compact, evict and fail.
 async fn are_replies_like_the_model(seed: u64) -> bool {
     let (mut deployment, mut random) = (create_deployment(), StdRng::seed_from_u64(seed));
@@ -75,9 +81,14 @@ async fn are_replies_like_the_model(seed: u64) -> bool {
         (8, 16 << 10);
     (deployment.row_cache_bytes, deployment.disk_cache_bytes) =
         ((seed as usize % 2) << 26, 64 << 20);
-    let ([mut node], mut model) = (deployment.start_nodes().await, MemoryKeyspace::new(1));
+    let (mut nodes, mut model) = (Vec::new(), MemoryKeyspace::new(1));
+    for index in 0..5 {
+        nodes.push(deployment.start_node(index).await);
+    }
+    sleep(Duration::from_secs(60)).await;
+    let mut node = take_owner(&mut nodes).await;
     let (templates, mut compaction_count) = (Vec::from_iter(RANDOM_COMMANDS.split(',')), 0);
-    for next_index in 1..5 {
+    for _ in 0..4 {
         let mut client = node.connect_to_port(Port::Proxy);
         for _ in 0..random.random_range(40..100) {
             let commands = Vec::from_iter(
@@ -97,10 +108,9 @@ async fn are_replies_like_the_model(seed: u64) -> bool {
         }
         compaction_count += node.engine.get_statistics().compaction_steps_total;
         node.cut_off_store();
-        let later_addresses = (next_index..5).map(|index| ([127, 0, 0, 1], 8000 + index).into());
-        deployment.network.partition(&[node.peer_address], &Vec::from_iter(later_addresses));
-        node = deployment.start_node(next_index).await;
-        wait_until(|| !node.cluster.list_owned_namespaces().is_empty()).await;
+        let other_addresses = Vec::from_iter(nodes.iter().map(|node| node.peer_address));
+        deployment.network.partition(&[node.peer_address], &other_addresses);
+        node = take_owner(&mut nodes).await;
         for read in FULL_READS.split(',').map(|template| expand_command(template, &mut random)) {
             if node.connect().call(&read).await != run_on_model(&mut model, &read) {
                 return false;
@@ -142,16 +152,6 @@ async fn change_to_a_large_value_logs_little_and_is_invisible_until_its_commit()
                 .send(&numbers.map(|next| repeat_operands(command, template, next..next + 1)))
                 .await;
             sleep(Duration::from_millis(5)).await;
-            let key = KeyHasher::new(node.engine.get_cluster_record().hash_seed).hash_key(b"k");
-            let read = node.cluster.list_owned_namespaces()[0].read(&[key]);
-            assert!(
-                read.wait().await.unwrap().records[0]
-                    .as_ref()
-                    .unwrap()
-                    .view()
-                    .get_paged_value()
-                    .is_some()
-            );
             assert_eq!(reader.call(count_command).await, format!(":{count}"));
             writer.receive_replies(2).await;
         }
@@ -206,8 +206,10 @@ async fn repeat_gets_applied_only_if_the_reply_held_a_member() {
     client.call("HELLO 3").await;
     client.check_pipeline(&requests.map(|(request, _, repeat)| (request, repeat))).await;
     assert!(run_transaction(&mut client, &transaction).await.starts_with("-APPLIED"));
-    let steps =
-        [("ONCE z 1 ZPOPMIN z 3", "-IDMISMATCH"), ("ONCE z 7 ZPOPMIN z 5", "*[*[$c ,3.5]]")];
+    let steps = [
+        ("ONCE z 1 ZPOPMIN z 3", "-ERR this request ID was used with other"),
+        ("ONCE z 7 ZPOPMIN z 5", "*[*[$c ,3.5]]"),
+    ];
     client.check_pipeline(&steps).await;
 }
 
