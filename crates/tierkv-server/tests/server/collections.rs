@@ -82,13 +82,13 @@ async fn are_replies_like_the_model(seed: u64) -> bool {
     (deployment.row_cache_bytes, deployment.disk_cache_bytes) =
         ((seed as usize % 2) << 26, 64 << 20);
     let (mut nodes, mut model) = (Vec::new(), MemoryKeyspace::new(1));
-    for index in 0..5 {
+    for index in 0..3 {
         nodes.push(deployment.start_node(index).await);
     }
-    sleep(Duration::from_secs(60)).await;
-    let mut node = take_owner(&mut nodes).await;
     let (templates, mut compaction_count) = (Vec::from_iter(RANDOM_COMMANDS.split(',')), 0);
     for _ in 0..4 {
+        sleep(Duration::from_secs(60)).await;
+        let node = take_owner(&mut nodes).await;
         let mut client = node.connect_to_port(Port::Proxy);
         for _ in 0..random.random_range(40..100) {
             let commands = Vec::from_iter(
@@ -110,12 +110,15 @@ async fn are_replies_like_the_model(seed: u64) -> bool {
         node.cut_off_store();
         let other_addresses = Vec::from_iter(nodes.iter().map(|node| node.peer_address));
         deployment.network.partition(&[node.peer_address], &other_addresses);
-        node = take_owner(&mut nodes).await;
+        let successor = take_owner(&mut nodes).await;
         for read in FULL_READS.split(',').map(|template| expand_command(template, &mut random)) {
-            if node.connect().call(&read).await != run_on_model(&mut model, &read) {
+            if successor.connect().call(&read).await != run_on_model(&mut model, &read) {
                 return false;
             }
         }
+        node.backend.set_client_faults([]);
+        deployment.network.heal();
+        nodes.extend([node, successor]);
     }
     assert!(compaction_count > 0);
     true
