@@ -90,7 +90,7 @@ impl Cluster {
         config.validate()?;
         let ClusterContext { engine, network, directory } = context;
         let (record, mut requested_settings) =
-            (engine.get_cluster_record(), config.requested_settings);
+            (engine.get_cluster_record(), config.requested_settings.clone());
         // Until this succeeds, the engine may use a requested value that is laxer than the cluster's.
         let mut saved_settings = SavedSettings::load(&engine, directory.clone()).await;
         let store_settings = async {

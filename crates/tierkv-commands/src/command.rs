@@ -35,6 +35,8 @@ pub enum KeyRange {
     None,
     /// Argument 1.
     First,
+    /// Argument 2, which follows a subcommand.
+    Second,
     /// Every argument after the name.
     All,
     /// Arguments 1, 3, 5 and so on.
@@ -96,8 +98,10 @@ impl Command {
         &self,
         arguments: Arguments<'a>,
     ) -> impl ExactSizeIterator<Item = &'a [u8]> + Clone + use<'a> {
+        let first_index = 1 + usize::from(self.keys == KeyRange::Second);
         let (count, step) = match self.keys {
             KeyRange::None => (0, 1),
+            KeyRange::Second => (usize::from(arguments.len() > 2), 1),
             KeyRange::First => (usize::from(arguments.len() > 1), 1),
             KeyRange::All => (arguments.len().saturating_sub(1), 1),
             KeyRange::Pairs => (arguments.len() / 2, 2),
@@ -106,7 +110,7 @@ impl Command {
             KeyRange::FirstAndCounted => (self.count_keys(arguments, 2), 1),
         };
         let skipped_index = self.keys.get_count_index().unwrap_or(usize::MAX);
-        let indexes = (0..count).map(move |index| 1 + index * step);
+        let indexes = (0..count).map(move |index| first_index + index * step);
         indexes.map(move |index| arguments.get(index + usize::from(index >= skipped_index)))
     }
 
@@ -124,7 +128,15 @@ impl Command {
     /// Returns whether the command can change the keys that it names.
     #[inline]
     pub fn is_write(&self) -> bool {
-        self.kind == CommandKind::Write || matches!(self.id, CommandId::Erase | CommandId::Import)
+        self.kind == CommandKind::Write
+            || matches!(self.id, CommandId::Erase | CommandId::Import)
+            || self.is_unblock()
+    }
+
+    /// Returns whether this is `TIERKV UNBLOCK`.
+    #[inline]
+    pub fn is_unblock(&self) -> bool {
+        self.id == CommandId::Tierkv && self.keys == KeyRange::Second
     }
 
     /// Returns false for a blind write, which never calls [`crate::Keyspace::get`].

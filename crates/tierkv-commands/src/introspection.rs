@@ -116,6 +116,7 @@ fn write_command_info(command: &Command, writer: &mut ReplyWriter<'_>) {
     let (first_key, last_key, step) = match command.keys {
         KeyRange::None | KeyRange::Counted => (0, 0, 0),
         KeyRange::First | KeyRange::FirstAndCounted => (1, 1, 1),
+        KeyRange::Second => (2, 2, 1),
         KeyRange::FirstTwo => (1, 2, 1),
         KeyRange::All => (1, -1, 1),
         KeyRange::Pairs => (1, -1, 2),

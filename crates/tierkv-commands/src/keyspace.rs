@@ -69,6 +69,9 @@ pub trait Keyspace {
     /// Tells the deletion ledger, if there is one, that the client deleted an absent key.
     fn record_key_deletion(&mut self, _key: &[u8]) {}
 
+    /// Called after `DEL` or `UNLINK` of the key, which `erase_prefixes` may turn into an `ERASE`.
+    fn apply_erase_prefixes(&mut self, _key: &[u8]) {}
+
     /// Tells the deletion ledger, if there is one, that the client deleted a field or member,
     /// present or not.
     fn record_field_deletion(&mut self, _key: &[u8], _field: &[u8]) {}

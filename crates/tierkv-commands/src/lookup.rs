@@ -6,7 +6,7 @@ use crate::arguments::Arguments;
 use crate::command::Command;
 use crate::data::collections::parse_key_count;
 use crate::error::CommandError;
-use crate::table::COMMANDS;
+use crate::table::{COMMANDS, CommandId, UNBLOCK_COMMAND};
 
 const BUCKET_COUNT: usize = 1024;
 
@@ -81,9 +81,14 @@ pub fn find_command(name: &[u8]) -> Option<&'static Command> {
 #[inline]
 pub fn resolve_command(arguments: Arguments<'_>) -> Result<&'static Command, CommandError> {
     let name = arguments.iter().next().unwrap_or_default();
-    let Some(command) = find_command(name) else {
+    let Some(mut command) = find_command(name) else {
         return Err(CommandError::UnknownCommand(CommandError::quote_name(name)));
     };
+    if command.id == CommandId::Tierkv
+        && arguments.iter().nth(1).is_some_and(|name| name.eq_ignore_ascii_case(b"unblock"))
+    {
+        command = &UNBLOCK_COMMAND;
+    }
     if !command.accepts_argument_count(arguments.len()) {
         return Err(CommandError::WrongArity(command.name));
     }

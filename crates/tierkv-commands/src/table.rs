@@ -24,6 +24,18 @@ macro_rules! define_commands {
     };
 }
 
+/// `TIERKV UNBLOCK key`. Unlike the other subcommands, it is routed and ordered as a write of its key.
+pub(crate) static UNBLOCK_COMMAND: Command = Command {
+    id: CommandId::Tierkv,
+    name: "tierkv|unblock",
+    arity: 3,
+    kind: CommandKind::Server,
+    role: Role::Write,
+    keys: KeyRange::Second,
+    flags: BLIND,
+    group: "server",
+};
+
 // Columns: ID, name, arity, kind, role, keys, flags.
 define_commands! {
     "string" {

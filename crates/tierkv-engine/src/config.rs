@@ -36,6 +36,8 @@ pub struct EngineConfig {
     pub memtable_memory_bytes: usize,
     /// The memory of the large rows that reads have loaded and not yet rendered.
     pub read_memory_bytes: usize,
+    /// The memory of the keys that are blocked after ERASE, over all namespaces.
+    pub block_filter_bytes: usize,
     /// The log bytes after which one namespace flushes its dirty rows.
     pub memtable_bytes: usize,
     /// The number of log segments at which one namespace flushes its memtable. A takeover reads them.
@@ -74,6 +76,7 @@ impl Default for EngineConfig {
             write_queue_bytes: 1_000_000_000,
             memtable_memory_bytes: 768 << 20,
             read_memory_bytes: 256 << 20,
+            block_filter_bytes: 256 << 20,
             memtable_bytes: 64 << 20,
             flush_log_count: 128,
             batch_bytes: 4 << 20,

@@ -48,6 +48,7 @@ pub struct Engine {
     pub(crate) queue_memory: MemoryPool,
     pub(crate) memtable_memory: MemoryPool,
     pub(crate) read_memory: MemoryPool,
+    pub(crate) block_filter_memory: MemoryPool,
     pub(crate) background_loads: BackgroundLoads,
     pub(crate) foreign_trees: ForeignTrees,
     pub(crate) compaction_permits: Semaphore,
@@ -94,6 +95,7 @@ impl Engine {
             queue_memory: MemoryPool::new(config.write_queue_bytes),
             memtable_memory: MemoryPool::new(config.memtable_memory_bytes),
             read_memory: MemoryPool::new(config.read_memory_bytes),
+            block_filter_memory: MemoryPool::new(config.block_filter_bytes),
             background_loads: BackgroundLoads::default(),
             foreign_trees: ForeignTrees::default(),
             compaction_permits: Semaphore::new(config.compaction_concurrency),
@@ -171,8 +173,27 @@ impl Engine {
         self.revision.sleep(get_duration).await;
     }
 
-    pub async fn wait_for_settings_change(&self) {
-        self.revision.wait_for_change().await;
+    pub fn wait_for_settings_change(&self) -> impl Future<Output = ()> {
+        self.revision.wait_for_change()
+    }
+
+    /// Returns each cluster-wide setting with the name of its flag.
+    pub fn list_settings(&self) -> [(&'static str, String); 6] {
+        self.revision.list_values()
+    }
+
+    /// Returns the earliest time of an ERASE that blocks writes at `now_ms`, or `None` if none does.
+    #[inline]
+    pub(crate) fn get_block_start_ms(&self, now_ms: u64) -> Option<u64> {
+        let max_age_ms = self.revision.get_erase_block_ms().checked_sub(1)?;
+        (self.get_features().contains(Feature::EraseBlocks))
+            .then_some(now_ms.saturating_sub(max_age_ms))
+    }
+
+    /// Returns whether `key` starts with one of `erase_prefixes`.
+    #[inline]
+    pub(crate) fn has_erase_prefix(&self, key: &[u8]) -> bool {
+        self.revision.has_erase_prefix(key)
     }
 
     pub fn set_rollback_guard(&self, guard: Weak<dyn RollbackGuard>) {

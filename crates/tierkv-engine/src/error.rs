@@ -57,6 +57,8 @@ pub enum WriteError {
     UsedId,
     #[error("this request ID is older than request_id_retention")]
     ExpiredId,
+    #[error("the key was erased, and cannot be written until erase_block has passed")]
+    Erased,
     #[error("this request ID was used with other arguments")]
     IdMismatch,
     #[error(transparent)]

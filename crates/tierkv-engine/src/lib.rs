@@ -87,6 +87,6 @@ pub use tierkv_tree::{WarmUpOutcome, WarmUpRole, WarmUpStatistics};
 pub use unlocated_batches::mask_unlocated_batches;
 pub use upload_stalls::UploadStallMeter;
 pub use write::{
-    Admission, Evaluated, ImportedFields, Outcome, Progress, RowFilter, Ticket, Transaction, Watch,
-    WriteRequest,
+    Admission, BlockPolicy, Evaluated, ImportedFields, Outcome, Progress, RowFilter, Ticket,
+    Transaction, Watch, WriteRequest,
 };

@@ -22,7 +22,7 @@ use crate::engine::Engine;
 use crate::error::{EngineError, ReadError};
 use crate::expiry::ExpiryIndex;
 use crate::ingest::Ingests;
-use crate::ledger::Ledger;
+use crate::ledger::{BlockFilter, Ledger};
 use crate::maintenance::Collector;
 use crate::manifest::Head;
 use crate::published::{Published, PublishedState};
@@ -63,11 +63,13 @@ impl Namespace {
         rows: Arc<RowState>,
         tree: Arc<Tree>,
         clock_ms: u64,
+        block_filter: Arc<BlockFilter>,
     ) -> Self {
         let manifest = head.manifest.clone();
         let clock =
             NamespaceClock::new(engine.time_source.clone(), clock_ms.max(manifest.clock_ms));
-        let ledger = Ledger::new(engine.clone(), &manifest, clock.get_deletion_time_ms());
+        let ledger =
+            Ledger::new(engine.clone(), &manifest, clock.get_deletion_time_ms(), block_filter);
         let context = WriteContext {
             engine: engine.clone(),
             epoch: manifest.epoch,

@@ -1,9 +1,10 @@
 //! The features and settings of the cluster record, which can change while a node runs.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use tierkv_format::{ClusterRecord, FeatureSet, StoredSettings};
+use parking_lot::RwLock;
+use tierkv_format::{ClusterRecord, FeatureSet, KeyPrefixes, StoredSettings};
 use tierkv_store::MAX_REQUEST_LIFETIME;
 use tokio::sync::watch;
 
@@ -16,6 +17,7 @@ pub struct ClusterSettings {
     pub request_id_retention: Duration,
     pub max_clock_skew: Duration,
     pub ledger_retention: Duration,
+    pub erase_block: Duration,
 }
 
 impl Default for ClusterSettings {
@@ -25,13 +27,17 @@ impl Default for ClusterSettings {
             request_id_retention: 7 * DAY,
             max_clock_skew: Duration::from_millis(500),
             ledger_retention: 400 * DAY,
+            erase_block: 7 * DAY,
         }
     }
 }
 
 impl ClusterSettings {
+    /// The value of `erase_block` with which no block ends.
+    pub const FOREVER: Duration = Duration::from_millis(u64::MAX);
+
     /// Returns these settings, with the values that `stored` has.
-    pub fn apply_stored(self, stored: StoredSettings) -> Self {
+    pub fn apply_stored(self, stored: &StoredSettings) -> Self {
         let select =
             |stored_ms: Option<u64>, default| stored_ms.map_or(default, Duration::from_millis);
         Self {
@@ -39,16 +45,33 @@ impl ClusterSettings {
             request_id_retention: select(stored.request_id_retention_ms, self.request_id_retention),
             max_clock_skew: select(stored.max_clock_skew_ms, self.max_clock_skew),
             ledger_retention: select(stored.ledger_retention_ms, self.ledger_retention),
+            erase_block: select(stored.erase_block_ms, self.erase_block),
         }
     }
 
+    /// Returns the flag name and the value of each setting, separated by a space.
+    pub fn list_stored_values(stored: &StoredSettings) -> [String; 6] {
+        let erase_prefixes = stored.erase_prefixes.clone().unwrap_or_default();
+        let values = Self::default().apply_stored(stored).list_values(&erase_prefixes);
+        values.map(|(name, value)| match &*value {
+            "" => format!("{name} ''"),
+            _ => format!("{name} {value}"),
+        })
+    }
+
     /// Returns each setting with the name of its flag.
-    pub fn list_values(&self) -> [(&'static str, Duration); 4] {
+    fn list_values(&self, erase_prefixes: &KeyPrefixes) -> [(&'static str, String); 6] {
+        let format_duration = |duration| match duration {
+            Self::FOREVER => "forever".to_owned(),
+            _ => humantime::format_duration(duration).to_string(),
+        };
         [
-            ("erasure-deadline", self.erasure_deadline),
-            ("request-id-retention", self.request_id_retention),
-            ("max-clock-skew", self.max_clock_skew),
-            ("ledger-retention", self.ledger_retention),
+            ("erasure-deadline", format_duration(self.erasure_deadline)),
+            ("request-id-retention", format_duration(self.request_id_retention)),
+            ("max-clock-skew", format_duration(self.max_clock_skew)),
+            ("ledger-retention", format_duration(self.ledger_retention)),
+            ("erase-block", format_duration(self.erase_block)),
+            ("erase-prefixes", erase_prefixes.prefixes.join(",")),
         ]
     }
 
@@ -93,16 +116,48 @@ pub(crate) struct CurrentRevision {
     feature_bits: AtomicU64,
     /// The revision number and its settings.
     settings: watch::Sender<(u64, ClusterSettings)>,
+    /// Copies of settings that each write reads, so that threads share no lock.
+    erase_block_ms: AtomicU64,
+    has_erase_prefixes: AtomicBool,
+    erase_prefixes: RwLock<KeyPrefixes>,
 }
 
 impl CurrentRevision {
     pub fn new(record: &ClusterRecord, default_settings: ClusterSettings) -> Self {
-        let settings = default_settings.apply_stored(record.settings);
-        Self {
+        let settings = default_settings.apply_stored(&record.settings);
+        let revision = Self {
             default_settings,
             feature_bits: record.features.to_bits().into(),
             settings: watch::Sender::new((record.revision, settings)),
-        }
+            erase_block_ms: AtomicU64::default(),
+            has_erase_prefixes: AtomicBool::default(),
+            erase_prefixes: RwLock::default(),
+        };
+        revision.set_erase_settings(record, settings);
+        revision
+    }
+
+    fn set_erase_settings(&self, record: &ClusterRecord, settings: ClusterSettings) {
+        self.erase_block_ms.store(settings.erase_block.as_millis() as u64, Ordering::SeqCst);
+        let mut current = self.erase_prefixes.write();
+        *current = record.settings.erase_prefixes.clone().unwrap_or_default();
+        self.has_erase_prefixes.store(!current.prefixes.is_empty(), Ordering::SeqCst);
+    }
+
+    #[inline]
+    pub fn get_erase_block_ms(&self) -> u64 {
+        self.erase_block_ms.load(Ordering::SeqCst)
+    }
+
+    #[inline]
+    pub fn has_erase_prefix(&self, key: &[u8]) -> bool {
+        let is_match = |prefix: &String| key.starts_with(prefix.as_bytes());
+        self.has_erase_prefixes.load(Ordering::SeqCst)
+            && self.erase_prefixes.read().prefixes.iter().any(is_match)
+    }
+
+    pub fn list_values(&self) -> [(&'static str, String); 6] {
+        self.get_settings().list_values(&self.erase_prefixes.read())
     }
 
     #[inline]
@@ -122,10 +177,13 @@ impl CurrentRevision {
 
     /// Adopts the settings of `record`, unless it is an earlier revision.
     pub fn adopt_settings(&self, record: &ClusterRecord) {
-        let settings = self.default_settings.apply_stored(record.settings);
+        let settings = self.default_settings.apply_stored(&record.settings);
         self.settings.send_if_modified(|current| {
-            let is_changed = record.revision >= current.0
-                && std::mem::replace(current, (record.revision, settings)).1 != settings;
+            if record.revision < current.0 {
+                return false;
+            }
+            self.set_erase_settings(record, settings);
+            let is_changed = std::mem::replace(current, (record.revision, settings)).1 != settings;
             if is_changed {
                 tracing::info!(?settings, "the cluster's settings changed");
             }
@@ -133,8 +191,10 @@ impl CurrentRevision {
         });
     }
 
-    pub async fn wait_for_change(&self) {
-        self.settings.subscribe().changed().await.expect("`self` holds the sender");
+    /// Waits for a change that follows this call, even if it precedes the first poll.
+    pub fn wait_for_change(&self) -> impl Future<Output = ()> {
+        let mut receiver = self.settings.subscribe();
+        async move { receiver.changed().await.expect("`self` holds the sender") }
     }
 
     /// Sleeps for the duration that `get_duration` derives from the settings, also if they change.

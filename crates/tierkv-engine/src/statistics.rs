@@ -15,6 +15,8 @@ define_statistics! {
         queue_limit_bytes: u64 => Gauge,
         /// The memory of the committed rows that are not flushed yet.
         memtable_bytes: u64 => Gauge,
+        /// The memory of the keys that are blocked after `ERASE`.
+        block_filter_bytes: u64 => Gauge,
         /// The time between commits, which exceeds `commit_interval` while the store throttles uploads.
         commit_interval_ms: u64 => Gauge.with_name_in_seconds("commit_interval_seconds"),
         /// Whether throttling by the store has lengthened the time between commits.
@@ -40,6 +42,10 @@ define_statistics! {
         flushes_total,
         /// Rows that bulk ingests have published.
         ingested_rows_total,
+        /// Requests that got `ERASED`.
+        refused_erased_writes_total,
+        /// Writes to blocked keys that `drop_erased_writes` discarded.
+        dropped_erased_writes_total,
         /// Compaction steps published.
         compaction_steps_total,
         /// Table objects that a published manifest stopped naming.
@@ -67,6 +73,7 @@ impl EngineStatistics {
             queue_bytes: engine.queue_memory.get_used_bytes() as u64,
             queue_limit_bytes: engine.queue_memory.get_limit_bytes() as u64,
             memtable_bytes: engine.memtable_memory.get_used_bytes() as u64,
+            block_filter_bytes: engine.block_filter_memory.get_used_bytes() as u64,
             commit_interval_ms: commit_interval.as_millis() as u64,
             is_commit_throttled: commit_interval > engine.config.commit_interval.get(),
             clock_dispute_ms: engine.time_source.get_disputed_ms(),
@@ -87,6 +94,8 @@ define_statistics! {
         format_version: u32 => Gauge,
         /// Whether the namespace lacks a feature that `tierkv upgrade` enables.
         is_upgrade_pending: bool => Gauge,
+        /// Whether writes need lookups in the deletion ledger, because RAM lacks some blocked keys.
+        is_block_filter_incomplete: bool => Gauge,
         /// How far the namespace clock is ahead of every time source, or 0 if that is tolerated.
         clock_lead_ms: u64 => Gauge.with_name_in_seconds("clock_lead_seconds"),
         /// The memory of the writes whose upload has not begun.
@@ -142,6 +151,7 @@ impl Namespace {
             epoch: self.epoch,
             manifest_sequence: manifest.sequence,
             format_version: self.get_features().get_format_version(),
+            is_block_filter_incomplete: self.is_block_filter_incomplete(),
             is_upgrade_pending: !self.get_features().is_superset(FeatureSet::STABLE),
             clock_lead_ms: self.clock.get_lead_ms(),
             unsent_bytes,

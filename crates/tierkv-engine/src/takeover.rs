@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::try_join;
 use tierkv_format::{Manifest, NamedOwner, NamedProcess, NamespaceId, SegmentId};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
@@ -14,6 +15,7 @@ use crate::claim_check::{check_claim, check_for_later_head};
 use crate::engine::Engine;
 use crate::error::EngineError;
 use crate::following_logs::FollowingLogs;
+use crate::ledger::BlockFilterLoad;
 use crate::log_reader::LogReader;
 use crate::maintenance::PeerPurger;
 use crate::manifest::{Head, swap_manifest};
@@ -38,6 +40,7 @@ pub struct Claim {
     /// Yields the claim with its open attachment ended, and the read of the logs that this names.
     recovery: Task<Result<(Manifest, Replay), EngineError>>,
     adoption: Task<Result<FollowingLogs, EngineError>>,
+    blocks: BlockFilterLoad,
     _announcement: TakeoverAnnouncement,
 }
 
@@ -82,7 +85,8 @@ impl Engine {
             let replay = async move { reader.read_logs(namespace, &logs).await };
             Ok((manifest, engine.env.spawn(TaskClass::Control, replay)))
         });
-        Ok(Claim { engine: self.clone(), head, reader, recovery, adoption, _announcement })
+        let blocks = BlockFilterLoad::start(self, &head.manifest);
+        Ok(Claim { engine: self.clone(), head, reader, recovery, adoption, blocks, _announcement })
     }
 
     pub(crate) async fn publish_claim(&self, head: &Head) -> Result<Head, EngineError> {
@@ -123,7 +127,7 @@ impl Claim {
         activation: Activation,
         predecessor: Option<NamedOwner>,
     ) -> Result<PublishedActivation, EngineError> {
-        let Self { engine, head: claim, reader, recovery, adoption, _announcement } = self;
+        let Self { engine, head: claim, reader, recovery, adoption, blocks, _announcement } = self;
         // An owner that has released the namespace, or is read-only, commits nothing more.
         let may_owner_commit =
             claim.manifest.owner.is_some() && !claim.manifest.is_released && predecessor.is_none();
@@ -185,11 +189,12 @@ impl Claim {
         let head = run_step("the flush of unreadable logs", flush).await?;
 
         let tree = Tree::open(engine.tree_context.clone(), id, head.manifest.tree.clone());
+        let blocks = blocks.replay_logs(&engine, &head.manifest, &logs).await?;
         let permit = engine.replay_permits.acquire().await;
         let rows = RowState::replay(&engine, &head.manifest, tree.clone(), logs).await?;
         drop(permit);
         let purger = activation.purger;
-        Ok(PublishedActivation { engine, head, tree, rows, replaced_logs, purger })
+        Ok(PublishedActivation { engine, head, tree, rows, blocks, replaced_logs, purger })
     }
 }
 
@@ -199,6 +204,7 @@ pub struct PublishedActivation {
     head: Head,
     tree: Arc<Tree>,
     rows: Arc<RowState>,
+    blocks: BlockFilterLoad,
     replaced_logs: Vec<SegmentId>,
     purger: Arc<dyn PeerPurger>,
 }
@@ -206,10 +212,16 @@ pub struct PublishedActivation {
 impl PublishedActivation {
     /// Every earlier owner must be revoked. `clock_ms` is the highest namespace clock that they revealed.
     pub fn start_namespace(self, clock_ms: u64) -> Arc<Namespace> {
-        let Self { engine, head, tree, rows, replaced_logs, purger } = self;
+        let Self { engine, head, tree, rows, blocks, replaced_logs, purger } = self;
         let id = head.manifest.namespace as NamespaceId;
-        let namespace =
-            Arc::new(Namespace::new(engine.clone(), head.clone(), rows, tree.clone(), clock_ms));
+        let namespace = Arc::new(Namespace::new(
+            engine.clone(),
+            head.clone(),
+            rows,
+            tree.clone(),
+            clock_ms,
+            blocks.filter.clone(),
+        ));
         namespace.record_publication(&head.manifest, tree, Vec::new(), Vec::new(), &replaced_logs);
         let mut namespaces = engine.namespaces.lock();
         engine.tree_context.disk_cache.set_owned_epoch(id, Some(head.manifest.epoch));
@@ -217,6 +229,10 @@ impl PublishedActivation {
         drop(namespaces);
         namespace.start_commits(head);
         namespace.start_maintenance(purger);
+        namespace.spawn_task(
+            TaskClass::Control,
+            namespace.clone().maintain_block_filter(blocks).map(drop),
+        );
         namespace
     }
 }

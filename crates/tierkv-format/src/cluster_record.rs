@@ -1,5 +1,7 @@
 //! The cluster record. See `crates/tierkv-format/formats/manifest.md`.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 
 use crate::envelope::Envelope;
@@ -33,7 +35,7 @@ pub struct ClusterRecord {
 }
 
 /// The settings of one revision of the cluster record.
-#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
+#[derive(Clone, PartialEq, Eq, prost::Message)]
 pub struct SettingsRevision {
     #[prost(uint64, tag = "1")]
     pub revision: u64,
@@ -42,7 +44,7 @@ pub struct SettingsRevision {
 }
 
 /// The settings on which promises depend. `None` means that nobody has chosen a value.
-#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
+#[derive(Clone, PartialEq, Eq, prost::Message)]
 pub struct StoredSettings {
     #[prost(uint64, optional, tag = "1")]
     pub erasure_deadline_ms: Option<u64>,
@@ -52,21 +54,42 @@ pub struct StoredSettings {
     pub max_clock_skew_ms: Option<u64>,
     #[prost(uint64, optional, tag = "40")]
     pub ledger_retention_ms: Option<u64>,
+    /// `u64::MAX` means forever.
+    #[prost(uint64, optional, tag = "41")]
+    pub erase_block_ms: Option<u64>,
+    #[prost(message, optional, tag = "42")]
+    pub erase_prefixes: Option<KeyPrefixes>,
+}
+
+/// A set of key prefixes, in order.
+#[derive(Clone, PartialEq, Eq, prost::Message)]
+pub struct KeyPrefixes {
+    #[prost(string, repeated, tag = "1")]
+    pub prefixes: Vec<String>,
+}
+
+impl FromIterator<String> for KeyPrefixes {
+    fn from_iter<I: IntoIterator<Item = String>>(prefixes: I) -> Self {
+        Self { prefixes: Vec::from_iter(BTreeSet::from_iter(prefixes)) }
+    }
 }
 
 impl StoredSettings {
     /// Returns these settings, with `other` supplying the missing ones.
-    pub fn or(self, other: Self) -> Self {
+    pub fn or(&self, other: &Self) -> Self {
         Self {
             erasure_deadline_ms: self.erasure_deadline_ms.or(other.erasure_deadline_ms),
             request_id_retention_ms: self.request_id_retention_ms.or(other.request_id_retention_ms),
             max_clock_skew_ms: self.max_clock_skew_ms.or(other.max_clock_skew_ms),
             ledger_retention_ms: self.ledger_retention_ms.or(other.ledger_retention_ms),
+            erase_block_ms: self.erase_block_ms.or(other.erase_block_ms),
+            erase_prefixes: self.erase_prefixes.as_ref().or(other.erase_prefixes.as_ref()).cloned(),
         }
     }
 
     /// Returns the settings that keep the promises of both `self` and `other`.
-    pub fn select_stricter(self, other: Self) -> Self {
+    pub fn select_stricter(&self, other: &Self) -> Self {
+        let prefix_sets = self.erase_prefixes.iter().chain(&other.erase_prefixes).cloned();
         let deadlines = [self.erasure_deadline_ms, other.erasure_deadline_ms];
         Self {
             erasure_deadline_ms: deadlines.into_iter().flatten().min(),
@@ -75,6 +98,9 @@ impl StoredSettings {
                 .max(other.request_id_retention_ms),
             max_clock_skew_ms: self.max_clock_skew_ms.max(other.max_clock_skew_ms),
             ledger_retention_ms: self.ledger_retention_ms.max(other.ledger_retention_ms),
+            erase_block_ms: self.erase_block_ms.max(other.erase_block_ms),
+            erase_prefixes: prefix_sets
+                .reduce(|left, right| left.prefixes.into_iter().chain(right.prefixes).collect()),
         }
     }
 }
@@ -120,7 +146,7 @@ impl ClusterRecord {
     }
 
     pub fn get_settings_revision(&self) -> SettingsRevision {
-        SettingsRevision { revision: self.revision, settings: self.settings }
+        SettingsRevision { revision: self.revision, settings: self.settings.clone() }
     }
 
     /// Records that this revision descends from `earlier`. Format version 1 stores no settings.
@@ -133,12 +159,12 @@ impl ClusterRecord {
     }
 
     /// Returns whether this record is older than `other`, or had other settings at that revision number.
-    pub fn lacks_revision(&self, other: SettingsRevision) -> bool {
+    pub fn lacks_revision(&self, other: &SettingsRevision) -> bool {
         let current = self.get_settings_revision();
         let revisions = || self.earlier_revisions.iter().chain([&current]);
         self.revision < other.revision
             || (revisions().any(|each| each.revision == other.revision)
-                && revisions().all(|each| *each != other))
+                && revisions().all(|each| each != other))
     }
 
     pub fn to_bytes(&self) -> Bytes {
@@ -152,7 +178,8 @@ impl ClusterRecord {
             feature_bits: self.features.to_bits(),
             ledger_key_fingerprint: self.ledger_key_fingerprint,
             earlier_revisions: self.earlier_revisions.clone(),
-            settings: Some(self.settings).filter(|settings| *settings != StoredSettings::default()),
+            settings: Some(self.settings.clone())
+                .filter(|settings| *settings != StoredSettings::default()),
         };
         self.features.encode_object(CLUSTER_RECORD, &stored)
     }

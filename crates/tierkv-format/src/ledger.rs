@@ -7,6 +7,7 @@ use std::ops::Range;
 use bytes::Buf;
 use serde::Serialize;
 
+use crate::erase_index::KeyDigest;
 use crate::error::FormatError;
 use crate::history::Branch;
 use crate::key::{Key, Position, make_position};
@@ -64,6 +65,12 @@ pub struct EntryKey {
 }
 
 impl EntryKey {
+    #[inline]
+    pub fn get_digest(&self) -> KeyDigest {
+        let [digest @ .., _tag] = self.bytes;
+        digest
+    }
+
     pub fn view(&self) -> Key<'_> {
         Key { position: self.position, bytes: &self.bytes }
     }
@@ -181,6 +188,12 @@ impl LedgerEntry {
         )
     }
 
+    /// Returns the time from which the block of this ERASE counts, or `u64::MAX` if it is not known yet.
+    /// The receipt's time can be far too early: in an outage, or while the clocks disagree.
+    pub fn get_block_time_ms(self) -> u64 {
+        self.visible_ms.unwrap_or(u64::MAX)
+    }
+
     /// Returns whether this is the entry of a write that no import needs.
     pub fn is_obsolete_write(self, key: Key<'_>, retention: Retention) -> bool {
         Deletion::Write.is_kind_of(key) && self.batch < retention.first_tracked_batch
@@ -254,6 +267,16 @@ pub struct LedgerInfo {
     /// Oldest first. An owner of an earlier release drops them, and so ends those imports.
     #[prost(message, repeated, tag = "11")]
     pub tracked_imports: Vec<TrackedImport>,
+    /// Every entry of ERASE through this position has a copy in the erase index (B4).
+    #[prost(fixed64, optional, tag = "30")]
+    pub indexed_position: Option<Position>,
+}
+
+impl LedgerInfo {
+    /// Returns `indexed_position`, unless a repair may have dropped copies.
+    pub fn get_indexed_position(&self) -> Option<Position> {
+        self.floor_ms.and(self.indexed_position)
+    }
 }
 
 /// An import during which each write adds a [`Deletion::Write`] entry (L9).

@@ -7,6 +7,7 @@ pub mod cluster_record;
 pub mod collection;
 pub mod edit;
 pub mod envelope;
+pub mod erase_index;
 pub mod error;
 pub mod features;
 pub mod hash;
@@ -27,7 +28,7 @@ pub mod stream;
 pub mod tree_manifest;
 
 pub use checksum::compute_checksum;
-pub use cluster_record::{ClusterRecord, SettingsRevision, StoredSettings};
+pub use cluster_record::{ClusterRecord, KeyPrefixes, SettingsRevision, StoredSettings};
 pub use error::FormatError;
 pub use features::{Feature, FeatureSet};
 pub use id::{SegmentId, SegmentKind, StreamId};

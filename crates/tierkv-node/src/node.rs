@@ -59,6 +59,8 @@ impl NodeConfig {
                 write_queue_bytes: budget.write_queue_bytes,
                 read_memory_bytes: budget.read_bytes,
                 memtable_memory_bytes: budget.memtable_bytes,
+                // It is mostly unused, so it has no share: the row cache shrinks as it grows.
+                block_filter_bytes: budget.limit_bytes / 25,
                 memtable_bytes: engine.memtable_bytes.min(budget.memtable_bytes / 4),
                 ..engine
             },

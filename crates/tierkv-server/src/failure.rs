@@ -47,10 +47,11 @@ pub(crate) enum Failure {
     ExpiredId,
     Invalid(String),
     LostDeletes(String),
+    Erased,
 }
 
 /// The labels of the error counters.
-pub(crate) const FAILURE_CODES: [&str; 10] = [
+pub(crate) const FAILURE_CODES: [&str; 11] = [
     "MOVED",
     "TRYAGAIN",
     "UNAVAILABLE",
@@ -61,6 +62,7 @@ pub(crate) const FAILURE_CODES: [&str; 10] = [
     "EXPIREDID",
     "ERR",
     "LOSTDELETES",
+    "ERASED",
 ];
 
 impl Failure {
@@ -96,6 +98,7 @@ impl Failure {
             Self::UsedId | Self::ExpiredId => 7,
             Self::Invalid(_) => 8,
             Self::LostDeletes(_) => 9,
+            Self::Erased => 10,
         }
     }
 
@@ -125,6 +128,7 @@ impl Failure {
                 }
                 Self::StaleConnection => "this connection predates a failover; reconnect",
                 Self::Corrupt(reason) | Self::Invalid(reason) | Self::LostDeletes(reason) => reason,
+                Self::Erased => return write!(formatter, "{}", tierkv_engine::WriteError::Erased),
                 Self::WriteQueueFull => "the write queue is full; the write was not applied",
                 Self::ClientBuffersFull => {
                     "the client buffer limit is reached; the command was not applied"

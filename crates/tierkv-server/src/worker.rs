@@ -222,6 +222,7 @@ impl Worker {
                 Failure::Redirect(self.find_redirect(guard.get_namespace().get_id()).await)
             }
             WriteError::QueueFull => Failure::WriteQueueFull,
+            WriteError::Erased => Failure::Erased,
             WriteError::Read(error) => self.convert_read_error(guard, error).await,
             WriteError::Indeterminate => {
                 Failure::Indeterminate("ownership was lost during the commit")

@@ -80,7 +80,7 @@ impl Tree {
 
     /// Returns the last position of a page that reads about `byte_limit` bytes of `run`, in one GET.
     /// Without a deadline, a page of small segments takes one round of concurrent GETs.
-    async fn find_page_end(
+    pub(crate) async fn find_page_end(
         &self,
         run: &Run,
         from: Position,

@@ -19,6 +19,12 @@ fn run_check(options: &str) {
 #[test]
 #[ignore = "runs a cluster for 80 s"]
 fn history_under_faults_keeps_the_promises() {
+    run_check("--nodes 4 --duration 40s --erasure-deadline 20s --erase-block 0s");
+}
+
+#[test]
+#[ignore = "runs a cluster for 80 s"]
+fn history_under_faults_keeps_the_promises_with_erase_blocks() {
     run_check("--nodes 4 --duration 40s --erasure-deadline 20s");
 }
 

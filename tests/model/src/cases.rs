@@ -170,6 +170,11 @@ pub fn list_cases() -> Vec<Case> {
         crate::tracked_imports::DEFECTS,
     ));
     cases.extend(list_small_cases("ingest", crate::ingest::Ingest, crate::ingest::DEFECTS));
+    cases.extend(list_small_cases(
+        "erase blocks",
+        crate::erase_blocks::EraseBlocks,
+        crate::erase_blocks::DEFECTS,
+    ));
     cases.extend(list_small_cases("receipts", crate::receipts::Receipts, crate::receipts::DEFECTS));
     cases.extend(list_small_cases("runs", runs::Runs, {
         use runs::Defect::*;

@@ -14,6 +14,7 @@ mod coverage;
 mod damage;
 mod edits;
 mod entry_reads;
+mod erase_blocks;
 mod following_logs;
 mod forwarding;
 mod identity;

@@ -193,6 +193,7 @@ impl Client {
             Some("") => "reply.success",
             Some("EXPIREDID") if error.contains("already ran") => "reply.applied",
             Some("CORRUPT") => "reply.corrupt",
+            Some("ERASED") => "reply.erased",
             Some("EXPIREDID") => "reply.expired_id",
             Some("INDETERMINATE") => "reply.indeterminate",
             Some("NOWATCH") => "reply.no_watch",

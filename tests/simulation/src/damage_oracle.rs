@@ -6,10 +6,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tierkv_format::key::get_slot_positions;
+use tierkv_format::ledger::LedgerKey;
 use tierkv_format::stream::StreamLogFooter;
 use tierkv_format::{
     Manifest, NamespaceId, Position, RunIndex, SegmentId, SegmentInfo, SegmentKind,
 };
+use tierkv_history::Operation;
 
 use crate::request::{KeyKind, Request, get_key_name};
 use crate::world::World;
@@ -105,6 +107,10 @@ impl DamageOracle {
         }
         // The record of a request ID is in the slot of its key.
         read_ranges.extend(request.id.map(|_| get_slot_positions(key.get_slot()..=key.get_slot())));
+        if world.parameters.has_erase_blocks() && request.operation != Operation::Read {
+            let position = LedgerKey::from_secret(&world.record.secret).compute_row_position(key);
+            read_ranges.push(position..=position);
+        }
         self.allows_corrupt_in(world, &read_ranges, start_us)
     }
 

@@ -38,6 +38,9 @@ struct Arguments {
     /// Runs bulk ingests in every seed, instead of one in five.
     #[arg(long)]
     ingests: bool,
+    /// Uses the default `erase_block` instead of 0s.
+    #[arg(long)]
+    erase_blocks: bool,
     /// Runs each seed twice, and fails if the runs differ.
     #[arg(long)]
     replay: bool,
@@ -86,6 +89,9 @@ fn main() -> ExitCode {
         let mut parameters = Parameters::draw(seed);
         parameters.fault_kinds = arguments.faults.clone().unwrap_or(parameters.fault_kinds);
         parameters.has_ingests |= arguments.ingests;
+        if arguments.erase_blocks {
+            parameters = parameters.with_erase_blocks(seed);
+        }
         run_scenario(seed, parameters, bug, run_random_scenario)
     };
     let (next_seed, end_seed) =

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use tierkv_cluster::ClusterConfig;
-use tierkv_engine::CommitMode;
+use tierkv_engine::{ClusterSettings, CommitMode};
 use tierkv_format::Compression;
 use tierkv_node::memory::{MemoryBudget, MemoryOverrides};
 use tierkv_node::node::NodeConfig;
@@ -94,6 +94,8 @@ impl Parameters {
             .expect("the default pools fit 8 GiB");
         let mut node = NodeConfig::new(ClusterConfig::new("", "", get_peer_address(0)), &budget);
         node.engine.late_upload_window = Duration::ZERO;
+        // The random clients write their keys again after ERASE; see `with_erase_blocks`.
+        node.engine.default_settings.erase_block = Duration::ZERO;
         // The search for markers reads uncompressed bytes.
         node.tree.compression = Compression::None;
         node.engine.max_merge_delay = Duration::ZERO;
@@ -204,6 +206,19 @@ impl Parameters {
             epilogue,
             ..parameters
         }
+    }
+
+    /// Selects the default `erase_block`. In one seed of four, the blocked keys exceed their memory.
+    pub fn with_erase_blocks(mut self, seed: u64) -> Self {
+        self.node.engine.default_settings.erase_block = ClusterSettings::default().erase_block;
+        if seed % 4 == 1 {
+            self.node.engine.block_filter_bytes = 100;
+        }
+        self
+    }
+
+    pub fn has_erase_blocks(&self) -> bool {
+        !self.node.engine.default_settings.erase_block.is_zero()
     }
 
     pub fn create_node_config(&self, index: usize) -> NodeConfig {

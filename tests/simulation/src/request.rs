@@ -97,6 +97,12 @@ impl Request {
             }
             (Delete, Kind::Pair) => format!("{delete} {name} {name}b"),
             (Delete, _) => format!("{delete} {name}"),
+            // The block of one key must refuse the whole write of a pair.
+            (Erase, Kind::Pair) => {
+                return create_transaction(&[format!("ERASE {name}"), format!("DEL {name}b")]);
+            }
+            (Erase, _) => format!("ERASE {name}"),
+            (Unblock, _) => format!("TIERKV UNBLOCK {name}"),
             (Increment, _) => format!("INCR {name}"),
         };
         vec![once.map_or(command.clone(), |once| format!("{once} {command}"))]
@@ -109,6 +115,11 @@ impl Request {
             return Some(Outcome::Completed(response.unwrap_or(Response::Invalid)));
         };
         match error.split(' ').next()? {
+            "ERASED" => Some(Outcome::Completed(Response::Erased)),
+            // The earlier attempt may have got ERASED, so this proves no write.
+            _ if parameters.has_erase_blocks() && error.contains("already ran") => {
+                self.id.map(|_| Outcome::Refused)
+            }
             "MOVED" | "TRYAGAIN" | "OOM" | "UNAVAILABLE" | "CORRUPT" | "EXECABORT" => {
                 Some(Outcome::Refused)
             }
@@ -132,7 +143,10 @@ impl Request {
             }
             (Read | Swap { .. }, _) => Response::Value(self.decode_value(parameters, reply)?),
             (Write { .. } | WriteExpiring { .. }, _) if *reply != Reply::Null => Response::Done,
-            (WriteIfAbsent { .. }, Reply::Integer(flag @ 0..=1)) => Response::Flag(*flag == 1),
+            (Erase, Reply::Text(_) | Reply::Array(_)) => Response::Done,
+            (WriteIfAbsent { .. } | Unblock, Reply::Integer(flag @ 0..=1)) => {
+                Response::Flag(*flag == 1)
+            }
             (CompareAndSwap { .. }, _) => Response::Flag(*reply != Reply::Null),
             (Delete, Reply::Text(_)) if self.is_alternative => Response::Done,
             (Delete, Reply::Integer(count)) if [0, key_count].contains(count) => {

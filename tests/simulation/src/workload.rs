@@ -130,6 +130,8 @@ impl Workload {
         let Client { world, random, .. } = &mut self.client;
         let (kind, value) = (KeyKind::from_key(key), world.take_timestamp_us());
         let operation = match (random.draw(0..20), kind) {
+            (5..7, _) if world.parameters.has_erase_blocks() => Operation::Erase,
+            (7, _) if world.parameters.has_erase_blocks() => Operation::Unblock,
             (0..8, _) => Operation::Read,
             (8..19, KeyKind::Counter) => Operation::Increment,
             (8..10, KeyKind::String | KeyKind::Pair) => Operation::WriteIfAbsent { value },
@@ -141,12 +143,15 @@ impl Workload {
             (8..17, _) => Operation::Write { value },
             _ => Operation::Delete,
         };
-        let can_have_id = !matches!(operation, Operation::Read | Operation::Swap { .. });
+        let can_have_id =
+            !matches!(operation, Operation::Read | Operation::Swap { .. } | Operation::Unblock);
         let id = (can_have_id && random.draw_flag(0.4)).then(|| {
             let unix_ms = random.draw_flag(0.5).then(|| world.env.get_unix_ms());
             RequestId { number: value, unix_ms }
         });
-        Request { key, operation, id, is_alternative: random.draw_flag(0.3) }
+        let has_alternative =
+            operation != Operation::Delete || !world.parameters.has_erase_blocks();
+        Request { key, operation, id, is_alternative: random.draw_flag(0.3) && has_alternative }
     }
 
     /// Acts as a declared library that reconnects after its `WATCH`, and does not tell the program.

@@ -84,6 +84,9 @@ pub struct Args {
     /// Number of namespaces [default: 3 per node]
     #[arg(long, help_heading = "Own cluster")]
     pub namespaces: Option<u16>,
+    /// The cluster's erase_block: 0s, or at least a day [default: 7d]
+    #[arg(long, value_name = "DURATION", help_heading = "Own cluster")]
+    pub erase_block: Option<String>,
     /// First port to try; PORT+1000 and PORT+2000 are used too [default: random]
     #[arg(long, value_parser = value_parser!(u16).range(1024..60000), help_heading = "Own cluster")]
     pub port: Option<u16>,

@@ -170,7 +170,7 @@ fn limit_indeterminate_calls(calls: &mut [Call<'_>]) {
         matches!(
             call.operation,
             Operation::Write { .. } | Operation::Swap { .. } | Operation::Increment
-        )
+        ) && call.response != Response::Erased
     };
     // `earliest_acknowledgements[index]` covers `calls[index..]`.
     let mut earliest_acknowledgements = vec![NEVER; calls.len() + 1];

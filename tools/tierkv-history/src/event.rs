@@ -21,8 +21,12 @@ pub enum Operation {
     Swap { value: u64 },
     /// WATCH, a read that returned `expected`, then MULTI, SET, EXEC. Responds with `Flag`; it may always abort.
     CompareAndSwap { expected: Option<u64>, value: u64 },
-    /// DEL responds with `Flag` (whether the key existed), ERASE with `Done`.
+    /// DEL responds with `Flag` (whether the key existed), ERASE under an `erase_block` of 0s with `Done`.
     Delete,
+    /// ERASE with a block that outlasts the history. Responds with `Done`.
+    Erase,
+    /// TIERKV UNBLOCK. Responds with `Flag` (whether the key was blocked).
+    Unblock,
     /// INCR. Responds with the new `Value`.
     Increment,
 }
@@ -35,7 +39,7 @@ impl Operation {
             | Self::WriteIfAbsent { value }
             | Self::Swap { value }
             | Self::CompareAndSwap { value, .. } => Some(value),
-            Self::Read | Self::Delete | Self::Increment => None,
+            Self::Read | Self::Delete | Self::Erase | Self::Unblock | Self::Increment => None,
         }
     }
 }
@@ -46,6 +50,8 @@ pub enum Response {
     Done,
     Value(Option<u64>),
     Flag(bool),
+    /// `ERASED`: the write would have stored a value under a blocked key.
+    Erased,
     /// Damaged bytes, another key's value, or keys of one transaction that differ. Always a violation.
     Invalid,
 }

@@ -16,6 +16,8 @@ use crate::event::{Event, Operation, Response};
 use crate::violation::ViolationKind;
 
 type State = Option<u64>;
+/// The key is absent, and refuses every value.
+const BLOCKED: State = Some(UNOBSERVED_VALUE - 1);
 /// Sorted indexes of calls.
 type CallSet = SmallVec<[u32; 6]>;
 
@@ -64,7 +66,24 @@ impl ConfigurationSet {
 
 /// Returns the next state, or `None` if `call` cannot have responded as it did in `state`.
 fn apply_call(call: &Call<'_>, state: State) -> Option<State> {
-    let (next_state, response) = match call.operation {
+    if state != BLOCKED {
+        return apply_unblocked_call(call.operation, call.response, state);
+    }
+    let stores_value = apply_unblocked_call(call.operation, Response::Done, None)
+        .is_some_and(|next_state| next_state.is_some() && next_state != BLOCKED);
+    match (call.operation, call.response) {
+        (Operation::Unblock, Response::Done | Response::Flag(true)) => Some(None),
+        (Operation::Unblock, _) => None,
+        (_, Response::Erased) => stores_value.then_some(BLOCKED),
+        (operation, response) => {
+            matches!(apply_unblocked_call(operation, response, None)?, None | BLOCKED)
+                .then_some(BLOCKED)
+        }
+    }
+}
+
+fn apply_unblocked_call(operation: Operation, actual: Response, state: State) -> Option<State> {
+    let (next_state, response) = match operation {
         Operation::Read => (state, Response::Value(state)),
         Operation::Write { value } | Operation::WriteExpiring { value, .. } => {
             (Some(value), Response::Done)
@@ -74,22 +93,25 @@ fn apply_call(call: &Call<'_>, state: State) -> Option<State> {
         }
         Operation::Swap { value } => (Some(value), Response::Value(state)),
         Operation::CompareAndSwap { expected, value }
-            if state == expected && !is_read_only(call) =>
+            if state == expected && actual != Response::Flag(false) =>
         {
             (Some(value), Response::Flag(true))
         }
         Operation::CompareAndSwap { .. } => (state, Response::Flag(false)),
         Operation::Delete => (None, Response::Flag(state.is_some())),
+        Operation::Erase => (BLOCKED, Response::Done),
+        Operation::Unblock => (state, Response::Flag(false)),
         Operation::Increment => {
             let sum = Some(state.unwrap_or(0) + 1);
             (sum, Response::Value(sum))
         }
     };
-    (call.response == Response::Done || call.response == response).then_some(next_state)
+    (actual == Response::Done || actual == response).then_some(next_state)
 }
 
 fn is_read_only(call: &Call<'_>) -> bool {
-    call.operation == Operation::Read || call.response == Response::Flag(false)
+    call.operation == Operation::Read
+        || matches!(call.response, Response::Flag(false) | Response::Erased)
 }
 
 fn insert_sorted(set: &mut CallSet, index: u32) {
@@ -195,7 +217,9 @@ impl Search<'_> {
         comparison_count: &mut usize,
     ) -> Result<Vec<Configuration>, ViolationKind> {
         let call = self.get_call(index);
-        let was_absent = configurations.iter().all(|configuration| configuration.state.is_none());
+        let was_absent = configurations
+            .iter()
+            .all(|configuration| matches!(configuration.state, None | BLOCKED));
         let (mut visited, mut results) = (ConfigurationSet::default(), ConfigurationSet::default());
         let mut queue = VecDeque::from(configurations);
         let mut visited_count = 0;

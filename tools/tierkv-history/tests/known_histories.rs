@@ -220,3 +220,20 @@ fn search_with_few_configurations_and_many_comparisons_is_inconclusive() {
     let violations = check_history(&create_expiring_history(3, 1_000_000), &options);
     assert_eq!(violations[0].kind, Inconclusive);
 }
+
+#[test]
+fn write_gets_erased_only_between_an_erase_and_its_unblock() {
+    let (erase, unblock) = (run_at(0, Erase, DONE), run_at(10, Unblock, Completed(Flag(true))));
+    let delete = run_at(10, Delete, Completed(Flag(false)));
+    for (second_event, outcome, is_valid) in [
+        (&delete, Completed(Erased), true),
+        (&delete, DONE, false),
+        (&unblock, Completed(Erased), false),
+        (&unblock, DONE, true),
+    ] {
+        let history = [erase.clone(), second_event.clone(), write_at(20, 1, outcome)];
+        assert_eq!(get_verdict(&history).is_none(), is_valid, "{history:?}");
+    }
+    let history = [erase, write_at(10, 1, Unanswered), read_at(20, 1)];
+    assert_eq!(get_verdict(&history), Some(Resurrection));
+}

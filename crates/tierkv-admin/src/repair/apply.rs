@@ -80,7 +80,8 @@ impl Admin {
         // The deletes that got that time must precede the source time of every later export.
         if has_future_time {
             let lead = Duration::from_millis(MAX_CLOCK_LEAD_MS + STORE_CLOCK_TOLERANCE_MS);
-            tokio::time::sleep(lead + plan.settings.max_clock_skew).await;
+            let settings = tierkv_engine::ClusterSettings::default().apply_stored(&plan.settings);
+            tokio::time::sleep(lead + settings.max_clock_skew).await;
         }
         ensure!(
             unfinished_namespaces.is_empty(),

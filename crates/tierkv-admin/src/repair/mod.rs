@@ -293,7 +293,7 @@ impl NamespacePlan {
 pub struct RepairPlan {
     options: RepairOptions,
     /// Those of the stored cluster record, which a restore replaces too.
-    settings: ClusterSettings,
+    settings: tierkv_format::StoredSettings,
     lost_cluster_records: Vec<&'static str>,
     lost_streams: BTreeMap<StreamId, ManifestPair<StreamManifest>>,
     /// Empty unless a namespace is rolled back.
@@ -348,9 +348,7 @@ impl fmt::Display for RepairPlan {
             }
         }
         if self.options.accepts_rollback {
-            let values = self.settings.list_values();
-            let values =
-                values.map(|(name, value)| format!("{name} {}", humantime::format_duration(value)));
+            let values = ClusterSettings::list_stored_values(&self.settings);
             writeln!(
                 formatter,
                 "the cluster record has {}: repeat each `configure`, `upgrade` and `ledger-key` since the copy",
@@ -512,7 +510,7 @@ impl Admin {
         let lost_cluster_records = self.list_lost_records().await?;
         let plan = RepairPlan {
             options,
-            settings: ClusterSettings::default().apply_stored(self.cluster_record.settings),
+            settings: self.cluster_record.settings.clone(),
             lost_cluster_records,
             lost_streams,
             streams_with_data,

@@ -151,6 +151,7 @@ impl Bucket {
             gc_grace: self.gc_grace.into(),
             max_merge_delay: std::time::Duration::ZERO,
             default_settings: ClusterSettings {
+                erase_block: std::time::Duration::ZERO,
                 erasure_deadline: self.erasure_deadline,
                 ..Default::default()
             },
@@ -234,7 +235,7 @@ impl NamedProcess {
         key_ms: Option<u64>,
     ) -> Ticket {
         self.submit_request(key, move |transaction, key| {
-            match value {
+            match &value {
                 Some(value) => {
                     let expiry = Expiry { key_ms, ..Expiry::NEVER };
                     transaction.put(key, RecordKind::String, expiry, value.as_bytes())
@@ -271,7 +272,7 @@ impl NamedProcess {
     fn submit_request(
         &self,
         key: &str,
-        evaluate: impl FnOnce(&mut Transaction, Key<'_>) -> Vec<u8> + Send + 'static,
+        evaluate: impl Fn(&mut Transaction, Key<'_>) -> Vec<u8> + Send + 'static,
     ) -> Ticket {
         self.namespace.submit(self.create_request(key, evaluate))
     }
@@ -279,7 +280,7 @@ impl NamedProcess {
     fn create_request(
         &self,
         key: &str,
-        evaluate: impl FnOnce(&mut Transaction, Key<'_>) -> Vec<u8> + Send + 'static,
+        evaluate: impl Fn(&mut Transaction, Key<'_>) -> Vec<u8> + Send + 'static,
     ) -> WriteRequest {
         let key = self.hasher.hash_key(key.as_bytes()).to_owned_key();
         WriteRequest {

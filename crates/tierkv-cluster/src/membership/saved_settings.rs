@@ -39,13 +39,13 @@ impl SavedSettings {
         if !record.features.contains(Feature::ClusterSettings) {
             return Ok(());
         }
-        let (saved, mut record) = (self.saved, record.clone());
-        if saved != SettingsRevision::default() && record.lacks_revision(saved) {
+        let (saved, mut record) = (&self.saved, record.clone());
+        if *saved != SettingsRevision::default() && record.lacks_revision(saved) {
             let restore = |stored: &mut ClusterRecord| {
                 if stored.is_same_cluster(&record) && stored.lacks_revision(saved) {
-                    stored.settings = stored.settings.select_stricter(saved.settings);
+                    stored.settings = stored.settings.select_stricter(&saved.settings);
                     stored.revision = stored.revision.max(saved.revision);
-                    stored.add_earlier_revision(saved);
+                    stored.add_earlier_revision(saved.clone());
                 }
             };
             record = update_cluster_record(engine.get_env(), engine.get_store(), restore).await?;
@@ -56,7 +56,7 @@ impl SavedSettings {
             );
         }
         let current = record.get_settings_revision();
-        if current != saved && current.settings != StoredSettings::default() {
+        if current != *saved && current.settings != StoredSettings::default() {
             match self.directory.write_state(&self.state_name, &current.encode_to_vec()).await {
                 Ok(()) => self.saved = current,
                 Err(error) => tracing::debug!(%error, "cannot save the cluster-wide settings"),

@@ -116,11 +116,11 @@ async fn check_node_support(
 }
 
 /// Replaces each value of `requested` by its default, if that is stricter.
-fn restrict_to_defaults(requested: StoredSettings) -> StoredSettings {
+fn restrict_to_defaults(requested: &StoredSettings) -> StoredSettings {
     let defaults = ClusterSettings::default();
     let get_default_ms =
         |value: Option<u64>, default: Duration| value.and(Some(default.as_millis() as u64));
-    requested.select_stricter(StoredSettings {
+    requested.select_stricter(&StoredSettings {
         erasure_deadline_ms: get_default_ms(
             requested.erasure_deadline_ms,
             defaults.erasure_deadline,
@@ -134,6 +134,8 @@ fn restrict_to_defaults(requested: StoredSettings) -> StoredSettings {
             requested.ledger_retention_ms,
             defaults.ledger_retention,
         ),
+        erase_block_ms: get_default_ms(requested.erase_block_ms, defaults.erase_block),
+        erase_prefixes: None,
     })
 }
 
@@ -148,24 +150,27 @@ pub(crate) async fn store_requested_settings(
         return Ok(());
     }
     // A missing value stands for its default, except that an upgrade keeps the values that are in use.
-    let initial_settings =
-        match engine.get_cluster_record().features.contains(Feature::ClusterSettings) {
-            true => restrict_to_defaults(*requested),
-            false => *requested,
-        };
+    let features = engine.get_cluster_record().features;
+    let mut initial_settings = match features.contains(Feature::ClusterSettings) {
+        true => restrict_to_defaults(requested),
+        false => requested.clone(),
+    };
+    if !features.contains(Feature::EraseBlocks) {
+        initial_settings.erase_block_ms = requested.erase_block_ms;
+    }
     let select_settings =
-        |stored: StoredSettings| stored.or(initial_settings).select_stricter(*requested);
-    let settings = select_settings(record.settings);
+        |stored: &StoredSettings| stored.or(&initial_settings).select_stricter(requested);
+    let settings = select_settings(&record.settings);
     if settings != record.settings {
         let tighten = |stored: &mut ClusterRecord| {
             if stored.is_same_cluster(record) {
-                stored.settings = select_settings(stored.settings);
+                stored.settings = select_settings(&stored.settings);
             }
         };
         let record = update_cluster_record(engine.get_env(), engine.get_store(), tighten).await?;
         engine.adopt_cluster_record(&record)?;
     }
-    if requested.or(settings) != settings {
+    if requested.or(&settings) != settings {
         tracing::warn!(
             ?requested,
             stored = ?settings,

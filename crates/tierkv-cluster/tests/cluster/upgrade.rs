@@ -146,7 +146,7 @@ async fn setting_of_a_node_does_not_relax_a_default() {
         config.requested_settings.ledger_retention_ms = Some(DAY_MS);
     };
     cluster.engine_config.default_settings =
-        ClusterSettings::default().apply_stored(cluster.create_config(0).requested_settings);
+        ClusterSettings::default().apply_stored(&cluster.create_config(0).requested_settings);
     cluster.start_node(0).await;
     assert_eq!(cluster.get_node(0).engine.get_settings(), ClusterSettings::default());
 }

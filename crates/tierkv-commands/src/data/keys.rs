@@ -61,6 +61,7 @@ pub(crate) fn delete_keys(
     existing_keys.sort_unstable();
     existing_keys.dedup();
     existing_keys.iter().for_each(|key| context.keyspace.delete(key));
+    context.arguments.skip(1).iter().for_each(|key| context.keyspace.apply_erase_prefixes(key));
     writer.write_integer(existing_keys.len() as i64);
     Ok(())
 }

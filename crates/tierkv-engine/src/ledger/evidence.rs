@@ -3,12 +3,13 @@
 use futures::future::join3;
 use tierkv_format::ledger::{Deletion, LedgerEntry};
 use tierkv_format::receipt::ReceiptSigner;
-use tierkv_format::{Key, Record, RecordKind};
+use tierkv_format::{Key, Record};
 use tokio::time::Instant;
 
 use super::{Ledger, Source};
 use crate::error::ReadError;
 use crate::namespace::Namespace;
+use crate::snapshot::get_live_record;
 
 /// A receipt of format version 1 is a bare time. A smaller number is a mistake, such as the reply of DEL.
 const EARLIEST_UNBOUND_RECEIPT_MS: u64 = 1_000_000_000_000;
@@ -18,7 +19,7 @@ pub enum ErasureState {
     Pending,
     /// Every version from before the ERASE is physically gone, and the key has no later one.
     Complete,
-    /// The earlier versions are gone, but the key has a later one, which may be a restored copy.
+    /// The key has a later version, which may be a restored copy.
     Rewritten,
     /// The stored data does not reflect the ERASE, as after a restore of an older backup.
     Lost,
@@ -71,6 +72,7 @@ impl Namespace {
         let expiry_entry = self.load_stored_record(expiry_key.view(), deadline);
         let cleared_batch = self.get_generation()[0];
         let erased_before_ms = self.get_published().erased_before_ms;
+        let published_clock_ms = self.get_published_clock_ms();
         let record = self.load_stored_record(key, deadline);
         let (ledger, is_cleared) = (
             self.ledger.clone(),
@@ -103,14 +105,13 @@ impl Namespace {
                 (None, Some(_)) => return Ok(ErasureState::UnboundReceipt),
                 (None, None) => return Ok(ErasureState::InvalidReceipt),
             };
-            if erase_ms >= erased_before_ms {
-                return Ok(ErasureState::Pending);
-            }
-            match record.await?.map(|record| record.get_kind()) {
-                None => {}
-                // It hides a later version, whose bytes still exist.
-                Some(RecordKind::Tombstone) => return Ok(ErasureState::Pending),
-                Some(_) => return Ok(ErasureState::Rewritten),
+            match record.await? {
+                Some(record) if get_live_record(&record, published_clock_ms)?.0.is_some() => {
+                    return Ok(ErasureState::Rewritten);
+                }
+                None if erase_ms < erased_before_ms => {}
+                // A tombstone or an expired row hides a version whose bytes still exist.
+                _ => return Ok(ErasureState::Pending),
             }
             // Those bytes also outlast a tombstone that compaction has dropped, and a FLUSHALL.
             for entry in [key_entry, field_entry] {

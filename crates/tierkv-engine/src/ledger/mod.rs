@@ -3,6 +3,8 @@
 //! Entries are ordinary records, written blindly in the batch of their deletion. The manifest holds
 //! only the floor and the time of the last FLUSHALL.
 
+mod block_filter;
+mod block_loader;
 mod evidence;
 mod expiry_entries;
 mod timeline;
@@ -11,11 +13,14 @@ mod tracked_imports;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
+pub(crate) use block_filter::BlockFilter;
+pub(crate) use block_loader::BlockFilterLoad;
 pub use evidence::ErasureState;
 pub use expiry_entries::add_log_expiry_entries;
 use parking_lot::Mutex;
+use tierkv_format::erase_index::EraseIndexRange;
 use tierkv_format::ledger::{LedgerEntry, LedgerInfo, LedgerKey};
-use tierkv_format::{ClusterRecord, Feature, Manifest, Record};
+use tierkv_format::{ClusterRecord, Feature, Manifest, NamespaceId, Position, Record};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_tree::LogContent;
 use timeline::Timeline;
@@ -30,6 +35,8 @@ use crate::namespace::Namespace;
 pub(crate) struct Ledger {
     engine: Arc<Engine>,
     key: LedgerKey,
+    block_filter: Arc<BlockFilter>,
+    index_range: EraseIndexRange,
     /// False until both manifest objects require [`Feature::DeletionLedger`].
     is_recording: AtomicBool,
     /// Whether each write adds an entry (L9). It changes only under the lock of `timeline`.
@@ -76,6 +83,8 @@ impl Engine {
         Some(LedgerInfo {
             floor_ms: Some(0),
             start_ms: clock_ms,
+            indexed_position: (claim.get_features().contains(Feature::EraseBlocks))
+                .then_some(Position::MAX),
             key_fingerprint,
             ..LedgerInfo::default()
         })
@@ -84,7 +93,13 @@ impl Engine {
 
 impl Ledger {
     /// `now_ms` is at or after the last instant at which a former owner served a read.
-    pub fn new(engine: Arc<Engine>, manifest: &Manifest, now_ms: Option<u64>) -> Arc<Self> {
+    pub fn new(
+        engine: Arc<Engine>,
+        manifest: &Manifest,
+        now_ms: Option<u64>,
+        block_filter: Arc<BlockFilter>,
+    ) -> Arc<Self> {
+        let slot_map = engine.get_cluster_record().get_slot_map();
         let key = engine.get_ledger_key();
         let timeline = Timeline::new(manifest, key.get_fingerprint(), now_ms).into();
         let barrier_count = usize::from(manifest.tree.ingest.is_some()).into();
@@ -92,6 +107,8 @@ impl Ledger {
             engine,
             key,
             barrier_count,
+            block_filter,
+            index_range: EraseIndexRange::new(slot_map, manifest.namespace as NamespaceId),
             is_tracking_writes: tracked_imports::has_tracked_import(manifest).into(),
             is_recording: manifest.ledger.is_some().into(),
             timeline,
@@ -106,6 +123,30 @@ impl Ledger {
 
     pub fn get_key(&self) -> &LedgerKey {
         &self.key
+    }
+
+    #[inline]
+    pub fn get_block_filter(&self) -> &BlockFilter {
+        &self.block_filter
+    }
+
+    pub fn get_index_range(&self) -> EraseIndexRange {
+        self.index_range
+    }
+
+    pub fn has_erase_blocks(&self) -> bool {
+        self.engine.get_features().contains(Feature::EraseBlocks)
+    }
+
+    /// See [`Engine::get_block_start_ms`].
+    #[inline]
+    pub fn get_block_start_ms(&self, now_ms: u64) -> Option<u64> {
+        self.engine.get_block_start_ms(now_ms)
+    }
+
+    #[inline]
+    pub fn has_erase_prefix(&self, key: &[u8]) -> bool {
+        self.engine.has_erase_prefix(key)
     }
 
     /// Returns a batch, no older than any entry that a run holds without a time, and a time at which it was visible.
@@ -224,7 +265,10 @@ impl Ledger {
 
 fn write_entry_times(records: &mut [Record], get_visible_ms: impl Fn(u64) -> Option<u64>) {
     for record in records {
-        if let Ok(Some(entry)) = LedgerEntry::from_record(record.view()) {
+        // An entry that TIERKV UNBLOCK rewrote keeps the time of its ERASE.
+        if let Ok(Some(entry @ LedgerEntry { visible_ms: None, .. })) =
+            LedgerEntry::from_record(record.view())
+        {
             *record = LedgerEntry { visible_ms: get_visible_ms(entry.batch), ..entry }
                 .to_record(record.get_key());
         }

@@ -118,6 +118,7 @@ impl Timeline {
             // Entries under another key cannot be found.
             floor_ms: info.floor_ms.filter(|_| info.key_fingerprint == key_fingerprint),
             floor_batch: Some(manifest.get_floor_batch()),
+            indexed_position: info.get_indexed_position(),
             key_fingerprint,
             ..info
         });
@@ -140,6 +141,11 @@ impl Timeline {
             covering_commit,
             flushed_batch: 0,
         }
+    }
+
+    /// Returns `None` while the format has no ledger.
+    pub fn get_info(&mut self) -> Option<&mut LedgerInfo> {
+        self.info.as_mut()
     }
 
     pub fn has_floor(&self) -> bool {

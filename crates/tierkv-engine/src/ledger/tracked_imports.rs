@@ -14,7 +14,7 @@ use super::{Ledger, SourceError};
 use crate::error::EngineError;
 use crate::ingest::IngestError;
 use crate::namespace::Namespace;
-use crate::write::{Transaction, WriteRequest};
+use crate::write::WriteRequest;
 
 /// Limits the size of the manifest. A further import ends the oldest one.
 const MAX_IMPORT_COUNT: usize = 256;
@@ -100,19 +100,10 @@ impl Namespace {
         positions.dedup();
         let submit_entries = |positions: &[Position]| {
             let positions = positions.to_vec();
-            self.submit(WriteRequest {
-                slot: get_position_slot(positions[0]),
-                read_keys: Vec::new(),
-                replaces_records: false,
-                size_bytes: size_of_val(&positions[..]),
-                request_id: None,
-                watches: Vec::new(),
-                imported_fields: Vec::new(),
-                evaluate: Box::new(move |transaction: &mut Transaction| {
-                    transaction.add_write_entries(positions);
-                    Vec::new()
-                }),
-            })
+            let (slot, size_bytes) = (get_position_slot(positions[0]), size_of_val(&positions[..]));
+            self.submit(WriteRequest::for_blind_write(slot, size_bytes, move |transaction| {
+                transaction.add_write_entries(positions.clone())
+            }))
         };
         let mut tickets = Vec::new();
         for positions in

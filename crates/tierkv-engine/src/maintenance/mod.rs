@@ -72,7 +72,7 @@ impl Namespace {
     }
 
     /// Repeats `attempt` with backoff until it succeeds. Fencing cancels the calling task.
-    async fn retry_until_done<T, F>(
+    pub(crate) async fn retry_until_done<T, F>(
         &self,
         operation: &'static str,
         mut attempt: impl FnMut() -> F,
@@ -93,7 +93,12 @@ impl Namespace {
         }
     }
 
-    fn report_error(&self, operation: &'static str, error: &EngineError, attempt_count: u64) {
+    pub(crate) fn report_error(
+        &self,
+        operation: &'static str,
+        error: &EngineError,
+        attempt_count: u64,
+    ) {
         if self.is_serving() {
             self.engine.counters.maintenance_errors_total.inc();
             if attempt_count.is_power_of_two() {

@@ -317,7 +317,9 @@ impl Batch {
             Content::Patched(record, patch) => OwnedRow::from_patched_record(record, &patch),
         };
         let record = row.get_record();
-        if let Ok(Some(entry)) = LedgerEntry::from_record(record) {
+        if let Ok(Some(entry @ LedgerEntry { batch: u64::MAX, .. })) =
+            LedgerEntry::from_record(record)
+        {
             let entry = LedgerEntry { batch: self.number, ..entry };
             row = OwnedRow::from_record(entry.to_record(record.get_key()).view());
         }

@@ -152,7 +152,11 @@ impl Transaction<'_> {
         // The batch sets its number when it takes the record.
         let entry =
             LedgerEntry { batch: u64::MAX, receipt_ms, mirror_id, ..LedgerEntry::default() };
-        self.add_write(entry.to_record(ledger_key.compute_entry_key(key, deletion).view()));
+        let entry_key = ledger_key.compute_entry_key(key, deletion);
+        self.add_write(entry.to_record(entry_key.view()));
+        if deletion == Deletion::Erase {
+            self.add_index_copy(entry_key, entry);
+        }
         true
     }
 
@@ -244,12 +248,25 @@ impl Transaction<'_> {
         self.deletions.mirror_id = None;
     }
 
+    /// Makes the preceding deletion of `key` an ERASE, if the key starts with one of `erase_prefixes`.
+    #[inline]
+    pub fn apply_erase_prefixes(&mut self, key: Key<'_>) {
+        if self.deletions.ledger.has_erase_prefix(key.bytes) {
+            self.erase_key(key);
+        }
+    }
+
+    /// Returns false if the format has no ledger.
+    fn erase_key(&mut self, key: Key<'_>) -> bool {
+        self.put(key, RecordKind::Tombstone, Expiry::NEVER, &[]);
+        self.add_entry(key, Deletion::Erase)
+    }
+
     /// Deletes `keys` with entries that are kept forever, and returns the receipt.
     pub fn erase_keys(&mut self, keys: &[Key<'_>]) -> String {
         let mut has_entries = true;
         for key in keys {
-            self.put(*key, RecordKind::Tombstone, Expiry::NEVER, &[]);
-            has_entries &= self.add_entry(*key, Deletion::Erase);
+            has_entries &= self.erase_key(*key);
         }
         match has_entries {
             true => self.deletions.ledger.create_receipt(self.get_time_ms(), keys),

@@ -1,7 +1,7 @@
 //! Runs the commands of one request against its inputs, and adds their writes to the open batch.
 
 use tierkv_format::request::RequestRecord;
-use tierkv_format::{Feature, Record, RecordKind, RequestId, get_position_slot};
+use tierkv_format::{Feature, OwnedKey, Record, RecordKind, RequestId, get_position_slot};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 
 use super::admission::Admission;
@@ -26,27 +26,31 @@ pub(super) struct Conditions<'a> {
 }
 
 impl Writer {
+    /// Returns `None` after adding to the `read_keys` of `request`, which must then be evaluated again.
     pub(super) fn evaluate_request(
         &self,
         state: &mut WriteState,
-        request: WriteRequest,
+        request: &mut WriteRequest,
         mut inputs: Inputs,
         admission: Admission,
-    ) -> Evaluation {
-        let WriteRequest { slot, request_id, watches, evaluate, .. } = request;
+    ) -> Option<Evaluation> {
+        let WriteRequest { slot, request_id, watches, evaluate, read_keys, .. } = request;
         let conditions =
-            Conditions { slot, request_id: request_id.as_ref(), watches: &watches, admission };
+            Conditions { slot: *slot, request_id: request_id.as_ref(), watches, admission };
         self.context.clock.get_time();
         self.evaluate_commands(state, conditions, &mut inputs, evaluate)
+            .map_err(|missing_keys| read_keys.extend(missing_keys))
+            .ok()
     }
 
+    /// Fails, without any effect, with the keys whose records the check of erase blocks needs as inputs.
     pub(super) fn evaluate_commands(
         &self,
         state: &mut WriteState,
         request: Conditions<'_>,
         inputs: &mut Inputs,
         evaluate: impl FnOnce(&mut Transaction) -> Vec<u8>,
-    ) -> Evaluation {
+    ) -> Result<Evaluation, Vec<OwnedKey>> {
         for Input { record, .. } in inputs.iter() {
             if let Some(expiry_ms) = record.view().get_expiry().get_earliest_ms() {
                 let (batch, visible_batch) =
@@ -64,7 +68,7 @@ impl Writer {
         let now_ms = time.now_ms;
         if let Some(request_id) = request.request_id {
             if is_repeat(&inputs[0]) {
-                return evaluate_repeat(request_id, &inputs[0]);
+                return Ok(evaluate_repeat(request_id, &inputs[0]));
             }
             // The floor is read after the record, which compaction drops only below a published floor.
             let floor_ms = self
@@ -74,15 +78,21 @@ impl Writer {
                 .get_request_floor_ms(now_ms)
                 .max(self.context.published.get_manifest().request_floor_ms);
             if request_id.id_time_ms.is_some_and(|time_ms| time_ms < floor_ms) {
-                return WriteError::ExpiredId.into();
+                return Ok(WriteError::ExpiredId.into());
             }
         }
         let WriteContext { ledger, engine, .. } = &self.context;
-        let transaction = &mut Transaction::new(request.slot, time, ledger, &engine.queue_memory);
+        let transaction =
+            &mut Transaction::new(request.slot, time, ledger, &self.inputs, &engine.queue_memory);
         transaction.time.unconfirmed_progress_ms = engine.time_source.get_unconfirmed_progress_ms();
         transaction.time.expected_offset_ms = expected_offset_ms;
-        self.run_transaction(state, transaction, request, inputs, evaluate)
-            .unwrap_or_else(Evaluation::from)
+        match self.run_transaction(state, transaction, request, inputs, evaluate) {
+            Err(WriteError::Erased) if !transaction.blocks.missing_keys.is_empty() => {
+                record_probe("engine.block_check_needs_records");
+                Err(std::mem::take(&mut transaction.blocks.missing_keys))
+            }
+            result => Ok(result.unwrap_or_else(Evaluation::from)),
+        }
     }
 
     fn run_transaction(
@@ -137,6 +147,10 @@ impl Writer {
             transaction.get(watch.key.view());
         }
         let reply = evaluate(transaction);
+        if !transaction.blocks.missing_keys.is_empty() {
+            return Err(WriteError::Erased);
+        }
+        transaction.blocks.update_counters(&self.context.engine.counters);
         let is_imported = transaction.has_only_imported_writes();
         transaction.record_tracked_writes();
         if let Some(error) = transaction.limit_error.take() {
@@ -208,6 +222,7 @@ impl Writer {
             state.queued_expiries.record_batch(batch.number, transaction.time.expected_offset_ms);
         }
         let mut slot_queue = state.slot_queues.get_mut(&request.slot);
+        transaction.blocks.update_filter();
         let (versions, changes) = transaction.take_writes();
         for version in versions {
             state.watches.mark_changed(version.get_key().position);
@@ -264,10 +279,11 @@ impl Writer {
         let conditions =
             Conditions { slot, request_id: None, watches: &[], admission: Admission::Continued };
         if state.is_accepting {
-            self.evaluate_commands(&mut state, conditions, &mut Inputs::new(), |transaction| {
-                transaction.add_write(self.create_filler_record(slot));
-                Vec::new()
-            });
+            let _ =
+                self.evaluate_commands(&mut state, conditions, &mut Inputs::new(), |transaction| {
+                    transaction.add_write(self.create_filler_record(slot));
+                    Vec::new()
+                });
         }
     }
 }

@@ -345,14 +345,23 @@ impl Writer {
                 continue;
             }
             slot_queue.release_keys(&waiting.request);
-            drop(waiting.reservation);
+            let reserved_bytes = waiting.reservation.get_byte_count();
+            waiting.reservation.shrink(reserved_bytes);
             let evaluation = match inputs {
                 Ok(inputs) => {
-                    self.evaluate_request(state, waiting.request, inputs, waiting.admission)
+                    self.evaluate_request(state, &mut waiting.request, inputs, waiting.admission)
                 }
-                Err(error) => WriteError::Read(error).into(),
+                Err(error) => Some(WriteError::Read(error).into()),
             };
-            let _ = waiting.sender.send(evaluation);
+            if let Some(evaluation) = evaluation {
+                let _ = waiting.sender.send(evaluation);
+            } else {
+                waiting.reservation.force_grow(reserved_bytes);
+                waiting.loaded_key_count = 0;
+                self.start_loads(state, &waiting.request, waiting.request.get_keys())
+                    .requests
+                    .push_front(waiting);
+            }
         }
     }
 }

@@ -2,6 +2,7 @@
 
 mod admission;
 mod batch;
+mod blocks;
 mod deletions;
 mod drain;
 mod evaluation;
@@ -17,6 +18,7 @@ mod writer;
 
 pub use admission::Admission;
 pub(crate) use batch::Batch;
+pub use blocks::BlockPolicy;
 pub use deletions::{ImportedFields, RowFilter};
 pub(crate) use drain::DrainDetector;
 pub(crate) use queue::{NextBatch, QueuedVersion};

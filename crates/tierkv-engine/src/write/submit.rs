@@ -11,7 +11,7 @@ use crate::error::WriteError;
 use crate::namespace::Namespace;
 
 /// Applies commands to a transaction, and returns their reply.
-type Evaluate = Box<dyn FnOnce(&mut Transaction) -> Vec<u8> + Send>;
+type Evaluate = Box<dyn FnMut(&mut Transaction) -> Vec<u8> + Send>;
 
 /// Commands on one slot that apply atomically.
 pub struct WriteRequest {
@@ -27,11 +27,33 @@ pub struct WriteRequest {
     pub watches: Vec<Watch>,
     /// Filled by [`Namespace::declare_imported_row`].
     pub imported_fields: Vec<ImportedFields>,
-    /// Runs at most once, under the namespace's write lock.
+    /// Runs under the namespace's write lock. If the check of erase blocks needs further records, the
+    /// transaction and the reply are discarded, and it runs again.
     pub evaluate: Evaluate,
 }
 
 impl WriteRequest {
+    /// Returns a request that reads nothing, and has an empty reply.
+    pub(crate) fn for_blind_write(
+        slot: u16,
+        size_bytes: usize,
+        write: impl Fn(&mut Transaction) + Send + 'static,
+    ) -> Self {
+        Self {
+            slot,
+            read_keys: Vec::new(),
+            replaces_records: false,
+            size_bytes,
+            request_id: None,
+            watches: Vec::new(),
+            imported_fields: Vec::new(),
+            evaluate: Box::new(move |transaction| {
+                write(transaction);
+                Vec::new()
+            }),
+        }
+    }
+
     /// Returns the keys to load: the request record, the watched keys, then `read_keys`.
     pub(super) fn get_keys(&self) -> impl Iterator<Item = Key<'_>> {
         let watched_keys = self.watches.iter().map(|watch| &watch.key);
@@ -64,7 +86,7 @@ impl Namespace {
     }
 
     /// Like [`Self::submit`] for a request without an ID or watches, which need not own its data.
-    /// Returns `None`, and does nothing, if the request would have to wait.
+    /// Returns `None`, and writes nothing, if the request would have to wait. `evaluate` may have run.
     pub fn try_submit<'a>(
         &self,
         slot: u16,
@@ -77,7 +99,7 @@ impl Namespace {
         Some(Ticket { progress: self.progress.clone(), stage: Stage::Evaluated(evaluation) })
     }
 
-    /// Like [`Self::try_submit`] for a caller that keeps the reply, and discards it after an error.
+    /// Like [`Self::try_submit`] for a caller that keeps the reply, and discards it after an error or `None`.
     /// It reads no clock: call [`Self::advance_time`] after the request has arrived.
     #[inline]
     pub fn try_write<'a>(

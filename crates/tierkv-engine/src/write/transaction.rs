@@ -15,7 +15,9 @@ use tierkv_format::{Expiry, FeatureSet, Key, Position, Record, RecordKind, Recor
 use tierkv_runtime::MemoryPool;
 
 use super::batch::{MAX_COPIED_BYTES, get_memory_bytes};
+use super::blocks::Blocks;
 use super::deletions::Deletions;
+use super::inputs::InputReader;
 use crate::clock::TimeBounds;
 use crate::error::WriteError;
 use crate::expiry::TransactionTime;
@@ -121,6 +123,7 @@ pub struct Transaction<'a> {
     /// The request has exceeded a limit, so it must fail as a whole.
     pub(super) limit_error: Option<WriteError>,
     pub(super) deletions: Deletions<'a>,
+    pub(super) blocks: Blocks<'a>,
     pub(super) has_watch_failed: bool,
     /// What the request record holds instead of the reply, if that has stored data.
     pub recorded_reply: Option<Vec<u8>>,
@@ -134,6 +137,7 @@ impl<'a> Transaction<'a> {
         slot: u16,
         time: TimeBounds,
         ledger: &'a Ledger,
+        inputs: &'a InputReader,
         queue_memory: &'a MemoryPool,
     ) -> Self {
         Self {
@@ -148,6 +152,7 @@ impl<'a> Transaction<'a> {
             queue_memory,
             limit_error: None,
             deletions: Deletions::new(ledger),
+            blocks: Blocks::new(ledger, inputs),
             has_watch_failed: false,
             recorded_reply: None,
             misuse: None.into(),
@@ -163,7 +168,7 @@ impl<'a> Transaction<'a> {
             .map(|base_batch| Difference { base_batch, changes: 0..0, is_complete: true });
     }
 
-    pub(super) fn add_write(&mut self, record: Record) {
+    pub(crate) fn add_write(&mut self, record: Record) {
         self.set_version(Content::Record(record), true).difference = None;
     }
 
@@ -256,11 +261,16 @@ impl<'a> Transaction<'a> {
     /// end with a reply instead.
     pub fn take_size_refusal(&mut self) -> Option<&'static str> {
         let Some(WriteError::TooLarge(message)) = self.limit_error else { return None };
+        self.discard_changes();
+        Some(message)
+    }
+
+    pub(super) fn discard_changes(&mut self) {
         self.versions.clear();
         self.index.clear();
         self.changes.clear();
         (self.memory_bytes, self.limit_error, self.recorded_reply) = (0, None, None);
-        Some(message)
+        self.blocks.discard_entries();
     }
 
     /// Returns the positions of the data keys that the transaction reads or writes.
@@ -303,6 +313,12 @@ impl<'a> Transaction<'a> {
             }
             index => index,
         }
+    }
+
+    /// Returns the version of `key`, even a tombstone, without its patch. It creates no dependency.
+    #[inline]
+    pub(super) fn peek_record(&self, key: Key<'_>) -> Option<RecordRef<'_>> {
+        Some(self.versions[self.try_find_version(key)?].content.view())
     }
 
     pub(super) fn has_version(&self, key: Key<'_>) -> bool {
@@ -396,20 +412,20 @@ impl<'a> Transaction<'a> {
 
     #[inline]
     pub fn put(&mut self, key: Key<'_>, kind: RecordKind, expiry: Expiry, value: &[u8]) {
-        if self.admit_write(key, value.len()) {
+        if self.admit_write(key, value.len(), kind != RecordKind::Tombstone) {
             self.put_row(key, expiry, OwnedRow::new(key, kind, expiry, value));
         }
     }
 
     pub fn put_paged(&mut self, key: Key<'_>, expiry: Expiry, value: Arc<PagedValue>) {
-        if self.admit_write(key, value.get_encoded_length()) {
+        if self.admit_write(key, value.get_encoded_length(), true) {
             self.put_row(key, expiry, OwnedRow::new_paged(key, expiry, value));
         }
     }
 
-    /// Returns false if the request must fail instead.
+    /// Returns false if the request must fail instead, or the key is blocked after ERASE.
     #[inline]
-    fn admit_write(&mut self, key: Key<'_>, value_length: usize) -> bool {
+    fn admit_write(&mut self, key: Key<'_>, value_length: usize, stores_row: bool) -> bool {
         if key.get_slot() != self.slot
             || key.bytes.len() > MAX_KEY_BYTES
             || value_length > MAX_VALUE_BYTES
@@ -417,7 +433,7 @@ impl<'a> Transaction<'a> {
             self.misuse.set(Some("a command wrote outside its slot or beyond a size limit"));
             return false;
         }
-        self.has_memory_for_write()
+        self.has_memory_for_write() && (!stores_row || self.admit_row(key))
     }
 
     #[inline(always)]

@@ -75,6 +75,8 @@ pub(crate) struct Writer {
     pub(super) context: WriteContext,
     pub(super) state: Mutex<WriteState>,
     pub(super) batch_end: BatchEnd,
+    /// Equals that of `state`, which a transaction cannot borrow while it joins a batch.
+    pub(super) inputs: InputReader,
     deferred: Mutex<Vec<(WriteRequest, oneshot::Sender<Evaluation>, Reservation)>>,
     has_deferred: AtomicBool,
 }
@@ -97,7 +99,8 @@ impl Writer {
             queued_clear_batch: None,
         };
         let (batch_end, deferred, has_deferred) = Default::default();
-        Self { context, state: Mutex::new(state), batch_end, deferred, has_deferred }
+        let inputs = InputReader::new(context.rows.clone());
+        Self { context, state: Mutex::new(state), batch_end, inputs, deferred, has_deferred }
     }
 
     #[inline]
@@ -179,14 +182,17 @@ impl Writer {
         let request_id = request.request_id.as_ref();
         match collect_inputs(request.get_keys(), |key| state.inputs.get_input(key, request_id)) {
             Ok(Some(inputs)) if self.add_field_entry_keys(&mut request, &inputs) == 0 => {
-                Stage::Evaluated(self.evaluate_request(state, request, inputs, admission))
+                match self.evaluate_request(state, &mut request, inputs, admission) {
+                    Some(evaluation) => Stage::Evaluated(evaluation),
+                    None => self.enqueue_request(state, request, admission),
+                }
             }
             Ok(_) => self.enqueue_request(state, request, admission),
             Err(error) => Stage::Evaluated(WriteError::Read(error).into()),
         }
     }
 
-    /// Returns `None`, and does nothing, if the request would have to wait.
+    /// Returns `None`, and writes nothing, if the request would have to wait.
     #[inline]
     pub(super) fn try_evaluate<'a>(
         self: &Arc<Self>,
@@ -204,7 +210,7 @@ impl Writer {
             .ok()?
             .then_some(())?;
         let conditions = Conditions { slot, request_id: None, watches: &[], admission };
-        Some(self.evaluate_commands(&mut state, conditions, inputs, evaluate))
+        self.evaluate_commands(&mut state, conditions, inputs, evaluate).ok()
     }
 
     pub(super) fn watch(self: &Arc<Self>, key: Key<'_>) -> Watch {

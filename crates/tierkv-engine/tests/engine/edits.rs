@@ -18,7 +18,7 @@ use crate::harness::{Cluster, Node, get_reply, sleep_seconds};
 fn set_fields(node: &Node, key: &str, fields: std::ops::Range<usize>, value: String) -> Ticket {
     node.namespace.submit(node.create_request(key, move |transaction, key| {
         let old = transaction.share_record(key);
-        let names: Vec<_> = fields.map(|field| field.to_string()).collect();
+        let names: Vec<_> = fields.clone().map(|field| field.to_string()).collect();
         let view = old.as_ref().map(|old| HashView::from_record(old.view()).unwrap());
         let mut editor = HashEditor::new(view.unwrap_or_default(), 0);
         for name in &names {

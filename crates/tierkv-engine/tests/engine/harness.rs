@@ -199,7 +199,7 @@ impl Node {
     pub fn create_request(
         &self,
         key: &str,
-        evaluate: impl FnOnce(&mut Transaction, Key<'_>) -> String + Send + 'static,
+        mut evaluate: impl FnMut(&mut Transaction, Key<'_>) -> String + Send + 'static,
     ) -> WriteRequest {
         let key = self.hash_key(key).to_owned_key();
         WriteRequest {

@@ -15,6 +15,7 @@ pub const KEEP: &str = "Keep { dropped_indexes: [] }";
 async fn create_cluster(features: FeatureSet) -> Cluster {
     let mut cluster = Cluster::create(1).await;
     cluster.config.default_settings.erasure_deadline = Duration::from_secs(100);
+    cluster.config.default_settings.erase_block = Duration::ZERO;
     cluster.backend = MemoryBackend::new(1);
     cluster.env = tierkv_runtime::Env::for_test(1);
     let store = cluster.backend.create_store(&cluster.env);
@@ -48,7 +49,7 @@ async fn filter_row_below_floor(node: &Node, key: &str) -> String {
         .unwrap()
 }
 
-fn edit_ledger_info(cluster: &Cluster, edit: fn(&mut LedgerInfo)) {
+pub fn edit_ledger_info(cluster: &Cluster, edit: fn(&mut LedgerInfo)) {
     for key in cluster.list_objects("/manifest/") {
         let bytes = cluster.backend.read_object(&key).unwrap().bytes;
         let mut manifest = tierkv_format::Manifest::from_bytes(&bytes).unwrap();
@@ -57,7 +58,7 @@ fn edit_ledger_info(cluster: &Cluster, edit: fn(&mut LedgerInfo)) {
     }
 }
 
-async fn erase_key(node: &Node, key: &str) -> String {
+pub async fn erase_key(node: &Node, key: &str) -> String {
     let request = node.create_request(key, |transaction, key| transaction.erase_keys(&[key]));
     get_reply(node.namespace.submit(request)).await.unwrap()
 }

@@ -4,6 +4,7 @@ mod clears;
 mod commit;
 mod compaction;
 mod edits;
+mod erase_blocks;
 mod erasure;
 mod erasure_progress;
 mod following_logs;

@@ -64,8 +64,8 @@ impl Session {
 
     fn run_config_get(&mut self, arguments: Arguments<'_>) -> HandlerResult<()> {
         // The cluster's values come last, so they replace this node's flags.
-        let cluster_settings = (self.worker.server.engine.get_settings().list_values())
-            .map(|(name, value)| (name.to_owned(), humantime::format_duration(value).to_string()));
+        let cluster_settings =
+            self.worker.server.engine.list_settings().map(|(name, value)| (name.to_owned(), value));
         let node_settings = self.worker.server.settings.list_values();
         let settings = node_settings.iter().chain(&cluster_settings);
         let settings =

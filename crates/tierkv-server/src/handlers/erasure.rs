@@ -1,4 +1,4 @@
-//! `ERASE` and `ERASURE`.
+//! `ERASE`, `ERASURE` and `TIERKV UNBLOCK`.
 
 use tierkv_commands::{Arguments, ReplyWriter};
 use tierkv_engine::{ErasureState, Transaction};
@@ -19,12 +19,25 @@ pub(super) fn run_erase(
     writer.write_bulk(transaction.erase_keys(&keys).as_bytes());
 }
 
+/// `TIERKV UNBLOCK key`.
+pub(super) fn run_unblock(
+    arguments: Arguments<'_>,
+    hasher: KeyHasher,
+    transaction: &mut Transaction,
+    writer: &mut ReplyWriter<'_>,
+) {
+    match transaction.unblock_key(hasher.hash_key(arguments.get(2))) {
+        Some(was_erased) => writer.write_integer(was_erased.into()),
+        None => writer.write_error("ERR no key is blocked before `tierkv upgrade`"),
+    }
+}
+
 fn get_erasure_reply(state: ErasureState) -> &'static str {
     match state {
         ErasureState::Pending => "+pending\r\n",
         ErasureState::Complete => "+complete\r\n",
         ErasureState::Rewritten => {
-            "-NOTERASED the key has a value that is newer than the receipt; its older versions are gone\r\n"
+            "-NOTERASED the key has a value that is newer than the receipt\r\n"
         }
         ErasureState::Lost => {
             "-NOTERASED the store has no record of this ERASE, as after a restore or repair; run ERASE again\r\n"

@@ -66,6 +66,9 @@ impl Session {
         watches: &Mutex<LinkWatches>,
         cache_guard: &Guard,
     ) -> Flow {
+        if let Some(user) = &mut self.user {
+            user.drop_erased_writes = command.drop_erased_writes;
+        }
         match (request.command.id, command.watch_id) {
             (CommandId::Scan | CommandId::DbSize, _) => {
                 self.start_namespace_command(request, command.slot as u16)

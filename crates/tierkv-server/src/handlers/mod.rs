@@ -233,6 +233,7 @@ impl Session {
                 return Ok(());
             }
             Role::Anonymous | Role::Connection | Role::Read => UserRole::Read,
+            Role::Write if request.command.is_unblock() => UserRole::Admin,
             Role::Write => UserRole::Write,
             Role::Admin => UserRole::Admin,
         };

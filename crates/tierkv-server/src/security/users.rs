@@ -32,6 +32,10 @@ pub struct User {
     pub role: UserRole,
     /// Overrides the node's setting of this name.
     pub split_transactions: Option<bool>,
+    /// A write to a blocked key stores nothing, and replies as on an absent key instead of with `ERASED`.
+    /// It is off because the writer cannot tell. Set it for a batch job that one error would fail; see
+    /// `journal/erase-blocks.md`.
+    pub drop_erased_writes: bool,
     /// What `CLIENT READTIMEOUT` starts as on this user's connections.
     pub read_timeout: Option<Duration>,
     /// Every writing `EXEC` of this user needs a watch.
@@ -50,6 +54,7 @@ impl User {
             name: name.into(),
             role,
             split_transactions: None,
+            drop_erased_writes: false,
             read_timeout: None,
             require_watch: false,
             is_revoked: Arc::default(),
@@ -115,6 +120,8 @@ struct UsersFile {
 #[serde(deny_unknown_fields)]
 struct UserDefinition {
     split_transactions: Option<bool>,
+    #[serde(default)]
+    drop_erased_writes: bool,
     role: UserRole,
     passwords: Vec<String>,
     read_timeout: Option<String>,
@@ -169,6 +176,7 @@ impl Users {
                     users.accounts.get_mut(name.as_bytes()).expect("the user was just added");
                 account.user.split_transactions = definition.split_transactions;
                 account.user.require_watch = definition.require_watch;
+                account.user.drop_erased_writes = definition.drop_erased_writes;
                 if let Some(text) = definition.read_timeout {
                     users.set_read_timeout(name, &text)?;
                 }
@@ -214,7 +222,13 @@ impl Users {
     pub(crate) fn replace_with(&mut self, mut new_users: Self) {
         for (name, Account { user: old, .. }) in &self.accounts {
             let get_definition = |user: &User| {
-                (user.role, user.split_transactions, user.read_timeout, user.require_watch)
+                (
+                    user.role,
+                    user.split_transactions,
+                    user.read_timeout,
+                    user.require_watch,
+                    user.drop_erased_writes,
+                )
             };
             match new_users.accounts.get_mut(name).map(|account| &mut account.user) {
                 Some(new) if get_definition(new) == get_definition(old) => *new = old.clone(),

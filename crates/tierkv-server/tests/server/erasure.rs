@@ -16,6 +16,7 @@ async fn receipt_is_evidence_only_for_its_own_absent_keys() {
     for seed in [1, 2] {
         let mut deployment = Deployment { env: Some(Env::for_test(seed)), ..Deployment::default() };
         deployment.engine_config.default_settings.erasure_deadline = DEADLINE;
+        deployment.engine_config.default_settings.erase_block = Duration::ZERO;
         let [node] = deployment.start_nodes().await;
         let mut client = node.connect();
         client.call("MSET {k}a 1 {k}b 1 {k}c 1").await;
@@ -50,6 +51,7 @@ async fn receipt_is_evidence_only_for_its_own_absent_keys() {
 async fn query_does_not_see_the_write_behind_it_in_a_pipeline() {
     let mut deployment = Deployment::default();
     deployment.engine_config.default_settings.erasure_deadline = DEADLINE;
+    deployment.engine_config.default_settings.erase_block = Duration::ZERO;
     let [node] = deployment.start_nodes().await;
     let mut client = node.connect();
     let query = format!("ERASURE key {}", &client.call("ERASE key").await[1..]);

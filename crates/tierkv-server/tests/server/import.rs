@@ -110,7 +110,9 @@ async fn deletion_of_very_many_fields_drops_only_those_fields() {
 
 #[tokio::test(start_paused = true)]
 async fn transaction_sees_its_own_deletions_and_a_rewrite_keeps_their_entries() {
-    let node = start_single_node(ServerConfig::default()).await;
+    let mut deployment = crate::harness::Deployment::default();
+    deployment.engine_config.default_settings.erase_block = Duration::ZERO;
+    let [node] = deployment.start_nodes().await;
     let mut client = node.connect();
     for (commands, expected, import, import_reply) in [
         (["DEL a", "HSET a f 1"], "*[:0 :1]", "IMPORT a 0 MERGE g 2", ":-1"),

@@ -334,7 +334,8 @@ async fn start_nodes_with_crash(deployment: &Deployment) -> ([Node; 2], String) 
 #[tokio::test(start_paused = true)]
 async fn ioredis_write_beside_an_extension_fails_only_if_it_is_overtaken() {
     for is_overtaken in [false, true] {
-        let deployment = Deployment::default();
+        let mut deployment = Deployment::default();
+        deployment.engine_config.default_settings.erase_block = Duration::ZERO;
         let ([owner, other], key) = start_nodes_with_crash(&deployment).await;
         let (erase, write) = (format!("ERASE {key}"), format!("SET {key} 1"));
         let mut redirects = [(&*erase, "-MOVED"), (&write, "-MOVED")];

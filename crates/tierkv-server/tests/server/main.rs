@@ -11,6 +11,7 @@ mod compatibility;
 mod delayed_writes;
 mod diagnosis;
 mod draining;
+mod erase_blocks;
 mod erasure;
 mod expiry;
 mod expiry_continuations;

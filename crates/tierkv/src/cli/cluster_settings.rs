@@ -4,14 +4,42 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use tierkv_engine::{ClusterSettings, read_cluster_record, update_cluster_record};
-use tierkv_format::{ClusterRecord, Feature, StoredSettings};
+use tierkv_format::{ClusterRecord, Feature, KeyPrefixes, StoredSettings};
 use tierkv_runtime::Env;
 
 use super::options::StoreOptions;
 use super::print_line;
-use super::values::parse_positive_duration;
+use super::values::{parse_duration, parse_positive_duration};
 
-#[derive(Clone, Copy, Debug, clap::Args)]
+/// The cluster record holds the settings of 256 revisions, and each `DEL` compares every prefix.
+const MAX_PREFIX_LIST_BYTES: usize = 1024;
+
+/// Returns milliseconds.
+pub fn parse_erase_block(text: &str) -> Result<u64, String> {
+    let duration = match text.trim() {
+        "forever" => ClusterSettings::FOREVER,
+        _ => parse_duration(text).map_err(|error| format!("{error}, or forever"))?,
+    };
+    Ok(duration.as_nanos().div_ceil(1_000_000) as u64)
+}
+
+fn parse_prefixes(text: &str) -> Result<KeyPrefixes, String> {
+    if text.is_empty() {
+        Ok(KeyPrefixes::default())
+    } else if text.len() > MAX_PREFIX_LIST_BYTES {
+        Err(format!("the limit is {MAX_PREFIX_LIST_BYTES} bytes"))
+    } else if text
+        .split(',')
+        .any(|prefix| prefix.is_empty() || prefix.trim() != prefix || prefix.ends_with('*'))
+    {
+        Err("expected literal prefixes such as user:,card: without surrounding spaces or a final *"
+            .into())
+    } else {
+        Ok(text.split(',').map(str::to_owned).collect())
+    }
+}
+
+#[derive(Clone, Debug, clap::Args)]
 pub struct ClusterSettingOptions {
     /// Time within which deleted, overwritten and expired data is physically erased [default: 14d]
     #[arg(long, help_heading = "Cluster-wide", value_name = "DURATION", value_parser = parse_positive_duration)]
@@ -25,16 +53,24 @@ pub struct ClusterSettingOptions {
     /// How long a delete keeps imports from restoring its key. ERASE does so forever [default: 400d]
     #[arg(long, help_heading = "Cluster-wide", value_name = "DURATION", value_parser = parse_positive_duration)]
     ledger_retention: Option<Duration>,
+    /// How long a write to an erased key gets ERASED. It may be 0s or forever [default: 7d]
+    #[arg(long, help_heading = "Cluster-wide", value_name = "DURATION", value_parser = parse_erase_block)]
+    erase_block: Option<u64>,
+    /// Comma-separated prefixes of the keys whose DEL and UNLINK act as ERASE
+    #[arg(long, help_heading = "Cluster-wide", value_name = "PREFIXES", value_parser = parse_prefixes)]
+    erase_prefixes: Option<KeyPrefixes>,
 }
 
 impl ClusterSettingOptions {
-    pub fn to_stored_settings(self) -> StoredSettings {
+    pub fn to_stored_settings(&self) -> StoredSettings {
         let to_ms = |duration: Duration| duration.as_millis().clamp(1, u64::MAX.into()) as u64;
         StoredSettings {
             erasure_deadline_ms: self.erasure_deadline.map(to_ms),
             request_id_retention_ms: self.request_id_retention.map(to_ms),
             max_clock_skew_ms: self.max_clock_skew.map(to_ms),
             ledger_retention_ms: self.ledger_retention.map(to_ms),
+            erase_block_ms: self.erase_block,
+            erase_prefixes: self.erase_prefixes.clone(),
         }
     }
 }
@@ -57,11 +93,8 @@ pub async fn run_configure(args: ConfigureArgs) -> Result<()> {
     );
     let changes = args.settings.to_stored_settings();
     if changes != StoredSettings::default() {
-        let apply = |record: &mut ClusterRecord| record.settings = changes.or(record.settings);
+        let apply = |record: &mut ClusterRecord| record.settings = changes.or(&record.settings);
         record = update_cluster_record(&env, &store, apply).await?;
     }
-    for (name, value) in ClusterSettings::default().apply_stored(record.settings).list_values() {
-        print_line(format!("{name} {}", humantime::format_duration(value)))?;
-    }
-    Ok(())
+    ClusterSettings::list_stored_values(&record.settings).into_iter().try_for_each(print_line)
 }

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use anyhow::Result;
-use tierkv_engine::{EngineError, initialize_cluster, read_cluster_record};
+use anyhow::{Result, ensure};
+use tierkv_engine::{EngineError, initialize_cluster, read_cluster_record, update_cluster_record};
 use tierkv_format::{ClusterRecord, FeatureSet, SLOT_COUNT};
 use tierkv_runtime::Env;
 use tierkv_s3::{S3Backend, check_store};
 use tierkv_store::{Store, StoreConfig};
 
+use super::cluster_settings::parse_erase_block;
 use super::options::StoreOptions;
 use super::print_line;
 
@@ -41,6 +42,9 @@ pub struct InitArgs {
     /// Number of namespaces, at least three for each expected node. It cannot be changed later [default: 480]
     #[arg(long, value_name = "COUNT", value_parser = create_namespace_count_parser())]
     namespaces: Option<u16>,
+    /// How long a write to an erased key gets ERASED. It may be 0s or forever [default: 7d]
+    #[arg(long, value_name = "DURATION", value_parser = parse_erase_block)]
+    erase_block: Option<u64>,
 }
 
 /// Creates the cluster unless it exists, and completes an interrupted call.
@@ -49,8 +53,18 @@ pub async fn create_cluster(
     store: &Store,
     namespace_count: u16,
     features: FeatureSet,
+    erase_block_ms: Option<u64>,
 ) -> Result<ClusterRecord> {
-    let record = initialize_cluster(env, store, namespace_count, features).await?;
+    let mut record = initialize_cluster(env, store, namespace_count, features).await?;
+    if let Some(block_ms) = erase_block_ms {
+        let set_block =
+            |record: &mut ClusterRecord| _ = record.settings.erase_block_ms.get_or_insert(block_ms);
+        record = update_cluster_record(env, store, set_block).await?;
+        ensure!(
+            record.settings.erase_block_ms == erase_block_ms,
+            "the cluster already exists with another erase_block; `tierkv configure` changes it"
+        );
+    }
     tierkv_admin::store_record_copies(store, &record).await?;
     Ok(record)
 }
@@ -65,8 +79,14 @@ pub async fn run_init(args: InitArgs) -> Result<()> {
         (None, Err(EngineError::NotInitialized)) => DEFAULT_NAMESPACE_COUNT,
         (None, existing) => existing?.namespace_count,
     };
-    let record =
-        create_cluster(&env, &store, namespace_count, args.features.get_features()).await?;
+    let record = create_cluster(
+        &env,
+        &store,
+        namespace_count,
+        args.features.get_features(),
+        args.erase_block,
+    )
+    .await?;
     for warning in report.warnings {
         eprintln!("warning: {warning}");
     }

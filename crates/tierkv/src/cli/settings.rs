@@ -146,7 +146,8 @@ pub fn list_unknown_variables() -> Vec<String> {
 }
 
 /// Applies variables and the configuration file to the subcommand that `arguments` select.
-/// `serve` takes all settings; other commands with a store take only those that locate it.
+/// `serve` takes all settings; other commands with a store take those that locate it, and
+/// `init` also `erase_block`.
 pub fn apply_settings(command: Command, arguments: &[OsString]) -> Result<Command> {
     let command = command.mut_subcommand("serve", |serve| serve.mut_args(allow_switch_value));
     match command.clone().ignore_errors(true).try_get_matches_from(arguments) {
@@ -166,7 +167,10 @@ fn apply_to_selected_command(mut command: Command, matches: &ArgMatches) -> Resu
         return Ok(command);
     }
     let all_args = list_args::<ServeOptions>();
-    let store_args = list_args::<StoreOptions>();
+    let mut store_args = list_args::<StoreOptions>();
+    if command.get_name() == "init" {
+        store_args.push(find_arg(&all_args, "erase_block")?.clone());
+    }
     let args = if command.get_name() == "serve" { &all_args } else { &store_args };
     let variables = read_variables(args)?;
     let flag = matches.get_one::<PathBuf>(CONFIG_KEY).cloned();

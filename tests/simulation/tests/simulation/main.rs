@@ -5,6 +5,7 @@
 mod abandoned_writes;
 mod clocks;
 mod direct_reads;
+mod erase_blocks;
 mod erasure;
 mod following_logs;
 mod heap;

@@ -115,7 +115,8 @@ impl Deployment {
         store_process.wait_until_listening(store_address)?;
         let launcher = Launcher::new(binary, BUCKET, store_address);
         let namespace_count = args.namespaces.unwrap_or(3 * options.node_count).to_string();
-        run_command(&mut launcher.create_command(&["init", "--namespaces", &namespace_count]))?;
+        let mut init = launcher.create_command(&["init", "--namespaces", &namespace_count]);
+        run_command(init.args(args.erase_block.iter().flat_map(|value| ["--erase-block", value])))?;
         let deployment = Self {
             _store_process: store_process,
             nodes,

@@ -30,6 +30,8 @@ pub struct Key {
     pub name: String,
     /// The second key of a pair.
     pub partner_name: String,
+    /// ERASE blocks later writes, so it is no variant of DEL.
+    pub has_erase_block: bool,
 }
 
 /// The commands of one operation. The last one's reply is its result.
@@ -42,7 +44,7 @@ pub struct Step {
 }
 
 impl Key {
-    pub fn new(prefix: &str, index: u64) -> Self {
+    pub fn new(prefix: &str, index: u64, has_erase_block: bool) -> Self {
         let kinds = [
             KeyKind::String,
             KeyKind::Hash,
@@ -59,6 +61,7 @@ impl Key {
             slot: get_tag_slot(tag.as_bytes()),
             name,
             partner_name,
+            has_erase_block,
         }
     }
 
@@ -89,6 +92,8 @@ impl Key {
 
     /// `use_variant` selects the second way to express the operation, if there is one.
     pub fn create_step(&self, operation: Operation, use_variant: bool) -> Step {
+        let is_erase = operation == Operation::Delete && use_variant && self.has_erase_block;
+        let operation = if is_erase { Operation::Erase } else { operation };
         let (name, partner) = (self.name.as_bytes(), self.partner_name.as_bytes());
         let bytes =
             operation.get_written_value().map(|value| self.encode_value(value)).unwrap_or_default();
@@ -135,6 +140,12 @@ impl Key {
             (Operation::Delete, KeyKind::Pair, true) => single(&[b"ERASE", name, partner]),
             (Operation::Delete, _, false) => single(&[b"DEL", name]),
             (Operation::Delete, _, true) => single(&[b"ERASE", name]),
+            // The block of one key must refuse the whole write of a pair.
+            (Operation::Erase, KeyKind::Pair, _) => {
+                transaction(&[&[b"ERASE", name], &[b"DEL", partner]])
+            }
+            (Operation::Erase, ..) => single(&[b"ERASE", name]),
+            (Operation::Unblock, ..) => single(&[b"TIERKV", b"UNBLOCK", name]),
             (Operation::Increment, ..) => single(&[b"INCR", name]),
         };
         Step { key: self.clone(), operation, commands, request_id: None }
@@ -176,9 +187,11 @@ impl Step {
             (Operation::Delete, &Reply::Integer(count)) if count == 0 || count == key_count => {
                 Response::Flag(count > 0)
             }
-            (Operation::WriteIfAbsent { .. }, &Reply::Integer(flag @ 0..=1)) => {
-                Response::Flag(flag == 1)
-            }
+            (Operation::Erase, Reply::Bulk(_) | Reply::Array(_)) => Response::Done,
+            (
+                Operation::WriteIfAbsent { .. } | Operation::Unblock,
+                &Reply::Integer(flag @ 0..=1),
+            ) => Response::Flag(flag == 1),
             (Operation::Increment, &Reply::Integer(value @ 1..)) => {
                 Response::Value(Some(value as u64))
             }
@@ -197,13 +210,13 @@ mod tests {
 
     #[test]
     fn partial_foreign_and_damaged_reads_are_invalid() {
-        let key = Key::new("test", 3);
+        let key = Key::new("test", 3, false);
         let step = key.create_step(Operation::Read, false);
         let interpret = |first: &Reply, second: &Reply| {
             step.interpret_reply(&Reply::Array(vec![first.clone(), second.clone()]))
         };
         let [one, two] = [1, 2].map(|value| Reply::Bulk(key.encode_value(value)));
-        let foreign = Reply::Bulk(Key::new("test", 9).encode_value(1));
+        let foreign = Reply::Bulk(Key::new("test", 9, false).encode_value(1));
         let damaged = Reply::Bulk([key.encode_value(1), vec![0]].concat());
         assert_eq!(interpret(&one, &one), Response::Value(Some(1)));
         assert_eq!(interpret(&Reply::Null, &Reply::Null), Response::Value(None));

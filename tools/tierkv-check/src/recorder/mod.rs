@@ -19,7 +19,7 @@ use tierkv_bench::statistics::add_count;
 use tierkv_bench::topology::TopologyWatcher;
 use tierkv_history::Event;
 use tierkv_history::expiring_row::RowEvent;
-use tierkv_testkit::client::Credentials;
+use tierkv_testkit::client::{Client, Credentials, Reply};
 use tierkv_testkit::ports::get_proxy_address;
 
 pub use self::keys::{Key, MAX_TTL, Step};
@@ -38,6 +38,7 @@ pub struct Recorder {
     start: Instant,
     /// Unique to this run, so that every key starts absent.
     pub key_prefix: String,
+    has_erase_block: bool,
     addresses: Vec<SocketAddr>,
     /// The non-cluster endpoints. They are known only for nodes that the check has started.
     proxy_addresses: Vec<SocketAddr>,
@@ -62,11 +63,28 @@ pub struct Recorder {
     pub corrupt_replies: Mutex<Vec<String>>,
 }
 
+/// Returns whether ERASE blocks writes. Release 0.2.0 has no such setting.
+fn has_erase_block(target: &Target) -> anyhow::Result<bool> {
+    const MIN_BLOCK: Duration = Duration::from_secs(24 * 60 * 60);
+    let mut connection =
+        Client::connect(target.addresses[0], &target.credentials, Duration::from_secs(10))?;
+    let Reply::Array(setting) = connection.execute(&["CONFIG", "GET", "erase-block"])? else {
+        anyhow::bail!("CONFIG GET erase-block returned no array");
+    };
+    let value = setting.get(1).and_then(Reply::as_text).unwrap_or("0s");
+    anyhow::ensure!(
+        matches!(value, "0s" | "forever") || humantime::parse_duration(value)? >= MIN_BLOCK,
+        "erase_block is {value}, so a block could end during the check; use 0s, or at least 1d"
+    );
+    Ok(value != "0s")
+}
+
 impl Recorder {
     pub fn new(target: &Target, start: Instant) -> anyhow::Result<Self> {
         Ok(Self {
             start,
             key_prefix: format!("check-{:08x}", rand::random::<u32>()),
+            has_erase_block: has_erase_block(target)?,
             addresses: target.addresses.clone(),
             proxy_addresses: (target.deployment.iter().flat_map(|deployment| &deployment.nodes))
                 .map(|node| get_proxy_address(node.advertised_address))
@@ -109,6 +127,10 @@ impl Recorder {
         });
     }
 
+    pub fn create_key(&self, index: u64) -> Key {
+        Key::new(&self.key_prefix, index, self.has_erase_block)
+    }
+
     pub fn stop_clients(&self) {
         self.is_stopped.store(true, Ordering::Relaxed);
     }
@@ -136,14 +158,12 @@ impl Recorder {
     }
 
     pub fn list_keys(&self) -> Vec<Key> {
-        (0..self.key_count.load(Ordering::Relaxed))
-            .map(|index| Key::new(&self.key_prefix, index))
-            .collect()
+        (0..self.key_count.load(Ordering::Relaxed)).map(|index| self.create_key(index)).collect()
     }
 
     fn choose_key(&self, random: &mut impl Rng) -> Key {
         let key_count = self.key_count.load(Ordering::Relaxed);
         let first = if random.random_ratio(3, 4) { key_count - RECENT_KEY_COUNT } else { 0 };
-        Key::new(&self.key_prefix, random.random_range(first..key_count))
+        self.create_key(random.random_range(first..key_count))
     }
 }

@@ -214,11 +214,18 @@ impl Recorder {
             }
             "MOVED" | "TRYAGAIN" | "OOM" | "UNAVAILABLE" => Outcome::Refused,
             "EXECABORT" if step.commands.len() > 1 => Outcome::Refused,
+            "ERASED" => Outcome::Completed(Response::Erased),
+            "NOPERM" if step.operation == Operation::Unblock => Outcome::Refused,
             "INDETERMINATE" => Outcome::Indeterminate,
             "NOWATCH" if step.commands.len() > 1 => Outcome::Refused,
             // The recorder never reuses a request ID for another request.
             "EXPIREDID" if step.request_id.is_some() && message.contains("already ran") => {
-                Outcome::Completed(Response::Done)
+                // The earlier attempt may have got ERASED, so with blocks this proves no write.
+                if self.has_erase_block {
+                    Outcome::Refused
+                } else {
+                    Outcome::Completed(Response::Done)
+                }
             }
             _ => {
                 self.report_protocol_error(format!(

@@ -70,6 +70,7 @@ pub fn run_writer(recorder: &Recorder) {
 fn choose_write(recorder: &Recorder, key: &Key) -> Operation {
     let value = recorder.allocate_id();
     match (key.kind, rand::random_range(0..20)) {
+        _ if key.has_erase_block && rand::random_ratio(1, 5) => Operation::Unblock,
         (KeyKind::Counter, 0) => Operation::Delete,
         (KeyKind::Counter, _) => Operation::Increment,
         (_, 0..6) => Operation::Delete,
@@ -92,6 +93,8 @@ fn write_with_request_id(session: &mut Session<'_>, key: &Key) {
     let operation = match choose_write(recorder, key) {
         // ONCE refuses a command that replies with a stored value.
         Operation::Swap { value } => Operation::Write { value },
+        // It also refuses TIERKV UNBLOCK.
+        Operation::Unblock => Operation::Delete,
         operation => operation,
     };
     let request_id = recorder.allocate_id();

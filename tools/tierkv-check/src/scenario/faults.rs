@@ -235,7 +235,7 @@ fn check_progress(report: &mut Report, recorder: &Recorder, keys: &[Key], healed
     let (_, mut failures) = read_keys(recorder, keys);
     // Unused keys, so that the final values of the others survive for the later phases.
     let unused_keys: Vec<_> =
-        (0..256).map(|offset| Key::new(&recorder.key_prefix, (1 << 40) + offset)).collect();
+        (0..256).map(|offset| recorder.create_key((1 << 40) + offset)).collect();
     failures.extend(sweep_keys(recorder, &unused_keys, Operation::Delete).1);
     report.require_none("reads and writes work once faults stop", &failures);
     report.add_figure("time to settle and read every key", format!("{:.1?}", healed_at.elapsed()));

@@ -147,6 +147,7 @@ impl Session {
 
     fn forward_command(&mut self, request: &Request<'_>, forward: Forward) -> Flow {
         let is_continuation = self.is_continuation(request, &forward);
+        let drop_erased_writes = self.user.as_ref().is_some_and(|user| user.drop_erased_writes);
         let Self { worker, replies, write_gate, router, protocol, proxy, .. } = self;
         if forward.is_write
             && let Err(failure) =
@@ -162,7 +163,7 @@ impl Session {
             replies,
             write_gate,
             request,
-            (*protocol, read_timeout),
+            (*protocol, read_timeout, drop_erased_writes),
             forward,
         );
         Flow::Started

@@ -7,14 +7,14 @@ use smallvec::SmallVec;
 use tierkv_commands::{
     Command, CommandId, CommandKind, Keyspace, OwnedArguments, Protocol, ReplyWriter, execute,
 };
-use tierkv_engine::{Transaction, WriteError};
+use tierkv_engine::{BlockPolicy, Transaction, WriteError};
 use tierkv_format::{KeyHasher, RequestId};
 use tierkv_runtime::{MemoryPool, Reservation};
 
 use super::keyspace::TransactionKeyspace;
 use crate::failure::Failure;
 use crate::handlers::client::run_stateless_command;
-use crate::handlers::erasure::run_erase;
+use crate::handlers::erasure::{run_erase, run_unblock};
 use crate::handlers::import::run_import;
 use crate::handlers::read::get_max_reply_bytes;
 use crate::handlers::transaction_work::{MAX_WORK_BYTES, TOO_MUCH_WORK, estimate_work_bytes};
@@ -45,7 +45,11 @@ impl Step {
         if self.command.id == CommandId::Erase {
             run_erase(arguments, keyspace.hasher, keyspace.transaction, writer);
         } else if self.command.id == CommandId::Import {
+            let policy = keyspace.transaction.set_block_policy(BlockPolicy::Admit);
             run_import(arguments, keyspace, writer);
+            keyspace.transaction.set_block_policy(policy);
+        } else if self.command.is_unblock() {
+            run_unblock(arguments, keyspace.hasher, keyspace.transaction, writer);
         } else if self.command.kind == CommandKind::Server {
             self.run_stateless(now_ms, writer);
         } else {
@@ -127,7 +131,7 @@ pub(super) struct Evaluator {
 }
 
 impl Evaluator {
-    pub fn evaluate(self, transaction: &mut Transaction) -> Vec<u8> {
+    pub fn evaluate(&self, transaction: &mut Transaction) -> Vec<u8> {
         let mut reply = Vec::new();
         let pool = self.reply_memory.as_ref().map(|memory| &memory.pool);
         // A repeat may come on a connection with another protocol.
@@ -144,6 +148,10 @@ impl Evaluator {
         } else {
             self.run_steps(transaction, &mut writer);
         }
+        if transaction.take_block_refusal() {
+            writer.truncate(0);
+            writer.write_error(Failure::Erased.describe(0));
+        }
         // The size depends on the stored rows. Without a record, a repeat could apply after a delete.
         if self.is_recorded
             && let Some(message) = transaction.take_size_refusal()
@@ -151,7 +159,8 @@ impl Evaluator {
             writer.truncate(0);
             writer.write_error(Failure::Invalid(message.into()).describe(0));
         }
-        if let Some(memory) = self.reply_memory.filter(|_| reply.len() > LARGE_REPLY_BYTES) {
+        if let Some(memory) = self.reply_memory.as_ref().filter(|_| reply.len() > LARGE_REPLY_BYTES)
+        {
             *memory.reservation.lock() = Some(memory.pool.force_reserve(reply.capacity()));
         }
         reply

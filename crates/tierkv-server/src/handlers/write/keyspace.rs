@@ -113,6 +113,10 @@ impl Keyspace for TransactionKeyspace<'_, '_> {
         self.transaction.record_key_deletion(self.hash_key(key));
     }
 
+    fn apply_erase_prefixes(&mut self, key: &[u8]) {
+        self.transaction.apply_erase_prefixes(self.hash_key(key));
+    }
+
     fn record_field_deletion(&mut self, key: &[u8], field: &[u8]) {
         self.transaction.record_field_deletion(self.hash_key(key), field);
     }

@@ -24,6 +24,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use self::child::Child;
 use super::client::ClientOptions;
+use super::cluster_settings::parse_erase_block;
 use super::init::{create_cluster, create_namespace_count_parser};
 use super::node::open_probe_network;
 use super::print_line;
@@ -51,6 +52,9 @@ pub struct DevArgs {
     /// Number of namespaces of a new cluster [default: three for each node]
     #[arg(long, value_name = "COUNT", value_parser = create_namespace_count_parser())]
     namespaces: Option<u16>,
+    /// How long a write to an erased key gets ERASED in a new cluster [default: 7d]
+    #[arg(long, env = "TIERKV_ERASE_BLOCK", value_name = "DURATION", value_parser = parse_erase_block)]
+    erase_block: Option<u64>,
     /// Directory for objects, caches and logs. It is kept across runs
     #[arg(long, default_value = "tierkv-data")]
     dir: PathBuf,
@@ -158,9 +162,14 @@ impl DevArgs {
         };
         let default_count = (self.nodes * NAMESPACES_PER_NODE).min(SLOT_COUNT as u16);
         let namespace_count = self.namespaces.or(existing_count).unwrap_or(default_count);
-        let record =
-            create_cluster(&env, &store, namespace_count, tierkv_format::FeatureSet::STABLE)
-                .await?;
+        let record = create_cluster(
+            &env,
+            &store,
+            namespace_count,
+            tierkv_format::FeatureSet::STABLE,
+            self.erase_block,
+        )
+        .await?;
 
         // The nodes of an earlier run died with it. Takeovers and erasures would wait for those
         // that this run does not start again.

@@ -145,7 +145,7 @@ impl Reloader {
     /// An empty value selects the configured one.
     fn change_settings(&mut self, changes: &[(String, String)]) -> Result<()> {
         let mut settings = self.running.clone();
-        let cluster_settings = self.targets.engine.get_settings().list_values();
+        let cluster_settings = self.targets.engine.list_settings();
         for (flag, value) in changes {
             check_setting_name(flag)?;
             ensure!(

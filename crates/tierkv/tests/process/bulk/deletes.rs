@@ -37,7 +37,7 @@ fn older_export_restores_no_deleted_key_or_field() {
 
 #[test]
 fn export_restores_the_rows_that_were_rewritten_just_before_its_snapshot() {
-    let fixture = Fixture::start();
+    let fixture = Fixture::start_without_erase_block();
     // With this source time, every delete below is recent however slow the machine is.
     let source_time = format_source_time(SystemTime::now());
     for command in ["DEL replaced", "ERASE erased", "HDEL reduced a", "DEL deleted"] {

@@ -27,7 +27,10 @@ use arrow_array::{ArrayRef, BinaryArray, Float64Array, Int64Array, RecordBatch};
 use redis::{Commands, Connection};
 use tempfile::TempDir;
 
-use crate::harness::{Cluster, Process, create_command, run_to_error, run_to_success, wait_until};
+use crate::harness::{
+    Cluster, ObjectStore, Process, SMALL_SIZE_FLAGS, StoreKind, create_command, run_to_error,
+    run_to_success, wait_until,
+};
 
 fn create_import(cluster: &Cluster, directory: &Path, arguments: &str) -> Command {
     let mut command = create_command();
@@ -71,6 +74,14 @@ struct Fixture {
 impl Fixture {
     fn start() -> Self {
         Self { cluster: Cluster::start(1, 3, "--allow-flush"), directory: TempDir::new().unwrap() }
+    }
+
+    fn start_without_erase_block() -> Self {
+        let store = ObjectStore::start(StoreKind::StandIn);
+        run_to_success(&mut store.create_command(&["init", "--namespaces=3", "--erase-block=0s"]));
+        let cluster =
+            Cluster::start_on_store(store, 1, format!("{SMALL_SIZE_FLAGS} --allow-flush"));
+        Self { cluster, directory: TempDir::new().unwrap() }
     }
 
     fn write_file(&self, name: &str, bytes: impl AsRef<[u8]>) {

@@ -12,7 +12,7 @@ use super::client::connect;
 use super::{Client, ObjectStore, Process, StoreKind, WAIT_TIMEOUT, run_to_success, wait_until};
 
 /// Small sizes, so that a few megabytes pass through flush, compaction and every cache tier.
-const SMALL_SIZE_FLAGS: &str = "--threads 1 --memory-limit 512MiB --memory-cache 1MiB --disk-cache 64MiB \
+pub const SMALL_SIZE_FLAGS: &str = "--threads 1 --memory-limit 512MiB --memory-cache 1MiB --disk-cache 64MiB \
     --memtable-size 64KiB --segment-size 64KiB --block-size 4KiB --commit-interval 5ms --gc-grace 1s";
 
 pub struct Cluster {

@@ -10,7 +10,7 @@ use std::process::Command;
 use std::time::Duration;
 
 pub use client::{Client, Reply, connect};
-pub use cluster::Cluster;
+pub use cluster::{Cluster, SMALL_SIZE_FLAGS};
 pub use store::{ObjectStore, StoreKind};
 use tierkv_testkit::launcher::{create_isolated_command, run_command};
 pub use tierkv_testkit::process::Process;
