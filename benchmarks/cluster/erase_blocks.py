@@ -48,7 +48,9 @@ def measure_write_us(binary: Path, port_name: str, erased_count: int, write_coun
     ):
         cluster.start_stand_in()
         cluster.initialize_store(12)
-        cluster.spawn_node(0, threads=2, memory_limit="8GB", write_timeout="60s", direct_writes="true")
+        cluster.spawn_node(
+            0, threads=2, memory_limit="8GB", write_timeout="60s", direct_writes="true"
+        )
         cluster.wait_until_converged()
         port = (cluster.ports if port_name == "direct" else cluster.proxy_ports)[0]
         run_commands(cluster.ports[0], [b"ERASE", b"old:%012d"], erased_count, b"$")

@@ -279,6 +279,25 @@ impl LedgerInfo {
     }
 }
 
+/// Stands for the [`Deletion::Expiry`] entries that rows through `last_batch` may lack, for every key (L7).
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, prost::Message)]
+pub struct UnrecordedExpiry {
+    #[prost(uint64, tag = "1")]
+    pub last_batch: u64,
+    #[prost(uint64, tag = "2")]
+    pub end_ms: u64,
+}
+
+impl UnrecordedExpiry {
+    /// Returns a value that stands for both `self` and `other`.
+    pub fn combine(self, other: Self) -> Self {
+        Self {
+            last_batch: self.last_batch.max(other.last_batch),
+            end_ms: self.end_ms.max(other.end_ms),
+        }
+    }
+}
+
 /// An import during which each write adds a [`Deletion::Write`] entry (L9).
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, prost::Message)]
 pub struct TrackedImport {

@@ -9,6 +9,7 @@ use crate::heat_summary::HeatInfo;
 use crate::id::{SegmentId, SegmentKind};
 use crate::ingest::IngestInfo;
 use crate::key::Position;
+use crate::ledger::UnrecordedExpiry;
 use crate::manifest::LogEntry;
 use crate::run_index::ObjectInfo;
 use crate::segment::{RecordSummary, SegmentInfo};
@@ -29,6 +30,8 @@ pub struct TreeManifest {
     /// The jobs of the latest committed ingests, newest first.
     #[prost(fixed64, repeated, tag = "5")]
     pub committed_job_ids: Vec<u64>,
+    #[prost(message, optional, tag = "30")]
+    pub unrecorded_expiry: Option<UnrecordedExpiry>,
 }
 
 impl TreeManifest {

@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use tierkv_format::heat_summary::HeatInfo;
+use tierkv_format::ledger::UnrecordedExpiry;
 use tierkv_format::{DamageInfo, Position, SegmentId};
 
 use crate::error::EditConflict;
@@ -33,6 +34,7 @@ pub(crate) enum Change {
         removed_ids: Vec<SegmentId>,
     },
     PurgeHeat(HeatPurge),
+    AddUnrecordedExpiry(UnrecordedExpiry),
     Ingest(IngestChange),
     /// Changes nothing. It shows [`Tree::wait_for_steps`] that the step is not published yet.
     StepToken(#[expect(dead_code)] Arc<RangeInclusive<Position>>),
@@ -56,6 +58,11 @@ impl TreeEdit {
     /// including runs that a flush or compaction adds later (FLUSHALL).
     pub fn clear(through_batch: u64) -> Self {
         Self { changes: vec![Change::Clear { through_batch }], ..Self::default() }
+    }
+
+    /// Keeps the receipts through `expiry.last_batch` pending until the erased time has passed `expiry.end_ms`.
+    pub fn add_unrecorded_expiry(expiry: UnrecordedExpiry) -> Self {
+        Self { changes: vec![Change::AddUnrecordedExpiry(expiry)], ..Self::default() }
     }
 
     /// Replaces `old` with `new`. `candidates` are the objects of `old` that may become unnamed.
@@ -105,6 +112,10 @@ impl Tree {
                 Change::PurgeHeat(purge) => Arc::make_mut(&mut tree.heat).apply_purge(purge),
                 Change::Ingest(change) => tree.apply_ingest_change(change)?,
                 Change::StepToken(_) => {}
+                Change::AddUnrecordedExpiry(expiry) => {
+                    tree.unrecorded_expiry =
+                        Some(expiry.combine(tree.unrecorded_expiry.unwrap_or_default()))
+                }
                 Change::Clear { through_batch } => {
                     tree.cleared_through_batch =
                         tree.cleared_through_batch.max(Some(*through_batch));

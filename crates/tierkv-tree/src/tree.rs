@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use tierkv_format::ledger::UnrecordedExpiry;
 use tierkv_format::{
     DamageInfo, IngestInfo, NamespaceId, ObjectInfo, Retention, SegmentId, SegmentInfo,
     TreeManifest,
@@ -32,6 +33,7 @@ pub struct Tree {
     pub(crate) heat: Arc<HeatSummaries>,
     pub(crate) ingest: Option<IngestInfo>,
     pub(crate) committed_job_ids: Vec<u64>,
+    pub(crate) unrecorded_expiry: Option<UnrecordedExpiry>,
 }
 
 impl Tree {
@@ -51,6 +53,7 @@ impl Tree {
             heat: Arc::new(HeatSummaries::new(manifest.heat_summaries)),
             ingest: manifest.ingest,
             committed_job_ids: manifest.committed_job_ids,
+            unrecorded_expiry: manifest.unrecorded_expiry,
         })
     }
 
@@ -90,6 +93,7 @@ impl Tree {
             heat_summaries: self.heat.infos.clone(),
             ingest: self.ingest,
             committed_job_ids: self.committed_job_ids.clone(),
+            unrecorded_expiry: self.unrecorded_expiry,
         }
     }
 

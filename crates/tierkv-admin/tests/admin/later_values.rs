@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use tierkv_admin::{Admin, RepairOptions};
 use tierkv_engine::{ErasureState, read_head, update_cluster_record};
-use tierkv_format::ClusterRecord;
 use tierkv_format::ledger::LedgerKey;
+use tierkv_format::{ClusterRecord, Manifest};
 use tierkv_store::{Fault, FaultRule};
 use tokio::time::sleep;
 
@@ -129,12 +129,21 @@ async fn receipt_is_pending_until_a_value_of_a_recorded_log_that_an_owner_restor
 }
 
 /// The cluster record does not name the key, so the repair writes a run without entries, as earlier releases do.
-///
-/// Known issue: journal/bugs/erasure-complete-with-later-value.md
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the later value is stored")]
 async fn receipt_is_pending_until_a_value_that_an_earlier_release_flushed_is_gone() {
-    check_receipt(Some(LedgerKey::from_secret(b"outside the bucket")), repair_log_footer).await;
+    check_receipt(Some(LedgerKey::from_secret(b"outside the bucket")), async |bucket, key| {
+        bucket.backend.corrupt_object(key, bucket.take_snapshot()[key].len() - 1);
+        bucket.repair(false).await;
+        // No earlier release writes this field.
+        for key in bucket.backend.list_keys("n00000/manifest/") {
+            let mut manifest =
+                Manifest::from_bytes(&bucket.backend.read_object(&key).unwrap().bytes).unwrap();
+            manifest.ledger.as_mut().unwrap().indexed_position = None;
+            bucket.backend.write_object(&key, manifest.to_bytes());
+        }
+        bucket.start_owner(1 << 20).await
+    })
+    .await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -131,6 +131,10 @@ impl Namespace {
         .await?;
         let (env, pool) = (&self.engine.env, &self.engine.block_filter_memory);
         let build = || env.spawn(TaskClass::Background, self.clone().build_erase_index());
+        // An earlier release or a repair wrote the runs.
+        if self.find_unindexed_position() == Some(0) {
+            self.delay_receipts().await?;
+        }
         if self.find_unindexed_position().is_some() {
             self.retry_until_done("indexing erased keys", build).await;
         }

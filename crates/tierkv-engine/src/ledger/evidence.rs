@@ -72,6 +72,11 @@ impl Namespace {
         let expiry_entry = self.load_stored_record(expiry_key.view(), deadline);
         let cleared_batch = self.get_generation()[0];
         let erased_before_ms = self.get_published().erased_before_ms;
+        let unrecorded_entry = self
+            .get_published()
+            .tree
+            .unrecorded_expiry
+            .map(|expiry| LedgerEntry::for_expiry(expiry.last_batch, expiry.end_ms));
         let published_clock_ms = self.get_published_clock_ms();
         let record = self.load_stored_record(key, deadline);
         let (ledger, is_cleared) = (
@@ -123,7 +128,8 @@ impl Namespace {
                 }
             }
             // So do those of a version that has expired, unless it was removed before.
-            let has_expired = decode_entry(expiry_entry.await?)?.is_some_and(|entry| {
+            let expiry_entries = [decode_entry(expiry_entry.await?)?, unrecorded_entry];
+            let has_expired = expiry_entries.iter().flatten().any(|entry| {
                 entry.batch >= removal_batch && entry.visible_ms >= Some(erased_before_ms)
             });
             Ok(if is_cleared || has_expired {

@@ -3,14 +3,18 @@
 //! Compaction drops the last record of such a key before its copies are gone, so ERASURE needs the time
 //! of that end. Writes are blind, so a flush adds the entry if the filters cannot exclude an ERASE.
 
+use std::sync::Arc;
+
 use tierkv_format::Manifest;
 use tierkv_format::key::is_request;
-use tierkv_format::ledger::LedgerKey;
+use tierkv_format::ledger::{LedgerKey, UnrecordedExpiry};
 use tierkv_tree::{
-    FlushInput, LogContent, Tree, insert_entries, list_expiry_entries, merge_intact_logs,
+    FlushInput, LogContent, Tree, TreeEdit, insert_entries, list_expiry_entries, merge_intact_logs,
 };
 
 use super::Ledger;
+use crate::error::EngineError;
+use crate::namespace::Namespace;
 
 impl Ledger {
     /// Adds the entries to `input`, which follows the runs of `tree` and was visible at `now_ms`.
@@ -19,6 +23,15 @@ impl Ledger {
         let entries =
             list_expiry_entries(ledger_key, &input.records, input.last_batch, tree, now_ms).await;
         insert_entries(&mut input.records, entries).await;
+    }
+}
+
+impl Namespace {
+    /// Keeps all receipts so far pending for one erasure cycle, because the rows may lack their entries.
+    pub(super) async fn delay_receipts(self: &Arc<Self>) -> Result<(), EngineError> {
+        let last_batch = self.wait_for_queued_writes().await?;
+        let expiry = UnrecordedExpiry { last_batch, end_ms: self.wait_for_deletion_time().await };
+        self.publish_edit(TreeEdit::add_unrecorded_expiry(expiry), self.create_upload_scope()).await
     }
 }
 

@@ -207,8 +207,10 @@ async fn restore_group(
     let (mut edit, mut new_runs) = (TreeEdit::default(), Vec::new());
     let (mut output_index, mut is_changed) = (0, false);
     for (index, run) in group.iter().enumerate() {
-        let mut restored =
-            IntactLogs::read(tree, run).await?.restore_run(tree, uploader, run, ledger).await?;
+        let mut restored = IntactLogs::read(tree, run)
+            .await?
+            .restore_run(tree, uploader, run, ledger, &mut edit)
+            .await?;
         let remainder = restored.pop().expect("the last run replaces `run`");
         let (restored_segments, remainder) = restore_run(uploader, &remainder, objects).await?;
         restored.extend(restored_segments);

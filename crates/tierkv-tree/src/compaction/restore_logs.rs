@@ -9,6 +9,7 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use tierkv_format::edit::{Edit, resolve_edit};
+use tierkv_format::ledger::{LedgerEntry, UnrecordedExpiry};
 use tierkv_format::segment::{BlockRecords, DamageFilter, PositionDigest, decode_blocks};
 use tierkv_format::stream::StreamLogFooter;
 use tierkv_format::{
@@ -20,6 +21,7 @@ use tierkv_store::{Download, Object, Priority};
 
 use super::restore::open_own_records;
 use crate::damage::DamagedRange;
+use crate::edit::{Change, TreeEdit};
 use crate::error::{ReadError, catch_damage};
 use crate::expiry_entries::{LedgerContext, insert_entries, list_expiry_entries};
 use crate::run::{Run, overlaps};
@@ -105,12 +107,14 @@ impl IntactLogs {
 
     /// Returns a run of the restored records, which is newer than `run`, and `run` without the ranges
     /// of these logs. Returns only `run` if there are none, or if it has unrecorded damage in them.
+    /// `edit` gets the expiry times whose entries the run cannot hold.
     pub async fn restore_run(
         &self,
         tree: &Tree,
         uploader: &Uploader,
         run: &Run,
         ledger: Option<LedgerContext>,
+        edit: &mut TreeEdit,
     ) -> Result<Vec<Run>, ReadError> {
         let source = &uploader.source;
         let is_ended = |range: &DamagedRange| {
@@ -179,7 +183,15 @@ impl IntactLogs {
             let mut entries =
                 list_expiry_entries(&ledger_key, &versions, run.last_batch, tree, now_ms).await;
             // An input of an unfinished merge cannot hold the positions that the merge has passed.
-            entries.retain(|key, _| key.view().position >= run.first_position);
+            for (_, record) in entries.extract_if(.., |key, _| key.position < run.first_position) {
+                if let Ok(Some(LedgerEntry {
+                    batch: last_batch, visible_ms: Some(end_ms), ..
+                })) = LedgerEntry::from_record(record.view())
+                {
+                    edit.changes
+                        .push(Change::AddUnrecordedExpiry(UnrecordedExpiry { last_batch, end_ms }));
+                }
+            }
             insert_entries(&mut versions, entries).await;
         }
         let run_size = RunSize { record_bytes: 0, older_bytes: run.get_record_bytes() };

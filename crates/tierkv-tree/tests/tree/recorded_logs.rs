@@ -1,8 +1,14 @@
 //! Restoring logs that are recorded as release 0.1.0 recorded them: whole ranges, oldest first.
 
-use tierkv_format::{DamageInfo, Record, SegmentBuilder, SegmentId, SegmentKind, SegmentOptions};
+use tierkv_format::ledger::{Deletion, LedgerEntry, LedgerKey};
+use tierkv_format::{
+    DamageInfo, Expiry, Record, RecordKind, SegmentBuilder, SegmentId, SegmentKind, SegmentOptions,
+};
+use tierkv_tree::LedgerContext;
 
-use crate::harness::{Harness, NAMESPACE, create_small_config, create_strings, create_tombstones};
+use crate::harness::{
+    Harness, NAMESPACE, create_small_config, create_strings, create_tombstones, hash_key,
+};
 
 /// Stores an intact log, and returns the range that a failed read of it records.
 fn store_log(harness: &mut Harness, mut records: Vec<Record>) -> DamageInfo {
@@ -58,6 +64,31 @@ async fn log_is_restored_before_during_and_after_a_merge() {
         harness.run_planned_compactions().await;
         harness.assert_records(&expected).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn restoration_during_a_merge_records_the_expiry_times_that_its_run_cannot_hold() {
+    let (mut harness, ledger_key) =
+        (Harness::new(1, create_small_config()), LedgerKey::from_secret(b"secret"));
+    let names = Vec::from_iter((0..300).map(|index| format!("{{tag}}{index}")));
+    let entry = LedgerEntry { batch: 1, receipt_ms: Some(1), ..LedgerEntry::default() };
+    let create_entry = |name: &String| {
+        entry.to_record(ledger_key.compute_entry_key(hash_key(name), Deletion::Erase).view())
+    };
+    harness.flush(names.iter().map(create_entry).collect()).await;
+    let expiry = Expiry { key_ms: Some(1 << 50), ..Expiry::NEVER };
+    let create_row =
+        |name: &String| Record::new(hash_key(name), RecordKind::String, expiry, b"later");
+    let damage = store_log(&mut harness, names.iter().map(create_row).collect());
+    let edit = harness.create_flush(Vec::new(), vec![damage]).await;
+    harness.publish(&edit);
+    let edit = harness.run_step(&harness.tree.plan_full_compaction().unwrap()).await;
+    harness.publish(&edit.unwrap().unwrap());
+    let objects = harness.tree.list_restorable_objects().await.unwrap();
+    let ledger = Some(LedgerContext { ledger_key, now_ms: 1 });
+    let tree = harness.tree.restore_damage(harness.allocator.clone(), &objects, ledger).await;
+    let unrecorded_expiry = tree.unwrap().get_manifest().unrecorded_expiry;
+    assert_eq!(unrecorded_expiry.map(|expiry| expiry.end_ms), Some((1 << 50) + 1));
 }
 
 #[tokio::test(start_paused = true)]
