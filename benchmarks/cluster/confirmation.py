@@ -1,4 +1,4 @@
-"""Compares the settings of read confirmation with the read lease, alternately, under the same open-loop load."""
+"""Compares the settings of read confirmation, alternately, under the same open-loop load."""
 
 import json
 import subprocess
@@ -13,7 +13,6 @@ MODES = {
     "no-spacing": ["--confirmation-spacing=0s"],
     "long-spacing": ["--confirmation-spacing=1ms"],
     "two-witnesses": ["--witness-count=2"],
-    "lease": ["--read-lease=1s"],
 }
 
 

@@ -48,11 +48,6 @@ pub struct ClusterConfig {
     /// The time between the rounds of a worker at which reads arrive continuously. A longer one saves
     /// CPU time, and adds half of its length to the mean latency. See `journal/read-confirmation.md`.
     pub confirmation_spacing: Duration,
-    /// Reuses each confirmation for this long, which removes the round trip from reads. It is off
-    /// because it trusts the monotonic clock: a frozen virtual machine can then serve a stale value.
-    /// It also lengthens a failover by as much. Turn it on, with the same value on every node, only
-    /// where clocks cannot stop and the round trip matters. See `journal/read-confirmation.md`.
-    pub read_lease: Option<Duration>,
     /// The node makes the cluster's settings at least as strict as these.
     pub requested_settings: tierkv_format::StoredSettings,
     /// The number of namespaces that a node hands over, or receives, at the same time.
@@ -86,7 +81,6 @@ impl ClusterConfig {
             witness_count: MAX_WITNESS_COUNT,
             confirmation_timeout: Duration::from_millis(1500).into(),
             confirmation_spacing: Duration::from_micros(500),
-            read_lease: None,
             requested_settings: Default::default(),
             concurrent_move_limit: 2,
             pipeline_timeout: Duration::from_secs(2),
@@ -123,10 +117,6 @@ impl ClusterConfig {
             return Ok(());
         };
         Err(ClusterError::InvalidConfig(problem))
-    }
-
-    pub(crate) fn get_lease_ms(&self) -> u64 {
-        self.read_lease.map_or(0, |lease| lease.as_millis() as u64)
     }
 }
 

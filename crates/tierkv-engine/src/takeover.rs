@@ -47,7 +47,6 @@ pub struct Claim {
 pub struct Activation {
     pub owner: NamedProcess,
     pub witnesses: Vec<NamedProcess>,
-    pub read_lease_ms: u64,
     /// The highest namespace clock that the former owner or its witnesses reported.
     pub clock_ms: u64,
     pub purger: Arc<dyn PeerPurger>,
@@ -149,7 +148,7 @@ impl Claim {
             .max(engine.time_source.validate_time(engine.get_settings().max_clock_skew).now_ms);
         let mut proposal = Manifest {
             owner: Some(activation.owner),
-            read_lease_ms: activation.read_lease_ms,
+            read_lease_ms: 0,
             predecessor,
             is_released: false,
             owner_epoch: None,

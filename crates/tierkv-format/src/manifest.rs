@@ -98,7 +98,7 @@ pub struct Manifest {
     /// The process of each of `witnesses`. Release 0.1.0 omits it.
     #[prost(message, repeated, tag = "35")]
     pub witness_processes: Vec<NamedProcess>,
-    /// How long the owner may reuse a confirmation. Release 0.1.0 omits it.
+    /// How long the owner may reuse a confirmation. Only releases before 0.3.0 set it.
     #[prost(uint64, tag = "36")]
     pub read_lease_ms: u64,
     /// The previous owner, if it may still serve reads. Every successor must revoke it too.

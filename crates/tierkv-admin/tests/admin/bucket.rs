@@ -163,13 +163,8 @@ impl Bucket {
         let hasher = record.get_hasher();
         let claim = Engine::new(context, RowCache::new(env, 0), record, config).claim(head).await;
         let purger = Arc::new(NoPeers);
-        let activation = Activation {
-            owner: Default::default(),
-            witnesses: vec![],
-            read_lease_ms: 0,
-            clock_ms: 0,
-            purger,
-        };
+        let activation =
+            Activation { owner: Default::default(), witnesses: vec![], clock_ms: 0, purger };
         NamedProcess { namespace: claim.unwrap().activate(activation).await.unwrap(), hasher }
     }
 

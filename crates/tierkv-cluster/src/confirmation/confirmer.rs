@@ -288,7 +288,6 @@ impl Confirmer {
         };
         let request = Confirm {
             entries: entries.iter().map(create_confirm_entry).collect(),
-            lease_ms: ownership.node.config.get_lease_ms(),
             is_owner_registered: !ownership.membership.has_unconfirmed_pause(),
         };
         // Each witness receives a round at most once, so its number also serves as the sequence number.
@@ -374,8 +373,7 @@ impl Confirmer {
         let can_use_votes = ownership.membership.has_registration_lease();
         let revocation_count = revocation_count.filter(|_| round.is_tracked && can_use_votes);
         let coverage = revocation_count.and_then(|revocation_count| {
-            let answer =
-                Answer { round: number, round_start_time: round.start_time, revocation_count };
+            let answer = Answer { round: number, revocation_count };
             self.queue.lock_tracker().record_answer(witness_index, answer)
         });
         let mut is_complete = !round.entries.is_empty() || round.plan.is_quorum(round.answered);

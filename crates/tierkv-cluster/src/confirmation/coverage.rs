@@ -7,10 +7,8 @@
 
 use std::sync::Arc;
 use std::task::{Poll, Waker};
-use std::time::Duration;
 
 use tierkv_runtime::instrument::record_probe;
-use tokio::time::Instant;
 
 use crate::ownership::WitnessPlan;
 
@@ -62,7 +60,6 @@ impl Coverage {
 #[derive(Clone, Copy)]
 pub(crate) struct Answer {
     pub round: u64,
-    pub round_start_time: Instant,
     pub revocation_count: u64,
 }
 
@@ -210,11 +207,6 @@ impl CoverageTracker {
             self.waiters.push((ticket.0, waker.clone()));
         }
         Poll::Pending
-    }
-
-    /// Returns whether a quorum of `coverage` answered rounds that started less than `age` before `now`.
-    pub fn has_recent_quorum(&self, coverage: Coverage, age: Duration, now: Instant) -> bool {
-        self.has_quorum(self.get_witnesses(coverage), |answer| now < answer.round_start_time + age)
     }
 
     #[inline]

@@ -17,7 +17,7 @@ fn answer_round(
     round: u64,
     revocation_count: u64,
 ) -> Option<Coverage> {
-    let answer = Answer { round, round_start_time: Instant::now(), revocation_count };
+    let answer = Answer { round, revocation_count };
     tracker.record_answer(witness_index, answer)
 }
 

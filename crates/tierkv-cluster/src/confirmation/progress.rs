@@ -10,12 +10,10 @@ use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Poll, Waker};
-use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::sync::Notify;
-use tokio::time::Instant;
 
 use super::coverage::{Coverage, CoverageTracker, RoundTicket};
 use crate::error::ConfirmError;
@@ -79,30 +77,11 @@ impl ConfirmationQueue {
         }
         let mut tracker = self.lock_tracker();
         let was_requested = tracker.needs_round();
-        let result = match self.ownership.node.config.read_lease {
-            Some(lease) if self.try_use_lease(&mut tracker, coverage, lease) => Poll::Ready(true),
-            _ => tracker.poll_ticket(ticket, coverage, waker),
-        };
+        let result = tracker.poll_ticket(ticket, coverage, waker);
         if tracker.needs_round() && !was_requested {
             self.wake_confirmer.notify_one();
         }
         result
-    }
-
-    fn try_use_lease(
-        &self,
-        tracker: &mut CoverageTracker,
-        coverage: Coverage,
-        lease: Duration,
-    ) -> bool {
-        let now = Instant::now();
-        if !tracker.has_recent_quorum(coverage, lease / 2, now) && !tracker.is_waiting_for(u64::MAX)
-        {
-            tracker.require_round(self.get_ticket());
-        }
-        // The last tenth of a lease allows for clocks that run at different rates.
-        tracker.has_recent_quorum(coverage, lease * 9 / 10, now)
-            && self.ownership.membership.has_registration_lease()
     }
 }
 

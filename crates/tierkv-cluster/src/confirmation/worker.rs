@@ -141,10 +141,8 @@ impl NamespaceGuard {
 
     /// Returns the witnesses for entry nodes to ask, unless this node's reads need no round.
     pub fn list_witnesses(&self) -> Option<WitnessList> {
-        let state = &self.0.confirmation;
-        let plan = state.owned.get_plan();
-        (state.queue.ownership.node.config.read_lease.is_none() && !plan.has_empty_set())
-            .then(|| plan.to_list())
+        let plan = self.0.confirmation.owned.get_plan();
+        (!plan.has_empty_set()).then(|| plan.to_list())
     }
 
     /// Sends the namespace's epoch, clock and manifest number to its witnesses.
@@ -231,10 +229,8 @@ impl Worker {
     /// Requests a round for input that has arrived and probably holds reads, before it is parsed.
     pub fn request_round(&self) {
         let queue = &self.state.queue;
-        if self.state.ownership.node.config.read_lease.is_none() {
-            queue.lock_tracker().require_round(queue.get_ticket());
-            self.confirmer.lock().advance_rounds();
-        }
+        queue.lock_tracker().require_round(queue.get_ticket());
+        self.confirmer.lock().advance_rounds();
     }
 
     /// Returns the ticket for every request that has arrived so far.

@@ -386,7 +386,6 @@ impl NamespaceManager {
         let activation = Activation {
             owner: ownership.membership.get_local_member().to_named_process(),
             witnesses: list_processes(&witnesses),
-            read_lease_ms: ownership.node.config.get_lease_ms(),
             clock_ms: ownership.witness_table.get_clock_ms(namespace),
             purger: Arc::new(Purger(Arc::downgrade(ownership))),
         };

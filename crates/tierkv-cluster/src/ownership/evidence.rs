@@ -37,15 +37,13 @@ pub(crate) enum Evidence {
     Revoked {
         /// The claimant has learned every namespace time that the node received in this last period.
         clock_history: Duration,
-        /// The longest read lease that it reported.
-        lease: Duration,
     },
     /// Its node ID has had another registration for at least `age`. It may still run.
     Superseded { age: Duration },
 }
 
 impl Evidence {
-    const EXITED: Self = Self::Revoked { clock_history: Duration::ZERO, lease: Duration::ZERO };
+    const EXITED: Self = Self::Revoked { clock_history: Duration::ZERO };
 
     /// `report` comes from any process that has the node ID of `named`.
     pub fn from_report(named: &NamedProcess, report: &NamespaceReport) -> Option<Self> {
@@ -56,7 +54,7 @@ impl Evidence {
         } else {
             return None;
         };
-        Some(Self::Revoked { clock_history, lease: Duration::from_millis(report.lease_ms) })
+        Some(Self::Revoked { clock_history })
     }
 
     /// `registration` must have been read after the manifest that names `named`.
@@ -87,6 +85,7 @@ pub(crate) struct RevocationTracker {
     evidence: Vec<Option<Evidence>>,
     /// How far a former owner's namespace clock can be ahead of this node's time.
     max_clock_skew: Duration,
+    /// The `read_lease_ms` of the manifest, which only releases before 0.3.0 set.
     lease: Duration,
     presume_exit: bool,
 }
@@ -103,9 +102,6 @@ impl RevocationTracker {
 
     pub fn record_evidence(&mut self, index: usize, evidence: Option<Evidence>) {
         self.evidence[index] = evidence;
-        if let Some(Evidence::Revoked { lease, .. }) = evidence {
-            self.lease = self.lease.max(lease);
-        }
     }
 
     pub fn lacks_evidence(&self, index: usize) -> bool {
@@ -118,9 +114,8 @@ impl RevocationTracker {
 
     /// Returns whether a named process has itself answered.
     pub fn has_running_process(&self) -> bool {
-        (self.evidence.iter().flatten()).any(|evidence| {
-            matches!(evidence, Evidence::Revoked { clock_history: Duration::MAX, .. })
-        })
+        (self.evidence.iter().flatten())
+            .any(|evidence| matches!(evidence, Evidence::Revoked { clock_history: Duration::MAX }))
     }
 
     /// Once the owner is revoked, returns how long the activation must still wait: for leases to
@@ -128,7 +123,7 @@ impl RevocationTracker {
     pub fn get_activation_delay(&self) -> Option<Duration> {
         let (owner, witnesses) = (self.evidence[0], &self.evidence[1..]);
         let get_clock_delay = |evidence: &Option<Evidence>| match evidence {
-            Some(Evidence::Revoked { clock_history, .. }) => {
+            Some(Evidence::Revoked { clock_history }) => {
                 Some(self.max_clock_skew.saturating_sub(*clock_history))
             }
             _ => None,
@@ -180,9 +175,7 @@ mod tests {
         );
         for (index, state) in states.chars().enumerate() {
             let evidence = match state {
-                'a' => {
-                    Some(Evidence::Revoked { clock_history: Duration::MAX, lease: Duration::ZERO })
-                }
+                'a' => Some(Evidence::Revoked { clock_history: Duration::MAX }),
                 'e' => Some(Evidence::EXITED),
                 's' => Some(Evidence::Superseded { age: Duration::ZERO }),
                 _ => None,

@@ -170,14 +170,13 @@ async fn collect_owner_evidence(
             has_running_process: true,
         });
     }
-    // Release 0.1.0 stores no lease, so this node's and the witnesses' settings count as well.
     let stored_lease_ms = if is_bug_planted("no_stored_lease") { 0 } else { owner.read_lease_ms };
     let mut tracker = RevocationTracker::new(
         owner.witnesses.len(),
         ownership.node.engine.get_settings().max_clock_skew
             + ownership.node.engine.get_time_source().measure_unpublished_lead()
             + MAX_CLOCK_LEAD,
-        Duration::from_millis(stored_lease_ms.max(ownership.node.config.get_lease_ms())),
+        Duration::from_millis(stored_lease_ms),
         ownership.node.config.presume_exit || is_bug_planted("presume_exit_by_default"),
     );
     let processes = [vec![owner.process], owner.witnesses].concat();
@@ -246,7 +245,7 @@ async fn find_evidence(
         let has_exited = matches!(evidence, Evidence::Revoked { .. });
         let (probe_name, age) = match &mut evidence {
             Evidence::Superseded { age } => ("cluster.named_process_superseded", age),
-            Evidence::Revoked { clock_history, .. } => {
+            Evidence::Revoked { clock_history } => {
                 ("cluster.revoked_by_registration", clock_history)
             }
         };

@@ -48,9 +48,7 @@ impl Ownership {
 
     /// Answers a confirmation round.
     pub fn vote_on_round(&self, round: &Confirm) -> Votes {
-        // A successor of release 0.1.0 waits only for the leases that its revoked witnesses report.
-        let can_vote = round.lease_ms <= self.node.config.get_lease_ms()
-            && self.membership.has_registration_lease()
+        let can_vote = self.membership.has_registration_lease()
             && (round.is_owner_registered || !self.membership.has_unconfirmed_pause());
         let revocation_count = can_vote.then(|| self.witness_table.get_revocation_count());
         let verdicts = round.entries.iter().map(|entry| {
@@ -98,7 +96,6 @@ impl Ownership {
             process_id: self.node.process_id,
             disk_id: self.node.disk_id,
             uptime_ms: self.node.start_time.elapsed().as_millis() as u64,
-            lease_ms: self.node.config.get_lease_ms(),
             sequence: self.membership.get_known_sequence(namespace),
             clock_ms: self.witness_table.get_clock_ms(namespace),
             is_serving: self.routes.is_held(namespace),

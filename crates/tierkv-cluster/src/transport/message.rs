@@ -138,14 +138,11 @@ impl Body {
     }
 }
 
-/// Asks a witness whether it knows a higher epoch than those of `entries`.
+/// Asks a witness whether it knows a higher epoch than those of `entries`. Tag 2 is reserved.
 #[derive(Clone, PartialEq, prost::Message)]
 pub(crate) struct Confirm {
     #[prost(message, repeated, tag = "1")]
     pub entries: Vec<ConfirmEntry>,
-    /// How long the owner will reuse the confirmation.
-    #[prost(uint64, tag = "2")]
-    pub lease_ms: u64,
     /// The sender is the owner, and has read its registration since its last long pause.
     #[prost(bool, tag = "3")]
     pub is_owner_registered: bool,
@@ -233,7 +230,7 @@ pub(crate) struct Revoke {
     pub epoch: u64,
 }
 
-/// What one process knows about one namespace.
+/// What one process knows about one namespace. Tag 4 is reserved.
 #[derive(Clone, Copy, PartialEq, prost::Message)]
 pub(crate) struct NamespaceReport {
     #[prost(fixed64, tag = "1")]
@@ -242,9 +239,6 @@ pub(crate) struct NamespaceReport {
     pub disk_id: u64,
     #[prost(uint64, tag = "3")]
     pub uptime_ms: u64,
-    /// The longest read lease that the process takes or grants.
-    #[prost(uint64, tag = "4")]
-    pub lease_ms: u64,
     /// The highest manifest number and namespace time that it has seen.
     #[prost(uint64, tag = "5")]
     pub sequence: u64,

@@ -43,9 +43,11 @@ fn generate_body() -> impl Strategy<Value = Body> {
         ConfirmEntry { namespace, epoch, clock_ms, sequence }
     });
     prop_oneof![
-        (prop::collection::vec(entry, 0..8), any::<u64>()).prop_map(|(entries, lease_ms)| {
-            Body::Confirm(Confirm { entries, lease_ms, is_owner_registered: lease_ms % 2 == 0 })
-        }),
+        (prop::collection::vec(entry, 0..8), any::<bool>()).prop_map(
+            |(entries, is_owner_registered)| {
+                Body::Confirm(Confirm { entries, is_owner_registered })
+            }
+        ),
         prop::collection::vec(0..3u8, 0..8).prop_map(Body::Verdicts),
         (prop::collection::vec(0..3u8, 0..8), any::<Option<u64>>()).prop_map(
             |(verdicts, revocation_count)| Body::Votes(Votes { verdicts, revocation_count })
@@ -145,7 +147,6 @@ fn largest_messages_fit_one_datagram() {
     for body in [
         Body::Confirm(Confirm {
             entries: vec![entry; MAX_ROUND_NAMESPACES],
-            lease_ms: maximum,
             is_owner_registered: true,
         }),
         Body::Sync(SyncRequest { digests: vec![1; BUCKET_COUNT], members: vec![member; 2] }),

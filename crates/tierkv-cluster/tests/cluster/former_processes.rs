@@ -2,8 +2,6 @@
 
 use futures::future::join_all;
 use tierkv_engine::read_head;
-use tierkv_format::Manifest;
-use tierkv_format::id::get_manifest_key;
 use tierkv_store::{Fault, Latency};
 use tokio::time::{sleep, timeout};
 
@@ -45,12 +43,7 @@ async fn start_replacement(cluster: &TestCluster, index: usize) {
 
 /// Rewrites the manifests of `namespace` as release 0.1.0 writes them.
 fn remove_witness_process_ids(cluster: &TestCluster, namespace: u16) {
-    for key in [0, 1].map(|sequence| get_manifest_key(namespace, sequence)) {
-        let mut manifest =
-            Manifest::from_bytes(&cluster.backend.read_object(&key).unwrap().bytes).unwrap();
-        manifest.witness_processes.clear();
-        cluster.backend.write_object(&key, manifest.to_bytes());
-    }
+    cluster.rewrite_manifests(namespace, |manifest| manifest.witness_processes.clear());
 }
 
 #[tokio::test(start_paused = true)]

@@ -17,7 +17,8 @@ use tierkv_cluster::{
     forget_node,
 };
 use tierkv_engine::{Engine, EngineConfig, initialize_cluster};
-use tierkv_format::{ClusterRecord, FeatureSet, NamespaceId};
+use tierkv_format::id::get_manifest_key;
+use tierkv_format::{ClusterRecord, FeatureSet, Manifest, NamespaceId};
 use tierkv_runtime::{Env, MemoryPool, TaskClass};
 use tierkv_store::{Fault, FaultRule, Latency, MemoryBackend};
 use tierkv_tree::{TreeConfig, TreeContext};
@@ -293,6 +294,16 @@ impl TestCluster {
             self.backend.remove_object(&key);
         }
         objects.into_iter().for_each(|(key, bytes)| self.backend.write_object(&key, bytes));
+    }
+
+    /// Applies `change` to both manifest objects of `namespace`.
+    pub fn rewrite_manifests(&self, namespace: NamespaceId, change: fn(&mut Manifest)) {
+        for key in [0, 1].map(|sequence| get_manifest_key(namespace, sequence)) {
+            let mut manifest =
+                Manifest::from_bytes(&self.backend.read_object(&key).unwrap().bytes).unwrap();
+            change(&mut manifest);
+            self.backend.write_object(&key, manifest.to_bytes());
+        }
     }
 
     pub fn cut_off_store(&self, index: usize) {

@@ -251,26 +251,17 @@ async fn claim_must_precede_the_revocation() {
     .await;
 }
 
+/// An owner of release 0.2.0 with `read_lease` answers reads for that long without its witnesses.
 #[tokio::test(start_paused = true)]
-async fn successor_waits_for_a_lease_that_no_witness_remembers() {
+async fn successor_waits_for_the_read_lease_in_the_manifest() {
     check_rule("no_stored_lease", async || {
-        let mut cluster = TestCluster::create(1, 9).await;
-        cluster.configure_node =
-            |index, config| config.read_lease = (index != 1).then_some(10 * SECOND);
-        cluster.start_nodes(0..3).await;
-        sleep(2 * SECOND).await;
+        let cluster = TestCluster::start(1, 3).await;
+        sleep(5 * SECOND).await;
         let namespace = cluster.list_owned_namespaces(0)[0];
-        cluster.execute(0, namespace, Request::Increment).await;
-        cluster.execute(0, namespace, Request::Get).await;
-        cluster.get_node(0).store_client.set_client_faults([FaultRule::new(Fault::Timeout)]);
-        cluster.network.partition(&list_peer_addresses([0]), &list_peer_addresses([1, 2]));
-        cluster.kill_node(2);
-        let config = ClusterConfig { read_lease: None, ..cluster.create_config(2) };
-        cluster.try_start_node(2, config, 0).await.unwrap();
+        cluster.pause_node(0);
+        cluster.rewrite_manifests(namespace, |manifest| manifest.read_lease_ms = 10_000);
         let is_owner = |index| cluster.list_owned_namespaces(index).contains(&namespace);
-        wait_until("the failover", || is_owner(1) || is_owner(2)).await;
-        cluster.execute(if is_owner(1) { 1 } else { 2 }, namespace, Request::Delete).await;
-        cluster.send_request(0, namespace, Request::Get).await == Reply::Value(Some(1))
+        wait_until("the failover", || is_owner(1) || is_owner(2)).await < 10 * SECOND
     })
     .await;
 }

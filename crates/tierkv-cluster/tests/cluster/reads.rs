@@ -179,31 +179,3 @@ async fn sequential_reads_are_not_held_to_a_spacing_near_the_timer_resolution() 
     }
     assert!(start_time.elapsed() < Duration::from_millis(100), "{:?}", start_time.elapsed());
 }
-
-#[tokio::test(start_paused = true)]
-async fn lease_saves_rounds_and_a_successor_waits_for_it() {
-    let mut cluster = TestCluster::create(1, 9).await;
-    cluster.configure_node = |_, config| config.read_lease = Some(2 * SECOND);
-    cluster.start_nodes(0..3).await;
-    let namespace = cluster.list_owned_namespaces(0)[0];
-    cluster.execute(0, namespace, Request::Increment).await;
-    let count_rounds = || cluster.get_node(0).cluster.get_statistics().confirmation_rounds_total;
-    let round_count = count_rounds();
-    for _ in 0..1000 {
-        assert_eq!(cluster.send_request(0, namespace, Request::Get).await, Reply::Value(Some(1)));
-        sleep(Duration::from_millis(5)).await;
-    }
-    assert!(count_rounds() - round_count < 20);
-
-    // Until the lease ends, the owner would answer this from its cache.
-    cluster
-        .get_node(0)
-        .store_client
-        .set_client_faults([tierkv_store::FaultRule::new(tierkv_store::Fault::Timeout)]);
-    cluster.network.partition(&list_peer_addresses([0]), &list_peer_addresses([1, 2]));
-    crate::harness::wait_until("the failover", || {
-        [1, 2].iter().any(|&index| cluster.list_owned_namespaces(index).contains(&namespace))
-    })
-    .await;
-    assert!(!matches!(cluster.send_request(0, namespace, Request::Get).await, Reply::Value(_)));
-}

@@ -113,7 +113,6 @@ impl Cluster {
         let activation = Activation {
             owner: NamedProcess::default(),
             witnesses: Vec::new(),
-            read_lease_ms: 0,
             clock_ms: 0,
             purger: self.peers.clone(),
         };

@@ -37,7 +37,6 @@ fn create_activation(cluster: &Cluster) -> Activation {
     Activation {
         owner: NamedProcess::default(),
         witnesses: Vec::new(),
-        read_lease_ms: 0,
         clock_ms: 0,
         purger: cluster.peers.clone(),
     }

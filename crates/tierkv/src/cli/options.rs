@@ -290,10 +290,6 @@ pub struct ServeOptions {
     #[arg(long, help_heading = "Tuning", value_name = "DURATION", value_parser = parse_duration)]
     #[arg(default_value = format_duration(get_cluster_defaults().confirmation_spacing))]
     pub confirmation_spacing: Duration,
-    /// Reuse each ownership confirmation for this long. A frozen machine can then serve stale values
-    #[arg(long, help_heading = "Tuning", value_name = "DURATION", value_parser = parse_duration)]
-    #[arg(default_value = "0s")]
-    pub read_lease: Duration,
     /// Witnesses per node, 3 or 2. With 2, reads cost less CPU and a failover needs both of them
     #[arg(long, help_heading = "Tuning", value_name = "COUNT", value_parser = clap::value_parser!(u8).range(2..=3))]
     #[arg(default_value = get_cluster_defaults().witness_count.to_string())]

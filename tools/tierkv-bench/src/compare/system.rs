@@ -149,11 +149,11 @@ mod tests {
 
     #[test]
     fn system_has_a_label_variables_a_program_and_flags() {
-        let system: System = "new=A=1 /bin/tierkv --read-lease=1s --zone a".parse().unwrap();
+        let system: System = "new=A=1 /bin/tierkv --threads=1 --zone a".parse().unwrap();
         assert_eq!(system.label, "new");
         assert_eq!(system.variables, [("A".into(), "1".into())]);
         assert_eq!(system.program, Program::Tierkv("/bin/tierkv".into()));
-        assert_eq!(system.flags, ["--read-lease=1s", "--zone", "a"]);
+        assert_eq!(system.flags, ["--threads=1", "--zone", "a"]);
         for invalid in ["/bin/tierkv", "new=", "new=A=1", "tierkv --zone=a"] {
             assert!(invalid.parse::<System>().is_err(), "{invalid}");
         }

@@ -101,7 +101,6 @@ impl ServeOptions {
             heartbeat_interval: self.heartbeat_interval.into(),
             shutdown_timeout: self.shutdown_timeout.into(),
             confirmation_spacing: self.confirmation_spacing,
-            read_lease: Some(self.read_lease).filter(|lease| !lease.is_zero()),
             requested_settings: self.cluster_settings.to_stored_settings(),
             witness_count: self.witness_count.into(),
             standby_interval: Some(self.standby_interval)
