@@ -1,9 +1,9 @@
-# After a restore without `nodes/`, forgetting a damaged registration can make `ERASURE` say `complete`
+# After a restore without `nodes/`, forgetting a damaged registration made `ERASURE` say `complete`
 
 - ID: z-tools-2b
-- State: open
+- State: fixed
 - Found by: a model developer, while fixing [z-tools-2](damaged-registration-loses-unregistered-caches.md)
-- Test: the expected failure `forgetting_a_damaged_registration_keeps_the_wait_for_unregistered_caches` in `crates/tierkv-cluster/tests/cluster/lost_registrations.rs`
+- Test: `forgetting_a_damaged_registration_keeps_the_wait_for_unregistered_caches` in `crates/tierkv-cluster/tests/cluster/lost_registrations.rs`
 
 ## Symptom
 
@@ -16,8 +16,10 @@ That registration is the only record of the [wait for unregistered directories](
 ## Fix
 
 Refusing a plain `node forget` for every damaged registration was built and rejected. It kept the receipt pending, but broke seven tests: that command is the documented remedy for an unreadable registration, and for each node that does not return after a restore.
-A fix needs a record of the wait outside the registration, which is a new stored object. Until then, run `--former-caches` as part of the restore, and destroy every cache directory that no registered node uses before forgetting a node whose registration is damaged.
+
+Instead `node forget` assumes that a lost registration held the wait. It records the node as stopped with an abandoned cache, which unblocks takeovers and repair. `--former-caches` then makes it forgotten.
+A forgotten record with an abandoned cache was considered: 0.2.0 nodes would ignore the cache, and `status` does not list such a node.
 
 ## Cost
 
-None.
+One more command for each node whose registration is lost. The first command and `status` both name it.

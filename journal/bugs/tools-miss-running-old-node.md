@@ -3,7 +3,7 @@
 - ID: test-tools-14
 - State: fixed
 - Found by: an independent model tester of the tools
-- Test: `tools_detect_a_legacy_node_that_only_reaches_the_store` in `crates/tierkv-cluster/src/membership/legacy_tests.rs`
+- Test: `forget_refuses_a_process_of_a_release_without_a_limit` in `crates/tierkv-cluster/tests/cluster/forgetting.rs`
 
 ## Symptom
 
@@ -15,7 +15,7 @@ Release 0.1.0 does not answer the challenge in its registration, and silence cou
 
 ## Fix
 
-`repair` needs [proof of the exit](forgotten-node-serves-stale-reads.md). `node forget` replaces such a registration by damaged bytes, which a running 0.1.0 node rewrites.
+`repair` needs [proof of the exit](forgotten-node-serves-stale-reads.md). So does `node forget` for such a node, unless the operator states the exit. Until 0.3.0 it replaced the registration by damaged bytes, which a running 0.1.0 node rewrites.
 An empty record was tried first, but that release does not take it for damage.
 
 ## Cost

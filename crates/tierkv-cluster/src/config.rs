@@ -1,6 +1,7 @@
 //! The settings of one node's part in the cluster.
 
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tierkv_runtime::LiveSetting;
@@ -14,6 +15,8 @@ pub const MAX_ADDRESS_BYTES: usize = 259;
 /// The default `witness_count`. A node has this many monitors, however many witnesses it uses.
 pub(crate) const MAX_WITNESS_COUNT: usize = 3;
 const MAX_CONFIRMATION_SPACING: Duration = Duration::from_millis(5);
+const OUTAGE_READ_LIMITS: RangeInclusive<Duration> =
+    Duration::from_secs(5)..=Duration::from_hours(7 * 24);
 
 #[derive(Clone, Debug)]
 pub struct ClusterConfig {
@@ -35,6 +38,9 @@ pub struct ClusterConfig {
     /// store can then serve stale values. Turn it on, on every node, where the platform ends a
     /// process before it reuses its node ID. See `journal/bugs/replaced-owner-serves-stale-reads.md`.
     pub presume_exit: bool,
+    /// How long a process confirms cached reads after it last read its registration. `node forget`
+    /// waits this long for a process without proof of exit. See `journal/forgetting-a-node.md`.
+    pub outage_read_limit: Duration,
     pub heartbeat_interval: LiveSetting<Duration>,
     /// After this many unanswered heartbeats, other nodes are asked to probe the peer.
     pub missed_heartbeat_limit: u32,
@@ -76,6 +82,7 @@ impl ClusterConfig {
             peer_address,
             cache_location: 0,
             presume_exit: false,
+            outage_read_limit: Duration::from_hours(2),
             heartbeat_interval: Duration::from_millis(100).into(),
             missed_heartbeat_limit: 3,
             witness_count: MAX_WITNESS_COUNT,
@@ -109,6 +116,8 @@ impl ClusterConfig {
             format!("witness_count is {}, expected 2 or {MAX_WITNESS_COUNT}", self.witness_count)
         } else if self.confirmation_spacing > MAX_CONFIRMATION_SPACING {
             format!("confirmation_spacing must be at most {MAX_CONFIRMATION_SPACING:?}")
+        } else if !OUTAGE_READ_LIMITS.contains(&self.outage_read_limit) {
+            format!("outage_read_limit is {:?}, expected 5s to 7d", self.outage_read_limit)
         } else if self.concurrent_move_limit == 0 {
             "concurrent_move_limit must be above zero".into()
         } else if self.standby_interval.as_ref().is_some_and(|interval| interval.get().is_zero()) {

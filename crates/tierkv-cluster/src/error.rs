@@ -8,17 +8,22 @@ pub enum ClusterError {
     InvalidConfig(String),
     #[error(
         "node ID {node_id} is registered at {address}, and that node did not shut down cleanly; use \
-         another ID or, if that node is certainly dead, run `tierkv node forget`"
+         another ID or, if that node is certainly dead, run `tierkv node forget {node_id} --exited`"
     )]
     DuplicateNodeId { node_id: String, address: String },
     #[error("node {node_id} is running at {address}; stop it first")]
     NodeIsRunning { node_id: String, address: String },
     #[error(
         "the current or a former process of these nodes may still run: {}; for each node whose \
-         processes have certainly all ended, run `tierkv node forget NODE_ID --keep-cache`",
+         processes have certainly all ended, run `tierkv node forget NODE_ID --keep-cache --exited`",
         .0.join(", ")
     )]
     NodesMayRun(Vec<String>),
+    #[error(
+        "node {node_id} may serve cached reads for an unknown time, because {cause}; once every machine \
+         that ran it is off or rebooted, repeat this command with `--exited`"
+    )]
+    UnprovenExit { node_id: String, cause: &'static str },
     #[error("cannot read the known manifest numbers from the cache directory: {0}")]
     RollbackGuard(String),
     #[error("no node with ID {0} is registered")]

@@ -54,9 +54,9 @@ pub use confirmation::{
 pub use error::{ClusterError, ConfirmError};
 pub use lost_watches::LostWatches;
 pub use membership::{
-    Incarnation, LinkIdentity, LinkPeer, LinkSupport, NodeState, UpgradeError, ensure_no_node_runs,
-    forget_all_processes, forget_former_caches, forget_former_processes, forget_node,
-    upgrade_cluster,
+    ExitPolicy, Incarnation, LinkIdentity, LinkPeer, LinkSupport, NodeState, UpgradeError,
+    ensure_no_node_runs, forget_all_processes, forget_former_caches, forget_former_processes,
+    forget_node, upgrade_cluster,
 };
 pub use statistics::ClusterStatistics;
 pub use status::{ClusterStatus, NamespaceStatus, NodeInfo, SlotRange, Topology};

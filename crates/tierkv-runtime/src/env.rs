@@ -14,10 +14,16 @@ use crate::event_loop::{BacklogReport, EventLoopStatistics};
 use crate::system::{SystemClock, SystemRandom};
 use crate::task::Task;
 
-/// Wall-clock time. It may jump, stop or run backwards.
+/// The clocks that `tokio::time` lacks.
 pub trait Clock: Send + Sync {
-    /// Returns milliseconds since the Unix epoch.
+    /// Returns milliseconds since the Unix epoch. They may jump, stop or run backwards.
     fn get_unix_ms(&self) -> u64;
+
+    /// Returns a monotonic time that also advances while the machine is suspended. Compare it only
+    /// with other results of this method.
+    fn get_boot_instant(&self) -> Instant {
+        Instant::now()
+    }
 }
 
 /// Random numbers. The system implementation is cryptographically secure.
@@ -102,7 +108,7 @@ impl Env {
 
     /// Uses the system's clock and random numbers with `executor`.
     pub fn with_executor(executor: Arc<dyn Executor>) -> Self {
-        Self::new(Arc::new(SystemClock), Arc::new(SystemRandom), executor)
+        Self::new(Arc::new(SystemClock::new()), Arc::new(SystemRandom), executor)
     }
 
     /// Uses the system's clock and random numbers, and runs all tasks on the caller's runtime.
@@ -118,6 +124,12 @@ impl Env {
 
     pub fn get_unix_ms(&self) -> u64 {
         self.clock.get_unix_ms()
+    }
+
+    /// See [`Clock::get_boot_instant`].
+    #[inline]
+    pub fn get_boot_instant(&self) -> Instant {
+        self.clock.get_boot_instant()
     }
 
     pub fn next_u64(&self) -> u64 {

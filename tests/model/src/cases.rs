@@ -73,6 +73,19 @@ pub fn list_cases() -> Vec<Case> {
     }));
     cases.extend(crate::coverage::list_cases());
     cases.extend(list_identity_cases());
+    cases.extend(list_small_cases("forgetting", crate::forgetting::Forgetting, {
+        use crate::forgetting::Defect::*;
+        &[
+            NoWait,
+            OpenChallengeRenews,
+            LeaseFromEndOfRead,
+            ClockOmitsSuspension,
+            IgnorePredecessor,
+            WaitWithoutLimit,
+            AcceptOtherChallenge,
+            AcceptOtherStoppedProcess,
+        ]
+    }));
     cases.extend(list_small_cases("admission", admission::Admission, {
         use admission::Defect::*;
         &[NoSenderCheck, SenderByNodeId, NoRecipientCheck, RecipientByNodeId]

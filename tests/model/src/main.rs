@@ -16,6 +16,7 @@ mod edits;
 mod entry_reads;
 mod erase_blocks;
 mod following_logs;
+mod forgetting;
 mod forwarding;
 mod identity;
 mod ingest;

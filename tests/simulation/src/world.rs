@@ -8,7 +8,9 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tierkv_cache::MemoryDisk;
-use tierkv_cluster::{MemoryNetwork, NetworkFaults, forget_former_processes, forget_node};
+use tierkv_cluster::{
+    ExitPolicy, MemoryNetwork, NetworkFaults, forget_former_processes, forget_node,
+};
 use tierkv_engine::initialize_cluster;
 use tierkv_format::{ClusterRecord, NamespaceId};
 use tierkv_history::Event;
@@ -33,7 +35,7 @@ const MAX_PROBATION: Duration = Duration::from_secs(60);
 const RESTART_DELAY: Duration = Duration::from_millis(500);
 const OPERATOR_INTERVAL: Duration = Duration::from_secs(2);
 /// The peer address from which operator commands are sent.
-const OPERATOR_INDEX: usize = 99;
+pub const OPERATOR_INDEX: usize = 99;
 
 pub struct Machine {
     pub clock: Arc<WallClock>,
@@ -314,10 +316,12 @@ impl World {
     }
 
     /// Runs `node forget`, and returns whether it succeeded.
-    pub async fn forget_node(&self, index: usize) -> bool {
+    pub async fn forget_node(&self, index: usize, policy: ExitPolicy<'_>) -> bool {
         let store = self.backend.create_store(&self.env);
         let network = self.network.create_endpoint(get_peer_address(OPERATOR_INDEX));
-        forget_node(&self.env, &store, &self.record, &*network, &get_node_id(index)).await.is_ok()
+        forget_node(&self.env, &store, &self.record, &*network, &get_node_id(index), policy)
+            .await
+            .is_ok()
     }
 
     /// Acts as an operator whom the status asks to confirm that former processes have ended. It acts

@@ -52,7 +52,6 @@ async fn run_round(ownership: &Ownership, plan: &WitnessPlan, namespaces: &[&Nam
     let request = Body::Confirm(Confirm {
         entries: namespaces.iter().map(create_entry).collect(),
         is_owner_registered: !ownership.membership.has_unconfirmed_pause(),
-        ..Confirm::default()
     });
     let mut replies = FuturesUnordered::new();
     for (index, witness) in plan.witnesses.iter().enumerate() {

@@ -9,12 +9,12 @@ use super::exited_processes::{load_exited_processes, save_exited_processes};
 use super::known_nodes::is_only_known_cache;
 use super::lost_registry::{DirectoryHistory, detect_unregistered_caches};
 use super::member::{Member, NodeState};
-use super::operator_commands::ensure_no_ping_reply;
 use super::registration::Registration;
 use super::registry::{
     StoredRegistration, create_transient_error, create_unreadable_error, read_registration,
     update_registration,
 };
+use super::stop_check::ensure_no_ping_reply;
 use crate::config::ClusterConfig;
 use crate::error::ClusterError;
 use crate::hash::hash_node_id;
@@ -23,7 +23,7 @@ use crate::transport::{Codec, Network, RegistrationDetails};
 pub(crate) struct NewRegistration {
     pub member: Member,
     pub stored: StoredRegistration,
-    /// No later process had registered at this time.
+    /// No later process had registered at this time of the boot clock.
     pub start_time: Instant,
     /// The node ID was registered before, or may have been.
     pub is_restart: bool,
@@ -75,6 +75,7 @@ pub(crate) async fn register_process(
         cache_id,
         socket_id: network.get_socket_id(),
         ledger_key_fingerprint: record.ledger_key_fingerprint,
+        outage_read_limit_ms: Some(config.outage_read_limit.as_millis() as u64),
         ..Default::default()
     };
     let exited_process_ids = load_exited_processes(directory).await;
@@ -115,7 +116,7 @@ pub(crate) async fn register_process(
         }
         _ => Ok(create_successor(registration)),
     };
-    let start_time = Instant::now();
+    let start_time = env.get_boot_instant();
     let stored = update_registration(env, store, node_id, None, decide).await?;
     let member = stored.content.get_member().expect("`decide` returns a member").clone();
     Ok(NewRegistration {

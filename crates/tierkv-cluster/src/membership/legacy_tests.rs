@@ -6,7 +6,6 @@ use std::net::SocketAddr;
 use tierkv_cache::{CacheDirectory, DiskCache, MemoryDisk, MetadataCache, RowCache};
 use tierkv_engine::{Engine, EngineConfig, initialize_cluster};
 use tierkv_format::FeatureSet;
-use tierkv_format::envelope::Envelope;
 use tierkv_runtime::{Env, MemoryPool};
 use tierkv_store::{Fault, FaultRule, MemoryBackend};
 use tierkv_tree::{TreeConfig, TreeContext};
@@ -18,7 +17,7 @@ use crate::transport::{
     Codec, Confirm, ConfirmEntry, MAX_DATAGRAM_BYTES, Message, Predecessor, RegistrationDetails,
     Update, Verdict,
 };
-use crate::{Cluster, ClusterConfig, ClusterContext, ClusterError, MemoryNetwork, Socket};
+use crate::{Cluster, ClusterConfig, ClusterContext, MemoryNetwork, Socket};
 
 const NODE_ADDRESS: SocketAddr =
     SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 8001);
@@ -167,7 +166,7 @@ async fn status_names_a_predecessor_that_blocks_the_failover_of_a_legacy_peer() 
     else {
         panic!("the registration of node1 is not intact");
     };
-    details.predecessors.push(Predecessor { process_id: 1, has_exited: false });
+    details.predecessors.push(Predecessor { process_id: 1, ..Predecessor::default() });
     peer.backend.write_object("nodes/node1", Registration::Intact(member, details).to_bytes());
     assert!(is_reported().await);
     let env = Env::for_test(2);
@@ -187,30 +186,6 @@ async fn restarted_witness_of_a_legacy_owner_must_read_the_head() {
         peer.send_view().await;
         assert_eq!(peer.request_verdict().await, Some(expected as u8));
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn tools_detect_a_legacy_node_that_only_reaches_the_store() {
-    let (env, backend) = (Env::for_test(1), MemoryBackend::new(1));
-    let (store, network) =
-        (backend.create_store(&env), MemoryNetwork::new(1).create_endpoint(NODE_ADDRESS));
-    let record = initialize_cluster(&env, &store, 1, FeatureSet::EMPTY).await.unwrap();
-    let member = Member { message_version: MessageVersion::Legacy, ..Member::for_test(0, "") };
-    let bytes = Registration::Intact(member, Default::default()).to_bytes();
-    backend.write_object("nodes/node0", bytes.clone());
-    let repair_registration = async {
-        while Envelope::is_intact(&backend.read_object("nodes/node0").unwrap().bytes) {
-            sleep(Duration::from_secs(1)).await;
-        }
-        backend.write_object("nodes/node0", bytes);
-        std::future::pending().await
-    };
-    let result = crate::ensure_no_node_runs(&env, &store, &record, &*network).await;
-    assert!(matches!(result, Err(ClusterError::NodesMayRun(_))), "{result:?}");
-    let forget = || crate::forget_node(&env, &store, &record, &*network, "node0");
-    let result = tokio::select! { biased; result = forget() => result, result = repair_registration => result };
-    assert!(matches!(result, Err(ClusterError::NodeIsRunning { .. })), "{result:?}");
-    forget().await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::{StreamExt, TryStreamExt, stream};
 use tierkv_cache::CacheDirectory;
 use tierkv_engine::{Engine, EngineError, read_head};
+use tierkv_format::{ClusterRecord, Manifest};
 use tierkv_store::{Priority, Store};
 
 use super::exited_processes::load_exited_processes;
@@ -162,15 +163,27 @@ async fn check_known_peers(
 
 /// Returns the owners and witnesses in the usable heads. The operator's confirmation covers all others.
 async fn list_named_nodes(engine: &Engine) -> Result<BTreeSet<String>, ClusterError> {
-    let list_nodes = |namespace| async move {
-        let head = match read_head(engine.get_store(), namespace).await {
-            Ok(head) => head,
-            Err(EngineError::Store(error)) => return Err(error.into()),
-            Err(_) => return Ok(BTreeSet::new()),
-        };
-        let owner = head.manifest.owner.iter().map(|owner| &owner.node_id);
-        Ok(owner.chain(&head.manifest.witnesses).filter_map(|name| parse_node_id(name)).collect())
+    let list_nodes = |manifest: &Manifest| {
+        let owner = manifest.owner.iter().map(|owner| &owner.node_id);
+        owner.chain(&manifest.witnesses).filter_map(|name| parse_node_id(name)).collect()
     };
-    let namespaces = stream::iter(0..engine.get_cluster_record().namespace_count);
-    namespaces.map(list_nodes).buffered(READ_CONCURRENCY).try_concat().await
+    let node_ids = collect_from_heads(engine.get_store(), engine.get_cluster_record(), list_nodes);
+    Ok(node_ids.await?.into_iter().collect())
+}
+
+/// Concatenates the results of `select` for the usable heads.
+pub(super) async fn collect_from_heads<T>(
+    store: &Store,
+    cluster_record: &ClusterRecord,
+    select: fn(&Manifest) -> Vec<T>,
+) -> Result<Vec<T>, ClusterError> {
+    let read_items = |namespace| async move {
+        match read_head(store, namespace).await {
+            Ok(head) => Ok(select(&head.manifest)),
+            Err(EngineError::Store(error)) => Err(error.into()),
+            Err(_) => Ok(Vec::new()),
+        }
+    };
+    let namespaces = stream::iter(0..cluster_record.namespace_count);
+    namespaces.map(read_items).buffered(READ_CONCURRENCY).try_concat().await
 }

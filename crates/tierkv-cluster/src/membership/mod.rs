@@ -2,7 +2,9 @@
 //! the gossiped view of members and owners.
 
 mod discovery;
+mod exit_wait;
 mod exited_processes;
+mod forget;
 mod gossip;
 mod inbox;
 mod incarnation;
@@ -13,7 +15,6 @@ mod link_support;
 mod local_health;
 mod lost_registry;
 mod member;
-mod operator_commands;
 mod other_bucket;
 mod peer_challenge;
 mod registration;
@@ -22,11 +23,16 @@ mod registration_watch;
 mod registry;
 mod saved_settings;
 mod state;
+mod stop_check;
 mod upgrade;
 mod view;
 
 pub(crate) use self::discovery::watch_members;
+pub use self::exit_wait::ExitPolicy;
 pub(crate) use self::exited_processes::save_exited_processes;
+pub use self::forget::{
+    forget_all_processes, forget_former_caches, forget_former_processes, forget_node,
+};
 pub(crate) use self::gossip::{GOSSIP_QUEUE_CAPACITY, run_gossip};
 pub(crate) use self::inbox::Inbox;
 pub use self::incarnation::Incarnation;
@@ -39,10 +45,6 @@ pub use self::link_support::{LinkIdentity, LinkPeer, LinkSupport};
 pub(crate) use self::lost_registry::DirectoryHistory;
 pub(crate) use self::member::Member;
 pub use self::member::NodeState;
-pub use self::operator_commands::{
-    ensure_no_node_runs, forget_all_processes, forget_former_caches, forget_former_processes,
-    forget_node,
-};
 pub(crate) use self::other_bucket::{LastProcess, has_served_other_bucket};
 pub(crate) use self::registration::Registration;
 pub(crate) use self::registration_lease::READ_VALIDITY;
@@ -53,6 +55,7 @@ pub(crate) use self::registration_watch::{
 pub(crate) use self::registry::get_registration_key;
 pub(crate) use self::saved_settings::SavedSettings;
 pub(crate) use self::state::Membership;
+pub use self::stop_check::ensure_no_node_runs;
 pub use self::upgrade::{UpgradeError, upgrade_cluster};
 pub(crate) use self::upgrade::{store_requested_settings, watch_cluster_record};
 #[cfg(test)]

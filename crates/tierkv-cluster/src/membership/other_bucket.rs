@@ -11,10 +11,10 @@ use tierkv_store::Store;
 use tokio::time::{Instant, sleep};
 
 use super::member::Member;
-use super::operator_commands::get_answer_timeout;
 use super::peer_challenge::write_challenge;
 use super::registration::Registration;
 use super::registry::{READ_CONCURRENCY, list_node_ids, read_registration};
+use super::stop_check::get_answer_timeout;
 use crate::error::ClusterError;
 use crate::transport::MessageVersion;
 

@@ -9,10 +9,10 @@ use tierkv_store::Store;
 use tokio::time::{Instant, sleep};
 
 use super::member::Member;
-use super::operator_commands::{add_challenge, get_answer_timeout};
 use super::registration::Registration;
 use super::registry::{create_unreadable_error, read_registration, update_registration};
 use super::state::Membership;
+use super::stop_check::{add_challenge, get_answer_timeout};
 use crate::error::ClusterError;
 use crate::transport::MessageVersion;
 

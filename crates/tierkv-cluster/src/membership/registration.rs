@@ -97,7 +97,7 @@ impl Registration {
             for &process_id in process_ids {
                 match predecessors.iter_mut().find(|process| process.process_id == process_id) {
                     Some(process) => process.has_exited = true,
-                    None => predecessors.push(Predecessor { process_id, has_exited: true }),
+                    None => predecessors.push(Predecessor::for_exited_process(process_id)),
                 }
             }
             truncate_predecessors(predecessors);
@@ -128,6 +128,7 @@ impl Registration {
             has_exited: old.is_terminated()
                 || old.disk_id == member.disk_id
                 || (details.socket_id.is_some() && details.socket_id == old_details.socket_id),
+            outage_read_limit_ms: old_details.outage_read_limit_ms,
         };
         details.predecessors =
             (std::iter::once(&latest).chain(&old_details.predecessors)).copied().collect();
@@ -158,7 +159,7 @@ impl Registration {
 fn truncate_predecessors(predecessors: &mut Vec<Predecessor>) {
     if predecessors.iter().skip(PREDECESSOR_LIMIT).any(|process| !process.has_exited) {
         predecessors[PREDECESSOR_LIMIT - 1] =
-            Predecessor { process_id: OMITTED_PROCESSES_ID, has_exited: false };
+            Predecessor { process_id: OMITTED_PROCESSES_ID, ..Predecessor::default() };
     }
     predecessors.truncate(PREDECESSOR_LIMIT);
 }

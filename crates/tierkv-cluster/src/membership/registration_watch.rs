@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::FutureExt;
-use tierkv_runtime::instrument::record_probe;
+use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_runtime::{Task, TaskClass};
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -29,8 +29,10 @@ pub(crate) type StopHandler = Arc<dyn Fn(ClusterError) + Send + Sync>;
 pub(crate) async fn poll_registration(membership: Arc<Membership>, stop_process: StopHandler) {
     // One read at a time continues past its timeout, so that a slow store still reveals a successor.
     let mut overdue_read: Option<Task<()>> = None;
+    let mut was_expired = false;
     while !membership.is_stopped() {
-        let start_time = Instant::now();
+        let start_time = membership.node.env.get_boot_instant();
+        let next_poll_time = Instant::now() + POLL_INTERVAL;
         let check = check_registration(membership.clone(), stop_process.clone());
         let mut read = membership.node.env.spawn(TaskClass::Control, check);
         if !wait_for_read(&mut read).await
@@ -41,7 +43,15 @@ pub(crate) async fn poll_registration(membership: Arc<Membership>, stop_process:
         if !membership.is_stopped() {
             membership.lease.record_read_attempt(start_time);
         }
-        sleep_until(start_time + POLL_INTERVAL).await;
+        let is_expired = membership.lease.has_reached_outage_deadline();
+        if is_expired && !was_expired {
+            tracing::error!(
+                outage_read_limit = ?membership.node.config.outage_read_limit,
+                "the store has not confirmed this node's registration within outage_read_limit, so cached reads fail until it answers"
+            );
+        }
+        was_expired = is_expired;
+        sleep_until(next_poll_time).await;
     }
 }
 
@@ -56,7 +66,7 @@ async fn wait_for_read(read: &mut Task<()>) -> bool {
 }
 
 async fn check_registration(membership: Arc<Membership>, stop_process: StopHandler) {
-    let start_time = Instant::now();
+    let start_time = membership.node.env.get_boot_instant();
     let Ok(stored) =
         registry::read_stored_registration(&membership.node.store, &membership.node.config.node_id)
             .await
@@ -72,6 +82,10 @@ async fn check_registration(membership: Arc<Membership>, stop_process: StopHandl
         return membership.rewrite_request.notify_one();
     };
     membership.lease.record_successful_read(start_time);
+    // `node forget` counts its wait from its challenge, which a process that cannot upload leaves open.
+    if !details.has_open_challenge() || is_bug_planted("open_challenge_renews_lease") {
+        membership.lease.renew_outage_deadline(start_time);
+    }
     if details.has_open_challenge() || membership.reported_generation.load(Ordering::Relaxed) > 0 {
         membership.rewrite_request.notify_one();
     }
@@ -152,6 +166,7 @@ async fn rewrite_registration(
         let decide = move |registration: &Registration| decide(registration, may_create);
         registry::update_registration(&node.env, &node.store, node_id, etag.clone(), decide)
     };
+    let start_time = node.env.get_boot_instant();
     let stored = match update(false).await {
         Err(ClusterError::ClusterDeleted)
             if upgrade::is_own_cluster_stored(&node.engine).await == Some(true) =>
@@ -160,6 +175,7 @@ async fn rewrite_registration(
         }
         result => result?,
     };
+    membership.lease.renew_outage_deadline(start_time);
     let member = stored.content.get_member().expect("`decide` returns a member").clone();
     *membership.latest_registration.lock() = stored;
     Ok(member)

@@ -72,7 +72,7 @@ pub(super) fn create_transient_error(node_id: &str, cause: impl Into<String>) ->
 pub(super) fn create_unreadable_error(node_id: &str) -> ClusterError {
     create_transient_error(
         node_id,
-        "its downloads fail their checksum; if that persists, run `tierkv node forget`",
+        "its downloads fail their checksum; if that persists, stop the node and run `tierkv node forget` with `--exited`",
     )
 }
 

@@ -69,7 +69,11 @@ impl Membership {
             unanswered_tick_count: AtomicU32::new(0),
             is_isolated: AtomicBool::new(false),
             is_stopped: AtomicBool::new(false),
-            lease: RegistrationLease::new(registration.start_time),
+            lease: RegistrationLease::new(
+                node.env.clone(),
+                registration.start_time,
+                node.config.outage_read_limit,
+            ),
             latest_registration: Mutex::new(registration.stored.clone()),
             rewrite_request: Notify::new(),
             reported_generation: AtomicU64::new(0),

@@ -37,7 +37,7 @@ pub enum UpgradeError {
     Cluster(#[from] ClusterError),
     #[error(
         "these nodes are not known to run this release with the cluster's ledger key: {}; restart \
-         each with both, stop it with SIGTERM, or run `tierkv node forget` if it is dead, and then \
+         each with both, stop it with SIGTERM, or run `tierkv node forget NODE_ID --exited` if it is dead, and then \
          repeat the upgrade",
         .0.join(", ")
     )]

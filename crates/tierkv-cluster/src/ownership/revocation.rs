@@ -50,7 +50,8 @@ impl fmt::Display for RevocationBlocked {
             (
                 "these nodes are unreachable",
                 &self.unreachable_node_ids,
-                "start them again, or run `tierkv node forget` for each one that is certainly dead",
+                "start them again, or run `tierkv node forget NODE_ID` for each, which waits for its \
+                 outage_read_limit unless `--exited` states that its machine is off",
             ),
             (
                 "former processes of these nodes may still run",

@@ -356,6 +356,12 @@ pub(crate) struct RegistrationDetails {
     /// It applies only while the member has an abandoned cache.
     #[prost(bool, tag = "8")]
     pub has_unregistered_cache: bool,
+    /// The process's `outage_read_limit`. Releases before 0.3.0 have no limit.
+    #[prost(uint64, optional, tag = "9")]
+    pub outage_read_limit_ms: Option<u64>,
+    /// `node forget` found the registration lost. The node becomes forgotten with `--former-caches`.
+    #[prost(bool, tag = "10")]
+    pub is_forget_pending: bool,
 }
 
 impl RegistrationDetails {
@@ -380,6 +386,15 @@ pub(crate) struct Predecessor {
     /// It recorded its stop, was forgotten, or released the lock or socket that its successor holds.
     #[prost(bool, tag = "2")]
     pub has_exited: bool,
+    /// See [`RegistrationDetails::outage_read_limit_ms`].
+    #[prost(uint64, optional, tag = "3")]
+    pub outage_read_limit_ms: Option<u64>,
+}
+
+impl Predecessor {
+    pub fn for_exited_process(process_id: u64) -> Self {
+        Self { process_id, has_exited: true, outage_read_limit_ms: None }
+    }
 }
 
 /// A routing hint: manifest number `sequence` of `namespace` names `owner`.

@@ -87,7 +87,7 @@ async fn erasure_waits_for_a_stopped_node_whose_registration_is_deleted_or_unusa
         let receipt_ms = namespace.get_time_ms();
         sleep(80 * SECOND).await;
         assert!(!namespace.is_erased(receipt_ms), "is_deleted: {is_deleted}");
-        cluster.forget_node(1).await.unwrap();
+        cluster.forget_lost_node(1).await;
         wait_until("the erasure", || namespace.is_erased(receipt_ms)).await;
     }
 }
@@ -115,7 +115,7 @@ async fn erasure_waits_for_a_stopped_node_whose_registration_a_restore_deleted()
         let receipt_ms = namespace.get_time_ms();
         sleep(80 * SECOND).await;
         assert!(!namespace.is_erased(receipt_ms), "the erasure ignores a stopped node");
-        cluster.forget_node(1).await.unwrap();
+        cluster.forget_lost_node(1).await;
         wait_until("the erasure", || namespace.is_erased(receipt_ms)).await;
 
         cluster.shut_down_node(0).await;
@@ -197,7 +197,7 @@ async fn node_that_started_with_a_fast_clock_stays_forgotten_after_a_restore() {
     }
     cluster.backend.remove_object("nodes/node1");
     cluster.start_nodes([0]).await;
-    cluster.forget_node(1).await.unwrap();
+    cluster.forget_lost_node(1).await;
     let forgotten = cluster.backend.read_object("nodes/node1").unwrap();
     cluster.shut_down_node(0).await;
     cluster.start_nodes([0]).await;

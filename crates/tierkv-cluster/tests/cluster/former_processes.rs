@@ -11,7 +11,7 @@ use crate::harness::{
 };
 
 /// Returns a cluster whose keys are written and cached, and a namespace of node 0.
-async fn start_with_values(node_count: usize) -> (TestCluster, u16) {
+pub async fn start_with_values(node_count: usize) -> (TestCluster, u16) {
     let cluster = TestCluster::start(1, node_count).await;
     cluster.execute_everywhere(0, Request::Increment, Some(1)).await;
     sleep(5 * SECOND).await;
@@ -20,14 +20,14 @@ async fn start_with_values(node_count: usize) -> (TestCluster, u16) {
 }
 
 /// Cuts the first `node_count` nodes off from the store, the operator and all other nodes.
-fn isolate_nodes(cluster: &TestCluster, node_count: usize) {
+pub fn isolate_nodes(cluster: &TestCluster, node_count: usize) {
     let others = list_peer_addresses((node_count..20).chain([OPERATOR_INDEX]));
     cluster.network.partition(&list_peer_addresses(0..node_count), &others);
     (0..node_count).for_each(|index| cluster.cut_off_store(index));
 }
 
 /// Starts the first `node_count` nodes on other machines.
-async fn replace_machines(cluster: &TestCluster, node_count: usize) {
+pub async fn replace_machines(cluster: &TestCluster, node_count: usize) {
     let replace_machine = async |index| {
         cluster.remove_disk(index);
         start_replacement(cluster, index).await;
@@ -127,7 +127,7 @@ async fn pause_of_one_node_in_an_outage_does_not_end_cached_reads() {
     cluster.execute_everywhere(0, Request::Get, Some(1)).await;
 }
 
-/// Known issue: journal/bugs/forgotten-node-serves-stale-reads.md
+/// Known issue: journal/bugs/pause-in-outage-ends-cached-reads.md
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the cached read fails")]
 async fn pause_of_all_nodes_in_an_outage_does_not_end_cached_reads() {
@@ -141,20 +141,6 @@ async fn pause_of_all_nodes_in_an_outage_does_not_end_cached_reads() {
         cluster.is_value_served(&cluster.get_node(0), namespace).await,
         "the cached read fails"
     );
-}
-
-/// Known issue: journal/bugs/forgotten-node-serves-stale-reads.md
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "a forgotten owner serves a deleted key")]
-async fn owner_that_is_forgotten_together_with_its_running_witness_serves_no_read() {
-    let (cluster, namespace) = start_with_values(3).await;
-    isolate_nodes(&cluster, 2);
-    for index in 0..2 {
-        cluster.forget_node(index).await.unwrap();
-    }
-    cluster.execute(2, namespace, Request::Delete).await;
-    let is_stale = cluster.is_value_served(&cluster.get_node(0), namespace).await;
-    assert!(!is_stale, "a forgotten owner serves a deleted key");
 }
 
 #[tokio::test(start_paused = true)]

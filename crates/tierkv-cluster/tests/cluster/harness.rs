@@ -12,9 +12,9 @@ use tierkv_cache::{
     CacheDirectory, DiskCache, DiskCacheConfig, MemoryDisk, MetadataCache, RowCache,
 };
 use tierkv_cluster::{
-    Cluster, ClusterConfig, ClusterContext, ClusterError, ClusterStatistics, MemoryNetwork,
-    NamespaceStatus, Worker, ensure_no_node_runs, forget_all_processes, forget_former_processes,
-    forget_node,
+    Cluster, ClusterConfig, ClusterContext, ClusterError, ClusterStatistics, ExitPolicy,
+    MemoryNetwork, NamespaceStatus, NodeState, Worker, ensure_no_node_runs, forget_all_processes,
+    forget_former_caches, forget_former_processes, forget_node,
 };
 use tierkv_engine::{Engine, EngineConfig, initialize_cluster};
 use tierkv_format::id::get_manifest_key;
@@ -255,12 +255,30 @@ impl TestCluster {
         self.kill_node(index);
     }
 
+    /// Runs `node forget --exited`.
     pub async fn forget_node(&self, index: usize) -> Result<(), ClusterError> {
+        self.forget_with_policy(index, ExitPolicy::Presume).await.map(drop)
+    }
+
+    /// Runs both commands that a node with a lost registration needs.
+    pub async fn forget_lost_node(&self, index: usize) {
+        let state = self.forget_with_policy(index, ExitPolicy::Presume).await.unwrap();
+        assert_eq!(state, NodeState::Stopped);
+        let store = self.backend.create_store(&self.env);
+        forget_former_caches(&self.env, &store, &format!("node{index}")).await.unwrap();
+    }
+
+    pub async fn forget_with_policy(
+        &self,
+        index: usize,
+        policy: ExitPolicy<'_>,
+    ) -> Result<NodeState, ClusterError> {
         let (store, network) = (
             self.backend.create_store(&self.env),
             self.network.create_endpoint(get_peer_address(OPERATOR_INDEX)),
         );
-        forget_node(&self.env, &store, &self.record, &*network, &format!("node{index}")).await
+        forget_node(&self.env, &store, &self.record, &*network, &format!("node{index}"), policy)
+            .await
     }
 
     pub async fn forget_former_processes(&self, node_count: usize) {
@@ -273,7 +291,16 @@ impl TestCluster {
     pub async fn forget_all_processes(&self, index: usize) {
         let network = self.network.create_endpoint(get_peer_address(OPERATOR_INDEX));
         let (store, node_id) = (self.backend.create_store(&self.env), format!("node{index}"));
-        forget_all_processes(&self.env, &store, &self.record, &*network, &node_id).await.unwrap();
+        forget_all_processes(
+            &self.env,
+            &store,
+            &self.record,
+            &*network,
+            &node_id,
+            ExitPolicy::Presume,
+        )
+        .await
+        .unwrap();
     }
 
     /// Runs the check that precedes `repair --apply`, on a machine without a node.

@@ -1,7 +1,7 @@
 //! Replaced processes, copies of the bucket, replayed datagrams and the operator's checks.
 
 use futures::future::join_all;
-use tierkv_cluster::{ClusterConfig, ClusterError, upgrade_cluster};
+use tierkv_cluster::{ClusterConfig, ClusterError, ExitPolicy, upgrade_cluster};
 use tierkv_engine::initialize_cluster;
 use tierkv_format::FeatureSet;
 use tierkv_store::{Fault, FaultRule, Method, Priority};
@@ -157,7 +157,7 @@ async fn cleanly_stopped_node_is_forgotten_without_a_challenge() {
     let cluster = TestCluster::start(1, 2).await;
     cluster.shut_down_node(1).await;
     let start_time = Instant::now();
-    cluster.forget_node(1).await.unwrap();
+    cluster.forget_with_policy(1, ExitPolicy::Wait(&drop)).await.unwrap();
     assert!(start_time.elapsed() < SECOND);
 }
 

@@ -84,7 +84,7 @@ async fn erasure_waits_for_the_nodes_that_the_manifests_name_after_the_loss_of_n
     confirm_destroyed_caches(&cluster).await;
     for index in 0..2 {
         assert!(!does_erasure_complete(&cluster).await, "the erasure ignores node {index}");
-        cluster.forget_node(index).await.unwrap();
+        cluster.forget_lost_node(index).await;
     }
     assert!(does_erasure_complete(&cluster).await);
 }
@@ -144,14 +144,24 @@ async fn node_that_replaces_its_damaged_registration_keeps_the_wait_for_unregist
     }
 }
 
-/// Known issue: journal/bugs/forget-of-damaged-registration-ends-wait.md
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the erasure ignores unregistered caches")]
 async fn forgetting_a_damaged_registration_keeps_the_wait_for_unregistered_caches() {
-    let cluster = damage_first_registration_after_loss().await;
-    let result = cluster.forget_node(0).await;
-    let is_complete = does_erasure_complete(&cluster).await;
-    assert!(!is_complete, "the erasure ignores unregistered caches after {result:?}");
+    for is_stop_recorded in [false, true] {
+        let cluster = damage_first_registration_after_loss().await;
+        if is_stop_recorded {
+            cluster.forget_all_processes(0).await;
+        }
+        for _ in 0..2 {
+            cluster.forget_node(0).await.unwrap();
+            assert!(
+                !does_erasure_complete(&cluster).await,
+                "the erasure ignores unregistered caches"
+            );
+        }
+        confirm_destroyed_caches(&cluster).await;
+        assert!(does_erasure_complete(&cluster).await);
+        assert_eq!(cluster.get_node(1).cluster.get_topology().nodes.len(), 1);
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -162,10 +172,12 @@ async fn forgetting_a_lost_registration_does_not_hide_the_loss_of_nodes() {
         replace_registrations(&cluster, vec![("nodes/node0".into(), "torn".into())]);
         match keeps_cache {
             true => cluster.forget_all_processes(0).await,
-            false => cluster.forget_node(0).await.unwrap(),
+            false => cluster.forget_lost_node(0).await,
         }
         cluster.start_nodes([1]).await;
-        cluster.forget_node(0).await.unwrap();
+        if keeps_cache {
+            cluster.forget_lost_node(0).await;
+        }
         assert!(!does_erasure_complete(&cluster).await, "keeps_cache: {keeps_cache}");
         confirm_destroyed_caches(&cluster).await;
         assert!(does_erasure_complete(&cluster).await, "keeps_cache: {keeps_cache}");
@@ -187,7 +199,7 @@ async fn forgotten_node_does_not_hide_the_loss_of_later_registrations() {
         if evidence == "manifest" {
             cluster.start_nodes([2]).await;
             assert!(!does_erasure_complete(&cluster).await, "the erasure ignores node 1");
-            cluster.forget_node(1).await.unwrap();
+            cluster.forget_lost_node(1).await;
         } else {
             cluster.start_nodes([0]).await;
         }

@@ -6,6 +6,7 @@ mod clock;
 mod erasure;
 mod expiry;
 mod failover;
+mod forgetting;
 mod former_processes;
 mod harness;
 mod identity;

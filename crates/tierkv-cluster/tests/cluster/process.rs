@@ -5,10 +5,12 @@ use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::task::{Poll, Waker};
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tierkv_runtime::{Clock, Env, Executor, SeededRandom, TaskClass};
+use tokio::time::Instant;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub enum RunState {
@@ -29,6 +31,8 @@ pub struct Process {
     tasks: Arc<Mutex<Tasks>>,
     true_time: Env,
     pub clock_offset_ms: AtomicI64,
+    /// The time for which the machine was suspended, which `tokio::time` omits.
+    pub suspension_time: Mutex<Duration>,
 }
 
 impl Process {
@@ -37,6 +41,7 @@ impl Process {
             tasks: Arc::default(),
             true_time: true_time.clone(),
             clock_offset_ms: clock_offset_ms.into(),
+            suspension_time: Mutex::default(),
         });
         let random = Arc::new(SeededRandom::new(true_time.next_u64()));
         (process.clone(), Env::new(process.clone(), random, process))
@@ -58,6 +63,10 @@ impl Clock for Process {
         self.true_time
             .get_unix_ms()
             .saturating_add_signed(self.clock_offset_ms.load(Ordering::Relaxed))
+    }
+
+    fn get_boot_instant(&self) -> Instant {
+        Instant::now() + *self.suspension_time.lock()
     }
 }
 

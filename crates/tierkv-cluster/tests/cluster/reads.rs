@@ -5,7 +5,7 @@ use tierkv_cluster::{NetworkFaults, Route};
 use tokio::time::{Instant, sleep};
 
 use crate::client::{Reply, Request};
-use crate::harness::{SECOND, TestCluster, list_peer_addresses};
+use crate::harness::{SECOND, TestCluster};
 
 async fn start_with_data(node_count: usize) -> (TestCluster, u16) {
     let cluster = TestCluster::start(1, node_count).await;

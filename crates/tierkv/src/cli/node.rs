@@ -6,7 +6,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use tierkv_admin::Admin;
 use tierkv_cluster::{
-    UdpNetwork, forget_all_processes, forget_former_caches, forget_former_processes, forget_node,
+    ExitPolicy, NodeState, UdpNetwork, forget_all_processes, forget_former_caches,
+    forget_former_processes, forget_node,
 };
 use tierkv_runtime::Env;
 
@@ -27,7 +28,7 @@ pub enum NodeCommand {
         #[command(flatten)]
         client: ClientOptions,
     },
-    /// Record that a node is certainly dead and that its disk is gone
+    /// Record that a node is dead and that its disk is gone. Without proof of its exit, wait until it can answer no read
     Forget {
         /// ID of the node
         #[arg(value_name = "NODE_ID")]
@@ -41,6 +42,9 @@ pub enum NodeCommand {
         /// Record only that all its processes have ended. Erasure still waits for its cache directory
         #[arg(long, conflicts_with_all = ["former_caches", "former_processes"])]
         keep_cache: bool,
+        /// Do not wait: every machine that ran it is off or rebooted. If that is false, it can serve stale reads
+        #[arg(long, conflicts_with_all = ["former_caches", "former_processes"])]
+        exited: bool,
         #[command(flatten)]
         location: StoreOptions,
     },
@@ -62,7 +66,14 @@ pub async fn run_node_command(command: NodeCommand) -> Result<()> {
                 .with_context(|| format!("cannot drain {address}"))?;
             print_line(format!("{address} has handed over its namespaces and is stopping."))
         }
-        NodeCommand::Forget { target, former_caches, former_processes, keep_cache, location } => {
+        NodeCommand::Forget {
+            target,
+            former_caches,
+            former_processes,
+            keep_cache,
+            exited,
+            location,
+        } => {
             let env = Env::for_current_runtime();
             let store = location.open_store(&env).await?;
             if former_caches {
@@ -83,14 +94,31 @@ pub async fn run_node_command(command: NodeCommand) -> Result<()> {
             // This also works with a lost cluster record, whose repair may need this command first.
             let record = Admin::open(env.clone(), store.clone()).await?.cluster_record;
             let network = open_probe_network()?;
+            let report_wait = |duration: Duration| {
+                let duration = humantime::format_duration(Duration::from_secs(duration.as_secs()));
+                eprintln!(
+                    "Node {target} does not answer, but may still serve cached reads. Waiting {duration} \
+                     until it cannot; an interruption leaves it registered. If every machine that ran it \
+                     is off or rebooted, use --exited instead."
+                );
+            };
+            let policy = if exited { ExitPolicy::Presume } else { ExitPolicy::Wait(&report_wait) };
             if keep_cache {
-                forget_all_processes(&env, &store, &record, &network, &target).await?;
+                forget_all_processes(&env, &store, &record, &network, &target, policy).await?;
                 return print_line(format!("Node {target} is recorded as stopped."));
             }
-            forget_node(&env, &store, &record, &network, &target).await?;
-            print_line(format!(
-                "Node {target} is forgotten. Destroy its cache directory if that still exists."
-            ))
+            print_line(
+                match forget_node(&env, &store, &record, &network, &target, policy).await? {
+                    NodeState::Forgotten => format!(
+                        "Node {target} is forgotten. Destroy its cache directory if that still exists."
+                    ),
+                    _ => format!(
+                        "Node {target} is recorded as stopped. Its registration was lost, so erasure still \
+                     waits: destroy every cache directory that no registered node uses, and run \
+                     `tierkv node forget {target} --former-caches`."
+                    ),
+                },
+            )
         }
     }
 }

@@ -290,6 +290,10 @@ pub struct ServeOptions {
     #[arg(long, help_heading = "Tuning", value_name = "DURATION", value_parser = parse_duration)]
     #[arg(default_value = format_duration(get_cluster_defaults().confirmation_spacing))]
     pub confirmation_spacing: Duration,
+    /// How long cached reads continue without the store. `node forget` waits this long for a node that may still run
+    #[arg(long, help_heading = "Tuning", value_name = "DURATION", value_parser = parse_duration)]
+    #[arg(default_value = format_duration(get_cluster_defaults().outage_read_limit))]
+    pub outage_read_limit: Duration,
     /// Witnesses per node, 3 or 2. With 2, reads cost less CPU and a failover needs both of them
     #[arg(long, help_heading = "Tuning", value_name = "COUNT", value_parser = clap::value_parser!(u8).range(2..=3))]
     #[arg(default_value = get_cluster_defaults().witness_count.to_string())]

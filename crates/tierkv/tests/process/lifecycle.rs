@@ -2,7 +2,9 @@
 
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
+use std::time::{Duration, Instant};
 
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::harness::{
@@ -46,6 +48,32 @@ fn serve_refuses_conflicts_with_a_running_node() {
     }
     let error = run_to_error(&mut cluster.store.create_command(&["node", "forget", "node0"]));
     assert!(error.contains("is running"), "{error}");
+}
+
+#[test]
+fn forget_waits_for_a_paused_node_unless_its_exit_is_stated() {
+    let mut cluster = Cluster::start(3, 3, "--outage-read-limit 10s");
+    let (mut model, mut client) = (Model::new(100), cluster.create_client());
+    model.write_round(&mut client);
+    cluster.nodes[1..].iter_mut().flatten().for_each(|node| node.send_signal(Signal::STOP));
+    let forget_node = |arguments: &[&str]| {
+        let output =
+            cluster.store.create_command(&["node", "forget"]).args(arguments).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        assert!(String::from_utf8(output.stdout).unwrap().contains("is forgotten"));
+        String::from_utf8(output.stderr).unwrap()
+    };
+    let start_time = Instant::now();
+    let progress = forget_node(&["node1"]);
+    assert!(progress.contains("Waiting 11s") && progress.contains("--exited"), "{progress}");
+    assert!(start_time.elapsed() >= Duration::from_secs(11));
+    assert!(!forget_node(&["node2", "--exited"]).contains("Waiting"));
+    for mut node in cluster.nodes[1..].iter_mut().filter_map(Option::take) {
+        node.send_signal(Signal::CONT);
+        assert!(!node.wait_for_exit(WAIT_TIMEOUT).unwrap().success());
+    }
+    cluster.wait_until_converged();
+    model.check_values(&mut cluster.create_client());
 }
 
 #[test]

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use tierkv_cluster::ExitPolicy;
 use tierkv_runtime::instrument::record_probe;
 use tierkv_store::Method;
 use tokio::time::timeout;
@@ -54,7 +55,7 @@ impl Injection {
                 self.world.replace_disk(index);
                 self.hold_fault(10, 1000).await;
                 // Its challenge outlasts the faults of most runs, so their end does not cancel it.
-                if self.world.forget_node(index).await {
+                if self.world.forget_node(index, ExitPolicy::Presume).await {
                     record_probe("fault.forget");
                 }
                 self.hold_fault(500, 8000).await;

@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
+use tierkv_cluster::ExitPolicy;
 use tierkv_history::{Operation, Outcome};
 use tierkv_simulation::parameters::Parameters;
 use tierkv_simulation::process::Process;
 use tierkv_simulation::request::Request;
-use tierkv_simulation::world::World;
-use tierkv_store::Fault;
+use tierkv_simulation::world::{OPERATOR_INDEX, World};
+use tierkv_store::{Fault, FaultRule, Method};
 use tokio::time::{Instant, sleep};
 
 use crate::stage::{SECOND, Stage, check_rule, create_parameters};
@@ -133,4 +134,78 @@ fn replaced_cluster_that_keeps_running_without_the_store_serves_no_stale_read() 
     for node_count in [1, 3] {
         check_rule("presume_exit_by_default", create_parameters(node_count), run);
     }
+}
+
+fn create_limited_parameters() -> Parameters {
+    let mut parameters = create_parameters(3);
+    parameters.node.cluster.outage_read_limit = 60 * SECOND;
+    parameters
+}
+
+/// Cuts the owner and one witness off from the store, the operator and all other nodes, and returns them.
+fn isolate_quorum(stage: &Stage) -> [usize; 2] {
+    let isolated = [stage.owner, stage.others[0]];
+    isolate_nodes(stage, &isolated);
+    stage.partition(&isolated, &[OPERATOR_INDEX]);
+    isolated.iter().for_each(|index| stage.cut_off_store(*index));
+    isolated
+}
+
+/// Writes through the node that [`isolate_quorum`] left, and then reads from the first owner.
+async fn read_after_takeover(stage: &mut Stage) {
+    let writers = [stage.world.get_process(stage.others[1])];
+    assert!(try_write(stage, &writers).await, "the remaining node does not take over");
+    stage.read_at(stage.owner).await;
+}
+
+#[test]
+fn forgotten_quorum_that_keeps_running_serves_no_stale_read() {
+    async fn run(world: Arc<World>) {
+        let mut stage = Stage::start(world.clone()).await;
+        // Forgetting either one completes the revocation.
+        let index = isolate_quorum(&stage)[world.env.next_u64() as usize % 2];
+        assert!(world.forget_node(index, ExitPolicy::Wait(&drop)).await);
+        read_after_takeover(&mut stage).await;
+    }
+    for bug in ["no_outage_read_limit", "forget_without_wait"] {
+        check_rule(bug, create_limited_parameters(), run);
+    }
+}
+
+/// The owner reads its registration until the wait is nearly over, but cannot answer the challenge.
+#[test]
+fn forgotten_owner_that_cannot_upload_serves_no_stale_read() {
+    async fn run(world: Arc<World>) {
+        let mut stage = Stage::start(world.clone()).await;
+        let [_, witness] = isolate_quorum(&stage);
+        let rule = FaultRule::new(Fault::Denied);
+        // The witness keeps its lease, and does not see the claim.
+        stage.set_store_faults(witness, [rule.clone().with_key("manifest")]);
+        stage.set_store_faults(
+            stage.owner,
+            [rule.clone().with_method(Method::Put), rule.with_key("manifest")],
+        );
+        let cut_off_store = async {
+            sleep(60 * SECOND).await;
+            stage.cut_off_store(stage.owner);
+        };
+        let command = world.forget_node(stage.owner, ExitPolicy::Wait(&drop));
+        assert!(tokio::join!(biased; command, cut_off_store).0);
+        read_after_takeover(&mut stage).await;
+    }
+    check_rule("open_challenge_renews_lease", create_limited_parameters(), run);
+}
+
+#[test]
+fn forget_of_a_stopped_replacement_waits_for_its_predecessor() {
+    async fn run(world: Arc<World>) {
+        let mut stage = Stage::start(world.clone()).await;
+        isolate_quorum(&stage);
+        let replacement = start_replacement(&world, stage.owner);
+        world.wait_until("the replacement's start", || replacement.get_node().is_some()).await;
+        replacement.get_node().unwrap().cluster.shut_down().await;
+        assert!(world.forget_node(stage.owner, ExitPolicy::Wait(&drop)).await);
+        read_after_takeover(&mut stage).await;
+    }
+    check_rule("forget_ignores_predecessors", create_limited_parameters(), run);
 }

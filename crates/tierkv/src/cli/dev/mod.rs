@@ -12,7 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::ValueEnum;
 use futures::future::{join_all, select_all};
-use tierkv_cluster::{ClusterError, forget_node};
+use tierkv_cluster::{ClusterError, ExitPolicy, forget_node};
 use tierkv_engine::{EngineError, read_cluster_record};
 use tierkv_format::{ClusterRecord, SLOT_COUNT};
 use tierkv_node::memory::MIN_LIMIT_BYTES;
@@ -178,8 +178,9 @@ impl DevArgs {
             let node_id = entry.file_name().to_string_lossy().into_owned();
             let port = node_id.strip_prefix(NODE_ID_PREFIX).and_then(|port| port.parse().ok());
             if port.is_some_and(|port| !self.list_node_ports().contains(&port)) {
-                match forget_node(&env, &store, &record, &open_probe_network()?, &node_id).await {
-                    Ok(()) => fs::remove_dir_all(entry.path())?,
+                let (network, policy) = (open_probe_network()?, ExitPolicy::Presume);
+                match forget_node(&env, &store, &record, &network, &node_id, policy).await {
+                    Ok(_) => fs::remove_dir_all(entry.path())?,
                     // No node has used the directory, so it holds the user's files.
                     Err(ClusterError::UnknownNode(_)) => {}
                     Err(error) => return Err(error.into()),

@@ -98,6 +98,7 @@ impl ServeOptions {
             zone: self.zone.clone().unwrap_or_default(),
             cache_location: identify_location(&self.cache_dir).context("invalid cache_dir")?,
             presume_exit: self.presume_exit,
+            outage_read_limit: self.outage_read_limit,
             heartbeat_interval: self.heartbeat_interval.into(),
             shutdown_timeout: self.shutdown_timeout.into(),
             confirmation_spacing: self.confirmation_spacing,

@@ -1,0 +1,131 @@
+//! The wait of `node forget` for processes whose exit is not proven (V6).
+//!
+//! A process cannot renew its lease while it is superseded or leaves a challenge open. So it confirms no
+//! read once that state has lasted for its `outage_read_limit`.
+
+use std::time::Duration;
+
+use tierkv_format::{ClusterRecord, Manifest, NamedProcess};
+use tierkv_runtime::instrument::{is_bug_planted, record_probe};
+use tierkv_store::Store;
+use tokio::time::{sleep, timeout};
+
+use super::lost_registry::collect_from_heads;
+use super::member::NodeState;
+use super::other_bucket::names_process;
+use super::registration::Registration;
+use super::registry::read_registration;
+use super::stop_check::{create_changed_error, create_running_error, has_process_exited};
+use crate::error::ClusterError;
+use crate::transport::Network;
+
+/// The wait exceeds the limit by this fraction, for clocks at different rates. chrony slews by up to 1/12.
+const CLOCK_RATE_DIVISOR: u32 = 10;
+const POLL_INTERVAL: Duration = Duration::from_secs(5);
+
+/// How `node forget` treats a silent process whose exit is not proven.
+#[derive(Clone, Copy)]
+pub enum ExitPolicy<'a> {
+    /// Waits until it can answer no read, and first passes the duration to the callback.
+    Wait(&'a (dyn Fn(Duration) + Sync)),
+    /// The operator states that it has exited.
+    Presume,
+}
+
+/// Returns for how long `challenged` must stay unanswered. Fails if a process that may run has no known limit.
+pub(super) async fn compute_exit_wait(
+    store: &Store,
+    cluster_record: &ClusterRecord,
+    network: &dyn Network,
+    node_id: &str,
+    challenged: &Registration,
+) -> Result<Duration, ClusterError> {
+    let create_error = |cause| ClusterError::UnprovenExit { node_id: node_id.into(), cause };
+    let Registration::Intact(member, details) = challenged else {
+        return Err(create_error("its registration is lost"));
+    };
+    if member.state == NodeState::Forgotten || is_bug_planted("forget_without_wait") {
+        return Ok(Duration::ZERO);
+    }
+    if !details.have_all_predecessors_exited {
+        // A registration that was damaged or restored since omits processes.
+        let is_omitted = |process: &NamedProcess| {
+            process.node_id == node_id
+                && process.disk_id != member.disk_id
+                && !names_process(challenged, process.process_id)
+        };
+        let processes = collect_from_heads(store, cluster_record, list_named_processes).await?;
+        if processes.iter().any(is_omitted) {
+            return Err(create_error("a manifest names a process that its registration omits"));
+        }
+    }
+    let predecessors = details
+        .predecessors
+        .iter()
+        .filter(|process| !process.has_exited && !is_bug_planted("forget_ignores_predecessors"));
+    let limit = (predecessors.map(|process| process.outage_read_limit_ms))
+        .chain((!has_process_exited(network, member, details)).then_some(details.outage_read_limit_ms))
+        .try_fold(0, |max_ms, limit_ms| Some(limit_ms?.max(max_ms)))
+        .map(Duration::from_millis)
+        .ok_or_else(|| create_error("one of its processes has no recorded outage_read_limit, as in releases before 0.3.0"))?;
+    Ok(limit + limit / CLOCK_RATE_DIVISOR)
+}
+
+fn list_named_processes(manifest: &Manifest) -> Vec<NamedProcess> {
+    let former = manifest
+        .predecessor
+        .iter()
+        .flat_map(|owner| owner.witnesses.iter().chain([&owner.process]));
+    manifest.owner.iter().chain(&manifest.witness_processes).chain(former).cloned().collect()
+}
+
+/// Returns after `duration`, or once another command has recorded the exit. Fails as soon as the node answers.
+pub(super) async fn wait_for_exit(
+    store: &Store,
+    node_id: &str,
+    challenged: &Registration,
+    duration: Duration,
+) -> Result<(), ClusterError> {
+    record_probe("cluster.forget_waited");
+    let poll_registration = async {
+        loop {
+            sleep(POLL_INTERVAL).await;
+            match read_registration(store, node_id).await {
+                // The caller's conditional write detects an answer that these reads miss.
+                Err(_) | Ok(Registration::Unreadable) => {}
+                Ok(latest) if has_recorded_all_exits(&latest) => return Ok(()),
+                Ok(latest) => ensure_unanswered(node_id, challenged, &latest)?,
+            }
+        }
+    };
+    timeout(duration, poll_registration).await.unwrap_or(Ok(()))
+}
+
+fn has_recorded_all_exits(registration: &Registration) -> bool {
+    let Registration::Intact(member, details) = registration else { return false };
+    member.state == NodeState::Forgotten
+        || (member.is_terminated() && details.have_all_predecessors_exited)
+}
+
+/// Fails if a process that may still run can have renewed its lease between `challenged` and `latest`.
+pub(super) fn ensure_unanswered(
+    node_id: &str,
+    challenged: &Registration,
+    latest: &Registration,
+) -> Result<(), ClusterError> {
+    match (challenged, latest) {
+        _ if latest == challenged || has_recorded_all_exits(latest) => Ok(()),
+        (Registration::Intact(old, old_details), Registration::Intact(member, details))
+            if old.process_id == member.process_id
+                && (member.is_terminated()
+                    || (details.has_open_challenge()
+                        && details.challenge == old_details.challenge)) =>
+        {
+            Ok(())
+        }
+        (_, Registration::Intact(member, _)) if !member.is_terminated() => {
+            Err(create_running_error(member))
+        }
+        _ => Err(create_changed_error(node_id)),
+    }
+}

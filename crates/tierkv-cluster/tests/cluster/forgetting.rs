@@ -1,0 +1,169 @@
+//! `outage_read_limit`, and `node forget` for nodes whose exit is not proven.
+
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use tierkv_cluster::{ClusterError, ExitPolicy, NodeState, forget_former_caches, forget_node};
+use tierkv_store::{Fault, FaultRule, Method};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::client::Request;
+use crate::former_processes::{isolate_nodes, replace_machines, start_with_values};
+use crate::harness::{OPERATOR_INDEX, SECOND, TestCluster, get_peer_address};
+
+const LIMIT: Duration = Duration::from_secs(60);
+const WAIT: ExitPolicy = ExitPolicy::Wait(&drop);
+
+/// Is [`start_with_values`], with an `outage_read_limit` of [`LIMIT`].
+async fn start_with_short_limit(node_count: usize) -> (TestCluster, u16) {
+    let mut cluster = TestCluster::create(1, 3).await;
+    cluster.configure_node = |_, config| config.outage_read_limit = LIMIT;
+    cluster.start_nodes(0..node_count).await;
+    cluster.execute_everywhere(0, Request::Increment, Some(1)).await;
+    sleep(5 * SECOND).await;
+    let namespace = cluster.list_owned_namespaces(0)[0];
+    (cluster, namespace)
+}
+
+#[tokio::test(start_paused = true)]
+async fn owner_that_is_forgotten_together_with_its_running_witness_serves_no_read() {
+    let (cluster, namespace) = start_with_short_limit(3).await;
+    isolate_nodes(&cluster, 2);
+    let states = try_join_all((0..2).map(|index| cluster.forget_with_policy(index, WAIT))).await;
+    assert_eq!(states.unwrap(), [NodeState::Forgotten; 2]);
+    cluster.execute(2, namespace, Request::Delete).await;
+    let is_stale = cluster.is_value_served(&cluster.get_node(0), namespace).await;
+    assert!(!is_stale, "a forgotten owner serves a deleted key");
+}
+
+#[tokio::test(start_paused = true)]
+async fn cached_reads_continue_for_two_hours_by_default() {
+    let (cluster, namespace) = start_with_values(2).await;
+    cluster.start_store_outage();
+    sleep(Duration::from_mins(119)).await;
+    assert!(cluster.is_value_served(&cluster.get_node(0), namespace).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn cached_reads_end_at_the_limit_and_resume_with_the_store() {
+    for (node_count, is_suspended) in [(1, false), (3, false), (1, true), (3, true)] {
+        let case = format!("node_count: {node_count}, is_suspended: {is_suspended}");
+        let (cluster, namespace) = start_with_short_limit(node_count).await;
+        let owner = cluster.get_node(0);
+        cluster.start_store_outage();
+        sleep(LIMIT - 3 * SECOND).await;
+        assert!(cluster.is_value_served(&owner, namespace).await, "{case}");
+        match is_suspended {
+            true => *owner.process.suspension_time.lock() = LIMIT,
+            false => sleep(3 * SECOND).await,
+        }
+        for _ in 0..3 {
+            assert!(!cluster.is_value_served(&owner, namespace).await, "{case}");
+        }
+        cluster.backend.clear_faults();
+        sleep(20 * SECOND).await;
+        cluster.start_store_outage();
+        sleep(LIMIT / 2).await;
+        assert!(cluster.is_value_served(&owner, namespace).await, "{case}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn cached_reads_have_no_limit_while_only_uploads_fail() {
+    let (cluster, namespace) = start_with_short_limit(3).await;
+    cluster.backend.set_faults([FaultRule::new(Fault::Unavailable).with_method(Method::Put)]);
+    sleep(2 * LIMIT).await;
+    cluster.start_store_outage();
+    assert!(cluster.is_value_served(&cluster.get_node(0), namespace).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn forget_fails_soon_after_the_node_reaches_the_store() {
+    let (cluster, namespace) = start_with_short_limit(1).await;
+    isolate_nodes(&cluster, 1);
+    let (node, start_time) = (cluster.get_node(0), Instant::now());
+    let restore_store = async {
+        sleep(10 * SECOND).await;
+        node.store_client.set_client_faults([]);
+    };
+    let (result, ()) = tokio::join!(cluster.forget_with_policy(0, WAIT), restore_store);
+    assert!(matches!(result, Err(ClusterError::NodeIsRunning { .. })), "{result:?}");
+    assert!(start_time.elapsed() < LIMIT / 2);
+    assert!(cluster.is_value_served(&node, namespace).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn interrupted_forget_leaves_the_node_registered() {
+    let (cluster, _) = start_with_short_limit(1).await;
+    cluster.destroy_machine(0);
+    timeout(LIMIT, cluster.forget_with_policy(0, WAIT)).await.unwrap_err();
+    let result = cluster.ensure_no_node_runs().await;
+    assert!(matches!(result, Err(ClusterError::NodesMayRun(_))), "{result:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn forget_outlasts_an_outage_and_another_change_of_the_registration() {
+    let mut cluster = TestCluster::create(1, 1).await;
+    cluster.configure_node = |_, config| config.cache_location = 1;
+    cluster.start_nodes([0]).await;
+    cluster.destroy_machine(0);
+    cluster.start_node(0).await;
+    assert!(cluster.get_node(0).cluster.get_topology().nodes[0].has_abandoned_cache);
+    cluster.destroy_machine(0);
+    let interfere = async {
+        sleep(10 * SECOND).await;
+        let store = cluster.backend.create_store(&cluster.env);
+        forget_former_caches(&cluster.env, &store, "node0").await.unwrap();
+        cluster.start_store_outage();
+        sleep(Duration::from_mins(20)).await;
+        cluster.backend.clear_faults();
+    };
+    let (result, ()) = tokio::join!(cluster.forget_with_policy(0, WAIT), interfere);
+    assert_eq!(result.unwrap(), NodeState::Forgotten);
+}
+
+#[tokio::test(start_paused = true)]
+async fn proof_or_statement_of_the_exit_ends_the_wait() {
+    let (cluster, _) = start_with_short_limit(3).await;
+    let start_time = Instant::now();
+    cluster.kill_node(0);
+    cluster.forget_with_policy(0, WAIT).await.unwrap();
+    cluster.destroy_machine(1);
+    let state_exit = async {
+        sleep(10 * SECOND).await;
+        cluster.forget_node(1).await
+    };
+    tokio::try_join!(cluster.forget_with_policy(1, WAIT), state_exit).unwrap();
+    assert!(start_time.elapsed() < LIMIT / 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn forget_refuses_a_process_whose_registration_was_lost() {
+    for is_replaced in [false, true] {
+        let (cluster, _) = start_with_short_limit(1).await;
+        isolate_nodes(&cluster, 1);
+        cluster.backend.write_object("nodes/node0", "torn");
+        if is_replaced {
+            replace_machines(&cluster, 1).await;
+            cluster.shut_down_node(0).await;
+        }
+        let result = timeout(10 * SECOND, cluster.forget_with_policy(0, WAIT)).await.unwrap();
+        assert!(matches!(result, Err(ClusterError::UnprovenExit { .. })), "{result:?}");
+        cluster.forget_node(0).await.unwrap();
+        cluster.ensure_no_node_runs().await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn forget_refuses_a_process_of_a_release_without_a_limit() {
+    let cluster = TestCluster::create(1, 1).await;
+    let registration = include_bytes!("../../../../tests/compatibility/0.2.0/bucket/nodes/node-0");
+    cluster.backend.write_object("nodes/node-0", &registration[..]);
+    let store = cluster.backend.create_store(&cluster.env);
+    let network = cluster.network.create_endpoint(get_peer_address(OPERATOR_INDEX));
+    let forget =
+        |policy| forget_node(&cluster.env, &store, &cluster.record, &*network, "node-0", policy);
+    let error = forget(WAIT).await.unwrap_err().to_string();
+    assert!(error.contains("before 0.3.0") && error.contains("--exited"), "{error}");
+    assert_eq!(forget(ExitPolicy::Presume).await.unwrap(), NodeState::Forgotten);
+}
