@@ -39,6 +39,8 @@ pub enum Scenario {
     Churn,
     /// The time until a killed, paused or isolated node's slots are served again, and a rolling restart
     Failover,
+    /// A cluster of --old-binary is upgraded node by node, under load through the endpoint
+    Upgrade,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
@@ -99,6 +101,9 @@ pub struct Args {
     /// The tierkv binary to test [default: this one]
     #[arg(long, help_heading = "Own cluster")]
     pub binary: Option<PathBuf>,
+    /// The tierkv binary of the previous release, which initializes and starts the cluster in the upgrade
+    #[arg(long, required_if_eq("scenario", "upgrade"), help_heading = "Own cluster")]
+    pub old_binary: Option<PathBuf>,
 
     /// Every node of a running test cluster, separated by commas. No process is started or stopped
     #[arg(
@@ -175,6 +180,10 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 
 /// An error means that the check could not start. A check that stops halfway has a failed condition instead.
 pub fn run_scenario(args: &Args) -> anyhow::Result<Report> {
+    ensure!(
+        args.old_binary.is_none() || args.scenario == Scenario::Upgrade,
+        "--old-binary needs --scenario upgrade"
+    );
     let parent = args.dir.clone().unwrap_or_else(std::env::temp_dir);
     std::fs::create_dir_all(&parent)?;
     let directory = tempfile::Builder::new().prefix("tierkv-check-").tempdir_in(parent)?.keep();
@@ -191,6 +200,7 @@ pub fn run_scenario(args: &Args) -> anyhow::Result<Report> {
         Scenario::ColdStart => scenario::cold_start::run(args, &mut report),
         Scenario::Churn => scenario::churn::run(args, &mut report),
         Scenario::Failover => scenario::failover::run(args, &mut report),
+        Scenario::Upgrade => scenario::upgrade::run(args, &mut report),
     };
     if let Err(error) = result {
         report.require("the scenario runs to its end", false, format!("{error:#}"));

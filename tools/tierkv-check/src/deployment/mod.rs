@@ -42,7 +42,7 @@ pub struct Node {
     listen_address: SocketAddr,
     pub advertised_address: SocketAddr,
     /// Its endpoint is the relay of this node, if there is one.
-    launcher: Launcher,
+    launcher: Mutex<Launcher>,
     pub cache_directory: PathBuf,
     pub log_file: PathBuf,
     pub client_link: Arc<StreamLink>,
@@ -70,6 +70,7 @@ impl Deployment {
     pub fn start(args: &Args, report: &Report, options: DeploymentOptions) -> anyhow::Result<Self> {
         let directory = &report.directory;
         let binary = args.binary.clone().map_or_else(std::env::current_exe, Ok)?;
+        let first_binary = args.old_binary.as_ref().unwrap_or(&binary);
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let (mut ports, network) = (PortAllocator::new(args.port), Arc::<PeerNetwork>::default());
@@ -99,7 +100,7 @@ impl Deployment {
             nodes.push(Node {
                 listen_address,
                 advertised_address,
-                launcher: Launcher::new(&binary, BUCKET, node_store_address),
+                launcher: Launcher::new(first_binary, BUCKET, node_store_address).into(),
                 cache_directory: directory.join(&id),
                 log_file: directory.join(format!("{id}.log")),
                 id,
@@ -113,9 +114,10 @@ impl Deployment {
         command.args(["--latency", &args.latency, "--seed", &report.seed.to_string()]);
         let mut store_process = Process::spawn_logged(command, &directory.join("store.log"))?;
         store_process.wait_until_listening(store_address)?;
-        let launcher = Launcher::new(binary, BUCKET, store_address);
+        let launcher = Launcher::new(&binary, BUCKET, store_address);
+        let first_launcher = Launcher::new(first_binary, BUCKET, store_address);
         let namespace_count = args.namespaces.unwrap_or(3 * options.node_count).to_string();
-        let mut init = launcher.create_command(&["init", "--namespaces", &namespace_count]);
+        let mut init = first_launcher.create_command(&["init", "--namespaces", &namespace_count]);
         run_command(init.args(args.erase_block.iter().flat_map(|value| ["--erase-block", value])))?;
         let deployment = Self {
             _store_process: store_process,
@@ -150,6 +152,11 @@ impl Deployment {
         Ok(())
     }
 
+    /// Makes the node's next process run the binary under test instead of `--old-binary`.
+    pub fn upgrade_binary(&self, index: usize) {
+        self.nodes[index].launcher.lock().binary.clone_from(&self.launcher.binary);
+    }
+
     /// Starts every node that is not running, also one that exited by itself.
     pub fn start_stopped_nodes(&self) -> anyhow::Result<()> {
         self.record_unexpected_exits();
@@ -158,7 +165,7 @@ impl Deployment {
             if process.is_some() {
                 continue;
             }
-            let mut command = node.launcher.create_node_command(
+            let mut command = node.launcher.lock().create_node_command(
                 &node.id,
                 node.listen_address,
                 &node.cache_directory,

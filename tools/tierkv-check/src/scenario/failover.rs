@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use rustix::process::Signal;
 use tierkv_bench::Generator;
-use tierkv_bench::report::format_counts;
 use tierkv_bench::topology::{Topology, get_tag_slot};
 use tierkv_testkit::client::Reply;
 
@@ -15,8 +14,6 @@ use crate::deployment::{DeploymentOptions, NetworkConditions};
 use crate::nemesis::Fault;
 use crate::wait_until;
 
-/// The time in which a node of a healthy cluster must exit after SIGTERM.
-const TERMINATION_TIMEOUT: Duration = Duration::from_secs(15);
 const FAILOVER_LIMIT: Duration = Duration::from_secs(2);
 const FAILOVER_TIMEOUT: Duration = Duration::from_secs(30);
 const ROUND_COUNT: usize = 3;
@@ -72,17 +69,7 @@ pub fn run(args: &Args, report: &mut Report) -> anyhow::Result<()> {
         report.require_none("every node drains and exits with status 0 on SIGTERM", &failures);
         traffic.finish()
     })?;
-    let counts = &restart.total.counts;
-    let measured = format!(
-        "reads: {}; writes: {}",
-        format_counts(&counts.read_errors),
-        format_counts(&counts.write_errors)
-    );
-    report.require(
-        "a rolling restart fails no request",
-        counts.read_errors.is_empty() && counts.write_errors.is_empty(),
-        measured,
-    );
+    check_no_failed_request(report, "a rolling restart fails no request", &restart.total.counts);
     report.add_figure("fetch latency in the rolling restart", restart.total.fetch_latency);
 
     let failures = std::thread::scope(|scope| {

@@ -7,6 +7,7 @@ pub mod faults;
 mod flushes;
 mod late_writes;
 pub mod outage;
+pub mod upgrade;
 
 use std::thread::{Scope, ScopedJoinHandle};
 use std::time::Duration;
@@ -15,6 +16,7 @@ use parking_lot::Mutex;
 use tierkv_bench::options::{
     DataOptions, GeneratorOptions, RowType, TrafficOptions, get_default_options,
 };
+use tierkv_bench::report::format_counts;
 use tierkv_bench::statistics::{Counts, Summary};
 use tierkv_bench::topology::TopologyWatcher;
 use tierkv_bench::{Generator, PhaseReport};
@@ -28,6 +30,8 @@ use crate::target::Target;
 const MIB: u64 = 1 << 20;
 /// The limit of P6 and S2 on a request that needs the store.
 const READ_LIMIT_MS: f64 = 2000.0;
+/// The time in which a node of a healthy cluster must exit after SIGTERM.
+const TERMINATION_TIMEOUT: Duration = Duration::from_secs(15);
 const PROGRESS_INTERVAL_S: u64 = 10;
 
 fn format_size(bytes: u64) -> String {
@@ -163,6 +167,15 @@ fn check_answers(report: &mut Report, name: &str, phases: &[&PhaseReport]) {
         wrong_count == 0 && read_count > 0,
         format!("{wrong_count} wrong of {read_count} reads{examples}"),
     );
+}
+
+fn check_no_failed_request(report: &mut Report, name: &str, counts: &Counts) {
+    let measured = format!(
+        "reads: {}; writes: {}",
+        format_counts(&counts.read_errors),
+        format_counts(&counts.write_errors)
+    );
+    report.require(name, counts.read_errors.is_empty() && counts.write_errors.is_empty(), measured);
 }
 
 fn check_verify_passes(report: &mut Report, deployment: &Deployment) -> anyhow::Result<()> {
