@@ -49,6 +49,20 @@ pub fn list_cases() -> Vec<Case> {
             RepeatReadBeforeLostWrite,
         ]
     }));
+    cases.extend(list_small_cases("pipeline", crate::pipeline::Pipeline, {
+        use crate::pipeline::Defect::*;
+        &[
+            SendBeforeAcceptance,
+            AcceptBeforeQueue,
+            OwnerContinuesAfterRefusal,
+            ChangeEpochInFlight,
+            RetryBeforeLaterOutcomes,
+            RetryAfterLaterWrite,
+            RetryKeepsLaterReads,
+            BrokenLinkIsEvidence,
+            WriteAfterRefusedWrite,
+        ]
+    }));
     cases.extend(list_small_cases("entry reads", crate::entry_reads::EntryReads, {
         use crate::entry_reads::Defect::*;
         &[

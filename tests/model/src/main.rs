@@ -24,6 +24,7 @@ mod init;
 mod ledger;
 mod overwritten_claims;
 mod ownership;
+mod pipeline;
 mod planned_moves;
 mod receipts;
 mod repair;
